@@ -1,24 +1,19 @@
-"""With the example's connector, each table must equal PostgreSQL's, or its source must have a reject."""
+"""Each table must equal PostgreSQL's, or its source must have a reject."""
 
 import pytest
 from rig import expect, until
 
-BY_CODE = "ALTER TABLE t REPLICA IDENTITY USING INDEX t_code_key"
+# For each, the columns, what fills them, and the change. The index is chosen after the connector has started.
 CASES = {
     "deferred_key": (
         "id INT PRIMARY KEY DEFERRABLE, code TEXT",
-        "ALTER TABLE t REPLICA IDENTITY FULL; INSERT INTO t VALUES (1, 'a'), (2, 'b'), (3, 'c')",
+        "INSERT INTO t VALUES (1, 'a'), (2, 'a'), (3, 'a')",
         "UPDATE t SET id = id + 1",
     ),
     "index_has_its_default": (
         "id INT PRIMARY KEY, code TEXT NOT NULL UNIQUE DEFAULT 'main'",
-        BY_CODE + "; INSERT INTO t VALUES (0, 'zero'), (1, 'main')",
-        "DELETE FROM t WHERE id = 1",
-    ),
-    "index_has_zero": (
-        "id INT PRIMARY KEY, code INT NOT NULL UNIQUE",
-        BY_CODE + "; INSERT INTO t VALUES (5, 0), (6, 1)",
-        "DELETE FROM t WHERE id = 5",
+        "INSERT INTO t VALUES (0, 'zero'), (1, 'main')",
+        "ALTER TABLE t REPLICA IDENTITY USING INDEX t_code_key; DELETE FROM t WHERE id = 1",
     ),
 }
 ROWS = "SELECT id, code::text FROM t WHERE id < 99 ORDER BY id"

@@ -1,5 +1,9 @@
-"""If compaction removes the update that changed a large value, a later placeholder must not pass for the old value."""
+"""If compaction removes the update that changed a large value, a later placeholder must not pass for the old value.
 
+The topic has had a transaction, so a gap in its offsets proves nothing.
+"""
+
+from confluent_kafka import Producer
 from rig import expect, until
 from rig.kafka import COMPACTED
 
@@ -21,6 +25,11 @@ def test(cluster, kafka):
     send(1, "c", "draft", "old terms")
     assert until(lambda: cluster.must("SELECT next_offset FROM dunlin.sources") == [(1,)], 60)
     cluster.kill(0, 1, 2)
+    producer = Producer(kafka.client | {"transactional.id": "connect"})
+    producer.init_transactions(60)
+    producer.begin_transaction()
+    producer.produce("shop", None, '{"id": 3}')
+    producer.commit_transaction(60)
     send(1, "u", "draft", "new terms")
     send(1, "u", "signed", "__debezium_unavailable_value")
     assert until(is_compacted, 90, pause=1.2)

@@ -5,7 +5,7 @@ import subprocess
 from contextlib import closing
 
 from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, Producer, TopicPartition
-from confluent_kafka.admin import AdminClient, NewPartitions, NewTopic
+from confluent_kafka.admin import AdminClient, NewTopic
 
 from rig.jvm import java
 
@@ -46,9 +46,6 @@ class Kafka:
     def create(self, topic, partitions=1, **config):
         config = {name.replace("_", "."): str(value) for name, value in config.items()}
         self.admin.create_topics([NewTopic(topic, partitions, 1, config=config)], request_timeout=120)[topic].result()
-
-    def grow(self, topic, partitions):
-        self.admin.create_partitions([NewPartitions(topic, partitions)])[topic].result()
 
     def send(self, topic, key, value, partition=0):
         self.send_all(topic, {json.dumps(key): value}, partition)

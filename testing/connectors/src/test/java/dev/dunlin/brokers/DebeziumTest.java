@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
@@ -187,6 +188,9 @@ class DebeziumTest {
         "SELECT last_error_at FROM dunlin.sources WHERE name = 'resent' AND kafka_partition = 0 AND state = 'stalled' AND next_offset = 1";
     Set<String> tries = new HashSet<>();
     Rig.await(() -> tries.addAll(rig.sql(stall)) && tries.size() >= 3, true);
+    // This starts another reader, which knows only what is saved.
+    rig.sql("ALTER SOURCE resent SET (decimals = 'text')");
+    Rig.await(() -> tries.addAll(rig.sql(stall)) && tries.size() >= 6, true);
     assertThat(
             rig.sql(
                 "SELECT last_error FROM dunlin.sources WHERE name = 'resent' AND kafka_partition = 0"))
@@ -195,6 +199,80 @@ class DebeziumTest {
         .contains("Do not empty");
     rig.sql("ALTER SOURCE resent SET (start_offsets = '0:1')");
     rig.awaitRows("SELECT id FROM resent ORDER BY id", "1", "2");
+  }
+
+  @Test
+  void aPlaceholderIsNotFilledInAfterARejectThatChangedItsValue(Rig rig) throws Exception {
+    Feed feed = new Feed(rig, "spoiled", false, 1, 2, "");
+    String row = "{'id':%d,'day':'%s','note':'%s'}";
+    String unsent = "__debezium_unavailable_value";
+    for (int id = 1; id <= 3; id++) {
+      feed.event(id, "c", null, row.formatted(id, "2027-01-01", "old"));
+      feed.event(id, "u", null, row.formatted(id, "never", id == 3 ? unsent : "new"));
+    }
+    // One follows its reject at once, and the others in a later batch.
+    feed.event(1, "u", null, row.formatted(1, "2028-01-01", unsent));
+    rig.awaitRead("spoiled");
+    feed.event(2, "u", null, row.formatted(2, "2028-01-01", unsent));
+    feed.event(3, "u", null, row.formatted(3, "2028-01-01", unsent));
+    rig.awaitRead("spoiled");
+    String rows = "SELECT id, day, note FROM spoiled ORDER BY id";
+    assertThat(rig.sql(rows))
+        .containsExactly("1|2027-01-01|old", "2|2027-01-01|old", "3|2028-01-01|old");
+
+    rig.sql("UPDATE spoiled SET note = 'new' WHERE id = 2; DELETE FROM spoiled_rejects");
+    feed.event(2, "u", null, row.formatted(2, "2029-01-01", unsent));
+    rig.awaitRead("spoiled");
+    assertThat(rig.sql(rows)).contains("2|2029-01-01|new");
+  }
+
+  @Test
+  void aColumnThatIsNeverSentStallsTheSourceUnlessItWasAddedOrHasADefault(Rig rig)
+      throws Exception {
+    rig.createTopic("lacking", 1);
+    rig.sql("CREATE TABLE lacking (id INT PRIMARY KEY, shop INT DEFAULT 7, total INT)");
+    rig.sql("ALTER TABLE lacking ADD COLUMN coming INT");
+    rig.createSource("lacking", ", format = 'debezium'");
+    Feed feed = new Feed(rig, "lacking", false);
+    feed.event(1, "r", null, "{'id':1,'total':2}");
+    feed.event(2, "c", null, "{'id':2}");
+    rig.awaitRows(
+        "SELECT state, last_error LIKE '%\"total\"%' FROM dunlin.sources WHERE name = 'lacking'",
+        "stalled|t");
+    assertThat(rig.sql("SELECT id, shop, total FROM lacking")).containsExactly("1|7|2");
+    rig.sql("ALTER SOURCE lacking SET (partial = 'replace')");
+    rig.awaitRows("SELECT id FROM lacking ORDER BY id", "1", "2");
+  }
+
+  @Test
+  void aPlaceholderAfterRecordsThatWereCompactedAwayStallsTheSource(Rig rig) throws Exception {
+    rig.createTopic(
+        "thinned",
+        1,
+        Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
+    rig.sql("CREATE TABLE thinned (id INT PRIMARY KEY, state TEXT, terms TEXT)");
+    rig.createSource("thinned", ", format = 'debezium'");
+    Feed feed = new Feed(rig, "thinned", false);
+    feed.event(1, "c", null, "{'id':1,'state':'draft','terms':'old'}");
+    rig.awaitRead("thinned");
+    // This holds the source up until the option is set.
+    feed.event(3, "c", null, "{'id':3}");
+    String stall =
+        "SELECT state, last_error LIKE '%%%s%%' FROM dunlin.sources WHERE name = 'thinned'";
+    rig.awaitRows(stall.formatted("does not send"), "stalled|t");
+    feed.event(1, "u", null, "{'id':1,'state':'draft','terms':'new'}");
+    feed.event(1, "u", null, "{'id':1,'state':'signed','terms':'__debezium_unavailable_value'}");
+    Rig.await(
+        () -> {
+          feed.event(2, "c", null, "{'id':2}");
+          return rig.offsets("thinned").stream().limit(2).toList();
+        },
+        List.of(1L, 3L));
+    rig.sql("ALTER SOURCE thinned SET (partial = 'replace')");
+    rig.awaitRows(stall.formatted("placeholder%0:1:1"), "stalled|t");
+    assertThat(rig.sql("SELECT * FROM thinned")).containsExactly("1|draft|old");
+    rig.sql("ALTER SOURCE thinned SET (rewind = '0:1:1')");
+    rig.awaitRows("SELECT state FROM thinned WHERE id = 1", "signed");
   }
 
   private record Feed(Rig rig, String name, boolean hasSchemas) {

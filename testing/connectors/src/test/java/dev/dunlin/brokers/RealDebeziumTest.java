@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(600)
 class RealDebeziumTest {
   private static final Path EXAMPLE = Path.of("../../examples/debezium/postgres.properties");
+  private static final String CONVERSION = "event.converting";
   private static final int NEVER_MILLIS = 3_600_000;
   private static final List<String> TABLES =
       List.of(
@@ -37,6 +39,7 @@ class RealDebeziumTest {
           "emptied",
           "by_index",
           "by_row",
+          "deferred",
           "long_keys");
 
   /** For each table that must equal PostgreSQL's, the columns as both can show them. */
@@ -52,6 +55,8 @@ class RealDebeziumTest {
           "*",
           "by_row",
           "*",
+          "deferred",
+          "*",
           "long_keys",
           "*");
 
@@ -64,7 +69,7 @@ class RealDebeziumTest {
       Rig.rows(postgres, script("tables.sql"));
       rig.sql(script("dunlin.sql"));
       Set<String> topics = TABLES.stream().map(RealDebeziumTest::topic).collect(Collectors.toSet());
-      try (Jvm connect = KafkaConnect.start(folder, rig, EXAMPLE, 200, login)) {
+      try (Jvm connect = KafkaConnect.start(folder, rig, withOwnIdentities(), 200, login)) {
         awaitWhileAlive(connect, () -> rig.admin.listTopics().names().get().containsAll(topics));
         for (String table : TABLES) {
           rig.sql(
@@ -90,22 +95,51 @@ class RealDebeziumTest {
       long first = sendChanges(rig, postgres, login, withPlaceholders(), 100);
       // A change that comes again may find its row gone, and is then listed.
       for (String table : Lists.concat(List.copyOf(COMPARED.keySet()), List.of("toasted"))) {
-        assertThat(rig.sql("SELECT reason FROM " + table + "_rejects")).as(table).isEmpty();
+        assertThat(rig.sql("SELECT reason FROM " + table + "_rejects"))
+            .as(table)
+            .hasSize(table.equals("deferred") ? 3 : 0);
       }
-      long second = sendChanges(rig, postgres, login, EXAMPLE, 101);
+      long second = sendChanges(rig, postgres, login, withOwnIdentities(), 101);
       long third = sendChanges(rig, postgres, login, withPlaceholders(), 102);
       assertThat(third - second)
           .as("records that were sent a third time")
           .isGreaterThanOrEqualTo(300);
       assertThat(second - first).as("records that were sent again").isGreaterThanOrEqualTo(300);
+
+      // Older events come again, with arrays that were left out. So conversions must not fail.
+      Path lenient = exampleWithout(CONVERSION);
+      try (Jvm connect = KafkaConnect.start(folder, rig, lenient, NEVER_MILLIS, login)) {
+        String identity = "SELECT relreplident FROM pg_class WHERE relname = 'by_index'";
+        awaitWhileAlive(connect, () -> Rig.rows(postgres, identity).equals(List.of("f")));
+        Rig.rows(
+            postgres, "DELETE FROM by_index WHERE id = 0; UPDATE by_index SET id = 3 WHERE id = 2");
+        awaitWhileAlive(
+            connect,
+            () ->
+                rig.sql("SELECT id FROM by_index WHERE id < 100 ORDER BY id")
+                    .equals(List.of("1", "3")));
+      }
     }
+  }
+
+  /** The example, for tables that keep their replica identities. */
+  private Path withOwnIdentities() throws IOException {
+    return exampleWithout("replica.identity", CONVERSION);
+  }
+
+  private Path exampleWithout(String... settings) throws IOException {
+    return Files.write(
+        Files.createTempFile(folder, "connector", ".properties"),
+        Files.readAllLines(EXAMPLE).stream()
+            .filter(line -> Stream.of(settings).noneMatch(line::startsWith))
+            .toList());
   }
 
   /** The example, but Dunlin has to fill in the values that have a placeholder. */
   private Path withPlaceholders() throws IOException {
     return Files.writeString(
         folder.resolve("placeholders.properties"),
-        Files.readString(EXAMPLE) + "reselect.reselect.unavailable.values=false\n");
+        Files.readString(withOwnIdentities()) + "reselect.reselect.unavailable.values=false\n");
   }
 
   /** Runs a worker that saves no offset, and kills it. Gives the end of one topic. */
@@ -117,7 +151,7 @@ class RealDebeziumTest {
       for (String table : List.of("unfit", "nulls", "kinds", "toasted", "wide_arrays", "emptied")) {
         Rig.rows(postgres, "INSERT INTO %s (id) VALUES (%d)".formatted(table, lastId));
       }
-      for (String table : List.of("reborn", "by_index", "by_row")) {
+      for (String table : List.of("reborn", "by_index", "by_row", "deferred")) {
         Rig.rows(
             postgres, "INSERT INTO %s VALUES (%d, '%d')".formatted(table, 900 + lastId, lastId));
       }

@@ -24,10 +24,13 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /** A broker and a cluster of node processes, with short ways to use both. */
@@ -188,6 +191,20 @@ final class Rig implements AutoCloseable {
     return admin.listOffsets(all).all().get().values().stream()
         .mapToLong(end -> end.offset())
         .sum();
+  }
+
+  /** The offsets of the first records that a topic of one partition still has. */
+  List<Long> offsets(String topic) {
+    try (KafkaConsumer<String, String> consumer =
+        new KafkaConsumer<>(
+            Map.of("bootstrap.servers", brokers.addresses()),
+            new StringDeserializer(),
+            new StringDeserializer())) {
+      TopicPartition only = new TopicPartition(topic, 0);
+      consumer.assign(List.of(only));
+      consumer.seekToBeginning(List.of());
+      return consumer.poll(PATIENCE).records(only).stream().map(ConsumerRecord::offset).toList();
+    }
   }
 
   /** Waits until all that the topic has now is saved, by the source's own word. */

@@ -20,6 +20,10 @@ import org.junit.jupiter.api.io.TempDir;
 @ExtendWith(SharedRig.class)
 @Timeout(300)
 class SinkTest {
+  /** A text that does not compress. */
+  private static final String NOISE =
+      "(SELECT string_agg(md5(g::text), '') FROM generate_series(1, 10000) g)";
+
   @Test
   void aSnapshotAndThenEachChangeAcrossReplacesOfTheView(Rig rig) throws Exception {
     rig.createTopic("totals", 3);
@@ -119,6 +123,38 @@ class SinkTest {
       rig.sql("DELETE FROM paired WHERE id <> 1");
       rig.sql("CREATE OR REPLACE " + view);
       Rig.await(reader::rows, List.of("1|1"));
+    }
+  }
+
+  @Test
+  void aSinkGoesOnOnceItsOversizedRowHasGone(Rig rig) throws Exception {
+    rig.createTopic("bulky", 1, Map.of("max.message.bytes", "50000"));
+    rig.sql(
+        "CREATE TABLE bulky (id INT PRIMARY KEY, note TEXT); INSERT INTO bulky VALUES (1, 'a')");
+    rig.sql("CREATE SINK bulky FROM bulky WITH (" + rig.options("bulky") + ")");
+    try (SinkReader reader = new SinkReader(rig, "bulky", "read_committed")) {
+      for (String note : List.of(NOISE, "'" + "x".repeat(9_000_000) + "'")) {
+        Rig.await(reader::rows, rig.sql("SELECT * FROM bulky"));
+        rig.sql("INSERT INTO bulky VALUES (2, %s)".formatted(note));
+        rig.awaitRows("SELECT state FROM dunlin.sinks WHERE name = 'bulky'", "stalled");
+        rig.sql("DELETE FROM bulky WHERE id = 2; UPDATE bulky SET note = note || 'a'");
+        rig.awaitRows("SELECT state FROM dunlin.sinks WHERE name = 'bulky'", "running");
+      }
+      Rig.await(reader::rows, List.of("1|aaa"));
+    }
+  }
+
+  @Test
+  void aSnapshotRemovesTheRowsOfOneThatFailed(Rig rig) throws Exception {
+    rig.createTopic("aborted", 2, Map.of("max.message.bytes", "50000"));
+    rig.sql("CREATE TABLE aborted (id INT PRIMARY KEY, note TEXT)");
+    rig.sql("INSERT INTO aborted SELECT g, 'a' FROM generate_series(1, 20) g");
+    rig.sql("INSERT INTO aborted VALUES (0, %s)".formatted(NOISE));
+    rig.sql("CREATE SINK aborted FROM aborted WITH (" + rig.options("aborted") + ")");
+    try (SinkReader reader = new SinkReader(rig, "aborted", "read_uncommitted")) {
+      Rig.await(() -> reader.rows().size() > 1, true);
+      rig.sql("DELETE FROM aborted WHERE id < 20");
+      Rig.await(reader::rows, List.of("20|a"));
     }
   }
 

@@ -128,13 +128,7 @@ class SourceTest {
     rig.createSource("forgot", ", format = 'upsert'");
     rig.send("forgot", 0, "a", "{'n': 1}");
     rig.awaitRead("forgot");
-    // An aborted tombstone leaves the same gap as one that was forgotten, and does so at once.
-    try (KafkaProducer<String, String> producer = rig.producer(Map.of("transactional.id", "gap"))) {
-      producer.initTransactions();
-      producer.beginTransaction();
-      producer.send(new ProducerRecord<>("forgot", "a", null)).get();
-      producer.abortTransaction();
-    }
+    leaveGap(rig, "forgot", 0);
     rig.send("forgot", 0, "b", "{'n': 2}");
     rig.awaitRows(
         "SELECT state, last_error LIKE '%delete.retention.ms%0:1:1%' FROM dunlin.sources WHERE name = 'forgot'",
@@ -143,6 +137,44 @@ class SourceTest {
     rig.configure("forgot", "delete.retention.ms", 3_600_000);
     rig.sql("ALTER SOURCE forgot SET (rewind = '0:1:1')");
     rig.awaitRows("SELECT id FROM forgot ORDER BY id", "a", "b");
+  }
+
+  @Test
+  void soDoesAGapAtTheStartOfANewPartition(Rig rig) throws Exception {
+    rig.createTopic("sprout", 1, Map.of("cleanup.policy", "compact", "delete.retention.ms", "1"));
+    rig.sql("CREATE TABLE sprout (id TEXT PRIMARY KEY, n INT)");
+    rig.createSource("sprout", ", format = 'upsert'");
+    rig.send("sprout", 0, "a", "{'n': 1}");
+    rig.awaitRead("sprout");
+    rig.admin.createPartitions(Map.of("sprout", NewPartitions.increaseTo(2))).all().get();
+    rig.awaitRows("SELECT state FROM dunlin.sources WHERE name = 'sprout'", "running", "running");
+    leaveGap(rig, "sprout", 1);
+    rig.awaitRows(
+        "SELECT state, last_error LIKE '%delete.retention.ms%' FROM dunlin.sources WHERE name = 'sprout' AND kafka_partition = 1",
+        "stalled|t");
+  }
+
+  /** An aborted tombstone leaves the same gap as one that was forgotten, and does so at once. */
+  private static void leaveGap(Rig rig, String topic, int partition) throws Exception {
+    try (KafkaProducer<String, String> producer = rig.producer(Map.of("transactional.id", "gap"))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(topic, partition, "a", null)).get();
+      producer.abortTransaction();
+    }
+  }
+
+  @Test
+  void aRowWhoseRevisionIsNowComesBackAfterItsTombstone(Rig rig) throws Exception {
+    rig.createTopic("revived", 1);
+    rig.sql(
+        "CREATE TABLE revived (id TEXT PRIMARY KEY, n INT, at TIMESTAMPTZ NOT NULL DEFAULT now()) WITH (revision = 'at')");
+    for (String value : Arrays.asList("{'n': 1}", null, "{'n': 2}")) {
+      rig.send("revived", 0, "a", value);
+    }
+    rig.createSource("revived", ", format = 'upsert'");
+    rig.awaitRead("revived");
+    assertThat(rig.sql("SELECT id, n FROM revived")).containsExactly("a|2");
   }
 
   @Test

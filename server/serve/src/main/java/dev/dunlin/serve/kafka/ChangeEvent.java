@@ -14,6 +14,7 @@ final class ChangeEvent {
   final JsonRow after;
   private String op = "";
   private String snapshot = "";
+  private String transaction = "";
 
   ChangeEvent(List<Field> fields) {
     before = new JsonRow(fields);
@@ -30,6 +31,7 @@ final class ChangeEvent {
     after.clear();
     op = "";
     snapshot = "";
+    transaction = "";
     if (parser.currentToken() != JsonToken.START_OBJECT) {
       throw JsonRow.invalid("expected an object");
     }
@@ -52,14 +54,22 @@ final class ChangeEvent {
     return snapshot;
   }
 
+  /** The id of PostgreSQL's transaction, or the empty text. */
+  String transaction() {
+    return transaction;
+  }
+
   private void readSource(JsonParser parser) {
     if (parser.currentToken() != JsonToken.START_OBJECT) {
       parser.skipChildren();
       return;
     }
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-      if (parser.nextToken().isScalarValue() && name.equals("snapshot")) {
+      JsonToken token = parser.nextToken();
+      if (token.isScalarValue() && name.equals("snapshot")) {
         snapshot = parser.getString();
+      } else if (token.isNumeric() && name.equals("txId")) {
+        transaction = parser.getString();
       }
       parser.skipChildren();
     }

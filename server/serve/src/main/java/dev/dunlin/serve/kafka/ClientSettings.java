@@ -77,7 +77,7 @@ final class ClientSettings {
     settings.put("max.partition.fetch.bytes", 4 << 20);
     settings.put("receive.buffer.bytes", -1);
     settings.putAll(more);
-    return new KafkaConsumer<>(settings, keys, values);
+    return AnswerLimit.on(new KafkaConsumer<>(settings, keys, values));
   }
 
   static boolean usesTls(Connector connector) {

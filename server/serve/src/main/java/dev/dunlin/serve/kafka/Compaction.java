@@ -3,30 +3,51 @@ package dev.dunlin.serve.kafka;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.connect.Connector;
-import dev.dunlin.serve.kafka.Continuity.Position;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.IsolationLevel;
 
 /**
- * Notices that a source may have missed a delete. A compacted topic forgets a tombstone after a
- * time, which harms a reader that has taken the key's row and then fallen that far behind. All that
+ * Notices that a source may have missed a record that matters. A compacted topic forgets a
+ * tombstone after a time, and any record once its key has a later one, which may have a
+ * placeholder. That harms a reader that has taken the key's row and then fallen behind. All that
  * shows is a gap in the offsets.
  */
 final class Compaction {
   /** The time is saved with the progress, so it moves in steps of this part of the retention. */
   private static final int STEPS = 16;
 
+  /**
+   * What is saved with a partition's progress.
+   *
+   * @param safeUntilMillis no tombstone that is yet to be read is forgotten before this, or 0
+   * @param backlogEnd a placeholder before this offset may follow a record that was not read. If it
+   *     is negative, gaps before its absolute value are from before the source began
+   */
+  record Exposure(long safeUntilMillis, long backlogEnd) {
+    static final Exposure NONE = new Exposure(0, 0);
+  }
+
   private record End(long offset, long seenAtMillis) {}
 
   private final Connector source;
+  private final Topic topic;
   private final OptionalLong retentionMillis;
 
   /** For each partition, an end that the source has yet to reach. */
   private final Map<Integer, End> awaited = new HashMap<>();
 
+  /** The end of each transaction leaves a gap too, so these partitions' gaps prove nothing. */
+  private final Set<Integer> transactional = new HashSet<>();
+
   Compaction(Connector source, Topic topic) {
     this.source = source;
+    this.topic = topic;
     retentionMillis =
         source.format().equals("json") ? OptionalLong.empty() : topic.tombstoneRetentionMillis();
   }
@@ -37,17 +58,35 @@ final class Compaction {
   }
 
   /**
-   * Gives the next {@link LastRecord#safeUntilMillis}, or throws.
+   * Judges the offsets that were just passed, after {@code from}. It throws if they may not be.
    *
-   * @param hasGap whether some offsets that were just passed, after {@code from}, had no record
+   * @param hasGap whether some of them had no record
+   * @param firstPlaceholder the first whose record needs a stored value, or {@link Long#MAX_VALUE}
    */
-  long check(int part, Position from, boolean hasGap) {
+  Exposure check(int part, Position from, boolean hasGap, long firstPlaceholder) {
     if (retentionMillis.isEmpty()) {
-      return 0;
+      return Exposure.NONE;
     }
     long now = System.currentTimeMillis();
-    long saved = from.last() == null ? 0 : from.last().safeUntilMillis();
-    long retention = Math.min(retentionMillis.getAsLong(), Long.MAX_VALUE / 2);
+    long safeUntil = safeUntil(part, from, now);
+    if (hasGap && now > safeUntil) {
+      throw missed(
+          "deletes",
+          "The source was behind for longer than the topic's delete.retention.ms.",
+          part,
+          from);
+    }
+    long backlogEnd = source.format().equals("debezium") ? backlogEnd(part, from, hasGap) : 0;
+    if (firstPlaceholder < backlogEnd) {
+      throw missed(
+          "changes of large values", "A later record has a placeholder for one.", part, from);
+    }
+    return new Exposure(safeUntil, backlogEnd);
+  }
+
+  private long safeUntil(int part, Position from, long now) {
+    long saved = from.exposure().safeUntilMillis();
+    long retention = Math.min(retentionMillis.orElseThrow(), Long.MAX_VALUE / 2);
     // A retention that was raised since brings no tombstone back.
     long safeUntil = saved == 0 ? now + retention : Math.min(saved, now + retention);
     End end = awaited.get(part);
@@ -57,14 +96,38 @@ final class Compaction {
         safeUntil = end.seenAtMillis() + retention;
       }
     }
-    if (hasGap && now > safeUntil) {
-      throw new SqlException(
-              SqlState.VERSION_TOO_OLD,
-              "compaction may have removed deletes that were not read from partition " + part)
-          .withDetail(
-              "The source was behind for longer than the topic's delete.retention.ms. Drop it, empty its table and create it again. To keep rows that may be deleted, use "
-                  + Offsets.rewindStatement(source, part, Long.toString(from.offset())));
-    }
     return safeUntil;
+  }
+
+  private long backlogEnd(int part, Position from, boolean hasGap) {
+    long saved = from.exposure().backlogEnd();
+    if (from.exposure().equals(Exposure.NONE)) {
+      return -end(part);
+    }
+    if (!hasGap || from.offset() < -saved || transactional.contains(part)) {
+      return saved;
+    }
+    if (topic.mayHaveTransactions(part)) {
+      transactional.add(part);
+      return saved;
+    }
+    return end(part);
+  }
+
+  private long end(int part) {
+    return topic
+        .offsets(List.of(part), OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED)
+        .getOrDefault(part, 0L);
+  }
+
+  private SqlException missed(String what, String why, int part, Position from) {
+    return new SqlException(
+            SqlState.VERSION_TOO_OLD,
+            "compaction may have removed %s that were not read from partition %d"
+                .formatted(what, part))
+        .withDetail(
+            "%s Drop the source, empty its table and create it again. To keep rows that may be outdated, use %s"
+                .formatted(
+                    why, Offsets.rewindStatement(source, part, Long.toString(from.offset()))));
   }
 }

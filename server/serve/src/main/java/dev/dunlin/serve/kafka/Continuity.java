@@ -5,14 +5,15 @@ import dev.dunlin.core.SqlState;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that a topic still holds what a source has read of it. Brokers can lose a partition's last
@@ -22,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  * uses its epochs again too, so the last record is also read again and compared.
  */
 final class Continuity {
-
-  /** All of a partition before {@code offset} is taken. */
-  record Position(long offset, @Nullable LastRecord last) {}
 
   private final Shift shift;
   private final Topic topic;
@@ -49,8 +47,13 @@ final class Continuity {
     return reconnections.hasNew();
   }
 
-  /** Gives the positions to read on from, or throws. It leaves the consumer at any offsets. */
-  Map<Integer, Position> check(Map<Integer, Position> positions) {
+  /**
+   * Gives the positions to read on from, or throws. It leaves the consumer at any offsets.
+   *
+   * @param readAgain is given each partition's last record that was taken, if Kafka still has it
+   */
+  Map<Integer, Position> check(
+      Map<Integer, Position> positions, Consumer<ConsumerRecord<byte[], byte[]>> readAgain) {
     reconnections.markSeen();
     Map<Integer, Long> starts = offsets(OffsetSpec.earliest(), IsolationLevel.READ_UNCOMMITTED);
     Map<Integer, Long> ends = offsets(OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
@@ -72,7 +75,10 @@ final class Continuity {
               account.releaseAll();
               return records;
             },
-            record -> LastRecord.of(record, 0));
+            record -> {
+              readAgain.accept(record);
+              return LastRecord.of(record, 0);
+            });
     Map<Integer, Long> skippedTo = Offsets.startsOf(shift.connector);
     Map<Integer, Position> checked = new TreeMap<>();
     positions.forEach((part, at) -> {
@@ -91,7 +97,7 @@ final class Continuity {
       if (offset > end) {
         throw diverged(part, offset, Optional.empty());
       }
-      checked.put(part, new Position(offset, last));
+      checked.put(part, new Position(offset, last, at.exposure()));
     });
     return checked;
   }

@@ -6,6 +6,7 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.serve.json.JsonRow;
 import dev.dunlin.serve.kafka.Decoder.Effect;
+import dev.dunlin.serve.kafka.Decoder.Expected;
 import dev.dunlin.serve.kafka.Decoder.Needs;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -24,6 +25,9 @@ final class DebeziumDecoder {
   /** A change of key is a delete and a create, each with the other's key in a header. */
   private static final String NEW_KEY = "__debezium.newkey";
 
+  private static final long CREATED_KEYS_BYTES = 4 << 20;
+
+  private final Connector source;
   private final Relation.Table table;
   private final RowMaker rows;
   private final JsonRow key;
@@ -34,14 +38,15 @@ final class DebeziumDecoder {
   /** For each partition, the key of its last delete. */
   private final Map<Integer, byte[]> deletedKeys = new HashMap<>();
 
+  private final Map<Integer, DeferredKeys> deferredKeys = new HashMap<>();
+
   private final Map<Integer, Long> snapshotsAllowedThrough;
 
-  /** For each partition, the offset of its last event that no snapshot goes on from. */
-  private final Map<Integer, Long> streamedOffsets;
+  /** For each partition, what its last event says of a snapshot. */
+  private final Map<Integer, SnapshotMark> lastMarks = new HashMap<>();
 
-  DebeziumDecoder(
-      Connector source, Relation.Table table, RowMaker rows, Map<Integer, Long> streamedOffsets) {
-    this.streamedOffsets = streamedOffsets;
+  DebeziumDecoder(Connector source, Relation.Table table, RowMaker rows) {
+    this.source = source;
     this.table = table;
     this.rows = rows;
     key = new JsonRow(table.fields());
@@ -59,8 +64,16 @@ final class DebeziumDecoder {
       return followsDelete ? Effect.NONE : deleteByKey(record);
     }
     JsonRow.Spelling spelling = valueEnvelope.open(record.value(), event::read);
+    SqlException stall = missingColumn();
+    if (stall != null) {
+      return new Effect(null, null, Needs.NONE, stall);
+    }
     if (beginsSnapshot(record)) {
       return Effect.NEW_SNAPSHOT;
+    }
+    deferredKeys(record).enter(event.transaction());
+    if (event.op().equals("c") && record.key() != null) {
+      deferredKeys(record).create(record.key());
     }
     boolean hasOldKey = table.primaryKey().stream().allMatch(event.before::has);
     return switch (event.op()) {
@@ -81,23 +94,64 @@ final class DebeziumDecoder {
     };
   }
 
+  void restart(int partition, boolean followsRecords) {
+    deletedKeys.remove(partition);
+    lastMarks.compute(partition, (_, _) -> followsRecords ? SnapshotMark.NONE : null);
+  }
+
+  /** Takes up what a record says about those that follow it. */
+  void recall(ConsumerRecord<byte[], byte[]> record) {
+    if (record.value() == null) {
+      return;
+    }
+    try {
+      var _ = valueEnvelope.open(record.value(), event::read);
+    } catch (SqlException _) {
+      // It is among the rejects.
+      return;
+    }
+    lastMarks.put(record.partition(), SnapshotMark.of(event));
+    deferredKeys(record).resume(event.transaction());
+    if (event.op().equals("d")) {
+      deletedKeys.put(record.partition(), record.key());
+    }
+  }
+
+  private DeferredKeys deferredKeys(ConsumerRecord<byte[], byte[]> record) {
+    return deferredKeys.computeIfAbsent(
+        record.partition(),
+        _ -> new DeferredKeys(CREATED_KEYS_BYTES / Math.max(1, source.partitions())));
+  }
+
   /**
-   * A snapshot of one row has no mark of its beginning, which then shows only by what came before.
+   * Debezium sends every column that it can, so one that is missing would be NULL in every row. A
+   * column that was added to the table may yet be added in the database.
    */
+  private @Nullable SqlException missingColumn() {
+    if (event.snapshot().isEmpty() || event.after.isEmpty()) {
+      return null;
+    }
+    int firstAdded = table.fields().size() - table.options().fills().size();
+    for (int c : rows.omitted(event.after)) {
+      if (c < firstAdded && rows.hasNoDefault(c)) {
+        return new SqlException(
+                SqlState.UNDEFINED_COLUMN,
+                "Debezium does not send the column \"%s\"".formatted(table.fields().get(c).name()))
+            .withDetail(
+                "It leaves out generated columns, and types that it does not know. Follow the topic with a table that lacks the column. To store NULL instead, use ALTER SOURCE %s SET (partial = 'replace')"
+                    .formatted(source.name()));
+      }
+    }
+    return null;
+  }
+
   private boolean beginsSnapshot(ConsumerRecord<byte[], byte[]> record) {
-    boolean isRead = event.op().equals("r") && !event.snapshot().equals("incremental");
-    boolean followsStream =
-        streamedOffsets.getOrDefault(record.partition(), Long.MAX_VALUE) < record.offset();
-    if (isRead
-        && (followsStream || event.snapshot().startsWith("first"))
+    SnapshotMark mark = SnapshotMark.of(event);
+    if (mark.beginsAfter(lastMarks.get(record.partition()))
         && record.offset() > snapshotsAllowedThrough.getOrDefault(record.partition(), 0L)) {
       return true;
     }
-    if (isRead && !event.snapshot().startsWith("last")) {
-      streamedOffsets.remove(record.partition());
-    } else {
-      streamedOffsets.put(record.partition(), record.offset());
-    }
+    lastMarks.put(record.partition(), mark);
     return false;
   }
 
@@ -125,11 +179,29 @@ final class DebeziumDecoder {
     return new Effect(
         rows.key(event.before, spelling, record),
         null,
-        new Needs(
-            List.of(),
-            List.of(),
-            newKey(record),
-            isKeyInDoubt(record) ? wholeOldRow(spelling) : null));
+        new Needs(List.of(), List.of(), newKey(record), expected(spelling, record)));
+  }
+
+  private @Nullable Expected expected(
+      JsonRow.Spelling spelling, ConsumerRecord<byte[], byte[]> record) {
+    if (isKeyInDoubt(record)) {
+      // Fillers would prove nothing.
+      if (oldColumns().allMatch(c -> isFiller(event.before, c, valueEnvelope))) {
+        throw ReplicaIdentity.keyNotSent();
+      }
+      return new Expected(oldCells(oldColumns(), spelling), true);
+    }
+    // An index's values may look like fillers too. A true delete of this key finds its row.
+    if (table.primaryKey().stream().allMatch(c -> isFiller(event.before, c, valueEnvelope))) {
+      return new Expected(Map.of(), true);
+    }
+    boolean changesKey = record.headers().lastHeader(NEW_KEY) != null;
+    if (record.key() == null || !deferredKeys(record).mayHaveTwin(record.key(), changesKey)) {
+      return null;
+    }
+    Map<Integer, @Nullable Object> cells =
+        oldCells(oldColumns().filter(c -> !isFiller(event.before, c, valueEnvelope)), spelling);
+    return cells.isEmpty() ? null : new Expected(cells, false);
   }
 
   /** A header has no schema, unless Connect is told so. Its values are then as the key's are. */
@@ -164,19 +236,16 @@ final class DebeziumDecoder {
         .anyMatch(name -> keyNames.stream().noneMatch(name::equalsIgnoreCase));
   }
 
-  /** The cells that the stored row has, if the whole row was sent. Fillers would prove nothing. */
-  private Map<Integer, @Nullable Object> wholeOldRow(JsonRow.Spelling spelling) {
-    List<Integer> sent =
-        columns()
-            .filter(c -> event.before.has(c) && !table.primaryKey().contains(c))
-            .filter(c -> !rows.isStamped(c) && !Placeholder.is(event.before.given(c)))
-            .boxed()
-            .toList();
-    if (sent.stream().allMatch(c -> isFiller(event.before, c, valueEnvelope))) {
-      throw ReplicaIdentity.keyNotSent();
-    }
+  /** The columns in which the old row can be compared with the stored one. */
+  private IntStream oldColumns() {
+    return columns()
+        .filter(c -> event.before.has(c) && !table.primaryKey().contains(c))
+        .filter(c -> !rows.isStamped(c) && !Placeholder.is(event.before.given(c)));
+  }
+
+  private Map<Integer, @Nullable Object> oldCells(IntStream columns, JsonRow.Spelling spelling) {
     Map<Integer, @Nullable Object> cells = new HashMap<>();
-    sent.forEach(c -> cells.put(c, event.before.cell(c, spelling)));
+    columns.forEach(c -> cells.put(c, event.before.cell(c, spelling)));
     return cells;
   }
 

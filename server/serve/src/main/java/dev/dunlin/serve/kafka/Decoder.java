@@ -15,13 +15,25 @@ import tools.jackson.core.JsonToken;
 
 /** Says what one record does to a table, by its source's format. A bad record throws its reason. */
 final class Decoder {
-  /** Both rows have all the table's columns. A row that is deleted goes first. */
+  /**
+   * Both rows have all the table's columns. A row that is deleted goes first.
+   *
+   * @param stall why the source may not pass the record
+   */
   @SuppressWarnings("ArrayRecordComponent") // They are handed on, and never compared.
   record Effect(
-      @Nullable Object @Nullable [] deleted, @Nullable Object @Nullable [] stored, Needs needs) {
+      @Nullable Object @Nullable [] deleted,
+      @Nullable Object @Nullable [] stored,
+      Needs needs,
+      @Nullable SqlException stall) {
     static final Effect NONE = new Effect(null, null, Needs.NONE);
     static final Effect TRUNCATE = new Effect(null, null, Needs.NONE);
     static final Effect NEW_SNAPSHOT = new Effect(null, null, Needs.NONE);
+
+    Effect(
+        @Nullable Object @Nullable [] deleted, @Nullable Object @Nullable [] stored, Needs needs) {
+      this(deleted, stored, needs, null);
+    }
 
     @SuppressWarnings("ReferenceEquality") // It has the components of NONE.
     boolean truncates() {
@@ -31,7 +43,7 @@ final class Decoder {
     /** Whether the reader must first save all that came before the record. */
     @SuppressWarnings("ReferenceEquality")
     boolean stops() {
-      return this == TRUNCATE || this == NEW_SNAPSHOT;
+      return this == TRUNCATE || this == NEW_SNAPSHOT || stall != null;
     }
 
     boolean needsStoredRow() {
@@ -48,15 +60,36 @@ final class Decoder {
    * @param unsent the columns that keep their stored values
    * @param omitted the columns that have their defaults only because the record leaves them out
    * @param movesTo the key that the deleted row is about to get
-   * @param expected cells that the deleted row must have, by column
    */
   @SuppressWarnings("ArrayRecordComponent")
   record Needs(
       List<Integer> unsent,
       List<Integer> omitted,
       @Nullable Object @Nullable [] movesTo,
-      @Nullable Map<Integer, @Nullable Object> expected) {
+      @Nullable Expected expected) {
     static final Needs NONE = new Needs(List.of(), List.of(), null, null);
+  }
+
+  /**
+   * Cells that the deleted row must have, by column, or the delete is rejected.
+   *
+   * @param isKeyInDoubt see {@link ReplicaIdentity}. Otherwise see {@link DeferredKeys}
+   */
+  record Expected(Map<Integer, @Nullable Object> cells, boolean isKeyInDoubt) {
+    boolean fits(@Nullable Object @Nullable [] row) {
+      return row == null
+          ? !isKeyInDoubt
+          : cells.entrySet().stream()
+              .allMatch(cell -> Objects.equals(row[cell.getKey()], cell.getValue()));
+    }
+
+    SqlException misfit() {
+      return isKeyInDoubt
+          ? ReplicaIdentity.keyNotSent()
+          : new SqlException(
+                  SqlState.UNIQUE_VIOLATION, "the deleted row is not the one that has its key now")
+              .withDetail("That one stays. The database's key is deferrable.");
+    }
   }
 
   final RowMaker rows;
@@ -68,14 +101,14 @@ final class Decoder {
   private final JsonRow.Spelling plain;
   private final DebeziumDecoder events;
 
-  Decoder(Connector source, Relation.Table table, Map<Integer, Long> streamedOffsets) {
+  Decoder(Connector source, Relation.Table table) {
     this.table = table;
     format = source.format();
     rows = new RowMaker(source, table);
     value = new JsonRow(table.fields());
     key = new JsonRow(table.fields());
     plain = ConnectValues.ofPlainJson(source);
-    events = new DebeziumDecoder(source, table, rows, streamedOffsets);
+    events = new DebeziumDecoder(source, table, rows);
   }
 
   static byte[] requireKey(ConsumerRecord<byte[], byte[]> record) {
@@ -90,6 +123,18 @@ final class Decoder {
     Effect effect = format.equals("debezium") ? events.decode(record) : decodeRow(record);
     rows.pass(record);
     return effect;
+  }
+
+  /** A partition is read again from an earlier place, which {@link #recall} may say more of. */
+  void restart(int partition, boolean followsRecords) {
+    events.restart(partition, followsRecords);
+  }
+
+  /** Reading goes on after this record, which has been taken. */
+  void recall(ConsumerRecord<byte[], byte[]> record) {
+    if (format.equals("debezium")) {
+      events.recall(record);
+    }
   }
 
   private Effect decodeRow(ConsumerRecord<byte[], byte[]> record) {

@@ -17,8 +17,8 @@ import org.apache.kafka.common.security.ssl.DefaultSslEngineFactory;
 
 /**
  * Checks that the brokers' addresses speak Kafka's protocol, before a client is let near them. That
- * client takes any four bytes for a length and allocates as much. So the answer of a web server, or
- * of a port that wants TLS, would run the node out of memory.
+ * client would only time out on a web server or on a port that wants TLS, and it may connect before
+ * it has its {@link AnswerLimit}.
  */
 final class Knock {
   /**

@@ -8,11 +8,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  *
  * @param leaderEpoch -1 if the brokers do not say
  * @param nextStampMicros see {@link RecordStamps}
- * @param safeUntilMillis no tombstone that is yet to be read is forgotten before this, or 0. See
- *     {@link Compaction}
  */
-record LastRecord(
-    long offset, int leaderEpoch, long checksum, long nextStampMicros, long safeUntilMillis) {
+record LastRecord(long offset, int leaderEpoch, long checksum, long nextStampMicros) {
   static LastRecord of(ConsumerRecord<byte[], byte[]> record, long nextStampMicros) {
     CRC32C sum = new CRC32C();
     for (byte[] part : new byte[][] {record.key(), record.value()}) {
@@ -24,17 +21,12 @@ record LastRecord(
         record.offset(),
         record.leaderEpoch().orElse(-1),
         record.timestamp() << Integer.SIZE | sum.getValue(),
-        nextStampMicros,
-        0);
+        nextStampMicros);
   }
 
   boolean isOf(LastRecord record) {
     return offset == record.offset
         && leaderEpoch == record.leaderEpoch
         && checksum == record.checksum;
-  }
-
-  LastRecord safeUntil(long millis) {
-    return new LastRecord(offset, leaderEpoch, checksum, nextStampMicros, millis);
   }
 }

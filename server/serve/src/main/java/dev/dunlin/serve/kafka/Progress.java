@@ -31,6 +31,7 @@ public record Progress(
     long rewinds,
     long position,
     @Nullable LastRecord last,
+    Compaction.Exposure exposure,
     @Nullable Long lag,
     @Nullable Long node,
     boolean stalled,
@@ -48,7 +49,19 @@ public record Progress(
   }
 
   static Progress none(int connector, int part, long rewinds) {
-    return new Progress(connector, part, rewinds, 0, null, null, null, false, null, null, null);
+    return new Progress(
+        connector,
+        part,
+        rewinds,
+        0,
+        null,
+        Compaction.Exposure.NONE,
+        null,
+        null,
+        false,
+        null,
+        null,
+        null);
   }
 
   public static CompletableFuture<List<Progress>> readAll(Database database) {
@@ -81,7 +94,8 @@ public record Progress(
           last == null ? null : (Object) (long) last.leaderEpoch(),
           last == null ? null : (Object) last.checksum(),
           last == null ? null : (Object) last.nextStampMicros(),
-          last == null ? null : (Object) last.safeUntilMillis());
+          each.exposure.safeUntilMillis(),
+          each.exposure.backlogEnd());
     }
     return database.write(
         new Database.Write(Optional.empty(), TABLE, new Mutation.Put(rows.build()), false));
@@ -91,13 +105,14 @@ public record Progress(
     return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
   }
 
-  Progress at(long newPosition, @Nullable LastRecord newLast, long newLag) {
+  Progress at(Position reached, long newLag) {
     return new Progress(
         connector,
         part,
         rewinds,
-        newPosition,
-        newLast,
+        reached.offset(),
+        reached.last(),
+        reached.exposure(),
         newLag,
         node,
         false,
@@ -113,6 +128,7 @@ public record Progress(
         rewinds,
         position,
         last,
+        exposure,
         newLag,
         node,
         true,
@@ -128,6 +144,7 @@ public record Progress(
         rewinds,
         position,
         last,
+        exposure,
         lag,
         reporter,
         stalled,
@@ -148,8 +165,10 @@ public record Progress(
                 number(cells.get(9)),
                 (int) number(cells.get(10)),
                 number(cells.get(11)),
-                number(cells.get(12)),
-                number(cells.get(13))),
+                number(cells.get(12))),
+        cells.get(14) == null
+            ? Compaction.Exposure.NONE
+            : new Compaction.Exposure(number(cells.get(13)), number(cells.get(14))),
         (Long) cells.get(3),
         (Long) cells.get(4),
         number(cells.get(5)) != 0,

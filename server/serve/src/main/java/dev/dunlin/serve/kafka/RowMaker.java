@@ -14,6 +14,7 @@ import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.serve.json.JsonRow;
 import dev.dunlin.serve.session.RowDefaults;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class RowMaker {
   final RecordStamps stamps;
   final boolean stampsAreRevisions;
+  final boolean computesRevisions;
 
   private final Relation.Table table;
   private final OptionalInt timestampColumn;
@@ -31,6 +33,7 @@ final class RowMaker {
   private final int eventColumn;
   private final @Nullable LocalEventTime eventTime;
   private List<@Nullable Object> defaults = List.of();
+  private Instant renewedAt = Instant.EPOCH;
 
   RowMaker(Connector source, Relation.Table table) {
     this.table = table;
@@ -39,17 +42,26 @@ final class RowMaker {
     timestampColumn = ConnectorTables.timestampColumn(source, table);
     stampsAreRevisions =
         timestampColumn.isPresent() && timestampColumn.equals(table.options().revision());
+    computesRevisions =
+        table.options().revision().stream()
+            .anyMatch(c -> !(table.defaults().get(c) instanceof Expr.Literal));
     replacesWholeRows = table.key().isEmpty() || Omissions.of(source) == Omissions.REPLACE;
     stamps = new RecordStamps(source.format().equals("debezium"));
   }
 
-  /** Works out {@code now()} for the records that follow. */
+  /** Works out {@code now()} for the records that follow. It is later each time. */
   void renewDefaults(Instant now) {
-    defaults = RowDefaults.forRepeatable(table, now);
+    Instant next = renewedAt.plus(1, ChronoUnit.MICROS);
+    renewedAt = now.isAfter(next) ? now : next;
+    defaults = RowDefaults.forRepeatable(table, renewedAt);
   }
 
   boolean isStamped(int column) {
     return timestampColumn.orElse(-1) == column;
+  }
+
+  boolean hasNoDefault(int column) {
+    return defaults.get(column) == null;
   }
 
   /** The columns {@code unsent} are left to the caller. */

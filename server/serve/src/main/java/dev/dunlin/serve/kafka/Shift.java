@@ -9,7 +9,6 @@ import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.connect.Connector;
 import java.lang.System.Logger.Level;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -40,8 +39,8 @@ final class Shift {
   final SourceBudget budget;
   final SinkBudget sinkBudget;
 
-  /** For {@link DebeziumDecoder}. A stall ends the reader, and the next must stall there too. */
-  final Map<Integer, Long> streamedOffsets = new HashMap<>();
+  /** For {@link SinkWriter}, whose next try must know of it. */
+  final OversizedRecord oversized = new OversizedRecord();
 
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
   private final Map<Integer, Progress> progress = new TreeMap<>();
@@ -133,9 +132,27 @@ final class Shift {
     return requireNonNull(progress.get(part)).last();
   }
 
+  Compaction.Exposure exposure(int part) {
+    return requireNonNull(progress.get(part)).exposure();
+  }
+
+  /** Saves where the readers of some new parts begin. */
+  void introduce(List<Integer> newParts, long safeUntilMillis) {
+    Position start = new Position(0, null, new Compaction.Exposure(safeUntilMillis, 0));
+    Map<Integer, Progress> saved = saved();
+    List<Progress> rows =
+        newParts.stream()
+            .filter(part -> !saved.containsKey(part))
+            .map(part -> Progress.none(connector.id(), part).at(start, 0))
+            .toList();
+    if (!rows.isEmpty()) {
+      await(Progress.write(database, rows, 1));
+    }
+  }
+
   /** A part is working, and has come this far. */
-  void reached(int part, long position, @Nullable LastRecord last, long lag) {
-    progress.put(part, requireNonNull(progress.get(part)).at(position, last, lag));
+  void reached(int part, Position position, long lag) {
+    progress.put(part, requireNonNull(progress.get(part)).at(position, lag));
     pauseMillis = 0;
     if (!trouble.isEmpty()) {
       LOG.log(Level.INFO, connector + " is running again");

@@ -145,7 +145,8 @@ final class SinkWriter {
     settings.put("send.buffer.bytes", -1);
     settings.put("buffer.memory", (long) SinkBudget.BUFFER_BYTES);
     settings.put("max.request.size", SinkBudget.BUFFER_BYTES);
-    return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+    return AnswerLimit.on(
+        new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer()));
   }
 
   private void resume() {
@@ -171,7 +172,7 @@ final class SinkWriter {
     var _ =
         shift.read(new Query(relation.scan(), relation.fields(), List.of(), 0, 1).keepingErrors());
     try (TopicKeys old = new TopicKeys(shift)) {
-      old.read(topic, consumer, shape.partitions());
+      old.read(topic, shape.partitions());
       old.incomplete().addAll(lost);
       int preferred =
           bookmark.partitionCount() > 0 ? bookmark.partitionCount() : shift.connector.partitions();
@@ -193,6 +194,9 @@ final class SinkWriter {
         shift.database.subscribe(relation, OptionalLong.of(version), false, 0)) {
       Changes changes;
       try {
+        if (shift.oversized.isOutdated(version, shift, relation)) {
+          return false;
+        }
         changes = shift.await(subscription.next());
       } catch (SqlException error) {
         // The changes may hold a suspension that is over, or a version too large to fetch.
@@ -282,7 +286,10 @@ final class SinkWriter {
   }
 
   private void send(ProducerRecord<byte[], byte[]> record, Changes of) {
-    Future<?> sent = producer.send(record, tail.onWritten(of.version()));
+    Future<?> sent =
+        producer.send(
+            record,
+            shift.oversized.onRefusal(of.version(), record.key(), tail.onWritten(of.version())));
     // A send that fails at once has waited for room, and so would each one after it.
     if (sent.isDone()) {
       Outcomes.of(sent);
@@ -315,9 +322,9 @@ final class SinkWriter {
     isOpen = false;
     committedAtMillis = Shift.nowMillis();
     if (hadRecords) {
-      shift.reached(0, version, null, shift.versionsSince(version));
+      shift.reached(0, Position.of(version), shift.versionsSince(version));
     } else {
-      shift.reached(0, shift.position(0), null, 0);
+      shift.reached(0, Position.of(shift.position(0)), 0);
     }
     return topic.shape().id().equals(shape.id());
   }

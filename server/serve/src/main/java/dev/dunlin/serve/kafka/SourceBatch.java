@@ -41,7 +41,9 @@ final class SourceBatch {
 
   /** A record that {@link Decoder.Effect#stops} is left to the caller. */
   Decoder.Effect add(ConsumerRecord<byte[], byte[]> record) {
-    if (events.isEmpty()) {
+    // A row would lose to a tombstone with the same now() for a revision.
+    if (events.isEmpty()
+        || (decoder.rows.computesRevisions && events.getLast().effect().deleted() != null)) {
       decoder.rows.renewDefaults(clock.instant());
     }
     try {

@@ -8,13 +8,13 @@ import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorChange;
 import dev.dunlin.plan.connect.Option;
-import dev.dunlin.serve.kafka.Continuity.Position;
 import dev.dunlin.serve.session.Clocks;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -63,13 +63,16 @@ final class SourceReader {
     this.account = account;
     source = shift.connector;
     writes = new SourceWrites(shift);
-    decoder = new Decoder(source, writes.table(), shift.streamedOffsets);
+    decoder = new Decoder(source, writes.table());
     Map<Integer, Long> starts = Offsets.startsOf(source);
     consumer.assign(shift.parts.stream().map(topic::partition).toList());
     for (int part : shift.parts) {
       long start = starts.getOrDefault(part, 0L);
       // A skip keeps the last record, or it would hide that the brokers have lost that one.
-      sent.put(part, new Position(Math.max(start, shift.position(part)), shift.lastRecord(part)));
+      sent.put(
+          part,
+          new Position(
+              Math.max(start, shift.position(part)), shift.lastRecord(part), shift.exposure(part)));
     }
     seek();
     newPartitions = new NewPartitions(shift, topic, consumer, writes.table());
@@ -151,7 +154,8 @@ final class SourceReader {
     }
     account.releaseAll();
     partitionCount = topic.shape().partitions();
-    sent = continuity.check(sent);
+    sent.forEach((part, at) -> decoder.restart(part, at.last() != null));
+    sent = continuity.check(sent, decoder::recall);
     seek();
   }
 
@@ -164,12 +168,13 @@ final class SourceReader {
 
   private Position advance(int part, long offset, Taken taken) {
     Position from = requireNonNull(sent.get(part));
-    long safeUntil = compaction.check(part, from, offset - from.offset() > taken.count);
+    Compaction.Exposure exposure =
+        compaction.check(part, from, offset - from.offset() > taken.count, taken.firstPlaceholder);
     LastRecord last =
         taken.last == null
             ? from.last()
             : LastRecord.of(taken.last, decoder.rows.stamps.next(part));
-    return new Position(offset, last == null ? null : last.safeUntil(safeUntil));
+    return new Position(offset, last, exposure);
   }
 
   /** Stops before a record that concerns the whole table, and gives it. */
@@ -187,7 +192,7 @@ final class SourceReader {
           putBack(records, taken);
           return Optional.of(new Stop(record, effect));
         }
-        taken.computeIfAbsent(record.partition(), _ -> new Taken()).add(record);
+        taken.computeIfAbsent(record.partition(), _ -> new Taken()).add(record, effect);
       }
       if (records.isEmpty()
           && !writes.isBusy()
@@ -215,8 +220,7 @@ final class SourceReader {
   private void settle() {
     writes.finish();
     sent.forEach((part, at) ->
-        shift.reached(
-            part, at.offset(), at.last(), Math.max(0, ends.getOrDefault(part, 0L) - at.offset())));
+        shift.reached(part, at, Math.max(0, ends.getOrDefault(part, 0L) - at.offset())));
     shift.report();
   }
 
@@ -224,7 +228,7 @@ final class SourceReader {
   private void truncate(ConsumerRecord<byte[], byte[]> record) {
     writes.truncate(record);
     Taken taken = new Taken();
-    taken.add(record);
+    taken.add(record, Decoder.Effect.TRUNCATE);
     sent.put(record.partition(), advance(record.partition(), record.offset() + 1, taken));
     settle();
     shift.reportNow();
@@ -233,6 +237,9 @@ final class SourceReader {
 
   /** Only a truncate may, and only if it means all the table's rows. */
   private void checkMayPass(Stop stop) {
+    if (stop.effect().stall() != null) {
+      throw stop.effect().stall();
+    }
     ConsumerRecord<byte[], byte[]> record = stop.record();
     Optional<String> obstacle = writes.whyNotEmptied(partitionCount);
     String skip =
@@ -261,7 +268,8 @@ final class SourceReader {
                           "Do not empty the table. "
                               + why
                               + " Delete only the rows that the database no longer has")
-                      .orElse("Empty the table")
+                      .orElse(
+                          "If the snapshot is of all its rows, empty the table. If not, delete those that the database no longer has")
                   + ", and go on with "
                   + skip);
     }
@@ -272,6 +280,13 @@ final class SourceReader {
     lookAtMillis = Shift.nowMillis() + LOOK_MILLIS;
     partitionCount = topic.shape().partitions();
     if (partitionCount > source.partitions()) {
+      // They are newer than this reader's last look, and so are their tombstones.
+      shift.introduce(
+          IntStream.range(source.partitions(), partitionCount).boxed().toList(),
+          shift.parts.stream()
+              .mapToLong(part -> shift.exposure(part).safeUntilMillis())
+              .min()
+              .orElse(0));
       shift.await(
           shift.database.define(
               new Definition.ChangeConnector(
@@ -303,9 +318,13 @@ final class SourceReader {
   /** A batch's records of one partition. */
   private static final class Taken {
     long count;
+    long firstPlaceholder = Long.MAX_VALUE;
     @Nullable ConsumerRecord<byte[], byte[]> last;
 
-    void add(ConsumerRecord<byte[], byte[]> record) {
+    void add(ConsumerRecord<byte[], byte[]> record, Decoder.Effect effect) {
+      if (!effect.needs().unsent().isEmpty()) {
+        firstPlaceholder = Math.min(firstPlaceholder, record.offset());
+      }
       count++;
       last = record;
     }

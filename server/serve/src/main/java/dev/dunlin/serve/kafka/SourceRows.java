@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +39,11 @@ final class SourceRows {
   private final BatchBuilder rejects;
   private final List<ConsumerRecord<byte[], byte[]>> recordOfRow = new ArrayList<>();
   private final Map<Integer, Long> rewinds;
+  private final Consumer<ConsumerRecord<byte[], byte[]>> onReject;
 
-  SourceRows(Connector source, Relation.Table table) {
+  SourceRows(
+      Connector source, Relation.Table table, Consumer<ConsumerRecord<byte[], byte[]>> onReject) {
+    this.onReject = onReject;
     this.source = source;
     this.table = table;
     rewinds = Offsets.rewindsOf(source);
@@ -95,6 +99,7 @@ final class SourceRows {
   }
 
   void reject(ConsumerRecord<byte[], byte[]> record, SqlException error) {
+    onReject.accept(record);
     // After a rewind, an offset is another record's.
     long rewind = rewinds.getOrDefault(record.partition(), 0L);
     rejects.add(
@@ -109,7 +114,7 @@ final class SourceRows {
         quote(record.value()));
   }
 
-  private static @Nullable String quote(byte @Nullable [] data) {
+  static @Nullable String quote(byte @Nullable [] data) {
     return data == null
         ? null
         : Outcomes.storable(

@@ -1,22 +1,31 @@
 package dev.dunlin.serve.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
+import dev.dunlin.core.Field;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Query;
+import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.connect.Connector;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
@@ -64,7 +73,9 @@ final class SourceWrites {
    */
   void start(SourceBatch batch, boolean hasOnePartition, boolean winsTies) {
     int source = shift.connector.id();
-    Waves waves = new Waves(shift.connector, table, batch, hasOnePartition, lookup);
+    RejectedValues rejected =
+        new RejectedValues(shift.connector, table, batch.events(), this::rejectsOf);
+    Waves waves = new Waves(shift.connector, table, batch, hasOnePartition, lookup, rejected);
     while (waves.hasNext()) {
       finish();
       Waves.Wave wave = waves.next(shift.database.clockMicros());
@@ -152,6 +163,25 @@ final class SourceWrites {
     return table.options().revision().isPresent()
         ? Optional.of("The table has a revision column, so its tombstones could beat later rows.")
         : Optional.empty();
+  }
+
+  private List<RejectedValues.Reject> rejectsOf(List<String> keys) {
+    Relation.Table rejects = find(shift.connector.rejects());
+    List<String> names = rejects.fields().stream().map(Field::name).toList();
+    int key = names.indexOf("key");
+    List<Expr> keyAndChoices = new ArrayList<>(List.of(new Expr.Input(key, Type.TEXT)));
+    keys.forEach(text -> keyAndChoices.add(new Expr.Literal(Type.TEXT, text)));
+    Rel ofKeys = new Rel.Filter(rejects.scan(), new Expr.Call(Ops.IN, keyAndChoices, Type.BOOLEAN));
+    Batch rows =
+        shift.read(new Query(ofKeys, rejects.fields(), List.of(), 0, RejectedValues.ROWS_MAX));
+    return IntStream.range(0, rows.size())
+        .mapToObj(rows::row)
+        .map(row ->
+            new RejectedValues.Reject(
+                (String) requireNonNull(row.get(key)),
+                (Long) requireNonNull(row.get(names.indexOf("kafka_offset"))),
+                (String) row.get(names.indexOf("value"))))
+        .toList();
   }
 
   private void send(Relation.Table to, Mutation mutation) {

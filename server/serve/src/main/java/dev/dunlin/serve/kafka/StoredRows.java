@@ -95,7 +95,7 @@ final class StoredRows {
     @Nullable Object[] deleted = effect.deleted();
     @Nullable Object[] stored = effect.stored();
     if (!isAsExpected(effect)) {
-      throw ReplicaIdentity.keyNotSent();
+      throw requireNonNull(effect.needs().expected()).misfit();
     }
     if (stored != null) {
       fill(stored, effect.needs().unsent());
@@ -110,15 +110,8 @@ final class StoredRows {
   }
 
   private boolean isAsExpected(Decoder.Effect effect) {
-    Map<Integer, @Nullable Object> expected = effect.needs().expected();
-    return expected == null || matches(row(effect.deleted()), expected);
-  }
-
-  private static boolean matches(
-      @Nullable Object @Nullable [] row, Map<Integer, @Nullable Object> expected) {
-    return row != null
-        && expected.entrySet().stream()
-            .allMatch(cell -> Objects.equals(row[cell.getKey()], cell.getValue()));
+    Decoder.Expected expected = effect.needs().expected();
+    return expected == null || expected.fits(row(effect.deleted()));
   }
 
   private boolean loses(@Nullable Object[] row) {

@@ -29,6 +29,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 
 /** What the brokers say of a connector's topic. Each call asks them, and fails if they are down. */
 final class Topic implements AutoCloseable {
@@ -44,7 +45,7 @@ final class Topic implements AutoCloseable {
     Knock.check(connector);
     Map<String, Object> settings = ClientSettings.of(connector);
     settings.put("default.api.timeout.ms", ClientSettings.PATIENCE_MILLIS);
-    admin = Admin.create(settings);
+    admin = AnswerLimit.on(Admin.create(settings));
   }
 
   /** Throws if the topic is gone, or is another than the one whose offsets the connector has. */
@@ -84,6 +85,21 @@ final class Topic implements AutoCloseable {
           : OptionalLong.empty();
     } catch (AuthorizationException _) {
       return OptionalLong.empty();
+    }
+  }
+
+  /** Whether a producer has lately ended a transaction there, or this user may not know. */
+  boolean mayHaveTransactions(int number) {
+    try {
+      return Outcomes.of(
+              admin
+                  .describeProducers(List.of(partition(number)))
+                  .partitionResult(partition(number)))
+          .activeProducers()
+          .stream()
+          .anyMatch(producer -> producer.coordinatorEpoch().isPresent());
+    } catch (AuthorizationException | UnsupportedVersionException _) {
+      return true;
     }
   }
 

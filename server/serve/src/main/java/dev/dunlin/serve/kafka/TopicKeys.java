@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -15,7 +16,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 
 /** The keys that a sink has left in its topic with a value, for a snapshot to be compared with. */
 final class TopicKeys implements AutoCloseable {
-  private static final int KEY_OVERHEAD_BYTES = 100;
+  static final int KEY_OVERHEAD_BYTES = 100;
 
   private record Key(int partition, Bytes bytes) {}
 
@@ -26,37 +27,72 @@ final class TopicKeys implements AutoCloseable {
   /** The counts of partitions that would put each record of the topic where it is. */
   private final BitSet fittingCounts = new BitSet();
 
+  private long committedVersion;
   private long heldBytes;
 
   TopicKeys(Shift shift) {
     this.shift = shift;
   }
 
-  /** Reads the whole topic. */
-  void read(Topic topic, KafkaConsumer<byte[], byte[]> consumer, int partitionCount) {
+  /**
+   * Reads the whole topic, and then again for the records of transactions that failed. A consumer
+   * may have those too, and no later record has repeated the ones past the last committed version.
+   */
+  void read(Topic topic, int partitionCount) {
     Map<Integer, Long> starts = topic.starts(partitionCount);
-    Map<Integer, Long> ends = topic.ends(partitionCount);
     starts.entrySet().stream()
         .filter(start -> start.getValue() > 0)
         .forEach(start -> incomplete.add(start.getKey()));
     fittingCounts.set(1, partitionCount + 1);
-    consumer.assign(starts.keySet().stream().map(topic::partition).toList());
-    starts.forEach((partition, start) -> consumer.seek(topic.partition(partition), start));
-    while (ends.entrySet().stream()
-        .anyMatch(end -> consumer.position(topic.partition(end.getKey())) < end.getValue())) {
-      shift.checkRunning();
-      ConsumerRecords<byte[], byte[]> records = consumer.poll(Duration.ofMillis(200));
-      if (records.isEmpty()) {
-        // Throws if the brokers are down.
-        var _ = topic.shape();
-      }
-      for (ConsumerRecord<byte[], byte[]> record : records) {
-        if (SinkRecords.isOfRow(record, shift.connector)) {
+    scan(
+        topic,
+        partitionCount,
+        "read_committed",
+        record -> {
+          committedVersion = Math.max(committedVersion, versionOf(record));
           take(record);
+        });
+    scan(
+        topic,
+        partitionCount,
+        "read_uncommitted",
+        record -> {
+          if (record.value() != null && versionOf(record) > committedVersion) {
+            take(record);
+          }
+        });
+  }
+
+  private void scan(
+      Topic topic,
+      int partitionCount,
+      String isolation,
+      Consumer<ConsumerRecord<byte[], byte[]>> taker) {
+    Map<Integer, Long> starts = topic.starts(partitionCount);
+    Map<Integer, Long> ends = topic.ends(partitionCount);
+    try (KafkaConsumer<byte[], byte[]> consumer =
+        ClientSettings.consumer(shift.connector, Map.of("isolation.level", isolation))) {
+      consumer.assign(starts.keySet().stream().map(topic::partition).toList());
+      starts.forEach((partition, start) -> consumer.seek(topic.partition(partition), start));
+      while (ends.entrySet().stream()
+          .anyMatch(end -> consumer.position(topic.partition(end.getKey())) < end.getValue())) {
+        shift.checkRunning();
+        ConsumerRecords<byte[], byte[]> records = consumer.poll(Duration.ofMillis(200));
+        if (records.isEmpty()) {
+          // Throws if the brokers are down.
+          var _ = topic.shape();
+        }
+        for (ConsumerRecord<byte[], byte[]> record : records) {
+          if (SinkRecords.isOfRow(record, shift.connector)) {
+            taker.accept(record);
+          }
         }
       }
     }
-    consumer.unsubscribe();
+  }
+
+  private long versionOf(ConsumerRecord<byte[], byte[]> record) {
+    return SinkRecords.versionOf(record, shift.connector).orElse(0);
   }
 
   /** The partitions that have lost records, whose keys a consumer may still hold. */

@@ -37,6 +37,7 @@ final class Waves {
   private final Relation.Table table;
   private final List<SourceBatch.Event> events;
   private final StoredRows.Lookup lookup;
+  private final RejectedValues rejected;
   private final boolean needsStoredRows;
 
   /** With several partitions, nothing orders the old key's events with the new key's. */
@@ -49,7 +50,9 @@ final class Waves {
       Relation.Table table,
       SourceBatch batch,
       boolean hasOnePartition,
-      StoredRows.Lookup lookup) {
+      StoredRows.Lookup lookup,
+      RejectedValues rejected) {
+    this.rejected = rejected;
     this.source = source;
     this.table = table;
     this.hasOnePartition = hasOnePartition;
@@ -63,8 +66,8 @@ final class Waves {
   }
 
   Wave next(long clockMicros) {
-    SourceRows ahead = new SourceRows(source, table);
-    SourceRows rows = new SourceRows(source, table);
+    SourceRows ahead = new SourceRows(source, table, _ -> {});
+    SourceRows rows = new SourceRows(source, table, rejected::add);
     if (needsStoredRows) {
       takeWithStoredRows(ahead, rows, new StoredRows(table));
     } else {
@@ -113,7 +116,9 @@ final class Waves {
     ConsumerRecord<byte[], byte[]> record = events.get(next).record();
     @Nullable Object[] to = requireNonNull(effect.needs().movesTo());
     boolean hasCreate = effect.stored() == null && createAfter(next).isPresent();
-    boolean isCopied = stored.copy(effect, ConnectorTables.timestampColumn(source, table));
+    boolean isCopied =
+        !rejected.hasAny(record)
+            && stored.copy(effect, ConnectorTables.timestampColumn(source, table));
     take(rows, stored);
     if (hasCreate) {
       take(rows, stored);
@@ -126,6 +131,7 @@ final class Waves {
   private void take(SourceRows rows, StoredRows stored) {
     SourceBatch.Event event = events.get(next++);
     try {
+      rejected.check(event.record(), event.effect().needs().unsent());
       stored.apply(event.effect());
       add(event, rows);
     } catch (SqlException error) {

@@ -115,10 +115,15 @@ class WavesTest {
   }
 
   private Waves waves(int from, int to, int eventsInRead) {
-    SourceBatch batch =
-        new SourceBatch(new Decoder(SOURCE, TABLE, new TreeMap<>()), InstantSource.system());
+    SourceBatch batch = new SourceBatch(new Decoder(SOURCE, TABLE), InstantSource.system());
     topic.subList(from, to).forEach(batch::add);
-    return new Waves(SOURCE, TABLE, batch, true, keys -> find(keys, eventsInRead));
+    return new Waves(
+        SOURCE,
+        TABLE,
+        batch,
+        true,
+        keys -> find(keys, eventsInRead),
+        new RejectedValues(SOURCE, TABLE, batch.events(), _ -> List.of()));
   }
 
   private StoredRows.Found find(IntFunction<Collection<List<Object>>> keysOfEvents, int events) {

@@ -22,7 +22,7 @@ public final class ConnectorTables {
   /**
    * How far each part of each connector has come. Every catalog has it by id, and none by name. The
    * position is its revision column, so a reader that was left behind cannot move it back. The last
-   * five columns count as added, since stored rows may lack them.
+   * six columns count as added, since stored rows may lack them.
    */
   public static final Relation.Table PROGRESS =
       table(
@@ -41,12 +41,13 @@ public final class ConnectorTables {
               new Field("last_leader_epoch", Type.BIGINT, true),
               new Field("last_checksum", Type.BIGINT, true),
               new Field("next_stamp", Type.BIGINT, true),
-              new Field("safe_until", Type.BIGINT, true))
+              new Field("safe_until", Type.BIGINT, true),
+              new Field("backlog_end", Type.BIGINT, true))
           .with(
               new TableOptions(
                   OptionalInt.of(2),
                   Optional.empty(),
-                  Collections.nCopies(5, new Expr.Literal(Type.BIGINT, null)),
+                  Collections.nCopies(6, new Expr.Literal(Type.BIGINT, null)),
                   List.of()))
           .withId(new RelationId(Integer.MAX_VALUE));
 

@@ -11,3 +11,4 @@ CREATE TABLE by_index (id int PRIMARY KEY, code text, n int);
 CREATE TABLE by_row (id int PRIMARY KEY, code text, n int);
 CREATE TABLE long_keys (price numeric(8, 2), day date, at timestamp, n int, words text, PRIMARY KEY (price, day, at));
 CREATE TABLE wide_arrays (id int PRIMARY KEY, n int, floats jsonb);
+CREATE TABLE deferred (id int PRIMARY KEY, code text);

@@ -53,3 +53,7 @@ INSERT INTO long_keys SELECT id + 0.5, '2026-03-04', '2026-03-04 10:00:00.5', id
 
 CREATE TABLE wide_arrays (id int PRIMARY KEY, n int, floats float8[]);
 INSERT INTO wide_arrays SELECT 1, 0, array_agg(random()) FROM generate_series(1, 2000);
+
+CREATE TABLE deferred (id int PRIMARY KEY DEFERRABLE INITIALLY DEFERRED, code text);
+ALTER TABLE deferred REPLICA IDENTITY FULL;
+INSERT INTO deferred VALUES (1, 'a'), (2, 'b'), (3, 'c'), (10, 'old');

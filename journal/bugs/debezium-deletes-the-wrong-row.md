@@ -1,0 +1,15 @@
+# A Debezium delete took the wrong row, or none
+
+Found by an independent tester (a model) of the connectors.
+
+**How it showed.** Under a deferrable key, `UPDATE t SET id = id + 1` left one of three rows. Under `REPLICA IDENTITY USING INDEX`, a delete whose index values were defaults or zeros took row 0, or no row. Neither had a reject.
+
+**Cause.** A deferrable key lets a transaction create the new row 2 before it deletes the old one, and the delete was applied by key. Under an index's identity PostgreSQL does not send the key, and such an event has the same bytes as a true delete of key 0.
+
+**Fix.** `DeferredKeys` knows the keys that the open transaction has created. A delete of one is compared with the stored row, and is a reject if it differs, so the newer row stays. A delete of a key that is all fillers is a reject if it finds no row. The example has Debezium set `REPLICA IDENTITY FULL`, which is the only way to get the key.
+
+**Test.** `RealDebeziumTest`, with the tables `deferred` and `by_index`.
+
+**Cost and what else was tried.** A read of the stored row for such deletes, and more WAL in the database. Comparing every delete was weighed and dropped: after `ADD COLUMN ... DEFAULT` in the database, stored rows differ from it, and their deletes would be rejects. Rejecting each create that finds a row was dropped too, since every resend of Connect would give rejects, and every create would need a read.
+
+What is left cannot be told from the events. If the two rows under one key differ only in zeros, defaults or NULLs, the events are those of a row that moves twice, or of one that is created and deleted. Only the row before the create tells, and a resend makes that evidence false. The same holds for an index's identity that stays, when the index's values are all fillers or the primary key changes.

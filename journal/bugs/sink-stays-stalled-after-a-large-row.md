@@ -1,0 +1,13 @@
+# A sink stayed stalled after its oversized row was deleted
+
+Found by an independent tester (a model) of the drivers and connectors.
+
+**How it showed.** A row of 9 MB stalled a sink, rightly. A minute after its delete the topic was still old.
+
+**Cause.** Each try resumed from the bookmark, and met the same record.
+
+**Fix.** `OversizedRecord` remembers the key and version that Kafka refused. Once a later change has that key, the sink writes a snapshot.
+
+**Test.** `SinkTest.aSinkGoesOnOnceItsOversizedRowHasGone`, for the topic's limit and the producer's.
+
+**Cost and what else was tried.** Consumers miss the versions in between. A snapshot at every try would fill the topic with aborted records.

@@ -1,0 +1,62 @@
+package dev.dunlin.serve.kafka;
+
+import dev.dunlin.core.Changes;
+import dev.dunlin.engine.api.Subscription;
+import dev.dunlin.plan.Relation;
+import java.util.Arrays;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.clients.producer.Callback;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+
+/**
+ * The latest record of a sink that Kafka has refused as too large. The sink cannot resume past it,
+ * but once its row has changed, a snapshot is worth a try.
+ */
+final class OversizedRecord {
+  private long version;
+  private byte[] key = {};
+
+  Callback onRefusal(long ofVersion, byte[] ofKey, Callback next) {
+    return (where, failure) -> {
+      if (failure instanceof RecordTooLargeException) {
+        note(ofVersion, ofKey);
+      }
+      next.onCompletion(where, failure);
+    };
+  }
+
+  /** Whether it comes after the version {@code written}, and a later change has its key. */
+  boolean isOutdated(long written, Shift shift, Relation relation) {
+    long after;
+    byte[] wanted;
+    synchronized (this) {
+      after = version;
+      wanted = key;
+    }
+    if (after <= written) {
+      return false;
+    }
+    long newest = shift.database.status().version();
+    SinkRecords records = new SinkRecords(shift.connector, relation, 1, new StandingErrors());
+    AtomicBoolean isFound = new AtomicBoolean();
+    try (Subscription subscription =
+        shift.database.subscribe(relation, OptionalLong.of(after), false, 0)) {
+      Changes changes;
+      do {
+        shift.checkRunning();
+        changes = shift.await(subscription.next());
+        records.of(
+            changes, record -> isFound.compareAndSet(false, Arrays.equals(record.key(), wanted)));
+      } while (!isFound.get() && !(changes.complete() && changes.version() >= newest));
+    }
+    return isFound.get();
+  }
+
+  private synchronized void note(long ofVersion, byte[] ofKey) {
+    if (ofVersion > version) {
+      version = ofVersion;
+      key = ofKey;
+    }
+  }
+}
