@@ -21,6 +21,7 @@ import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.plan.access.AccessChanges;
 import dev.dunlin.plan.access.Permissions;
+import dev.dunlin.plan.access.ReopenedViews;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorChange;
 import dev.dunlin.plan.connect.ConnectorTables;
@@ -92,8 +93,12 @@ public final class Rulebook {
    */
   Set<Long> apply(List<Command.Notice> notices, long version) {
     tableChanges.clear();
+    CatalogVersion before = catalog;
     notices.forEach(notice -> take(notice, version));
     catalog = viewChanges.endEpoch(catalog, version);
+    if (!catalog.equals(before) && catalog.level().isAtLeast(Level.V6)) {
+      catalog = catalog.with(ReopenedViews.dated(before, catalog, version));
+    }
     publish(notices, version);
     return Set.copyOf(tableChanges);
   }

@@ -2,6 +2,7 @@ package dev.dunlin.node;
 
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.engine.build.BuildSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -46,6 +47,7 @@ public final class TestCluster implements AutoCloseable {
   private final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
 
   private Optional<Path> credentials = Optional.empty();
+  private Lifetimes lifetimes = Lifetimes.DEFAULT;
 
   private TestCluster(Path directory, int count, Layout layout, BuildSettings builds) {
     this(directory, Address.freeLoopbackRange(count), layout, builds);
@@ -62,12 +64,15 @@ public final class TestCluster implements AutoCloseable {
 
   /** Starts the nodes of folders that exist, at the addresses that those were made for. */
   public static TestCluster open(Path directory, List<Address> addresses) {
-    return start(
+    TestCluster cluster =
         new TestCluster(
             directory,
             addresses,
             new Layout(3, Layout.GRID_WIDTH_DEFAULT, false),
-            BuildSettings.DEFAULT));
+            BuildSettings.DEFAULT);
+    // The writes in a stored folder get older with each day.
+    cluster.lifetimes = new Lifetimes(Duration.ofDays(3650), Lifetimes.DEFAULT.changes());
+    return start(cluster);
   }
 
   /** Starts nodes with their folders in {@code directory}, and waits until they take writes. */
@@ -154,7 +159,11 @@ public final class TestCluster implements AutoCloseable {
         Optional.ofNullable(diskReserves.get(node)),
         credentials,
         List.of(),
-        Settings.DEFAULT.withEpochMillis(5).withCheckpointMillis(200).withBuilds(builds));
+        Settings.DEFAULT
+            .withEpochMillis(5)
+            .withCheckpointMillis(200)
+            .withBuilds(builds)
+            .withLifetimes(lifetimes));
   }
 
   /** Applies from the node's next start. */

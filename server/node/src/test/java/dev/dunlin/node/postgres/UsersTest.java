@@ -41,6 +41,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyOut;
@@ -118,6 +120,30 @@ class UsersTest {
     String resume = "DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE secret AFTER %s; FETCH 3 FROM c";
     assertThatThrownBy(() -> run(ann, resume.formatted(before)))
         .hasMessageContaining("before this user");
+    run(ann, resume.formatted(after));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "GRANT SELECT ON secret TO ann",
+        "CREATE OR REPLACE MATERIALIZED VIEW mine AS SELECT id, 'none' AS word FROM pay"
+      })
+  void aViewShowsNoChangesFromWhileItsOwnerWasRevoked(String reopening) throws SQLException {
+    run(admin, "GRANT SELECT ON pay, secret TO ann; GRANT CREATE ON SCHEMA public TO ann");
+    run(admin, "INSERT INTO pay VALUES (77, 1)");
+    run(ann, "CREATE MATERIALIZED VIEW mine AS TABLE secret");
+    run(ann, "DECLARE kept CURSOR WITH HOLD FOR SUBSCRIBE mine; FETCH 1 FROM kept; CLOSE kept");
+    String before = rows(ann, "SELECT _version FROM mine").getFirst();
+    run(admin, "REVOKE SELECT ON secret FROM ann");
+    run(admin, "UPDATE secret SET word = 'not for ann'");
+    run(admin, "UPDATE secret SET word = 'masked'");
+    run(admin, reopening);
+    String after = rows(ann, "SELECT _version FROM mine").getFirst();
+    String resume = "DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE mine AFTER %s; FETCH 1 FROM c";
+    assertThatThrownBy(() -> run(ann, resume.formatted(before)))
+        .hasMessageContaining("before this user");
+    run(admin, "DELETE FROM secret; DELETE FROM pay");
     run(ann, resume.formatted(after));
   }
 

@@ -127,6 +127,11 @@ public final class Access {
     return new Access(users, next, lastId, droppedNames);
   }
 
+  /** With this position for all who may read some relations. */
+  Access readableFrom(List<String> names, long version) {
+    return withRights(names, rights -> rights.dated(Rights.NONE, version));
+  }
+
   /** Whether a user of this name has been dropped. Another may have it by now. */
   public boolean wasDropped(String name) {
     return droppedNames.contains(name);

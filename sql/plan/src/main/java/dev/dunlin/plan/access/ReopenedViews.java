@@ -1,0 +1,32 @@
+package dev.dunlin.plan.access;
+
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Relation;
+import java.util.List;
+
+/**
+ * A view goes on computing while its owner may not read its inputs. Its changes from that time must
+ * stay hidden once it can be read again, whether by a grant, a new owner or a replace.
+ */
+public final class ReopenedViews {
+  private ReopenedViews() {}
+
+  /** The rights after a change, by which each view that it has reopened is read from then on. */
+  public static Access dated(Catalog before, Catalog after, long version) {
+    List<String> reopened =
+        before.access().relationNames().stream()
+            .filter(name -> isClosed(name, before))
+            .filter(name -> after.find(name).isPresent() && !isClosed(name, after))
+            .toList();
+    return reopened.isEmpty() ? after.access() : after.access().readableFrom(reopened, version);
+  }
+
+  private static boolean isClosed(String name, Catalog catalog) {
+    return catalog.find(name).orElse(null) instanceof Relation.View view
+        && catalog
+            .access()
+            .user(catalog.access().rights(name).owner())
+            .filter(owner -> !new Permissions(owner, catalog).mayRead(view))
+            .isPresent();
+  }
+}
