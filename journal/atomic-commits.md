@@ -62,8 +62,7 @@ While an attempt holds an epoch open, writes to shards that have closed it wait 
 
 ## What is left
 
-A write over the size is still saved in several versions, and a fault can stop it between them. Only a large commit holds its keys, so a race can split a large statement too.
-Closing that takes rows that are staged over many epochs, with stored locks.
+A write over the size was still saved in several versions, and a fault could stop it between them. [Staged writes](staged-writes.md) have since replaced its parts, their copies and their holds.
 
 ## Tests
 

@@ -90,7 +90,6 @@ final class Requests {
       }
       case Message.Offer offer -> vetted(offer.append());
       case Message.Try trial -> requireOwned(trial.shard());
-      case Message.LetGo letGo -> requireOwned(letGo.shard());
       case Message.Reserve reserve -> requireOwned(reserve.shard());
       case Message.AppendIn append -> {
         requireOwned(append.reservation().shard());
@@ -129,16 +128,9 @@ final class Requests {
         closer.append(append.shard(), append.command().array());
         run.queueTurn();
       }
-      case Message.LetGo letGo -> residents.worker(letGo.shard()).letGo(letGo.holder());
-      case Message.Offer offer -> {
-        if (residents
-            .worker(offer.append().shard())
-            .takesUntried(offer.table(), offer.rowBytesMax())) {
-          handle(offer.append());
-        } else {
-          run.reply(offer.gateway(), new Message.Written(offer.ticket(), new Outcome.Postponed()));
-        }
-      }
+      // Only a shard that has its state knows how wide its rows are.
+      case Message.Offer offer ->
+          when(() -> epochs.canAnswer(offer.append().shard()), () -> takeOrPostpone(offer));
       case Message.Reserve reserve ->
           run.reply(
               reserve.gateway(),
@@ -195,6 +187,14 @@ final class Requests {
     }
   }
 
+  private void takeOrPostpone(Message.Offer offer) {
+    if (residents.worker(offer.append().shard()).takesUntried(offer.table(), offer.rowBytesMax())) {
+      handle(offer.append());
+    } else {
+      run.reply(offer.gateway(), new Message.Written(offer.ticket(), new Outcome.Postponed()));
+    }
+  }
+
   private void tryOut(Message.Try trial) {
     Resident resident = residents.resident(trial.shard());
     Ledger ledger = residents.ledger();
@@ -203,7 +203,6 @@ final class Requests {
         .tryOut(
             trial,
             epochs.clockMicros() + TRIAL_LEAD_MICROS,
-            hub.nowMillis(),
             ledger.rulesAt(Math.min(resident.closed() + 1, ledger.current())).orElseThrow());
   }
 

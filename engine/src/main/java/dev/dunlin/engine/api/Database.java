@@ -13,7 +13,9 @@ import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Stage;
 import dev.dunlin.plan.access.User;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -92,8 +94,29 @@ public interface Database {
    */
   CompletableFuture<Optional<Receipt>> claim(WriteId name, long token);
 
-  /** Ends the holds of a large commit. */
-  default void letGo(long holder) {}
+  /**
+   * Begins a write to these tables that is too large for one epoch. Each part is then sent {@link
+   * Write#into} the staging, and one {@link Commit} saves them all. Call {@link #unstage} in the
+   * end.
+   *
+   * @param id that of all its parts, if they have one
+   */
+  CompletableFuture<Staging> stage(List<RelationId> tables, Optional<WriteId> id, Caller caller);
+
+  /** Gives up what has been staged, unless it is committed. It never fails. */
+  CompletableFuture<Void> unstage(Staging staging);
+
+  /**
+   * Waits until all rows of a committed {@link Staging#id staging} show in their tables, and gives
+   * the version for that. They get there whether anybody waits or not.
+   */
+  CompletableFuture<Long> awaitStaged(RelationId staging);
+
+  /**
+   * The tombstones of some distinct keys, which have only the key's columns. Each is a row of the
+   * table with weight -1, its key and its revision. They are no older than any read of this node.
+   */
+  CompletableFuture<List<Batch>> tombstones(RelationId table, Batch keys);
 
   /** The heap that this node has, which sets the size of a {@link Commit}. */
   Memory memory();
@@ -196,8 +219,10 @@ public interface Database {
    *
    * @param searched where its keys were looked for, if a repeat could find others. Each shard there
    *     logs it, even with no rows, and so knows a repeat
-   * @param inOneEpoch whether its rows are to be saved at one position or not at all. They are, if
-   *     they are within {@link Memory#wholeWriteBytesMax}
+   * @param inOneEpoch whether all its rows are to be saved or none. They then have one position. If
+   *     they are over {@link Memory#wholeWriteBytesMax}, some show in earlier versions
+   * @param staging present if it is a part of a larger write, and saves nothing by itself
+   * @param unreturned the columns that nobody reads in the returned rows. They may be NULL there
    */
   record Write(
       Optional<WriteId> id,
@@ -205,9 +230,39 @@ public interface Database {
       Mutation mutation,
       boolean returning,
       Optional<Stretch> searched,
-      boolean inOneEpoch) {
+      boolean inOneEpoch,
+      Optional<Staging> staging,
+      List<Integer> unreturned) {
     public Write(Optional<WriteId> id, Relation.Table table, Mutation mutation, boolean returning) {
       this(id, table, mutation, returning, Optional.empty(), false);
+    }
+
+    public Write(
+        Optional<WriteId> id,
+        Relation.Table table,
+        Mutation mutation,
+        boolean returning,
+        Optional<Stretch> searched,
+        boolean inOneEpoch) {
+      this(id, table, mutation, returning, searched, inOneEpoch, Optional.empty(), List.of());
+    }
+
+    /** No two parts share a key. If they have an id, they share no shard either. */
+    public Write into(Staging whole) {
+      return new Write(
+          id, table, mutation, returning, searched, false, Optional.of(whole), unreturned);
+    }
+
+    public Write inPieces() {
+      return new Write(id, table, mutation, returning, searched, false, staging, unreturned);
+    }
+
+    public Write with(Relation.Table form, Mutation other) {
+      return new Write(id, form, other, returning, searched, inOneEpoch, staging, unreturned);
+    }
+
+    public Write notReturning(List<Integer> columns) {
+      return new Write(id, table, mutation, returning, searched, inOneEpoch, staging, columns);
     }
 
     public boolean hasNothingToLog() {
@@ -216,20 +271,39 @@ public interface Database {
   }
 
   /**
-   * Writes to be saved together. They have no ids, and no two of them share a key.
+   * Writes to be saved together. They have no ids unless on trial, and no two of them share a key.
    *
    * @param isTrial whether they are only to be tried
-   * @param holder if they are a part of a larger commit, a random number for that. Their trial then
-   *     holds their keys against other writes, until {@link #letGo}
+   * @param staging what is to be saved in place of any writes
    */
   record Commit(
       List<Write> writes,
       Optional<Naming> naming,
       Optional<TableChanges> tables,
       boolean isTrial,
-      OptionalLong holder) {
+      Optional<Staging> staging) {
     public Commit(List<Write> writes, Optional<Naming> naming, boolean isTrial) {
-      this(writes, naming, Optional.empty(), isTrial, OptionalLong.empty());
+      this(writes, naming, Optional.empty(), isTrial, Optional.empty());
+    }
+
+    public static Commit of(
+        Staging staging, Optional<Naming> naming, Optional<TableChanges> tables) {
+      return new Commit(List.of(), naming, tables, false, Optional.of(staging));
+    }
+  }
+
+  /** The stages of one large write. Its rows hold their keys against other writes. */
+  record Staging(List<Stage> stages, Optional<WriteId> name) {
+    public RelationId id() {
+      return stages.getFirst().id();
+    }
+
+    public RelationId stageOf(RelationId table) {
+      return stages.stream()
+          .filter(stage -> stage.target().equals(table))
+          .findAny()
+          .orElseThrow()
+          .id();
     }
   }
 
@@ -267,7 +341,23 @@ public interface Database {
    *     them
    * @param positions the position of each of the mutation's rows
    */
-  record Saved(long version, long rowCount, LongColumn positions, Batch returned) {}
+  record Saved(long version, long rowCount, LongColumn positions, Batch returned) {
+    /** Whether it is a part that waits for its {@link Staging}'s commit. A repeat may not. */
+    public boolean isStaged() {
+      return version == 0;
+    }
+
+    public Saved asStaged() {
+      return new Saved(0, rowCount, positions, returned);
+    }
+
+    /** The same, if all its rows count only from a later version. */
+    public Saved atLeastAt(long later) {
+      long[] all = new long[positions.size()];
+      Arrays.fill(all, Math.max(version, later));
+      return new Saved(Math.max(version, later), rowCount, new LongColumn(all), returned);
+    }
+  }
 
   /**
    * A result, in order, with each row of weight 1 and no cell an error.

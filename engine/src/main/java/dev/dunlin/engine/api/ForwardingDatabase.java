@@ -1,5 +1,6 @@
 package dev.dunlin.engine.api;
 
+import dev.dunlin.core.Batch;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.NodeId;
@@ -96,8 +97,24 @@ public abstract class ForwardingDatabase implements Database {
   }
 
   @Override
-  public void letGo(long holder) {
-    inner.letGo(holder);
+  public CompletableFuture<Staging> stage(
+      List<RelationId> tables, Optional<WriteId> id, Caller caller) {
+    return inner.stage(tables, id, caller);
+  }
+
+  @Override
+  public CompletableFuture<Void> unstage(Staging staging) {
+    return inner.unstage(staging);
+  }
+
+  @Override
+  public CompletableFuture<Long> awaitStaged(RelationId staging) {
+    return inner.awaitStaged(staging);
+  }
+
+  @Override
+  public CompletableFuture<List<Batch>> tombstones(RelationId table, Batch keys) {
+    return inner.tombstones(table, keys);
   }
 
   @Override

@@ -26,7 +26,11 @@ public final class StagedNames {
     held.remove(name);
   }
 
+  public boolean isOwn(StagedName name) {
+    return name.process() == process;
+  }
+
   public boolean isReleased(StagedName name) {
-    return name.process() == process && !held.contains(name);
+    return isOwn(name) && !held.contains(name);
   }
 }

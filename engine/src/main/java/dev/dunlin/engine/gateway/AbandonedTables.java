@@ -5,9 +5,10 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.StagedNames;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.rules.CatalogVersion;
-import dev.dunlin.overlay.Roster;
+import dev.dunlin.overlay.Ring;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Stage;
 import dev.dunlin.plan.StagedName;
 import java.util.HashSet;
 import java.util.List;
@@ -16,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Drops the staged tables that nobody will finish. A node drops those that its sessions have given
- * up, and the owner of the ring's first shard those of processes that the roster no longer names.
+ * up, and the owner of the ring's first shard those of processes that no longer own a shard.
  *
  * <p>A drop goes by the staged name, so one that races the table's renaming either does nothing or
  * makes that fail.
@@ -25,10 +26,10 @@ final class AbandonedTables {
   private final Desk desk;
   private final Definitions definitions;
   private final StagedNames names;
-  private final Set<StagedName> dropping = new HashSet<>();
+  private final Set<String> dropping = new HashSet<>();
 
   private CatalogVersion searched = CatalogVersion.EMPTY;
-  private List<StagedName> staged = List.of();
+  private List<Relation> staged = List.of();
 
   AbandonedTables(Desk desk, Definitions definitions, StagedNames names) {
     this.desk = desk;
@@ -44,21 +45,37 @@ final class AbandonedTables {
     }
     if (cluster.rules().catalog() != searched) {
       searched = cluster.rules().catalog();
-      staged = searched.relations().stream().flatMap(one -> StagedName.of(one).stream()).toList();
+      staged =
+          searched.relations().stream()
+              .filter(one -> StagedName.of(one).isPresent())
+              .filter(one -> Stage.of(one).filter(Stage::isCommitted).isEmpty())
+              .toList();
     }
-    staged.stream().filter(this::isAbandoned).filter(dropping::add).forEach(this::drop);
+    staged.stream()
+        .filter(one -> isAbandoned(StagedName.of(one).orElseThrow()))
+        .map(Relation::name)
+        .filter(dropping::add)
+        .forEach(this::drop);
+  }
+
+  /**
+   * Whether this node stands in for the one that took a name. With no shard, that serves nobody.
+   */
+  static boolean fallsToThisNode(StagedName name, Desk desk) {
+    Ring ring = desk.place().ring();
+    return ring.roster().shards().getFirst().owner().equals(desk.place().self())
+        && ring.roster().members().stream()
+            .noneMatch(member ->
+                member.process() == name.process() && !ring.ownedBy(member.id()).isEmpty());
   }
 
   private boolean isAbandoned(StagedName name) {
-    Roster roster = desk.place().ring().roster();
-    return names.isReleased(name)
-        || (roster.shards().getFirst().owner().equals(desk.place().self())
-            && roster.members().stream().noneMatch(member -> member.process() == name.process()));
+    return names.isReleased(name) || fallsToThisNode(name, desk);
   }
 
   /** If this fails, a later tick still finds the table. */
-  private void drop(StagedName name) {
-    Definition drop = new Definition.Drop(List.of(name.text()), Relation.Kind.TABLE, true, true);
+  private void drop(String name) {
+    Definition drop = new Definition.Drop(List.of(name), Relation.Kind.TABLE, true, true);
     long ticket = desk.newTicket();
     CompletableFuture<Database.Defined> result = new CompletableFuture<>();
     var _ = result.whenComplete((_, _) -> desk.hub.execute(() -> dropping.remove(name)));

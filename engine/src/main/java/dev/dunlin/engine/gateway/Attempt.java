@@ -10,6 +10,7 @@ import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.rules.Ledger;
+import dev.dunlin.plan.Stage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -60,7 +61,7 @@ final class Attempt {
   /** {@code ahead} is a copy of the strand, which has got to the next piece to send. */
   private record Cursor(Strand strand, Strand ahead) {}
 
-  /** A piece, or with none the receipt. */
+  /** A piece, or with none the receipt or a seal. */
   private record Sent(ShardId shard, Optional<Cursor> cursor, int bytes) {}
 
   /** So much of the heap may be on its way at once. Links hold an eighth. */
@@ -104,6 +105,9 @@ final class Attempt {
     byTicket.put(id, this);
     write.open.keySet().forEach(strand -> held.add(strand.shard.id()));
     write.terms.naming().ifPresent(naming -> held.add(home(naming)));
+    if (write.terms.sealing().isPresent()) {
+      desk.place().ring().roster().shards().forEach(shard -> held.add(shard.id()));
+    }
     unreserved.addAll(held);
     for (ShardId shard : List.copyOf(held)) {
       send(shard, reservation(shard));
@@ -125,6 +129,7 @@ final class Attempt {
       // Every shard must hear of the epoch, however large the pieces are.
       write.open.keySet().forEach(strand -> prepare(new Cursor(strand, strand.copy())));
       fillWindow();
+      write.terms.sealing().ifPresent(sealing -> held.forEach(shard -> prepare(shard, sealing)));
       write.terms.naming().ifPresent(this::prepare);
     }
   }
@@ -228,6 +233,19 @@ final class Attempt {
     Command receipt =
         new Command.Register(desk.place().self(), id, naming.name(), home, naming.description());
     prepare(home, Optional.empty(), naming.token(), receipt.encode());
+  }
+
+  private void prepare(ShardId shard, PendingWrite.Sealing sealing) {
+    List<Stage> stages = sealing.staging().stages();
+    Command seal =
+        new Command.Seal(
+            desk.place().self(),
+            id,
+            sealing.id(),
+            shard,
+            stages.stream().map(Stage::id).toList(),
+            stages.stream().map(Stage::target).toList());
+    prepare(shard, Optional.empty(), OptionalLong.empty(), seal.encode());
   }
 
   private void prepare(ShardId shard, Optional<Cursor> cursor, OptionalLong token, byte[] piece) {

@@ -2,6 +2,7 @@ package dev.dunlin.engine.gateway;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Bytes;
+import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
@@ -25,6 +26,7 @@ import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Shortage;
+import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.Authorship;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.engine.rules.Ledger;
@@ -44,7 +46,6 @@ import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -76,8 +77,8 @@ public final class Gateway implements Database {
   private final AbandonedTables abandonedTables;
   private final Feeds feeds;
   private final HistoryReads history;
-  private final String producer;
-  private final AtomicLong sequences = new AtomicLong();
+  private final LargeWrites largeWrites;
+  private final CommittedStages committedStages;
   private final Events events = new Events();
   private final LocalSessions localSessions = new LocalSessions();
 
@@ -110,7 +111,9 @@ public final class Gateway implements Database {
     abandonedTables = new AbandonedTables(desk, definitions, stagedNames);
     feeds = new Feeds(lifetimes.changes(), desk);
     history = new HistoryReads(desk, gathers);
-    producer = "node-" + Long.toString(desk.newTicket(), Character.MAX_RADIX);
+    WriteRequests requests = new WriteRequests(desk, new WriteHost(), this, writes, definitions);
+    largeWrites = new LargeWrites(desk, this, requests);
+    committedStages = new CommittedStages(desk, this, gathers, requests, writes.registrations);
   }
 
   public Events events() {
@@ -198,86 +201,40 @@ public final class Gateway implements Database {
   @Override
   public CompletableFuture<Saved> write(Write write, Caller caller) {
     return request(result -> {
-      checkRoomForWrite();
-      Batch rows = write.mutation().rows();
-      if (write.hasNothingToLog()) {
-        result.complete(new Saved(finishedVersion(), 0, new LongColumn(new long[0]), rows));
-        return;
+      if (write.staging().isEmpty()) {
+        checkRoomForWrite();
       }
-      WriteId id = write.id().orElseGet(this::name);
-      PendingWrite pending =
-          new PendingWrite(
-              SplitWrite.of(StoredWrites.of(write, id), id),
-              write.mutation().onlyDeletes(),
-              caller,
-              desk,
-              result);
-      startIn(caller.tenure(), result, () -> writes.start(pending));
+      Futures.relay(largeWrites.write(write, caller), result);
     });
   }
 
   @Override
   public CompletableFuture<Saved> commit(Commit commit, Caller caller) {
     return request(result -> {
-      checkRoomForWrite();
-      List<SplitWrite> splits = new ArrayList<>();
-      for (Write write : commit.writes()) {
-        WriteId id = name();
-        splits.add(SplitWrite.of(StoredWrites.of(write, id), id));
+      if (commit.staging().isEmpty()) {
+        checkRoomForWrite();
       }
-      boolean onlyDeletes =
-          !splits.isEmpty()
-              && commit.writes().stream().allMatch(write -> write.mutation().onlyDeletes());
-      Optional<PendingWrite.Defining> defining = commit.tables().map(this::defining);
-      PendingWrite.Terms terms =
-          new PendingWrite.Terms(commit.naming(), defining, commit.isTrial(), commit.holder());
-      CompletableFuture<Saved> rows =
-          defining.map(definition -> followedBy(definition, result)).orElse(result);
-      PendingWrite pending = new PendingWrite(splits, terms, onlyDeletes, caller, desk, rows);
-      startIn(
-          caller.tenure(),
-          rows,
-          () -> {
-            defining.ifPresent(definition ->
-                definitions.expect(definition.command().ticket(), definition.result()));
-            writes.start(pending);
-          });
+      Futures.relay(largeWrites.commit(commit, caller), result);
     });
   }
 
-  private PendingWrite.Defining defining(TableChanges tables) {
-    Authorship.check(tables.change(), tables.author(), rules().catalog());
-    return new PendingWrite.Defining(
-        new Command.Define(desk.newTicket(), tables.author(), tables.change()),
-        new CompletableFuture<>());
+  @Override
+  public CompletableFuture<Staging> stage(
+      List<RelationId> tables, Optional<WriteId> id, Caller caller) {
+    return request(result -> {
+      checkRoomForWrite();
+      Futures.relay(largeWrites.stage(tables, id, caller), result);
+    });
   }
 
-  /** A future for a commit's rows, which ends {@code result} once its definition governs too. */
-  private CompletableFuture<Saved> followedBy(
-      PendingWrite.Defining definition, CompletableFuture<Saved> result) {
-    CompletableFuture<Saved> rows = new CompletableFuture<>();
-    var _ =
-        rows.thenCombine(
-                definition.result(),
-                (saved, defined) ->
-                    new Saved(
-                        defined.version(), saved.rowCount(), saved.positions(), saved.returned()))
-            .whenComplete((saved, failure) -> {
-              if (failure == null) {
-                result.complete(saved);
-              } else {
-                result.completeExceptionally(
-                    (rows.isCompletedExceptionally() ? rows : definition.result()).exceptionNow());
-              }
-            });
-    var _ =
-        rows.whenComplete((_, failure) -> {
-          if (failure instanceof SqlException error) {
-            desk.hub.execute(() -> definitions.rejected(definition.command().ticket(), error));
-            definition.result().completeExceptionally(error);
-          }
-        });
-    return rows;
+  @Override
+  public CompletableFuture<Void> unstage(Staging staging) {
+    return largeWrites.unstage(staging);
+  }
+
+  @Override
+  public CompletableFuture<Long> awaitStaged(RelationId staging) {
+    return request(result -> desk.hub.execute(() -> committedStages.await(staging, result)));
   }
 
   @Override
@@ -287,8 +244,12 @@ public final class Gateway implements Database {
   }
 
   @Override
-  public void letGo(long holder) {
-    desk.hub.execute(() -> writes.letGo(holder));
+  public CompletableFuture<List<Batch>> tombstones(RelationId table, Batch keys) {
+    return request(result -> {
+      Question.Tombstones question = new Question.Tombstones(table, Tagged.of(0, keys));
+      LongColumn hashes = new LongColumn(Hashing.hash(keys.columns(), keys.size()));
+      desk.hub.execute(() -> lookout.tombstones(question, hashes, result));
+    });
   }
 
   @Override
@@ -475,10 +436,6 @@ public final class Gateway implements Database {
     return desk.numbering().versionOf(finished);
   }
 
-  private WriteId name() {
-    return new WriteId(WriteId.dated(producer, finishedVersion()), sequences.incrementAndGet());
-  }
-
   private Rules rules() {
     Rules current = rules;
     if (current == null) {
@@ -495,6 +452,23 @@ public final class Gateway implements Database {
       result.completeExceptionally(SqlException.of(failure));
     }
     return result;
+  }
+
+  private final class WriteHost implements WriteRequests.Host {
+    @Override
+    public long finishedVersion() {
+      return Gateway.this.finishedVersion();
+    }
+
+    @Override
+    public Rules rules() {
+      return Gateway.this.rules();
+    }
+
+    @Override
+    public void startIn(Tenure sentIn, CompletableFuture<?> result, Runnable start) {
+      Gateway.this.startIn(sentIn, result, start);
+    }
   }
 
   /** What the rest of the engine tells the gateway, on the hub. */
@@ -627,6 +601,7 @@ public final class Gateway implements Database {
       lookout.tick();
       definitions.tick();
       abandonedTables.tick();
+      committedStages.tick();
       feeds.tick();
     }
 

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.SqlException;
@@ -26,7 +27,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Asks the cluster what only those who watch it want to know. Called on the hub. */
+/** Asks the shards what no query of their rows can tell. Called on the hub. */
 final class Lookout {
   /** Every shard has every operator, so asking all would not scale. */
   private static final int SHARDS_SAMPLED_MAX = 32;
@@ -63,6 +64,17 @@ final class Lookout {
         true,
         result,
         answers -> answers.stream().map(Tagged::tag).toList());
+  }
+
+  /** The version that it asks for is no older than any that this node has read. */
+  void tombstones(
+      Question.Tombstones question, LongColumn hashes, CompletableFuture<List<Batch>> result) {
+    ask(
+        question,
+        Optional.of(hashes),
+        true,
+        result,
+        answers -> answers.stream().map(Tagged::rows).toList());
   }
 
   /** It waits out a change of roster, as other queries do. */

@@ -13,7 +13,6 @@ import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.message.Command;
-import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.plan.Mutation;
@@ -25,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,7 @@ final class PendingWrite {
    * A write goes from QUEUED through TRYING, if it needs a trial, to SAVING. Until then nothing of
    * it is logged. If it fails its trial, it is REFUSING until that is logged. One that must be
    * whole is COMMITTING in place of SAVING, and goes back to TRYING whenever an {@link Attempt} is
-   * lost.
+   * lost. The pieces of a part of a large write go to its stage while it is SAVING.
    */
   enum Phase {
     QUEUED,
@@ -47,14 +48,42 @@ final class PendingWrite {
   /** A definition that counts together with a commit, and how it has ended. */
   record Defining(Command.Define command, CompletableFuture<Database.Defined> result) {}
 
-  /** What a {@link Database.Commit} has beside its writes. */
+  /** The commit of a large write, whose pieces were staged under this id if they were named. */
+  record Sealing(WriteId id, Database.Staging staging) {}
+
+  /**
+   * What a request has beside its writes.
+   *
+   * @param stage where its rows go in place of their table
+   * @param continues whether it is a step of a large write. That waits for room, and is not shed
+   */
   record Terms(
       Optional<Database.Naming> naming,
       Optional<Defining> definition,
       boolean isTrial,
-      OptionalLong holder) {
-    static final Terms NONE =
-        new Terms(Optional.empty(), Optional.empty(), false, OptionalLong.empty());
+      Optional<RelationId> stage,
+      Optional<Sealing> sealing,
+      boolean continues) {
+    static final Terms NONE = ofWrite(Optional.empty(), false);
+    static final Terms FINISHING = ofWrite(Optional.empty(), true);
+
+    static Terms into(RelationId stage) {
+      return ofWrite(Optional.of(stage), true);
+    }
+
+    private static Terms ofWrite(Optional<RelationId> stage, boolean continues) {
+      return new Terms(
+          Optional.empty(), Optional.empty(), false, stage, Optional.empty(), continues);
+    }
+  }
+
+  /** Ends one that must be whole and does not fit in an epoch. Nothing of it is logged. */
+  static final class TooLarge extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    TooLarge() {
+      super(null, null, false, false);
+    }
   }
 
   /** The errors that leave open whether rows were saved, the vaguest last. */
@@ -67,7 +96,7 @@ final class PendingWrite {
   final Terms terms;
 
   /** Whether it is to be saved by an {@link Attempt}, if it is not too large. */
-  private final boolean wantsWhole;
+  final boolean wantsWhole;
 
   final CompletableFuture<Database.Saved> result;
   final long bytes;
@@ -93,7 +122,12 @@ final class PendingWrite {
   /** Whether its pieces have ever been sent to be saved. */
   boolean mayBeLogged;
 
-  /** Whether an answer to one of those may have been lost. */
+  /** Whether a trial has found pieces that an earlier try has saved, and any that none has. */
+  boolean isSettledInPart;
+
+  boolean hasNewPieces;
+
+  /** Whether an answer to a logged piece may have been lost. */
   boolean mayBeUnheard;
 
   /**
@@ -110,6 +144,7 @@ final class PendingWrite {
 
   private List<Strand> unsettled;
   private final Map<WriteId, Tally> tallies = new LinkedHashMap<>();
+  private final Set<RelationId> stagesMet = new TreeSet<>();
   private @Nullable SqlException rejection;
   private long wonEpoch;
 
@@ -146,9 +181,13 @@ final class PendingWrite {
     wantsWhole =
         terms.naming().isPresent()
             || terms.definition().isPresent()
-            || (rowCount() > 1 && splits.stream().allMatch(split -> split.request().inOneEpoch()));
+            || (terms.stage().isEmpty()
+                && rowCount() > 1
+                && splits.stream().allMatch(split -> split.request().inOneEpoch()));
     needsTrial =
         terms.isTrial()
+            || terms.stage().isPresent()
+            || splits.stream().anyMatch(split -> split.slowCheck().isPresent())
             || wantsWhole
             || splits.stream().anyMatch(split -> split.needsTrial(desk.clockMicros));
     long encodedBytes = 0;
@@ -165,20 +204,10 @@ final class PendingWrite {
   }
 
   /** Call after its trial. A commit has been cut to size already. */
-  boolean isWhole(Memory memory) {
-    return wantsWhole
-        && (isCommit()
-            || (rowCount() <= memory.wholeWriteRowsMax()
-                && 2 * weight() <= memory.wholeWriteBytesMax()));
-  }
-
-  Message.Try.Aim aim() {
-    if (phase != Phase.TRYING) {
-      return Message.Try.Aim.WEIGH;
-    }
-    return terms.isTrial() && terms.holder().isPresent()
-        ? Message.Try.Aim.HOLD
-        : Message.Try.Aim.JUDGE;
+  boolean fitsInEpoch(Memory memory) {
+    return isCommit()
+        || (rowCount() <= memory.wholeWriteRowsMax()
+            && 2 * weight() <= memory.wholeWriteBytesMax());
   }
 
   boolean isCommit() {
@@ -188,7 +217,7 @@ final class PendingWrite {
 
   /** About how much its answer will hold. */
   long returnedBytes() {
-    return splits.stream().anyMatch(split -> split.request().returning()) ? weight() : 0;
+    return splits.stream().mapToLong(split -> split.weights().returnedBytes()).sum();
   }
 
   void tried(int count, long nowMillis) {
@@ -209,7 +238,7 @@ final class PendingWrite {
 
   /** Whether some of it may be saved, or may yet be. */
   boolean isInDoubt() {
-    return mayBeLogged || (attempt != null && attempt.isDeciding());
+    return mayBeLogged || isSettledInPart || (attempt != null && attempt.isDeciding());
   }
 
   void won(long epoch, List<Attempt.Answer> answers) {
@@ -227,7 +256,11 @@ final class PendingWrite {
     rejection = next == Phase.TRYING ? null : rejection;
     phase = next;
     triedRows = 0;
-    mayBeLogged |= next == Phase.SAVING;
+    if (next == Phase.TRYING) {
+      hasNewPieces = false;
+      splits.forEach(split -> split.weights().forgetReturned());
+    }
+    mayBeLogged |= next == Phase.SAVING && terms.stage().isEmpty();
     open.clear();
     unsettled.forEach(strand ->
         open.put(next == Phase.TRYING ? strand.forTrial() : strand, OptionalLong.empty()));
@@ -259,6 +292,16 @@ final class PendingWrite {
 
   void applied(Strand strand, Outcome.Applied applied) {
     requireNonNull(tallies.get(strand.write.id())).applied(strand, applied);
+    applied.stage().ifPresent(stagesMet::add);
+  }
+
+  boolean hasStagedRows() {
+    return terms.stage().filter(stagesMet::contains).isPresent();
+  }
+
+  /** They are committed, or no shard would have told of them. */
+  List<RelationId> stagesOfEarlierTries() {
+    return stagesMet.stream().filter(stage -> !terms.stage().equals(Optional.of(stage))).toList();
   }
 
   private boolean hasSavedRows() {
@@ -286,7 +329,9 @@ final class PendingWrite {
     if (error == null) {
       result.complete(saved());
     } else {
-      boolean isInDoubt = hasSavedRows() || (mayBeUnheard && DOUBTS.contains(error.state()));
+      boolean isInDoubt =
+          (hasSavedRows() && terms.stage().isEmpty())
+              || (mayBeUnheard && DOUBTS.contains(error.state()));
       result.completeExceptionally(isInDoubt ? Violations.inPart(error) : error);
     }
   }

@@ -91,7 +91,7 @@ final class Registrations {
                           desk.numbering().versionOf(first.position()), first.description())));
       case Outcome.Passed _ -> pending.answer().accept(Optional.empty());
       case Outcome.Rejected rejected -> pending.result().completeExceptionally(rejected.error());
-      case Outcome.Applied _, Outcome.Prepared _, Outcome.Postponed _ ->
+      case Outcome.Applied _, Outcome.Prepared _, Outcome.Postponed _, Outcome.Settled _ ->
           throw new IllegalStateException("a name is no piece of a write");
     }
   }

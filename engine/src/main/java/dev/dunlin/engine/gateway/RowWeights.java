@@ -8,6 +8,7 @@ final class RowWeights {
   private final int rowCount;
   private int @Nullable [] bytes;
   private long total;
+  private long returnedBytes;
 
   RowWeights(int rowCount) {
     this.rowCount = rowCount;
@@ -17,6 +18,15 @@ final class RowWeights {
     return total;
   }
 
+  /** About how much the write's answer will hold, going by its latest trial. */
+  long returnedBytes() {
+    return returnedBytes;
+  }
+
+  void forgetReturned() {
+    returnedBytes = 0;
+  }
+
   /**
    * Spreads a trial's bytes evenly over the rows that it has passed, which start at {@code from}.
    */
@@ -24,6 +34,7 @@ final class RowWeights {
     if (bytes == null) {
       bytes = new int[rowCount];
     }
+    returnedBytes += passed.returnedBytes();
     int each = Math.toIntExact(Math.ceilDiv(passed.bytes(), Math.max(1, passed.rowCount())));
     for (int i = from; i < from + passed.rowCount(); i++) {
       total += each - bytes[rows[i]];

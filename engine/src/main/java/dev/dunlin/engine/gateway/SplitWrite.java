@@ -17,6 +17,7 @@ import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
+import dev.dunlin.plan.RowLimit;
 import dev.dunlin.plan.Violations;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +31,7 @@ import java.util.stream.IntStream;
  * @param firstRows for each of the client's rows, the one that stands for it, if some may be
  *     repeats
  * @param placesByKey whether the rows of a key share a place, and so a piece
+ * @param slowCheck why its CHECKs were given up. It may then only be the repeat of a saved write
  */
 record SplitWrite(
     Database.Write request,
@@ -38,22 +40,12 @@ record SplitWrite(
     Optional<LongColumn> firstRows,
     Command.Report report,
     boolean placesByKey,
-    RowWeights weights) {
+    RowWeights weights,
+    Optional<SqlException> slowCheck) {
   static SplitWrite of(Database.Write write, WriteId id) {
     Mutation mutation = write.mutation();
     Batch rows = mutation.rows();
-    // Only the owner knows the whole of a row that is merged.
-    boolean isPartial = mutation instanceof Mutation.Put put && put.isPartial();
-    // No time-out could stop a slow CHECK here.
-    var _ =
-        new TrialMeter(rows.size())
-            .during(() -> {
-              Violations.checkCells(
-                  write.table(),
-                  mutation instanceof Mutation.CompareAndSet change ? change.puts() : rows,
-                  findsItsKeys(mutation) || isPartial);
-              return rows;
-            });
+    Optional<SqlException> slowCheck = checkCells(write);
     List<Column> key = rows.columns(write.table().primaryKey());
     return new SplitWrite(
         write,
@@ -63,10 +55,35 @@ record SplitWrite(
             ? Optional.empty()
             : Optional.of(findRepeats(write, key)),
         write.returning()
-            ? Command.Report.ROWS
+            ? (write.unreturned().isEmpty() ? Command.Report.ROWS : Command.Report.COLUMNS)
             : write.searched().isPresent() ? Command.Report.HASHES : Command.Report.COUNT,
         findsItsKeys(mutation),
-        new RowWeights(rows.size()));
+        new RowWeights(rows.size()),
+        slowCheck);
+  }
+
+  /** Time depends on the node, so a named write that takes too long here may have been saved. */
+  private static Optional<SqlException> checkCells(Database.Write write) {
+    Mutation mutation = write.mutation();
+    Batch rows =
+        mutation instanceof Mutation.CompareAndSet change ? change.puts() : mutation.rows();
+    // Only the owner knows the whole of a row that is merged.
+    boolean isPartial = mutation instanceof Mutation.Put put && put.isPartial();
+    try {
+      // No time-out could stop a slow CHECK here.
+      return new TrialMeter(rows.size())
+          .during(() -> {
+            Violations.checkCells(write.table(), rows, findsItsKeys(mutation) || isPartial);
+            return Optional.empty();
+          });
+    } catch (SqlException error) {
+      if (write.id().isEmpty() || !error.state().equals(SqlState.LIMIT_EXCEEDED)) {
+        throw error;
+      }
+      // A row that is too long has the same SQLSTATE, and is so on every node.
+      RowLimit.check(write.table(), rows);
+      return Optional.of(error);
+    }
   }
 
   /** A write with no rows, which asks every shard how its pieces under this name ended. */
@@ -81,11 +98,18 @@ record SplitWrite(
         Optional.empty(),
         Command.Report.EARLIER_OUTCOME,
         false,
-        new RowWeights(0));
+        new RowWeights(0),
+        Optional.empty());
+  }
+
+  /** The same, but it may be saved in part. */
+  SplitWrite inPieces() {
+    Database.Write loose = request.inPieces();
+    return new SplitWrite(loose, id, hashes, firstRows, report, placesByKey, weights, slowCheck);
   }
 
   SplitWrite withPlacesByKey() {
-    return new SplitWrite(request, id, hashes, firstRows, report, true, weights);
+    return new SplitWrite(request, id, hashes, firstRows, report, true, weights, slowCheck);
   }
 
   /**

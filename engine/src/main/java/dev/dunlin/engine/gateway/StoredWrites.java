@@ -35,8 +35,7 @@ final class StoredWrites {
         && (mutation instanceof Mutation.Insert || mutation instanceof Mutation.Upsert)) {
       mutation = mutation.withRows(highestRevisions(mutation.rows(), table));
     }
-    return new Database.Write(
-        write.id(), table, mutation, write.returning(), write.searched(), write.inOneEpoch());
+    return write.with(table, mutation);
   }
 
   /**

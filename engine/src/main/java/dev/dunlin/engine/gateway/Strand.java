@@ -153,6 +153,12 @@ final class Strand {
     from = doneCount == rows.length ? Command.Write.END : write.place(rows[doneCount]);
   }
 
+  /** For one on trial, which goes on after a piece that is saved, and so weighs nothing. */
+  void settled(Outcome.Settled settled) {
+    int[] saved = advance(settled.to());
+    write.weights().note(saved, 0, new Outcome.Passed(saved.length, 0, settled.returnedBytes()));
+  }
+
   /** The rows before this place are settled. Returns those that were not before. */
   int[] advance(int to) {
     weighedCount = 0;
@@ -201,6 +207,7 @@ final class Strand {
             shard.id(),
             write.request().table().id(),
             write.report(),
+            write.request().unreturned(),
             mutation.withRows(next));
     return new Piece(ticket, to, next.size(), new Bytes(command.encode()), 0);
   }

@@ -42,6 +42,8 @@ public sealed interface Command {
   byte CLAIM = 41;
   byte PREPARE = 42;
   byte DECIDE = 43;
+  byte STAGE = 44;
+  byte SEAL = 45;
   byte RENUMBER = 59;
   byte UPGRADE = 60;
 
@@ -68,6 +70,7 @@ public sealed interface Command {
    *
    * @param ticket tells the gateway which piece an answer is for
    * @param to where it ends. It has all of the shard's rows from one place up to the other
+   * @param unreturned the columns, as users count them, that are NULL in the rows that it reports
    */
   record Write(
       NodeId gateway,
@@ -78,12 +81,26 @@ public sealed interface Command {
       ShardId shard,
       RelationId table,
       Report report,
+      List<Integer> unreturned,
       Mutation mutation)
       implements OfPiece {
     public static final int END = Integer.MAX_VALUE;
 
+    public Write(
+        NodeId gateway,
+        long ticket,
+        WriteId id,
+        int from,
+        int to,
+        ShardId shard,
+        RelationId table,
+        Report report,
+        Mutation mutation) {
+      this(gateway, ticket, id, from, to, shard, table, report, List.of(), mutation);
+    }
+
     public Write with(Mutation other) {
-      return new Write(gateway, ticket, id, from, to, shard, table, report, other);
+      return new Write(gateway, ticket, id, from, to, shard, table, report, unreturned, other);
     }
   }
 
@@ -96,13 +113,19 @@ public sealed interface Command {
     /** The hashes of those rows, because a repeat may bring other rows and cannot count its own. */
     HASHES(2),
     /** Only how an earlier copy ended. If none was logged, none can be applied from now on. */
-    EARLIER_OUTCOME(3);
+    EARLIER_OUTCOME(3),
+    /** As ROWS, with only some of their columns. The others are listed after it. */
+    COLUMNS(4);
 
     /** Format 4 had a boolean in this place, for the first two. */
     private final int code;
 
     Report(int code) {
       this.code = code;
+    }
+
+    public boolean hasRows() {
+      return this == ROWS || this == COLUMNS;
     }
 
     static Report read(WireReader in) {
@@ -148,7 +171,7 @@ public sealed interface Command {
    * win. Otherwise, and if it is logged in any other epoch, it leaves no trace.
    *
    * @param token the {@link Claim} that its name must still have, if any
-   * @param piece a {@link Write} or a {@link Register}
+   * @param piece a {@link Write}, a {@link Register} or a {@link Seal}
    */
   record Prepare(long ticket, long attempt, long epoch, OptionalLong token, OfPiece piece)
       implements OfPiece {
@@ -180,6 +203,64 @@ public sealed interface Command {
     @Override
     public ShardId shard() {
       return piece.shard();
+    }
+  }
+
+  /**
+   * A piece of a large write. What it comes to is kept in a {@link dev.dunlin.plan.Stage}, and
+   * counts only after a {@link Seal}.
+   */
+  record StagedWrite(RelationId stage, Write piece) implements OfPiece {
+    /** Wraps a piece that is encoded already. */
+    public static Bytes encode(RelationId stage, byte[] piece) {
+      WireWriter out = new WireWriter(piece.length + 8).writeByte(STAGE).writeInt(stage.number());
+      return new Bytes(out.writeRaw(piece, 0, piece.length).toBytes());
+    }
+
+    @Override
+    public NodeId gateway() {
+      return piece.gateway();
+    }
+
+    @Override
+    public long ticket() {
+      return piece.ticket();
+    }
+
+    @Override
+    public WriteId id() {
+      return piece.id();
+    }
+
+    @Override
+    public int from() {
+      return piece.from();
+    }
+
+    @Override
+    public ShardId shard() {
+      return piece.shard();
+    }
+  }
+
+  /**
+   * Commits the stages of a large write. Every shard prepares it, and passes it unless another
+   * write has overtaken a staged row. The pieces that were staged under {@code id} then count as
+   * settled.
+   *
+   * @param targets the table of each stage
+   */
+  record Seal(
+      NodeId gateway,
+      long ticket,
+      WriteId id,
+      ShardId shard,
+      List<RelationId> stages,
+      List<RelationId> targets)
+      implements OfPiece {
+    @Override
+    public int from() {
+      return Register.PLACE;
     }
   }
 
@@ -271,7 +352,7 @@ public sealed interface Command {
 
   static boolean isOfPiece(byte[] encoded) {
     return switch (encoded[0]) {
-      case WRITE, FORMAT_4_WRITE, REFUSAL, REGISTER, CLAIM, PREPARE -> true;
+      case WRITE, FORMAT_4_WRITE, REFUSAL, REGISTER, CLAIM, PREPARE, STAGE -> true;
       default -> false;
     };
   }
@@ -328,6 +409,9 @@ public sealed interface Command {
             .writeInt(write.shard().number())
             .writeInt(write.table().number())
             .writeByte(write.report().code);
+        if (write.report() == Report.COLUMNS) {
+          out.writeInts(write.unreturned());
+        }
         MutationCodec.write(write.mutation(), out);
       }
       case Refusal refusal -> {
@@ -347,6 +431,16 @@ public sealed interface Command {
       }
       case Prepare(long ticket, long attempt, long epoch, OptionalLong token, OfPiece piece) -> {
         return Prepare.encode(ticket, attempt, epoch, token, piece.encode()).array();
+      }
+      case StagedWrite(RelationId stage, Write piece) -> {
+        return StagedWrite.encode(stage, piece.encode()).array();
+      }
+      case Seal seal -> {
+        out.writeByte(SEAL).writeInt(seal.gateway().number()).writeLong(seal.ticket());
+        seal.id().write(out);
+        out.writeInt(seal.shard().number())
+            .writeList(seal.stages(), (stage, to) -> to.writeInt(stage.number()))
+            .writeList(seal.targets(), (table, to) -> to.writeInt(table.number()));
       }
       case Decide decide ->
           out.writeByte(DECIDE)
@@ -400,10 +494,25 @@ public sealed interface Command {
     return new Define(in.readLong(), in.readLong(), DefinitionCodec.read(in));
   }
 
-  private static OfPiece readPrepared(WireReader in) {
+  private static Write readWrite(WireReader in) {
+    NodeId gateway = new NodeId(in.readInt());
+    long ticket = in.readLong();
+    WriteId id = WriteId.read(in);
+    int from = in.readInt();
+    int to = in.readInt();
+    ShardId shard = new ShardId(in.readInt());
+    RelationId table = new RelationId(in.readInt());
+    Report report = Report.read(in);
+    List<Integer> unreturned = report == Report.COLUMNS ? in.readInts() : List.of();
+    return new Write(
+        gateway, ticket, id, from, to, shard, table, report, unreturned, MutationCodec.read(in));
+  }
+
+  /** Reads the command within another, which has one of these tags. */
+  private static OfPiece readInner(WireReader in, Byte... tags) {
     byte tag = in.fork().readByte();
-    if (tag != WRITE && tag != REGISTER) {
-      throw new MalformedException("a command of kind " + tag + " cannot be prepared");
+    if (!List.of(tags).contains(tag)) {
+      throw new MalformedException("a command of kind " + tag + " cannot be within that one");
     }
     return (OfPiece) read(in);
   }
@@ -411,17 +520,7 @@ public sealed interface Command {
   private static Command read(WireReader in) {
     byte tag = in.readByte();
     return switch (tag) {
-      case WRITE, FORMAT_4_WRITE ->
-          new Write(
-              new NodeId(in.readInt()),
-              in.readLong(),
-              WriteId.read(in),
-              in.readInt(),
-              in.readInt(),
-              new ShardId(in.readInt()),
-              new RelationId(in.readInt()),
-              Report.read(in),
-              MutationCodec.read(in));
+      case WRITE, FORMAT_4_WRITE -> readWrite(in);
       case REFUSAL ->
           new Refusal(
               new NodeId(in.readInt()),
@@ -449,7 +548,16 @@ public sealed interface Command {
               in.readLong(),
               in.readLong(),
               in.readBoolean() ? OptionalLong.of(in.readLong()) : OptionalLong.empty(),
-              readPrepared(in));
+              readInner(in, WRITE, REGISTER, SEAL));
+      case STAGE -> new StagedWrite(new RelationId(in.readInt()), (Write) readInner(in, WRITE));
+      case SEAL ->
+          new Seal(
+              new NodeId(in.readInt()),
+              in.readLong(),
+              WriteId.read(in),
+              new ShardId(in.readInt()),
+              in.readList(from -> new RelationId(from.readInt())),
+              in.readList(from -> new RelationId(from.readInt())));
       case DECIDE ->
           new Decide(
               in.readLong(),

@@ -9,7 +9,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Optional;
 
 /**
  * What passes between a gateway and the shards' owners, over the overlay's links. Any may be
@@ -23,7 +23,7 @@ public sealed interface Message {
   record Append(ShardId shard, Bytes command) implements Message {}
 
   /**
-   * Log this {@link Command.Write}, which has not been weighed, unless its table has held keys, or
+   * Log this {@link Command.Write}, which has not been weighed, unless its table has a stage, or
    * may have rows wider than {@code rowBytesMax}. Then answer that it is postponed.
    */
   record Offer(Append append, NodeId gateway, long ticket, RelationId table, long rowBytesMax)
@@ -32,20 +32,16 @@ public sealed interface Message {
   /**
    * Weigh the first rows of this {@link Command.Write}, and change none.
    *
-   * @param holder the large commit that it is a part of, if any
+   * @param stage the one that it is for, if any. That then holds the keys which have passed
    */
-  record Try(ShardId shard, long ticket, Bytes command, Aim aim, OptionalLong holder)
+  record Try(ShardId shard, long ticket, Bytes command, Aim aim, Optional<RelationId> stage)
       implements Message {
     public enum Aim {
       WEIGH,
       /** Also say whether they would be rejected. */
-      JUDGE,
-      /** Also hold their keys if they pass, until a {@link LetGo}. */
-      HOLD
+      JUDGE
     }
   }
-
-  record LetGo(ShardId shard, long holder) implements Message {}
 
   /** Keep an epoch open for a write, until a Conclude or a Release of this ticket. */
   record Reserve(ShardId shard, NodeId gateway, long ticket) implements Message {}
@@ -94,10 +90,7 @@ public sealed interface Message {
               .writeLong(trial.ticket())
               .writeBytes(trial.command().array())
               .writeEnum(trial.aim())
-              .writeList(
-                  trial.holder().stream().boxed().toList(), (holder, to) -> to.writeLong(holder));
-      case LetGo letGo ->
-          out.writeByte(14).writeInt(letGo.shard().number()).writeLong(letGo.holder());
+              .writeInts(trial.stage().stream().map(RelationId::number).toList());
       case Offer offer ->
           out.writeByte(13)
               .writeInt(offer.append().shard().number())
@@ -150,8 +143,7 @@ public sealed interface Message {
               in.readLong(),
               new Bytes(in.readBytes()),
               in.readEnum(Try.Aim.class),
-              in.readList(WireReader::readLong).stream().mapToLong(Long::longValue).findFirst());
-      case 14 -> new LetGo(new ShardId(in.readInt()), in.readLong());
+              in.readInts().stream().map(RelationId::new).findFirst());
       case 3 -> readAsk(in);
       case 4 -> new Written(in.readLong(), Outcome.read(in));
       case 5 ->

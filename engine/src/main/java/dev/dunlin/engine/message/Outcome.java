@@ -5,6 +5,7 @@ import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.MalformedException;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
@@ -19,9 +20,24 @@ public sealed interface Outcome {
    * @param touched the hash of each row that was written or removed. It is left out if those are
    *     just the piece's rows, and its {@link Command.Report} is COUNT
    * @param returned those rows, if the write asked for them
+   * @param stage where the rows were put, if not in their table. They are saved only once that is
+   *     committed, and show once it is gone
    */
-  record Applied(long position, int to, Optional<LongColumn> touched, Optional<Batch> returned)
-      implements Outcome {}
+  record Applied(
+      long position,
+      int to,
+      Optional<LongColumn> touched,
+      Optional<Batch> returned,
+      Optional<RelationId> stage)
+      implements Outcome {
+    public Applied(long position, int to, Optional<LongColumn> touched, Optional<Batch> returned) {
+      this(position, to, touched, returned, Optional.empty());
+    }
+
+    public Applied in(RelationId other) {
+      return new Applied(position, to, touched, returned, Optional.of(other));
+    }
+  }
 
   /** Nothing of the piece was applied, or ever will be, unless the error says "unknown". */
   record Rejected(SqlException error) implements Outcome {}
@@ -31,13 +47,21 @@ public sealed interface Outcome {
    * to apply at once.
    *
    * @param bytes of the stored rows that they read, or of those that they write if that is more
+   * @param returnedBytes of the rows that their outcome will hold
    */
-  record Passed(int rowCount, long bytes) implements Outcome {
+  record Passed(int rowCount, long bytes, long returnedBytes) implements Outcome {
     /** No piece is logged whose rows have been found to weigh more, unless it has only one. */
     public static final long BYTES_MAX = 2 << 20;
 
     public static final Passed NO_ROWS = new Passed(0, 0);
+
+    public Passed(int rowCount, long bytes) {
+      this(rowCount, bytes, 0);
+    }
   }
+
+  /** A trial found that a piece with the same start has been applied, and ended at {@code to}. */
+  record Settled(int to, long returnedBytes) implements Outcome {}
 
   /** What the first {@link Command.Register} of a name said. */
   record Registered(Bytes description) implements Outcome {}
@@ -59,6 +83,7 @@ public sealed interface Outcome {
   default void write(WireWriter out) {
     switch (this) {
       case Applied applied -> {
+        applied.stage().ifPresent(stage -> out.writeByte(8).writeInt(stage.number()));
         // Most pieces are the last, and outcomes are kept for long, so the end takes one byte.
         out.writeByte(1).writeLong(applied.position()).writeInt(Command.Write.END - applied.to());
         writeIfAny(
@@ -66,7 +91,13 @@ public sealed interface Outcome {
         writeIfAny(applied.returned(), out);
       }
       case Rejected rejected -> rejected.error().write(out.writeByte(2));
-      case Passed passed -> out.writeByte(3).writeInt(passed.rowCount()).writeLong(passed.bytes());
+      case Passed passed ->
+          out.writeByte(3)
+              .writeInt(passed.rowCount())
+              .writeLong(passed.bytes())
+              .writeLong(passed.returnedBytes());
+      case Settled settled ->
+          out.writeByte(9).writeInt(settled.to()).writeLong(settled.returnedBytes());
       case Committed committed ->
           out.writeByte(5)
               .writeLong(committed.position())
@@ -92,7 +123,8 @@ public sealed interface Outcome {
               readIfAny(in).map(hashes -> (LongColumn) hashes.column(0)),
               readIfAny(in));
       case 2 -> new Rejected(SqlException.read(in));
-      case 3 -> new Passed(in.readInt(), in.readLong());
+      case 3 -> new Passed(in.readInt(), in.readLong(), in.readLong());
+      case 9 -> new Settled(in.readInt(), in.readLong());
       case 4 -> new Registered(new Bytes(in.readBytes()));
       case 5 -> new Committed(in.readLong(), new Bytes(in.readBytes()));
       case 6 -> {
@@ -100,6 +132,13 @@ public sealed interface Outcome {
         yield new Prepared(read(in), rivals);
       }
       case 7 -> new Postponed();
+      case 8 -> {
+        RelationId stage = new RelationId(in.readInt());
+        if (!(read(in) instanceof Applied applied)) {
+          throw new MalformedException("only rows can be staged");
+        }
+        yield applied.in(stage);
+      }
       default -> throw new MalformedException("unknown outcome " + tag);
     };
   }

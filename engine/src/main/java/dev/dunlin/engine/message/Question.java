@@ -7,6 +7,7 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.RelCodec;
+import dev.dunlin.plan.Stage;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
@@ -56,6 +57,17 @@ public sealed interface Question {
     public static final long OTHERS = 0;
   }
 
+  /**
+   * The keys of one kind of a stage's rows as they are now, on an {@link dev.dunlin.core.Arc arc}
+   * that starts at {@code from}. Each shard ends it after about so many rows, and gives that end as
+   * its tag.
+   */
+  record StagedKeys(RelationId stage, Stage.Kind kind, long from, int rowsMax)
+      implements Question {}
+
+  /** The tombstones that some distinct keys of a table have now. */
+  record Tombstones(RelationId table, Tagged keys) implements Question {}
+
   /** What each operator costs. */
   record Uses() implements Question {}
 
@@ -71,6 +83,14 @@ public sealed interface Question {
       case Notes _ -> out.writeByte(20);
       case Sessions sessions -> out.writeByte(23).writeLong(sessions.toCancel().orElse(-1));
       case OldUses old -> out.writeByte(60).writeList(old.names(), WriteId::write);
+      case StagedKeys keys ->
+          out.writeByte(40)
+              .writeInt(keys.stage().number())
+              .writeEnum(keys.kind())
+              .writeLong(keys.from())
+              .writeInt(keys.rowsMax());
+      case Tombstones graves ->
+          graves.keys().write(out.writeByte(41).writeInt(graves.table().number()));
       case Uses _ -> out.writeByte(21);
       case Withdrawal _ -> out.writeByte(22);
       case History history -> out.writeByte(2).writeList(history.ranges(), ChangeRange::write);
@@ -90,6 +110,13 @@ public sealed interface Question {
       case 20 -> new Notes();
       case 23 -> new Sessions(LongStream.of(in.readLong()).filter(id -> id >= 0).findFirst());
       case 60 -> new OldUses(in.readList(WriteId::read));
+      case 40 ->
+          new StagedKeys(
+              new RelationId(in.readInt()),
+              in.readEnum(Stage.Kind.class),
+              in.readLong(),
+              in.readInt());
+      case 41 -> new Tombstones(new RelationId(in.readInt()), Tagged.read(in));
       case 21 -> new Uses();
       case 22 -> new Withdrawal();
       default -> throw new MalformedException("unknown question " + tag);

@@ -163,10 +163,12 @@ public final class Headroom {
         .forEach(worker -> worker.limitByDisk(Math.max(PASS_BYTES_MIN, passBytes)));
     isTight = recentBytes > recentBytesMax / 2;
     residents.setTight(isTight);
+    // The free bytes do not show these yet, and this disk gets as much from two other owners.
+    long unwrittenBytes = Founding.GROUP_SIZE * recentBytes;
     shortages =
         (room.isShort() ? Shortage.DISK.bit() : 0)
             | (room.isSpent() ? Shortage.DISK_FOR_DELETES.bit() : 0)
-            | Shortage.ofDiskRoom(room.spareBytes())
+            | Shortage.ofDiskRoom(Math.max(0, room.spareBytes() - unwrittenBytes))
             | ((isFull && operatorToSuspend().isEmpty()) || memory.isNearlyFull().getAsBoolean()
                 ? Shortage.STATE.bit()
                 : 0)

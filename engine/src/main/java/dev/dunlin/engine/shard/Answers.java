@@ -80,6 +80,8 @@ final class Answers {
                 tables.oldUses(old.names(), rules.upgraded()).stream()
                     .mapToObj(tag -> Tagged.of(tag, Batch.empty(List.of())))
                     .toList();
+            case Question.StagedKeys keys -> tables.stagedKeys(keys).stream().toList();
+            case Question.Tombstones graves -> tables.tombstones(graves).stream().toList();
             case Question.Uses _ -> List.of(Tagged.of(0, Uses.ofShard(flow.uses())));
             // The hub has those.
             case Question.Notes _, Question.Sessions _ -> List.of();

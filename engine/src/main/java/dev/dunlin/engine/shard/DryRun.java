@@ -33,21 +33,23 @@ public final class DryRun {
         empty.after(
             empty.effectsOf(new Mutation.Put(before), TableOptions.Retention.BEFORE_ALL_MICROS));
     Effects effects = judge.effectsOf(mutation, clockMicros);
-    Batch touched = effects.puts();
-    return new Result(
-        touched,
-        effects
-            .tombstones()
-            .map(graves ->
-                Batch.concat(List.of(positive(touched), deletes(positive(graves), judge.table()))))
-            .orElse(touched));
+    return new Result(effects.puts(), putsOf(effects, judge.table()));
+  }
+
+  /** In the form of {@link Result#puts}. A {@link Mutation.Put} of them has the same effects. */
+  static Batch putsOf(Effects effects, Relation.Table stored) {
+    return effects
+        .tombstones()
+        .map(graves ->
+            Batch.concat(List.of(positive(effects.puts()), deletes(positive(graves), stored))))
+        .orElse(effects.puts());
   }
 
   private static Batch positive(Batch rows) {
     return rows.where(row -> rows.weights()[row] > 0);
   }
 
-  private static Batch deletes(Batch tombstones, Relation.Table table) {
+  static Batch deletes(Batch tombstones, Relation.Table table) {
     List<Integer> places =
         Lists.concat(table.primaryKey(), List.of(table.options().revision().orElseThrow()));
     List<Expr> row = new ArrayList<>();

@@ -55,7 +55,7 @@ record Effects(Batch puts, Optional<Batch> tombstones) {
   private static Batch insert(Mutation.Insert insert, Relation.Table table, KnownRows.Found found) {
     Batch rows = insert.rows();
     if (insert.skipConflicts()) {
-      return absent(rows, found);
+      return found.missingOf(rows);
     }
     for (int i = 0; i < found.places().length; i++) {
       if (!rows.sameRow(found.places()[i], found.stored(), i)) {
@@ -68,7 +68,7 @@ record Effects(Batch puts, Optional<Batch> tombstones) {
   private static Batch upsert(Mutation.Upsert upsert, Relation.Table table, KnownRows.Found found) {
     Batch conflicts = matching(beside(found, upsert.rows().columns()), upsert.condition());
     return Batch.concat(
-        List.of(absent(upsert.rows(), found), rewrite(conflicts, upsert.newRow(), table)));
+        List.of(found.missingOf(upsert.rows()), rewrite(conflicts, upsert.newRow(), table)));
   }
 
   /** The stored rows, each followed by its cells in some columns of the mutation. */
@@ -76,14 +76,6 @@ record Effects(Batch puts, Optional<Batch> tombstones) {
     List<Column> both = new ArrayList<>(found.stored().columns());
     given.forEach(column -> both.add(column.gather(found.places(), 0, found.places().length)));
     return found.stored().withColumns(both);
-  }
-
-  private static Batch absent(Batch rows, KnownRows.Found found) {
-    int[] isFound = new int[rows.size()];
-    for (int place : found.places()) {
-      isFound[place] = 1;
-    }
-    return new Buckets(isFound, 2).take(rows, 0);
   }
 
   private static Batch matching(Batch rows, Expr condition) {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -34,13 +35,24 @@ final class KeyByKey {
     key = table.definition().primaryKey();
   }
 
-  Outcome apply(Shard shard, long epoch) {
+  /** The piece's rows that belong to this shard, which may be a half of the one that it was for. */
+  Batch rowsOn(Shard shard) {
     Batch all = write.mutation().rows();
-    Batch rows = write.shard().equals(shard.id()) ? all : within(all, shard::holds);
+    return write.shard().equals(shard.id()) ? all : within(all, shard::holds);
+  }
+
+  Outcome apply(Shard shard, long epoch) {
+    return apply(shard, epoch, (judge, effects) -> table.apply(epoch, judge, effects));
+  }
+
+  /** The same, but the effects go elsewhere than into the table. */
+  Outcome apply(Shard shard, long epoch, BiConsumer<Judge, Effects> out) {
+    Batch all = write.mutation().rows();
+    Batch rows = rowsOn(shard);
     if (rows.isEmpty()) {
       return untouched(epoch);
     }
-    apply(rows, table.judgeFor(rows), epoch);
+    apply(rows, table.judgeFor(rows), out);
     if (error != null) {
       return new Outcome.Rejected(all.size() == 1 ? error : Violations.inPart(error));
     }
@@ -62,7 +74,7 @@ final class KeyByKey {
     return hashes(write.mutation().rows());
   }
 
-  private Outcome untouched(long epoch) {
+  Outcome untouched(long epoch) {
     return new Outcome.Applied(
         epoch, write.to(), Optional.of(new LongColumn(new long[0])), Optional.empty());
   }
@@ -74,13 +86,11 @@ final class KeyByKey {
         write.report() != Command.Report.COUNT || touched.size() != rows.size()
             ? Optional.of(new LongColumn(hashes(touched)))
             : Optional.empty(),
-        write.report() == Command.Report.ROWS
-            ? Optional.of(table.returned(write.mutation(), touched))
-            : Optional.empty());
+        write.report().hasRows() ? Optional.of(table.returned(write, touched)) : Optional.empty());
   }
 
   /** A piece has passed its trial, so it seldom has to be halved to find the keys that fail. */
-  private void apply(Batch rows, Judge judge, long epoch) {
+  private void apply(Batch rows, Judge judge, BiConsumer<Judge, Effects> out) {
     Effects effects;
     try {
       effects = judge.effectsOf(write.mutation().withRows(rows), clockMicros);
@@ -90,14 +100,14 @@ final class KeyByKey {
       long[] hashes = Arrays.stream(hashes(rows)).distinct().sorted().toArray();
       if (hashes.length > 1) {
         long middle = hashes[hashes.length / 2];
-        apply(within(rows, hash -> hash < middle), judge, epoch);
-        apply(within(rows, hash -> hash >= middle), judge, epoch);
+        apply(within(rows, hash -> hash < middle), judge, out);
+        apply(within(rows, hash -> hash >= middle), judge, out);
       } else if (error == null) {
         error = SqlException.of(failure);
       }
       return;
     }
-    table.apply(epoch, judge, effects);
+    out.accept(judge, effects);
     puts.add(effects.puts());
   }
 

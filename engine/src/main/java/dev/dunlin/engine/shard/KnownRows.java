@@ -6,6 +6,7 @@ import dev.dunlin.core.Folding;
 import dev.dunlin.core.Grouping;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -17,7 +18,14 @@ public final class KnownRows {
 
   /** The rows of a batch whose key is stored, ascending, and what is stored for each. */
   @SuppressWarnings("ArrayRecordComponent") // A result to read once, never compared.
-  public record Found(int[] places, Batch stored) {}
+  public record Found(int[] places, Batch stored) {
+    /** Those of the rows that were looked up which were not found. */
+    public Batch missingOf(Batch rows) {
+      BitSet isFound = new BitSet();
+      Arrays.stream(places).forEach(isFound::set);
+      return rows.where(row -> !isFound.get(row));
+    }
+  }
 
   private final List<Integer> key;
   private final Batch stored;

@@ -36,6 +36,8 @@ final class PreparedPieces {
     names.add(prepare.id());
     if (prepare.piece() instanceof Command.Write write) {
       tables.add(write.table());
+    } else if (prepare.piece() instanceof Command.Seal seal) {
+      tables.addAll(seal.targets());
     }
     knowsAllKeys &= judged;
   }
@@ -79,7 +81,9 @@ final class PreparedPieces {
     if (!prepares.isEmpty()
         && (!(command instanceof Command.OfPiece piece)
             || names.contains(piece.id())
-            || (piece instanceof Command.Write write && tables.contains(write.table())))) {
+            || (piece instanceof Command.Write write && tables.contains(write.table()))
+            || (piece instanceof Command.StagedWrite staged
+                && tables.contains(staged.piece().table())))) {
       waiting.add(work);
     } else {
       work.run();

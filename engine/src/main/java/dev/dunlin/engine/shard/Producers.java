@@ -29,8 +29,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,6 +126,19 @@ final class Producers {
                   .toBytes();
       changes.add(1, epoch, id.producer(), id.sequence(), (long) from, new Bytes(cell));
     }
+  }
+
+  /** Whether all pieces that ever were under one name can be {@link #copy copied} to another. */
+  boolean canCopy(WriteId from, WriteId to) {
+    Set<Integer> taken = piecesOf(to).stream().map(Piece::from).collect(Collectors.toSet());
+    List<Piece> pieces = piecesOf(from);
+    return !forgotten.mayInclude(from)
+        && (pieces.isEmpty() || !forgotten.mayInclude(to))
+        && pieces.stream().map(Piece::from).noneMatch(taken::contains);
+  }
+
+  void copy(WriteId from, WriteId to, long epoch) {
+    piecesOf(from).forEach(piece -> remember(to, piece.from(), epoch, piece.outcome()));
   }
 
   /**

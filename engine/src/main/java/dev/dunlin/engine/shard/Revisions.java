@@ -64,7 +64,18 @@ final class Revisions {
           default -> Effects.of(mutation, table, stored).puts();
         };
     boolean winsTies = mutation instanceof Mutation.Sourced sourced && sourced.winsTies();
-    return new Contest(puts, table, stored, winsTies).effects();
+    Effects effects = new Contest(puts, table, stored, winsTies).effects();
+    // A transaction has seen the tombstones, so a row of its commit can only lose to a newer one.
+    if (mutation instanceof Mutation.CompareAndSet
+        && level.isAtLeast(Level.V6)
+        && writtenCount(effects.puts()) < writtenCount(puts)) {
+      throw Conflicts.in(table);
+    }
+    return effects;
+  }
+
+  private static long writtenCount(Batch puts) {
+    return Arrays.stream(puts.weights()).filter(weight -> weight > 0).count();
   }
 
   /** An INSERT may not give a stored revision other values. */

@@ -230,7 +230,6 @@ public final class ShardWorker {
     sender.announce(next);
     turns.submit(() -> {
       questions.dropAll();
-      tables.holds.clear();
       // A shadow feeds nobody, and saves nothing.
       firstOwnEpoch = Math.max(firstLive, firstFeedEpoch);
       sender.connect(next);
@@ -276,22 +275,17 @@ public final class ShardWorker {
 
   /** Whether a piece for this table may be logged with no trial. It queues nothing. */
   public boolean takesUntried(RelationId table, long rowBytesMax) {
-    return tables.widestRowBytes(table) <= rowBytesMax && !tables.holds.isAnyOn(table);
+    return tables.widestRowBytes(table) <= rowBytesMax && !tables.stages.isAnyOn(table);
   }
 
-  public void letGo(long holder) {
-    turns.submit(() -> tables.holds.release(holder));
-  }
-
-  public void tryOut(Message.Try trial, long clockMicros, long nowMillis, Rules rules) {
+  public void tryOut(Message.Try trial, long clockMicros, Rules rules) {
     turns.submit(() -> {
       if (readable(trial.command().array()) instanceof Command.Write write) {
         reply(
             write.gateway(),
             new Message.Written(
                 trial.ticket(),
-                tables.tryOut(
-                    write, trial.aim(), trial.holder(), clockMicros, nowMillis, rules.catalog())));
+                tables.tryOut(write, trial.aim(), trial.stage(), clockMicros, rules.catalog())));
       }
     });
   }

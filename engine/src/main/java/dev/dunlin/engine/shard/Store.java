@@ -39,7 +39,11 @@ enum Store {
   /** When past epochs ended. */
   DATES(10),
   /** The part of {@link #FORGOTTEN} that does not fit in memory. */
-  SPILLED_TRACES(11);
+  SPILLED_TRACES(11),
+  /** The keys of a stage that other writes have overtaken. The id is the stage's number. */
+  OVERTAKEN(12),
+  /** Each power of two that a table's widest row has been within. The id is the table's number. */
+  WIDTHS(13);
 
   /** Of a store that is read whole, and that both halves of a shard keep. */
   static final Layout SMALL = Layout.unkeyed(Placement.everywhere());
@@ -80,7 +84,7 @@ enum Store {
         ? Ledger.isLive(number, rules)
         : switch (of(number)) {
           case OUTCOMES, FORGOTTEN, CLOCK, HISTORY, CHANGES, DATES, SPILLED_TRACES -> true;
-          case TABLE, TOMBSTONES -> !rules.catalog().isDropped(tableOf(number));
+          case TABLE, TOMBSTONES, OVERTAKEN, WIDTHS -> !rules.catalog().isDropped(tableOf(number));
           case OPERATOR -> !rules.plan().isDropped(idOf(number));
           case SOURCE_PLACES -> !rules.catalog().connectors().isDropped(idOf(number));
         };
@@ -103,11 +107,12 @@ enum Store {
       case TABLE ->
           TableRows.layout(storedTable(number, rules), (int) (idOf(number) >>> Integer.SIZE));
       case TOMBSTONES -> Tombstones.layout(storedTable(number, rules));
+      case OVERTAKEN -> StagedRows.overtakenLayout(storedTable(number, rules));
       case OPERATOR -> rules.plan().layoutOf(idOf(number));
       case OUTCOMES -> Producers.LAYOUT;
       case SPILLED_TRACES -> SpilledTraces.LAYOUT;
       case HISTORY, CHANGES -> History.LAYOUT;
-      case FORGOTTEN, CLOCK, SOURCE_PLACES, DATES -> SMALL;
+      case FORGOTTEN, CLOCK, SOURCE_PLACES, DATES, WIDTHS -> SMALL;
     };
   }
 

@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
-import dev.dunlin.core.RowBytes;
+import dev.dunlin.core.Column;
 import dev.dunlin.engine.message.ClusterTime;
+import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Slice;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Level;
-import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
 import dev.dunlin.plan.TableOptions;
@@ -34,8 +34,10 @@ final class Table {
   private KnownRows noTombstones;
   private Level level;
 
-  /** The widest row that it has been given since it was opened, or the mean of the older ones. */
-  private long widestRowBytes;
+  private final WidestRow widestRow;
+
+  /** All that is known of the rows from formats 4 and 5. */
+  private final long openedMeanRowBytes;
 
   /** Present while it has a retention. */
   private @Nullable Sweep sweep;
@@ -45,7 +47,8 @@ final class Table {
     this.state = state;
     definition = RowIds.stored(declared);
     rows = new TableRows(definition, state);
-    widestRowBytes = rows.meanRowBytes();
+    widestRow = new WidestRow(definition.id(), state);
+    openedMeanRowBytes = rows.meanRowBytes();
     noTombstones = Tombstones.none(definition);
     tombstones =
         definition.options().revision().isPresent() ? new Tombstones(definition, state) : null;
@@ -88,13 +91,18 @@ final class Table {
         level);
   }
 
+  /** The tombstones of some distinct keys, as rows that delete them at their revisions. */
+  Batch tombstonesOf(Batch keys) {
+    return DryRun.deletes(requireNonNull(tombstones).found(keys), definition);
+  }
+
   long widestRowBytes() {
-    return widestRowBytes;
+    return Math.max(widestRow.bytes(), openedMeanRowBytes);
   }
 
   void apply(long epoch, Judge judge, Effects effects) {
     Batch changes = judge.rows().changesOf(effects.puts());
-    widestRowBytes = Math.max(widestRowBytes, RowBytes.widest(changes));
+    widestRow.note(epoch, changes);
     change(epoch, changes);
     if (sweep != null) {
       sweep.written(changes);
@@ -105,10 +113,17 @@ final class Table {
             puts -> requireNonNull(tombstones).add(epoch, judge.tombstones().changesOf(puts)));
   }
 
-  /** The rows that a mutation wrote or removed, with the columns that its client knows. */
-  Batch returned(Mutation mutation, Batch puts) {
+  /** The rows that a piece wrote or removed, with the columns that its client knows and reads. */
+  Batch returned(Command.Write write, Batch puts) {
     Batch touched = Batch.inserts(puts.columns(), puts.size());
-    return RowIds.hide(AddedColumns.first(touched, mutation.width()), definition);
+    Batch known = RowIds.hide(AddedColumns.first(touched, write.mutation().width()), definition);
+    List<Column> cells = new ArrayList<>(known.columns());
+    int ids = RowIds.widthIn(definition);
+    for (int c : write.unreturned()) {
+      cells.set(
+          c, Batch.nulls(definition.types().subList(ids + c, ids + c + 1), puts.size()).getFirst());
+    }
+    return known.withColumns(cells);
   }
 
   /** Reports on its sweeps, if the table has a retention. */

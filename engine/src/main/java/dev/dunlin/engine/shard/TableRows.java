@@ -134,6 +134,11 @@ final class TableRows {
     };
   }
 
+  /** What a scan would take, counted in narrow rows. */
+  long scanCostRows() {
+    return byAddedColumns.stream().mapToLong(rows -> rows.latest().scanCostRows()).sum();
+  }
+
   /** After a split it counts the other half's rows too, until they are merged away. */
   long estimatedSize() {
     return byAddedColumns.stream().mapToLong(rows -> rows.latest().estimatedWeight()).sum();

@@ -9,6 +9,7 @@ import dev.dunlin.core.Column;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
@@ -16,7 +17,9 @@ import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Outcome;
+import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Slice;
+import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Mutation;
@@ -24,6 +27,7 @@ import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
+import dev.dunlin.plan.Stage;
 import dev.dunlin.plan.TableOptions;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.connect.ConnectorTables;
@@ -43,12 +47,13 @@ import java.util.function.Supplier;
 
 /** One shard's tables: applies each logged write once, and collects each epoch's changes. */
 final class Tables {
-  private static final long WIDE_ROW_BYTES = 1024;
-  final Holds holds = new Holds();
+  final Stages stages = new Stages();
 
   private final Map<RelationId, Table> tables = new TreeMap<>();
 
-  /** Only the tables whose rows may be over {@link #WIDE_ROW_BYTES}. Any thread may read it. */
+  /**
+   * Only the tables whose rows may be over {@link WidestRow#NARROW_BYTES}. Any thread may read it.
+   */
   private final Map<RelationId, Long> widestRowBytes = new ConcurrentHashMap<>();
 
   private final Shard shard;
@@ -87,6 +92,8 @@ final class Tables {
     clock.latest().scan(Arc.WHOLE, rows -> clockMicros += Arrays.stream(rows.weights()).sum());
     lastToDate = producers.isEmpty() ? 0 : cut;
     tables.clear();
+    stages.clear();
+    followed = CatalogVersion.EMPTY;
     for (Relation relation : Lists.concat(catalog.relations(), List.of(ConnectorTables.PROGRESS))) {
       if (relation instanceof Relation.Table) {
         publishWidth(table(relation.id(), catalog));
@@ -128,7 +135,9 @@ final class Tables {
     prepared.finish(
         winners,
         piece -> {
-          if (!(piece instanceof Command.Register receipt)) {
+          if (piece instanceof Command.Seal seal) {
+            seal(seal, epoch, catalog);
+          } else if (!(piece instanceof Command.Register receipt)) {
             var _ = apply(piece, epoch, catalog);
           } else if (producers.earlier(receipt.id(), receipt.from()) == null) {
             producers.remember(
@@ -145,6 +154,9 @@ final class Tables {
     Outcome outcome = producers.earlier(command.id(), command.from());
     if (outcome != null) {
       return outcome;
+    }
+    if (command instanceof Command.StagedWrite staged) {
+      return stage(staged, epoch, catalog);
     }
     if (command instanceof Command.Claim claim) {
       return orRejected(() -> {
@@ -165,7 +177,7 @@ final class Tables {
               new Outcome.Rejected(neverSaved());
           case Command.Write write -> applyNew(write, epoch, catalog);
           case Command.Refusal refusal -> new Outcome.Rejected(refusal.error());
-          case Command.Claim _, Command.Prepare _ ->
+          case Command.Claim _, Command.Prepare _, Command.StagedWrite _, Command.Seal _ ->
               throw new IllegalArgumentException("it settles no piece: " + command);
         };
     // Rejections are remembered too: a late copy must not succeed after the client was told no.
@@ -175,6 +187,13 @@ final class Tables {
 
   /** Says what a prepared piece will come to if its attempt wins, and changes no row. */
   private Outcome judge(Command.Prepare prepare, CatalogVersion catalog) {
+    if (prepare.piece() instanceof Command.Seal seal) {
+      return orRejected(() -> {
+        checkSeal(seal, catalog);
+        return new Outcome.Prepared(
+            Outcome.Passed.NO_ROWS, prepared.rivalsOf(prepare, new long[0]));
+      });
+    }
     Outcome earlier = producers.earlier(prepare.id(), prepare.from());
     if (earlier instanceof Outcome.Rejected) {
       return earlier;
@@ -183,6 +202,11 @@ final class Tables {
       requireReached(prepare.id(), prepare.epoch(), catalog);
       if (prepare.piece() instanceof Command.Write write) {
         KeyByKey piece = new KeyByKey(table(write.table(), catalog), write, clockMicros);
+        if (earlier == null
+            && stages.on(write.table()).stream()
+                .anyMatch(stage -> stage.hasAny(write.mutation().rows()))) {
+          return new Outcome.Postponed();
+        }
         return new Outcome.Prepared(
             earlier != null
                 ? earlier
@@ -196,6 +220,77 @@ final class Tables {
       prepare.token().ifPresent(token -> requireClaim(prepare.id(), token));
       return new Outcome.Prepared(Outcome.Passed.NO_ROWS, prepared.rivalsOf(prepare, new long[0]));
     });
+  }
+
+  /** Judges a piece as if it were applied, and keeps what it comes to in its stage. */
+  private Outcome stage(Command.StagedWrite staged, long epoch, CatalogVersion catalog) {
+    WriteId pending = Stages.pendingName(staged.stage(), staged.id());
+    Outcome outcome = producers.earlier(pending, staged.from());
+    if (outcome == null) {
+      outcome = stageNew(staged, epoch, catalog);
+      producers.remember(pending, staged.from(), epoch, outcome);
+    }
+    return outcome;
+  }
+
+  private Outcome stageNew(Command.StagedWrite staged, long epoch, CatalogVersion catalog) {
+    Command.Write write = staged.piece();
+    Table table;
+    try {
+      requireReached(write.id(), epoch, catalog);
+      table = table(write.table(), catalog);
+    } catch (RuntimeException failure) {
+      return new Outcome.Rejected(SqlException.of(failure));
+    }
+    Outcome conflict = new Outcome.Rejected(Conflicts.in(table.definition()));
+    StagedRows into = stages.find(staged.stage()).filter(StagedRows::takesRows).orElse(null);
+    if (into == null) {
+      return conflict;
+    }
+    Batch all = new KeyByKey(table, write, clockMicros).rowsOn(shard);
+    Batch free = all;
+    for (StagedRows stage : stages.on(write.table())) {
+      free = stage.without(free);
+    }
+    Outcome outcome =
+        new KeyByKey(table, write.with(write.mutation().withRows(free)), clockMicros)
+            .apply(shard, epoch, (judge, effects) -> into.add(epoch, judge, effects));
+    // Its rows have passed a trial, so only another write can have made one fail.
+    return outcome instanceof Outcome.Applied applied && free.size() == all.size()
+        ? applied.in(staged.stage())
+        : conflict;
+  }
+
+  private void checkSeal(Command.Seal seal, CatalogVersion catalog) {
+    for (int place = 0; place < seal.stages().size(); place++) {
+      Table target = table(seal.targets().get(place), catalog);
+      RelationId id = seal.stages().get(place);
+      if (stages.find(id).map(StagedRows::isOvertaken).orElse(true)
+          || !producers.canCopy(Stages.pendingName(id, seal.id()), seal.id())) {
+        throw Conflicts.in(target.definition());
+      }
+    }
+  }
+
+  private void seal(Command.Seal seal, long epoch, CatalogVersion catalog) {
+    follow(catalog);
+    for (RelationId id : seal.stages()) {
+      stages.find(id).ifPresent(stage -> stage.isCommitted = true);
+      producers.copy(Stages.pendingName(id, seal.id()), seal.id(), epoch);
+    }
+  }
+
+  /** Nothing, if the stage has never had a row here. */
+  Optional<Tagged> stagedKeys(Question.StagedKeys question) {
+    return Optional.ofNullable(tables.get(question.stage()))
+        .map(staged -> Stages.keysOf(staged, question));
+  }
+
+  Optional<Tagged> tombstones(Question.Tombstones question) {
+    Batch all = question.keys().rows();
+    Batch own = Hashing.within(all, all.columns(), shard::holds);
+    return Optional.ofNullable(tables.get(question.table()))
+        .map(table -> Tagged.of(0, table.tombstonesOf(own)));
   }
 
   private void requireClaim(WriteId name, long token) {
@@ -227,17 +322,30 @@ final class Tables {
     } catch (RuntimeException failure) {
       return new Outcome.Rejected(SqlException.of(failure));
     }
-    if (write.mutation() instanceof Mutation.Sourced sourced) {
-      // Its reader has judged the rows' age. One that has aged since is stored, and soon expires.
-      return catalog.connectors().isDropped(sourced.source())
-          ? new Outcome.Rejected(Violations.dropped())
-          : new KeyByKey(
-                  table,
-                  write.with(sourcePlaces.sift(sourced)),
-                  TableOptions.Retention.BEFORE_ALL_MICROS)
-              .apply(shard, epoch);
+    KeyByKey piece = new KeyByKey(table, write, clockMicros);
+    if (Stage.of(table.definition()).isPresent()) {
+      // To delete a row from a committed stage is to move it to its table.
+      stages.find(write.table()).ifPresent(stage -> stage.giveWay(piece.rowsOn(shard), epoch));
+      return piece.untouched(epoch);
     }
-    return new KeyByKey(table, write, clockMicros).apply(shard, epoch);
+    if (!(write.mutation() instanceof Mutation.Sourced sourced)) {
+      return applyAfterStages(piece, write.table(), epoch);
+    }
+    // Its reader has judged the rows' age. One that has aged since is stored, and soon expires.
+    return catalog.connectors().isDropped(sourced.source())
+        ? new Outcome.Rejected(Violations.dropped())
+        : applyAfterStages(
+            new KeyByKey(
+                table,
+                write.with(sourcePlaces.sift(sourced)),
+                TableOptions.Retention.BEFORE_ALL_MICROS),
+            write.table(),
+            epoch);
+  }
+
+  private Outcome applyAfterStages(KeyByKey piece, RelationId table, long epoch) {
+    stages.on(table).forEach(stage -> stage.giveWay(piece.rowsOn(shard), epoch));
+    return piece.apply(shard, epoch);
   }
 
   private static void requireReached(WriteId id, long epoch, CatalogVersion catalog) {
@@ -253,9 +361,8 @@ final class Tables {
   Outcome tryOut(
       Command.Write write,
       Message.Try.Aim aim,
-      OptionalLong holder,
+      Optional<RelationId> stage,
       long atMicros,
-      long nowMillis,
       CatalogVersion catalog) {
     // Once its first piece is settled, a trial could only find the write's own rows in the way.
     Outcome earlier = producers.earlier(write.id(), 0);
@@ -263,32 +370,28 @@ final class Tables {
     if (judges && earlier instanceof Outcome.Rejected) {
       return earlier;
     }
+    // Partial rows come to their trial in another order, and so at other places.
+    if (judges
+        && earlier != null
+        && !(write.mutation() instanceof Mutation.Put put && put.isPartial())
+        && producers.earlier(write.id(), write.from()) instanceof Outcome.Applied saved) {
+      return new Outcome.Settled(saved.to(), saved.returned().map(RowBytes::of).orElse(0L));
+    }
     OptionalLong judgedAtMicros =
         judges && earlier == null
             ? OptionalLong.of(Math.max(atMicros, clockMicros))
             : OptionalLong.empty();
     return orRejected(() -> {
       Table table = table(write.table(), catalog);
-      Trial trial = new Trial(table, write.mutation(), judgedAtMicros);
-      Outcome.Passed passed = trial.run();
-      if (aim != Message.Try.Aim.HOLD && !holds.isAnyOn(write.table())) {
-        return passed;
+      Trials trials = new Trials(stages, prepared);
+      Optional<StagedRows> moved = stages.find(write.table());
+      if (moved.isPresent()) {
+        return trials.weighMove(write, table, moved.get().target);
       }
-      Batch rows = write.mutation().rows().slice(0, passed.rowCount());
-      long[] keys = Hashing.hash(rows.columns(table.definition().primaryKey()), rows.size());
-      if (holds.standInWayOf(holder, write.table(), keys, trial.hasFoundRows, nowMillis)) {
-        // A commit that waited would only find its rows changed, or wait for one that waits for it.
-        return judges && write.mutation() instanceof Mutation.CompareAndSet
-            ? new Outcome.Rejected(Conflicts.in(table.definition()))
-            : new Outcome.Postponed();
-      }
-      if (aim == Message.Try.Aim.HOLD) {
-        if (prepared.wantsAny(write.table(), keys)) {
-          return new Outcome.Postponed();
-        }
-        holds.take(holder.orElseThrow(), write.table(), keys, trial.hasFoundRows, nowMillis);
-      }
-      return passed;
+      // The stage in its way could be that of its own first try.
+      return judges && earlier != null
+          ? new Trial(table, write, judgedAtMicros).run()
+          : trials.run(write, table, judgedAtMicros, stage);
     });
   }
 
@@ -297,7 +400,7 @@ final class Tables {
   }
 
   private void publishWidth(Table table) {
-    if (table.widestRowBytes() > WIDE_ROW_BYTES) {
+    if (table.widestRowBytes() > WidestRow.NARROW_BYTES) {
       widestRowBytes.put(table.definition().id(), table.widestRowBytes());
     }
   }
@@ -440,6 +543,7 @@ final class Tables {
       followed = catalog;
       tables.forEach((id, table) ->
           catalog.find(id).ifPresent(now -> table.redefine((Relation.Table) now, catalog.level())));
+      stages.follow(catalog, id -> table(id, catalog), state);
     }
   }
 

@@ -65,9 +65,13 @@ final class Tombstones {
 
   /** Reads those of some distinct keys. */
   KnownRows of(Batch keys) {
+    return new KnownRows(stored.layout().key(), found(keys));
+  }
+
+  Batch found(Batch keys) {
     List<Batch> found = new ArrayList<>(List.of(noRows));
     stored.latest().get(keys.columns(), keys.size(), found::add);
-    return new KnownRows(stored.layout().key(), Batch.concat(found));
+    return Batch.concat(found);
   }
 
   void add(long epoch, Batch changes) {

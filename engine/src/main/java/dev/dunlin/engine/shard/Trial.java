@@ -2,6 +2,7 @@ package dev.dunlin.engine.shard;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RowBytes;
+import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.plan.Mutation;
 import java.util.OptionalLong;
@@ -15,13 +16,15 @@ final class Trial {
   boolean hasFoundRows;
 
   private final Table table;
+  private final Command.Write write;
   private final Mutation mutation;
   private final OptionalLong judgedAtMicros;
 
   /** With no time to judge them at, the rows are only weighed. */
-  Trial(Table table, Mutation mutation, OptionalLong judgedAtMicros) {
+  Trial(Table table, Command.Write write, OptionalLong judgedAtMicros) {
     this.table = table;
-    this.mutation = mutation;
+    this.write = write;
+    mutation = write.mutation();
     this.judgedAtMicros = judgedAtMicros;
   }
 
@@ -49,7 +52,7 @@ final class Trial {
       return new Outcome.Passed(read.rowCount(), read.bytes());
     }
     if (judgedAtMicros.isEmpty()) {
-      return new Outcome.Passed(count, read.bytes());
+      return new Outcome.Passed(count, read.bytes(), write.report().hasRows() ? read.bytes() : 0);
     }
     Effects effects =
         new TrialMeter(count)
@@ -57,7 +60,10 @@ final class Trial {
                 table
                     .judgeFor(read)
                     .effectsOf(mutation.withRows(rows), judgedAtMicros.getAsLong()));
-    return new Outcome.Passed(count, Math.max(read.bytes(), RowBytes.of(effects.puts())));
+    return new Outcome.Passed(
+        count,
+        Math.max(read.bytes(), RowBytes.of(effects.puts())),
+        write.report().hasRows() ? RowBytes.of(table.returned(write, effects.puts())) : 0);
   }
 
   /** Partial rows of one key lie over each other, and come to a trial side by side. */

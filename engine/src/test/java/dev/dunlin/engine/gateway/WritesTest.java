@@ -35,6 +35,7 @@ class WritesTest {
 
   private final LoneGateway gateway = new LoneGateway();
   private final List<Integer> logged = new ArrayList<>();
+  private boolean isSaved;
   private long rowBytes = Outcome.Passed.BYTES_MAX / ROWS_PER_PIECE;
 
   @Test
@@ -77,16 +78,25 @@ class WritesTest {
   }
 
   @Test
-  void aNamedWriteThatWouldReturnTooMuchIsNotToldThatNothingWasSaved() {
+  void theRepeatOfASavedWriteIsNotWeighedByItsRowsAsTheyAreNow() {
     rowBytes = 1 << 20;
     Mutation delete = new Mutation.Delete(LoneGateway.keys(ROWS), Ops.TRUE);
-    CompletableFuture<Database.Saved> result =
-        gateway.start(
-            new Database.Write(Optional.of(new WriteId("p", 1)), LoneGateway.TABLE, delete, true),
-            STAYING);
+    Database.Write write =
+        new Database.Write(
+            Optional.of(new WriteId("p", 1)),
+            LoneGateway.TABLE,
+            delete,
+            true,
+            Optional.empty(),
+            true);
+    CompletableFuture<Database.Saved> first = gateway.start(write, STAYING);
     answerAll();
-    assertThat(((SqlException) result.exceptionNow()).state()).isEqualTo(SqlState.OUTCOME_UNKNOWN);
-    assertThat(logged).isEmpty();
+    assertThat(((SqlException) first.exceptionNow()).state()).isEqualTo(SqlState.LIMIT_EXCEEDED);
+
+    isSaved = true;
+    CompletableFuture<Database.Saved> repeat = gateway.start(write, STAYING);
+    answerAll();
+    assertThat(repeat.resultNow().rowCount()).isEqualTo(ROWS);
   }
 
   @Test
@@ -145,10 +155,16 @@ class WritesTest {
 
   private void answer(Message message) {
     switch (message) {
+      case Message.Try trial when isSaved ->
+          reply(trial.ticket(), new Outcome.Settled(Command.Write.END, 0));
       case Message.Try trial -> {
-        int rows = LoneGateway.pieceIn(trial.command()).mutation().rows().size();
+        Command.Write piece = LoneGateway.pieceIn(trial.command());
+        int rows = piece.mutation().rows().size();
         int passed = (int) Math.min(rows, Outcome.Passed.BYTES_MAX / Math.max(1, rowBytes));
-        reply(trial.ticket(), new Outcome.Passed(passed, passed * rowBytes));
+        long bytes = passed * rowBytes;
+        reply(
+            trial.ticket(),
+            new Outcome.Passed(passed, bytes, piece.report().hasRows() ? bytes : 0));
       }
       case Message.Offer offer when rowBytes > offer.rowBytesMax() ->
           reply(offer.ticket(), new Outcome.Postponed());

@@ -18,7 +18,7 @@ import dev.dunlin.segment.StateTree;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -66,9 +66,7 @@ class WeighingTest {
     long[] expectations = new long[ROWS];
     Arrays.fill(expectations, Mutation.CompareAndSet.THE_ROW_READ);
     Mutation change = Mutation.CompareAndSet.of(absent, new LongColumn(expectations), absent);
-    assertThat(
-            tables.tryOut(
-                piece(change), Message.Try.Aim.JUDGE, OptionalLong.empty(), 0, 0, catalog))
+    assertThat(tables.tryOut(piece(change), Message.Try.Aim.JUDGE, Optional.empty(), 0, catalog))
         .isInstanceOf(Outcome.Rejected.class);
   }
 
@@ -79,8 +77,7 @@ class WeighingTest {
               tables.tryOut(
                   piece(new Mutation.Put(rows(_ -> "").negate())),
                   aim,
-                  OptionalLong.empty(),
-                  0,
+                  Optional.empty(),
                   0,
                   catalog);
       assertThat(passed.bytes())

@@ -13,7 +13,7 @@ public final class RowLimit {
 
   private RowLimit() {}
 
-  static void check(Relation.Table table, Batch rows) {
+  public static void check(Relation.Table table, Batch rows) {
     long[] lengths = new long[rows.size()];
     for (Column column : rows.columns()) {
       if (column instanceof ObjectColumn objects) {

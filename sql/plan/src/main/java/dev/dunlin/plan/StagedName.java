@@ -6,6 +6,7 @@ import java.util.Optional;
 /**
  * The name of a <em>staged</em> table: one that CREATE TABLE AS is filling, or that waits for its
  * transaction's commit. It is longer than any name in SQL, so no statement can reach the table.
+ * That of a {@link Stage} starts with one.
  *
  * @param process the run of the node that makes it. Once that is over, nobody will finish the table
  */
@@ -16,11 +17,11 @@ public record StagedName(long process, long serial) {
   public static Optional<StagedName> of(Relation relation) {
     String name = relation.name();
     int first = PREFIX.length();
-    return name.length() == first + 2 * DIGITS && name.startsWith(PREFIX)
+    return name.length() >= first + 2 * DIGITS && name.startsWith(PREFIX)
         ? Optional.of(
             new StagedName(
                 HexFormat.fromHexDigitsToLong(name, first, first + DIGITS),
-                HexFormat.fromHexDigitsToLong(name, first + DIGITS, name.length())))
+                HexFormat.fromHexDigitsToLong(name, first + DIGITS, first + 2 * DIGITS)))
         : Optional.empty();
   }
 

@@ -19,6 +19,7 @@ import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Starts and paces the merges of all replicas on a node. Each replica merges for itself, so only
@@ -154,14 +155,14 @@ final class Merges {
                         weights,
                         replica.chain.pinnedBytes(tiling),
                         isFree,
-                        fitting(weights, Room.Use.MERGE_FOR_ROOM, bytesMax))
+                        fitting(weights, tiling, Room.Use.MERGE_FOR_ROOM, bytesMax))
                     : Optional.<MergePolicy.Choice>empty())
                 .or(() ->
                     policy.choose(
                         weights,
                         isFree,
                         (from, to) -> isAligned(spans, from, to),
-                        fitting(weights, Room.Use.MERGE, bytesMax)));
+                        fitting(weights, tiling, Room.Use.MERGE, bytesMax)));
     MergePolicy.Choice choice = within.apply(Long.MAX_VALUE).orElse(null);
     Running large = running.stream().filter(each -> isLarge(each.inputs)).findFirst().orElse(null);
     if (choice != null && large != null && isLarge(tiling.subList(choice.from(), choice.to()))) {
@@ -188,10 +189,27 @@ final class Merges {
   }
 
   private MergePolicy.Alignment fitting(
-      MergePolicy.Weights weights, Room.Use use, long inputBytesMax) {
+      MergePolicy.Weights weights, List<Delta> tiling, Room.Use use, long inputBytesMax) {
     long roomBytes = host.room.claimableBytes(use);
+    boolean isShort = host.room.isShort();
+    long spareBytes = host.room.spareBytes();
     return (from, to) ->
-        weights.bytes(from, to) <= inputBytesMax && weights.outcomeBytes(from, to) <= roomBytes;
+        weights.bytes(from, to) <= inputBytesMax
+            && weights.outcomeBytes(from, to) <= roomBytes
+            && !(isShort && strandedBytes(tiling, from, to) > spareBytes);
+  }
+
+  /**
+   * What a merge would not give back, because other deltas keep the packs of its inputs. It must
+   * not take the room that the merge of a whole shard needs.
+   */
+  private static long strandedBytes(List<Delta> tiling, int from, int to) {
+    Set<String> kept =
+        Stream.concat(tiling.stream().limit(from), tiling.stream().skip(to))
+            .map(Delta::file)
+            .collect(Collectors.toSet());
+    return bytesOf(
+        tiling.subList(from, to).stream().filter(delta -> kept.contains(delta.file())).toList());
   }
 
   private boolean isLarge(List<Delta> inputs) {

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 /** Runs a range of seeds on all cores. */
 public final class Seeds {
   private static final String USAGE =
-      "usage: Seeds FIRST [COUNT] [--faults=KIND,...] [--expiring | --banking] [--trace]\nkinds: "
+      "usage: Seeds FIRST [COUNT] [--faults=KIND,...] [--expiring | --banking | --staging] [--trace]\nkinds: "
           + List.of(Fault.values());
   private static final String FAULTS = "--faults=";
   private static final int LINE_CHARS_MAX = 400;
@@ -45,6 +45,8 @@ public final class Seeds {
           clients = Optional.of(Workload.Mix.EXPIRING);
         } else if (argument.equals("--banking")) {
           clients = Optional.of(Workload.Mix.BANKING);
+        } else if (argument.equals("--staging")) {
+          clients = Optional.of(Workload.Mix.STAGING);
         } else if (argument.startsWith(FAULTS)) {
           kinds = Optional.of(parseKinds(argument.substring(FAULTS.length())));
         } else {

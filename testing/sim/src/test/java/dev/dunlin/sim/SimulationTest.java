@@ -77,6 +77,22 @@ class SimulationTest {
   }
 
   @Test
+  void stagedWritesAreWholeAndCountOnce() {
+    Simulation.Options options =
+        new Simulation.Options(
+            Optional.empty(), Optional.empty(), Optional.of(Workload.Mix.STAGING));
+    Seeds seeds = Seeds.run(0, SEEDS / 5, options, System.out);
+
+    assertThat(seeds.failures()).isEmpty();
+    assertThat(seeds.tallies())
+        .containsKeys(
+            "writes staged",
+            "staged writes that were repeats",
+            "calls failed with 40001",
+            "calls failed with " + SqlState.OUTCOME_UNKNOWN);
+  }
+
+  @Test
   void aSeedGivesTheSameRunInAnotherJvm() throws IOException, InterruptedException {
     Process other =
         new ProcessBuilder(

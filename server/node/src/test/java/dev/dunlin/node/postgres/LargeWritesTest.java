@@ -16,6 +16,7 @@ import dev.dunlin.engine.api.Memory;
 import dev.dunlin.node.Layout;
 import dev.dunlin.node.TestCluster;
 import dev.dunlin.plan.Query;
+import dev.dunlin.plan.Stage;
 import dev.dunlin.serve.ClientConnection;
 import dev.dunlin.serve.ClientServer;
 import dev.dunlin.serve.monitor.Monitor;
@@ -43,8 +44,11 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -167,55 +171,45 @@ class LargeWritesTest {
   }
 
   @Test
-  void aLargeCommitThatStopsAtAnyStepLosesNoRowAndItsRepeatFinishesIt() throws Exception {
+  void aLargeCommitThatStopsAtAnyStepIsSavedWholeOrNotAtAll() throws Exception {
     try (TestCluster cluster = TestCluster.start(folder, 3, new Layout(1, 32, false));
         Connection plain = cluster.connect(0)) {
-      AtomicInteger commitsLeft = new AtomicInteger();
+      AtomicInteger stepsLeft = new AtomicInteger();
       Database stopping =
-          new ForwardingDatabase(cluster.database(1)) {
-            @Override
-            public Memory memory() {
-              return new Memory(8 << 20, () -> false);
-            }
-
-            @Override
-            public CompletableFuture<Saved> commit(Commit commit, Caller caller) {
-              return commit.writes().isEmpty()
-                      || commit.isTrial()
-                      || commitsLeft.getAndDecrement() > 0
-                  ? super.commit(commit, caller)
-                  : CompletableFuture.failedFuture(
-                      new SqlException(SqlState.UNAVAILABLE, "cut off"));
-            }
-          };
+          withSteps(
+              cluster.database(1),
+              (_, step) ->
+                  stepsLeft.getAndDecrement() > 0
+                      ? step.get()
+                      : CompletableFuture.failedFuture(
+                          new SqlException(SqlState.UNAVAILABLE, "cut off")));
       run(plain, "CREATE TABLE live (id INT PRIMARY KEY); CREATE TABLE archive (id INT)");
+      String counts =
+          "SELECT count(*), count(DISTINCT id), (SELECT count(*) FROM live) FROM archive";
       try (Connection small =
           connect(new ClientServer(stopping, new Memory(2L << 30, () -> false)))) {
-        for (int parts = 0; ; parts++) {
-          run(plain, "TRUNCATE archive; INSERT INTO live SELECT generate_series(1, 2000)");
-          String move =
-              "BEGIN; SET write_id = 'mover:%d'; DELETE FROM live WHERE id = 0; INSERT INTO archive SELECT * FROM live; DELETE FROM live; COMMIT"
-                  .formatted(parts);
-          commitsLeft.set(parts);
+        run(plain, "INSERT INTO live SELECT generate_series(1, 2000)");
+        String move =
+            "BEGIN; SET write_id = 'mover:1'; INSERT INTO archive SELECT * FROM live; DELETE FROM live; COMMIT";
+        for (int steps = 0; ; steps++) {
+          stepsLeft.set(steps);
           try {
             run(small, move);
-            assertThat(parts).isGreaterThan(1);
-            return;
+            assertThat(steps).isGreaterThan(2);
+            break;
           } catch (SQLException stopped) {
-            assertThat(stopped.getSQLState()).isEqualTo(parts == 0 ? "57P03" : "40003");
+            assertThat(stopped.getSQLState()).isEqualTo("57P03");
+            assertThat(rows(plain, counts)).containsExactly("0|0|2000");
           }
-          assertThat(
-                  rows(
-                      plain,
-                      "SELECT count(*) FROM (SELECT id FROM live UNION SELECT id FROM archive) ids"))
-              .containsExactly("2000");
-          run(plain, move);
-          assertThat(
-                  rows(
-                      plain,
-                      "SELECT count(*), count(DISTINCT id), (SELECT count(*) FROM live) FROM archive"))
-              .containsExactly("2000|2000|0");
         }
+        assertThat(rows(plain, counts)).containsExactly("2000|2000|0");
+        run(plain, "INSERT INTO live VALUES (1)");
+        try (Connection other = cluster.connect(2)) {
+          run(other, move);
+          assertThat(rows(other, "SHOW last_version")).isEqualTo(rows(small, "SHOW last_version"));
+        }
+        assertThat(rows(plain, counts)).containsExactly("2000|2000|1");
+        assertThat(Stage.allIn(cluster.database(1).catalog())).isEmpty();
       }
     }
   }
@@ -227,30 +221,27 @@ class LargeWritesTest {
       run(
           plain,
           "CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT INTO t SELECT i, 0 FROM generate_series(1, 2000) i");
-      CountDownLatch isHalfSaved = new CountDownLatch(2);
+      CountDownLatch isStaged = new CountDownLatch(1);
       CompletableFuture<Void> goesOn = new CompletableFuture<>();
       Database pausing =
-          new ForwardingDatabase(
-              withMemory(cluster.database(1), new Memory(8 << 20, () -> false))) {
-            @Override
-            public CompletableFuture<Saved> commit(Commit commit, Caller caller) {
-              if (!commit.isTrial()) {
-                isHalfSaved.countDown();
-              }
-              return isHalfSaved.getCount() > 0
-                  ? super.commit(commit, caller)
-                  : goesOn.thenComposeAsync(_ -> super.commit(commit, caller));
-            }
-          };
+          withSteps(
+              cluster.database(1),
+              (isCommit, step) -> {
+                if (!isCommit) {
+                  return step.get();
+                }
+                isStaged.countDown();
+                return goesOn.thenComposeAsync(_ -> step.get());
+              });
       try (Connection small =
               connect(new ClientServer(pausing, new Memory(2L << 30, () -> false)));
           ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
         Future<?> large = threads.submit(() -> run(small, "BEGIN; UPDATE t SET n = n + 1; COMMIT"));
-        isHalfSaved.await();
-        String left = rows(plain, "SELECT min(id) FROM t WHERE n = 0").getFirst();
-        String raise = "UPDATE t SET n = n + 10 WHERE id = " + left;
+        isStaged.await();
+        String raise = "UPDATE t SET n = n + 10 WHERE id = 7";
         Future<?> alone;
         try {
+          assertThat(rows(plain, "SELECT sum(n) FROM t")).containsExactly("0");
           assertThat(stateOf(plain, "BEGIN;" + raise + "; COMMIT")).isEqualTo("40001");
           alone = threads.submit(() -> run(plain, raise));
         } finally {
@@ -260,6 +251,37 @@ class LargeWritesTest {
         alone.get();
       }
       assertThat(rows(plain, "SELECT sum(n) FROM t")).containsExactly("2010");
+    }
+  }
+
+  @Test
+  void largeStatementsThatRaceAreEachSavedWhole() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder, 3, new Layout(1, 32, false));
+        Connection one = cluster.connect(0);
+        Connection other = cluster.connect(1);
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      // Wide rows are over the size of one epoch on any heap.
+      run(
+          one,
+          "CREATE TABLE t (id INT PRIMARY KEY, rev INT, n INT CHECK (n >= 0), note TEXT) WITH (revision = 'rev')");
+      run(one, "INSERT INTO t SELECT i, 1, 1, repeat('x', 20000) FROM generate_series(1, 2000) i");
+      List<Future<String>> debits =
+          Stream.of(one, other)
+              .map(db ->
+                  threads.submit(() -> {
+                    try {
+                      return "UPDATE " + run(db, "UPDATE t SET n = n - 1");
+                    } catch (SQLException refused) {
+                      return refused.getSQLState();
+                    }
+                  }))
+              .toList();
+      assertThat(List.of(debits.getFirst().get(), debits.getLast().get()))
+          .containsExactlyInAnyOrder("UPDATE 2000", "23514");
+      assertThat(rows(one, "SELECT count(*), max(n) FROM t")).containsExactly("2000|0");
+
+      assertThat(run(one, "DELETE FROM t")).isEqualTo(2000);
+      assertThat(run(other, "INSERT INTO t VALUES (5, 1, 0, ''), (6, 2, 0, '')")).isEqualTo(1);
     }
   }
 
@@ -327,6 +349,27 @@ class LargeWritesTest {
       throw new SqlException(SqlState.LIMIT_EXCEEDED, "the result is too large");
     }
     return answer;
+  }
+
+  /** Its commits are large from 1,024 rows on. Each part, and then the commit, is a step. */
+  private static Database withSteps(
+      Database database,
+      BiFunction<
+              Boolean,
+              Supplier<CompletableFuture<Database.Saved>>,
+              CompletableFuture<Database.Saved>>
+          steps) {
+    return new ForwardingDatabase(withMemory(database, new Memory(8 << 20, () -> false))) {
+      @Override
+      public CompletableFuture<Saved> write(Write write, Caller caller) {
+        return steps.apply(false, () -> super.write(write, caller));
+      }
+
+      @Override
+      public CompletableFuture<Saved> commit(Commit commit, Caller caller) {
+        return steps.apply(true, () -> super.commit(commit, caller));
+      }
+    };
   }
 
   private static Database withMemory(Database database, Memory memory) {

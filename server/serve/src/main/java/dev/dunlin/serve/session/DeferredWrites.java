@@ -2,6 +2,7 @@ package dev.dunlin.serve.session;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
@@ -21,6 +22,7 @@ import dev.dunlin.serve.transaction.SavedRows;
 import dev.dunlin.serve.transaction.Workspace;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -243,14 +245,16 @@ final class DeferredWrites {
         && insert.rows().size() >= BULK_ROWS_MIN
         && table.options().revision().isEmpty()) {
       try {
-        return workspace().write(table, mutation, id, new SavedRows(this::read, true), returning);
+        return workspace()
+            .write(table, mutation, id, new SavedRows(new ClusterReader(), true), returning);
       } catch (SqlException error) {
         if (!error.state().equals(SqlState.UNIQUE_VIOLATION)) {
           throw error;
         }
       }
     }
-    return workspace().write(table, mutation, id, new SavedRows(this::read, isFresh), returning);
+    return workspace()
+        .write(table, mutation, id, new SavedRows(new ClusterReader(), isFresh), returning);
   }
 
   /** A repeat that was grouped in another way would count twice. */
@@ -258,16 +262,6 @@ final class DeferredWrites {
     if (session.transaction().inBlock() && !names.name.equals(session.versions().nextWriteId())) {
       throw SqlException.notSupported("changing write_id after a transaction's first write")
           .withDetail("One write_id names the whole transaction. Set it before the first write.");
-    }
-  }
-
-  private Batch read(Query query, boolean fresh) {
-    try {
-      return new Reads(session).readForTransaction(query, fresh);
-    } catch (IOException gone) {
-      // The node itself ends the input of a connection from before an outage.
-      throw new SqlException(
-          SqlState.UNAVAILABLE, "the connection has ended, and nothing was saved: " + gone);
     }
   }
 
@@ -372,5 +366,31 @@ final class DeferredWrites {
       workspace = new Workspace(session.database(), session.memory());
     }
     return workspace;
+  }
+
+  private final class ClusterReader implements SavedRows.Reader {
+    @Override
+    public Batch read(Query query, boolean fresh) {
+      try {
+        return new Reads(session).readForTransaction(query, fresh);
+      } catch (IOException gone) {
+        throw ended(gone);
+      }
+    }
+
+    @Override
+    public List<Batch> tombstones(RelationId table, Batch keys) {
+      try {
+        return session.waiter().await(session.database().tombstones(table, keys));
+      } catch (IOException gone) {
+        throw ended(gone);
+      }
+    }
+
+    /** The node itself ends the input of a connection from before an outage. */
+    private static SqlException ended(IOException gone) {
+      return new SqlException(
+          SqlState.UNAVAILABLE, "the connection has ended, and nothing was saved: " + gone);
+    }
   }
 }

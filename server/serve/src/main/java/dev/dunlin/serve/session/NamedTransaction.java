@@ -136,7 +136,7 @@ final class NamedTransaction implements AutoCloseable {
           .withDetail("Send it again with all its writes and savepoints.");
     } else {
       session.versions().wrote(first.get().version());
-      first.get().record().rest().ifPresent(commit::finish);
+      first.get().record().staging().ifPresent(commit::finish);
     }
   }
 

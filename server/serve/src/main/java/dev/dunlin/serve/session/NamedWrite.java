@@ -74,7 +74,8 @@ final class NamedWrite {
   }
 
   /** Saves a statement's rows. {@code searched} is present if they come from a query. */
-  Database.Saved save(Mutation mutation, boolean returning, Optional<Database.Stretch> searched) {
+  Database.Saved save(
+      Mutation mutation, Writes.Returned returning, Optional<Database.Stretch> searched) {
     boolean isInsert = mutation instanceof Mutation.Insert || mutation instanceof Mutation.Upsert;
     if (searched.isPresent() && !isInsert) {
       registerSearch();

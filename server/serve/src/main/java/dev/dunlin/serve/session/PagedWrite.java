@@ -7,6 +7,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.shard.Conflicts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.overlay.Shard;
@@ -27,10 +28,14 @@ import java.util.Optional;
 /**
  * An UPDATE or a DELETE that finds more keys than one read may give. It is read and written for a
  * few shards at a time. Each shard gets its whole part at once, under the statement's one name, so
- * a repeat counts once however it is paged. All pages are read and tried before any is saved.
+ * a repeat counts once however it is paged. The pages are {@linkplain Database#stage staged}, and
+ * saved together.
  */
 final class PagedWrite {
   private static final int PAGES_FOR_EACH = 4;
+
+  /** It starts over if it meets an older large write, or if a row has changed since its search. */
+  private static final int TRIES_MAX = 20;
 
   /** Takes the keys that were found on a stretch of the ring. */
   private interface Page {
@@ -41,15 +46,22 @@ final class PagedWrite {
   private final Statement.Write write;
   private final Query search;
   private final Optional<WriteId> id;
+
+  /** The same, as the engine knows it. */
+  private final Optional<WriteId> name;
+
   private long rowCount;
 
   /** The last version at which a page was logged. */
   private long version;
 
+  private boolean hasStagedRows;
+
   PagedWrite(Writes writes, Statement.Write write) {
     this.writes = writes;
     this.write = write;
     id = writes.session().versions().nextWriteId();
+    name = id.map(writes.session().principal()::scoped);
     search = writes.session().deferred().overlaid(write.rows().orElseThrow());
   }
 
@@ -71,17 +83,65 @@ final class PagedWrite {
       forEachPage(this::save);
       return rowCount;
     }
-    // The rows of an earlier try would stand in the way of a trial.
-    if (id.isEmpty()
-        || session
-            .waiter()
-            .await(session.database().claim(session.principal().scoped(id.get()), 0))
-            .isEmpty()) {
-      forEachPage((found, _) -> tryOut(found));
-    }
     Versions versions = session.versions();
     id.ifPresent(
-        name -> new NamedWrite(writes, name, versions.request(), write.table()).registerSearch());
+        given -> new NamedWrite(writes, given, versions.request(), write.table()).registerSearch());
+    for (int tries = 1; !tryWhole(tries); tries++) {
+      Catalogs.awaitChange(session, tries);
+    }
+    versions.setWriteId(Optional.empty());
+    versions.wrote(version);
+    return rowCount;
+  }
+
+  /** False if nothing is saved, and another try may do better. */
+  private boolean tryWhole(int tries) throws IOException {
+    try {
+      if (tries > 1) {
+        // A trial holds no key, so it can wait for any other large write.
+        forEachPage((found, _) -> tryOut(found));
+      }
+      saveStaged();
+    } catch (SqlException error) {
+      if (Conflicts.isConflict(error) && tries < TRIES_MAX) {
+        return false;
+      }
+      // Deletes are how room is made, so one that has no room to be staged goes on without.
+      if (!error.state().equals(SqlState.DISK_FULL) || !write.mutation().onlyDeletes()) {
+        throw error;
+      }
+      saveInPieces();
+    }
+    return true;
+  }
+
+  private void saveStaged() throws IOException {
+    Database database = writes.session().database();
+    Database.Staging staging =
+        Writes.outcome(database.stage(List.of(write.table().id()), name, database.caller()));
+    try {
+      rowCount = 0;
+      hasStagedRows = false;
+      forEachPage((found, stretch) -> {
+        // Only a named write can be repeated, and so needs every shard that it has searched.
+        Database.Write page = page(found, name.map(_ -> stretch));
+        Database.Saved saved = Writes.outcome(database.write(page.into(staging)));
+        hasStagedRows |= saved.isStaged();
+        count(saved);
+      });
+      if (hasStagedRows) {
+        Database.Commit commit = Database.Commit.of(staging, Optional.empty(), Optional.empty());
+        version = writes.await(database.commit(commit, database.caller())).version();
+        writes.session().transaction().noteWrite();
+      }
+    } finally {
+      var _ = Writes.outcome(database.unstage(staging));
+    }
+  }
+
+  private void saveInPieces() throws IOException {
+    rowCount = 0;
+    forEachPage((found, _) -> tryOut(found));
     try {
       forEachPage(this::save);
     } catch (SqlException error) {
@@ -90,17 +150,15 @@ final class PagedWrite {
           ? error
           : Violations.unknownOutcome(error.getMessage()).withDetail(error.detail());
     }
-    versions.setWriteId(Optional.empty());
-    if (rowCount == 0) {
-      versions.wrote(version);
-    }
-    return rowCount;
+  }
+
+  private Database.Write page(Mutation found, Optional<Database.Stretch> searched) {
+    return new Database.Write(name, write.table(), TextGrowth.limit(found), false, searched, false);
   }
 
   private void tryOut(Mutation found) {
     Database database = writes.session().database();
-    Database.Write page =
-        new Database.Write(Optional.empty(), write.table(), TextGrowth.limit(found), false);
+    Database.Write page = page(found, Optional.empty());
     var _ =
         Writes.outcome(
             database.commit(
@@ -108,7 +166,10 @@ final class PagedWrite {
   }
 
   private void save(Mutation found, Database.Stretch stretch) {
-    Database.Saved saved = writes.save(id, write.table(), found, false, Optional.of(stretch));
+    count(writes.save(id, write.table(), found, Writes.Returned.NONE, Optional.of(stretch)));
+  }
+
+  private void count(Database.Saved saved) {
     rowCount += saved.rowCount();
     version = Math.max(version, saved.version());
   }

@@ -33,6 +33,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
 
 /** Statements that change tables or the catalog. */
 record Writes(Session session, Reads reads) {
@@ -41,6 +42,20 @@ record Writes(Session session, Reads reads) {
 
   /** About five seconds' worth. */
   private static final int SEARCHES_MAX = 20;
+
+  /** Whether a write is to give its rows, and which of their columns it need not. */
+  record Returned(boolean isWanted, List<Integer> unread) {
+    static final Returned NONE = new Returned(false, List.of());
+
+    static Returned of(Statement.Returning returning, Relation.Table table) {
+      return new Returned(
+          true,
+          IntStream.range(0, table.fields().size())
+              .filter(c -> returning.columns().stream().noneMatch(column -> column.inputs().get(c)))
+              .boxed()
+              .toList());
+    }
+  }
 
   Result define(Definition definition) throws IOException {
     session.transaction().checkWritable(tag(definition));
@@ -213,7 +228,10 @@ record Writes(Session session, Reads reads) {
           save(
               write.table(),
               mutation,
-              write.returning().isPresent(),
+              write
+                  .returning()
+                  .map(wanted -> Returned.of(wanted, write.table()))
+                  .orElse(Returned.NONE),
               write.rows().map(_ -> Database.Stretch.WHOLE)));
     } catch (SqlException error) {
       if (mayTryAgain
@@ -265,7 +283,7 @@ record Writes(Session session, Reads reads) {
   }
 
   Database.Saved save(Relation.Table table, Mutation mutation, boolean returning) {
-    return save(table, mutation, returning, Optional.empty());
+    return save(table, mutation, new Returned(returning, List.of()), Optional.empty());
   }
 
   /**
@@ -275,7 +293,7 @@ record Writes(Session session, Reads reads) {
   private Database.Saved save(
       Relation.Table table,
       Mutation mutation,
-      boolean returning,
+      Returned returning,
       Optional<Database.Stretch> searched) {
     session.waiter().checkCanceled();
     Optional<WriteId> id =
@@ -288,14 +306,14 @@ record Writes(Session session, Reads reads) {
 
   /** Rows that each stand for themselves need not wait for an epoch, as those of a statement do. */
   Database.Saved saveRows(Optional<WriteId> given, Relation.Table table, Mutation mutation) {
-    return save(given, table, mutation, false, Optional.empty(), false);
+    return save(given, table, mutation, Returned.NONE, Optional.empty(), false);
   }
 
   Database.Saved save(
       Optional<WriteId> given,
       Relation.Table table,
       Mutation mutation,
-      boolean returning,
+      Returned returning,
       Optional<Database.Stretch> searched) {
     return save(given, table, mutation, returning, searched, true);
   }
@@ -304,7 +322,7 @@ record Writes(Session session, Reads reads) {
       Optional<WriteId> given,
       Relation.Table table,
       Mutation mutation,
-      boolean returning,
+      Returned returning,
       Optional<Database.Stretch> searched,
       boolean inOneEpoch) {
     // A COPY, or an INSERT that was held, may have begun long ago.
@@ -313,7 +331,7 @@ record Writes(Session session, Reads reads) {
     }
     if (session.deferred().isDeferring()) {
       return SessionMeter.running(
-          session, () -> session.deferred().save(table, mutation, returning));
+          session, () -> session.deferred().save(table, mutation, returning.isWanted()));
     }
     Optional<WriteId> id = given.map(session.principal()::scoped);
     // Only a named write can be repeated.
@@ -323,7 +341,9 @@ record Writes(Session session, Reads reads) {
     }
     Mutation filled =
         NewRows.prepare(TextGrowth.limit(mutation), table, id, session.transaction().start());
-    Database.Write write = new Database.Write(id, table, filled, returning, toMark, inOneEpoch);
+    Database.Write write =
+        new Database.Write(id, table, filled, returning.isWanted(), toMark, inOneEpoch)
+            .notReturning(returning.unread());
     Database.Saved saved;
     try {
       saved = await(SessionMeter.running(session, () -> session.database().write(write)));

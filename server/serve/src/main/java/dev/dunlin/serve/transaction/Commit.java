@@ -1,40 +1,33 @@
 package dev.dunlin.serve.transaction;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
-import dev.dunlin.core.WireReader;
-import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WriteId;
-import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
-import dev.dunlin.plan.MutationCodec;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.serve.room.ClientMemory;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
-import java.util.function.ObjIntConsumer;
+import java.util.stream.Collectors;
 
 /**
- * Saves a workspace, as one compare-and-set for each table. If they fit in an epoch, the cluster
- * saves all of them or none.
- *
- * <p>A larger one is saved in {@link CommitParts parts}, once all have been tried, which holds
- * their keys. Under a name, the later parts are first copied to the cluster. So a repeat finishes
- * it from those copies, and never computes rows from tables that the first try has changed.
+ * Saves all of a workspace or none, as one compare-and-set for each table. If those do not fit in
+ * an epoch, they are first {@linkplain Database#stage staged} in {@link CommitParts parts}.
  */
 public final class Commit {
-  /** Once some parts are saved, giving up on an overloaded cluster is worse than waiting for it. */
+  /** Giving up on an overloaded cluster would waste the parts that it has taken. */
   private static final int TRIES_MAX = 150;
 
   private static final Duration PAUSE = Duration.ofMillis(200);
@@ -46,23 +39,19 @@ public final class Commit {
 
   /** A transaction's name, the token of its {@link Database#claim}, and what to keep under it. */
   public record Name(WriteId id, long token, Bytes request, Bytes standing, Bytes answers) {
-    Database.Naming with(Optional<CommitRecord.Rest> rest) {
+    Database.Naming with(Optional<RelationId> staging) {
       return new Database.Naming(
-          id, OptionalLong.of(token), new CommitRecord(request, standing, answers, rest).encode());
+          id,
+          OptionalLong.of(token),
+          new CommitRecord(request, standing, answers, staging).encode());
     }
   }
 
   private final Database database;
   private final Waiting waiting;
   private final LongConsumer saved;
-  private int partCount;
 
-  /** New tables must show before a row is removed, and old ones go only after all is copied. */
-  private int definingPart = -1;
-
-  private OptionalLong holder = OptionalLong.empty();
-
-  /** {@code saved} hears the version of each part. */
+  /** {@code saved} hears the version that has it all. */
   public Commit(Database database, Waiting waiting, LongConsumer saved) {
     this.database = database;
     this.waiting = waiting;
@@ -70,8 +59,8 @@ public final class Commit {
   }
 
   /**
-   * A named one has no {@code tables}. Throws 40003 if some of it may be saved. After any other
-   * error none is.
+   * A named one has no {@code tables}. Throws 40003 if it may be saved. After any other error none
+   * of it is.
    */
   public void run(
       Workspace workspace,
@@ -85,143 +74,63 @@ public final class Commit {
       return;
     }
     drafts.forEach(draft -> draft.follow(table(draft.table().id())));
-    CommitParts parts = new CommitParts(drafts, database.memory());
-    try (ClientMemory.Share share = memory.open("the COMMIT of this transaction")) {
-      Optional<List<Database.Write>> whole = parts.whole(share);
-      if (whole.isPresent()) {
-        saveFirst(whole.get(), name.map(given -> given.with(Optional.empty())), tables);
-      } else {
-        String producer = WriteId.dated("commit " + UUID.randomUUID(), database.status().version());
-        holder = OptionalLong.of(CommitRecord.Rest.holderOf(producer));
-        try {
-          saveInParts(parts, name, producer, tables);
-        } finally {
-          database.letGo(holder.getAsLong());
-        }
-      }
+    if (saveWhole(drafts, memory, name, tables)) {
+      return;
+    }
+    // Nobody sees a new table before the commit names it, so it needs no stage to appear whole.
+    Map<Boolean, List<Draft>> byIsNew =
+        drafts.stream()
+            .collect(Collectors.partitioningBy(draft -> StagedName.of(draft.table()).isPresent()));
+    List<Draft> ofNewTables = requireNonNull(byIsNew.get(true));
+    List<Draft> others = requireNonNull(byIsNew.get(false));
+    new CommitParts(ofNewTables, database.memory()).forEach(this::fill);
+    if (ofNewTables.isEmpty() || !saveWhole(others, memory, name, tables)) {
+      saveStaged(others, name, tables);
     }
   }
 
-  /** Saves the parts that an earlier try has left, or finds that there are none. */
-  public void finish(CommitRecord.Rest rest) {
-    holder = OptionalLong.of(CommitRecord.Rest.holderOf(rest.producer()));
-    for (int part = 1; part < rest.partCount(); part++) {
-      WriteId saving = rest.savingOf(part);
-      WriteId copy = rest.copyOf(part);
-      afterFirst(() -> {
-        if (!isSaved(saving)) {
-          saveLater(
-              decode(lookUp(copy).orElseThrow().description()),
-              Optional.of(saving),
-              Optional.empty());
-        }
-      });
-    }
+  /** For the repeat of a large one, whose rows may still be on their way to their tables. */
+  public void finish(RelationId staging) {
+    saved.accept(waiting.outcome(database.awaitStaged(staging)));
   }
 
-  private void saveInParts(
-      CommitParts parts,
+  /** Does nothing and returns false if the changes do not fit in an epoch. */
+  private boolean saveWhole(
+      List<Draft> drafts,
+      ClientMemory memory,
       Optional<Name> name,
-      String producer,
       Optional<Database.TableChanges> tables) {
-    partCount = 0;
-    parts.forEach(part -> {
-      var _ =
-          sendPatiently(
-              new Database.Commit(part, Optional.empty(), Optional.empty(), true, holder),
-              database.caller());
-      if (definingPart < 0
-          && part.stream()
-              .anyMatch(write ->
-                  Arrays.stream(write.mutation().rows().weights())
-                      .anyMatch(weight -> weight < 0))) {
-        definingPart = partCount;
-      }
-      partCount++;
-    });
-    Optional<CommitRecord.Rest> rest = name.map(_ -> new CommitRecord.Rest(producer, partCount));
-    rest.ifPresent(copies ->
-        forEach(
-            parts,
-            (part, number) -> {
-              if (number > 0) {
-                Database.Naming copy =
-                    new Database.Naming(copies.copyOf(number), OptionalLong.empty(), encode(part));
-                var _ =
-                    sendPatiently(
-                        new Database.Commit(
-                            List.of(), Optional.of(copy), Optional.empty(), false, holder),
-                        database.caller());
-              }
-            }));
-    forEach(
-        parts,
-        (part, number) -> {
-          Optional<Database.TableChanges> own =
-              tables.filter(_ -> number == (definingPart < 0 ? partCount - 1 : definingPart));
-          if (number == 0) {
-            saveFirst(part, name.map(given -> given.with(rest)), own);
-          } else {
-            afterFirst(() -> saveLater(part, rest.map(names -> names.savingOf(number)), own));
-          }
-        });
-  }
-
-  private static void forEach(CommitParts parts, ObjIntConsumer<List<Database.Write>> action) {
-    AtomicInteger number = new AtomicInteger();
-    parts.forEach(part -> action.accept(part, number.getAndIncrement()));
-  }
-
-  private void saveFirst(
-      List<Database.Write> part,
-      Optional<Database.Naming> naming,
-      Optional<Database.TableChanges> tables) {
-    saved.accept(send(new Database.Commit(part, naming, tables, false, holder), database.caller()));
-  }
-
-  /** It goes on if the client leaves. It compares each row, and so overwrites no later write. */
-  private void saveLater(
-      List<Database.Write> part, Optional<WriteId> name, Optional<Database.TableChanges> tables) {
-    Optional<Database.Naming> naming =
-        name.map(id -> new Database.Naming(id, OptionalLong.empty(), new Bytes(new byte[0])));
-    try {
-      saved.accept(
-          sendPatiently(
-              new Database.Commit(part, naming, tables, false, holder),
-              Caller.staying(database.tenure())));
-    } catch (SqlException error) {
-      // Another try under the name may have been quicker.
-      if (name.isEmpty() || !isSaved(name.get())) {
-        throw error;
-      }
+    try (ClientMemory.Share share = memory.open("the COMMIT of this transaction")) {
+      Optional<List<Database.Write>> whole =
+          new CommitParts(drafts, database.memory()).whole(share);
+      Optional<Database.Naming> naming = name.map(given -> given.with(Optional.empty()));
+      whole.ifPresent(writes ->
+          saved.accept(send(new Database.Commit(writes, naming, tables, false, Optional.empty()))));
+      return whole.isPresent();
     }
   }
 
-  private boolean isSaved(WriteId part) {
-    Optional<Database.Receipt> receipt = lookUp(part);
-    receipt.ifPresent(found -> saved.accept(found.version()));
-    return receipt.isPresent();
-  }
-
-  /** No part needs a claim to be saved, so all tries use one token. */
-  private Optional<Database.Receipt> lookUp(WriteId part) {
-    return waiting.outcome(database.claim(part, 0));
-  }
-
-  private static void afterFirst(Runnable step) {
+  private void saveStaged(
+      List<Draft> drafts, Optional<Name> name, Optional<Database.TableChanges> tables) {
+    List<RelationId> targets = drafts.stream().map(draft -> draft.table().id()).toList();
+    Database.Staging staging =
+        waiting.outcome(database.stage(targets, Optional.empty(), database.caller()));
     try {
-      step.run();
-    } catch (SqlException error) {
-      throw error.state().equals(SqlState.OUTCOME_UNKNOWN)
-          ? error
-          : Violations.unknownOutcome(error.getMessage()).withDetail(error.detail());
+      new CommitParts(drafts, database.memory())
+          .forEach(
+              part -> part.forEach(write -> waiting.outcome(database.write(write.into(staging)))));
+      Optional<Database.Naming> naming = name.map(given -> given.with(Optional.of(staging.id())));
+      saved.accept(send(Database.Commit.of(staging, naming, tables)));
+    } finally {
+      var _ = waiting.outcome(database.unstage(staging));
     }
   }
 
-  private long sendPatiently(Database.Commit commit, Caller caller) {
+  private void fill(List<Database.Write> part) {
     for (int tries = 1; ; tries++) {
       try {
-        return send(commit, caller);
+        var _ = send(new Database.Commit(part, Optional.empty(), false));
+        return;
       } catch (SqlException error) {
         if (tries == TRIES_MAX || !error.state().equals(SqlState.OVERLOADED)) {
           throw error;
@@ -231,27 +140,11 @@ public final class Commit {
     }
   }
 
-  private long send(Database.Commit commit, Caller caller) {
-    return waiting.outcome(database.commit(commit, caller)).version();
+  private long send(Database.Commit commit) {
+    return waiting.outcome(database.commit(commit, database.caller())).version();
   }
 
   private Relation.Table table(RelationId id) {
     return (Relation.Table) database.catalog().find(id).orElseThrow(Violations::dropped);
-  }
-
-  private static Bytes encode(List<Database.Write> part) {
-    return new Bytes(
-        WireWriter.encode(out ->
-            out.writeList(
-                part,
-                (write, to) ->
-                    MutationCodec.write(
-                        write.mutation(), to.writeInt(write.table().id().number())))));
-  }
-
-  private List<Database.Write> decode(Bytes copy) {
-    return new WireReader(copy.array())
-        .readList(
-            in -> CommitParts.write(table(new RelationId(in.readInt())), MutationCodec.read(in)));
   }
 }

@@ -17,25 +17,8 @@ import java.util.function.Consumer;
 
 /** Cuts a workspace's changes into parts that each fit in one epoch. */
 final class CommitParts {
-  /** A part of a large commit holds up other writes for less long than the largest whole one. */
+  /** A part of a large commit takes less memory than the largest whole one. */
   private static final int PARTS_FOR_EACH_WHOLE = 8;
-
-  /**
-   * The order in which a large commit is saved. If it stops on the way, a row that it moves is in
-   * its old place or in both, and never in neither.
-   */
-  private enum Kind {
-    NEW,
-    CHANGED,
-    REMOVED;
-
-    static Kind of(CompareAndSet change, int row) {
-      if (change.rows().weights()[row] < 0) {
-        return REMOVED;
-      }
-      return change.expectations().values()[row] == CompareAndSet.NO_ROW ? NEW : CHANGED;
-    }
-  }
 
   private final List<Draft> drafts;
   private final Memory memory;
@@ -45,7 +28,7 @@ final class CommitParts {
     this.memory = memory;
   }
 
-  static Database.Write write(Relation.Table table, Mutation change) {
+  private static Database.Write write(Relation.Table table, Mutation change) {
     return new Database.Write(Optional.empty(), table, change, false, Optional.empty(), true);
   }
 
@@ -63,24 +46,21 @@ final class CommitParts {
     return all.isWithin(1) ? Optional.of(all.take()) : Optional.empty();
   }
 
-  /** Gives the same parts at every call. */
   void forEach(Consumer<List<Database.Write>> action) {
     Part part = new Part();
-    for (Kind kind : Kind.values()) {
-      for (Draft draft : drafts) {
-        draft.scan(change -> {
-          Batch rows = change.rows().where(row -> Kind.of(change, row) == kind);
-          for (int from = 0; from < rows.size(); ) {
-            int to =
-                RowBytes.endOfRun(rows, from, memory.wholeWriteBytesMax() / PARTS_FOR_EACH_WHOLE);
-            part.add(draft, rows.slice(from, to));
-            from = to;
-            if (!part.isWithin(PARTS_FOR_EACH_WHOLE)) {
-              action.accept(part.take());
-            }
+    for (Draft draft : drafts) {
+      draft.scan(change -> {
+        Batch rows = change.rows();
+        for (int from = 0; from < rows.size(); ) {
+          int to =
+              RowBytes.endOfRun(rows, from, memory.wholeWriteBytesMax() / PARTS_FOR_EACH_WHOLE);
+          part.add(draft, rows.slice(from, to));
+          from = to;
+          if (!part.isWithin(PARTS_FOR_EACH_WHOLE)) {
+            action.accept(part.take());
           }
-        });
-      }
+        }
+      });
     }
     if (part.rowCount > 0) {
       action.accept(part.take());

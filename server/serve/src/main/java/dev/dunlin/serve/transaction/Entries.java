@@ -5,12 +5,10 @@ import dev.dunlin.core.Column;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.ObjectColumn;
-import dev.dunlin.engine.shard.KnownRows;
 import dev.dunlin.plan.Mutation.CompareAndSet;
 import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -49,7 +47,7 @@ final class Entries {
     return CompareAndSet.of(new Batch(puts, weights), entries.column(1), entries.withColumns(read));
   }
 
-  /** For keys that had no row. */
+  /** For keys that had no row. A tombstone is a put of weight -1. */
   static Batch ofNew(Batch puts) {
     byte[] nulls = new byte[puts.size()];
     Arrays.fill(nulls, Marks.NULL);
@@ -71,12 +69,5 @@ final class Entries {
     long[] expectations = new long[rows.size()];
     Arrays.fill(expectations, expectation);
     return new LongColumn(expectations);
-  }
-
-  /** The rows that a lookup did not find. */
-  static Batch missing(Batch rows, KnownRows.Found found) {
-    BitSet isFound = new BitSet();
-    Arrays.stream(found.places()).forEach(isFound::set);
-    return rows.where(row -> !isFound.get(row));
   }
 }

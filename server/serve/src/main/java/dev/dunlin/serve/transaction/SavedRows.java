@@ -1,9 +1,12 @@
 package dev.dunlin.serve.transaction;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.engine.shard.KnownRows;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.KeyLists;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
@@ -16,10 +19,15 @@ import java.util.List;
 public final class SavedRows {
   private static final int KEYS_PER_READ = 32_768;
 
-  /** Runs a query, with no overlay. */
   public interface Reader {
-    /** Unless {@code fresh}, it may read any version from the last that the session has seen. */
+    /**
+     * Runs a query with no overlay. Unless {@code fresh}, it may read any version from the last
+     * that the session has seen.
+     */
     Batch read(Query query, boolean fresh);
+
+    /** As {@link dev.dunlin.engine.api.Database#tombstones}. */
+    List<Batch> tombstones(RelationId table, Batch keys);
   }
 
   private final Reader reader;
@@ -29,6 +37,21 @@ public final class SavedRows {
   public SavedRows(Reader reader, boolean hasRead) {
     this.reader = reader;
     this.hasRead = hasRead;
+  }
+
+  /** Call after {@link #withKeysOf}, whose read they are no older than. */
+  Batch tombstonesOf(Batch rows, Relation.Table table) {
+    List<Batch> found = new ArrayList<>(List.of(Batch.empty(table.types())));
+    if (!rows.isEmpty()) {
+      for (Batch some :
+          reader.tombstones(table.id(), KnownRows.distinctKeys(rows, table.primaryKey()))) {
+        // A shard may have a column more or less, and a tombstone has no value in those.
+        if (!some.isEmpty()) {
+          found.add(AddedColumns.fit(some, table));
+        }
+      }
+    }
+    return Batch.concat(found);
   }
 
   /** The saved rows that have the keys of these. Both are in the table's stored form. */

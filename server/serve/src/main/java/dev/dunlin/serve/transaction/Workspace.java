@@ -141,7 +141,7 @@ public final class Workspace implements AutoCloseable {
     KnownRows.Found own = draft.lookup(keys);
     Batch found;
     try {
-      found = saved.withKeysOf(Entries.missing(keys, own), draft.table());
+      found = saved.withKeysOf(own.missingOf(keys), draft.table());
     } catch (SqlException error) {
       if (keys.size() > 1
           && List.of(SqlState.LIMIT_EXCEEDED, SqlState.OUT_OF_MEMORY).contains(error.state())) {
@@ -151,7 +151,22 @@ public final class Workspace implements AutoCloseable {
     }
     return keys.size() > 1 && RowBytes.of(own.stored()) + 2 * RowBytes.of(found) > bytesMax
         ? Optional.empty()
-        : Optional.of(Batch.concat(List.of(own.stored(), Entries.ofStored(found))));
+        : Optional.of(
+            Batch.concat(
+                List.of(
+                    own.stored(),
+                    Entries.ofStored(found),
+                    Entries.ofNew(buried(draft, step, own.missingOf(keys), found, saved)))));
+  }
+
+  /** The saved tombstones of those keys that have no row. An UPDATE passes over such keys. */
+  private static Batch buried(
+      Draft draft, Mutation step, Batch keys, Batch found, SavedRows saved) {
+    Relation.Table stored = draft.stored();
+    return stored.options().revision().isEmpty() || step instanceof Mutation.Update
+        ? Batch.empty(stored.types())
+        : saved.tombstonesOf(
+            new KnownRows(stored.primaryKey(), found).lookup(keys).missingOf(keys), stored);
   }
 
   /** Returns the rows that it wrote or removed, as users see them. */
@@ -176,7 +191,7 @@ public final class Workspace implements AutoCloseable {
     Batch again = puts.gather(found.places(), 0, found.places().length);
     return Batch.concat(
         List.of(
-            Entries.missing(asNew, found),
+            found.missingOf(asNew),
             Entries.of(CompareAndSet.of(again, earlier.expectations(), earlier.read()))));
   }
 

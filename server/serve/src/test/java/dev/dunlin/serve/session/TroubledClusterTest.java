@@ -209,6 +209,27 @@ class TroubledClusterTest {
     }
 
     @Override
+    public CompletableFuture<Staging> stage(
+        List<RelationId> tables, Optional<WriteId> id, Caller caller) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Void> unstage(Staging staging) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Long> awaitStaged(RelationId staging) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<List<Batch>> tombstones(RelationId table, Batch keys) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<Optional<Receipt>> claim(WriteId name, long token) {
       throw new UnsupportedOperationException();
     }

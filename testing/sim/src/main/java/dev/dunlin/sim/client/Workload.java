@@ -33,6 +33,7 @@ public final class Workload {
 
   private final List<Archive> archives = new ArrayList<>();
   private @Nullable Bank bank;
+  private @Nullable Payroll payroll;
 
   /** Which clients a run has. */
   public enum Mix {
@@ -42,7 +43,9 @@ public final class Workload {
     /** Only those of tables with a retention, while one machine has the wrong year. */
     EXPIRING,
     /** Only tellers, whose commits span two tables. */
-    BANKING
+    BANKING,
+    /** Only clerks, whose writes are staged as large ones are. */
+    STAGING
   }
 
   /** Starts the clients. */
@@ -58,6 +61,12 @@ public final class Workload {
       bank = new Bank(users);
       users.repeat(random.nextLong(20_000, 120_000), bank::act);
       users.repeat(100_000, bank::look);
+      return;
+    }
+    if (mix == Mix.STAGING) {
+      users.hasViewSpecs = false;
+      payroll = new Payroll(users);
+      users.repeat(random.nextLong(10_000, 80_000), payroll::act);
       return;
     }
     if (mix == Mix.EXPIRING) {
@@ -142,6 +151,10 @@ public final class Workload {
   public void audit(Invariant invariant) {
     if (bank != null) {
       bank.audit(invariant);
+      return;
+    }
+    if (payroll != null) {
+      payroll.audit(invariant);
       return;
     }
     if (!archives.isEmpty()) {

@@ -1,0 +1,240 @@
+package dev.dunlin.engine.gateway;
+
+import dev.dunlin.core.Arc;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Bytes;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
+import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.message.Question;
+import dev.dunlin.engine.message.Shortage;
+import dev.dunlin.engine.message.Tagged;
+import dev.dunlin.engine.rules.CatalogVersion;
+import dev.dunlin.expr.Ops;
+import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Stage;
+import dev.dunlin.plan.StagedName;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * Moves the rows of committed {@link Stage}s to their tables, and then drops the stages. The node
+ * that made them does that, or the one that stands in for it, and any whose client waits for them.
+ * A row leaves its stage as it reaches its table, so several nodes may do it at once. For the hub.
+ */
+final class CommittedStages {
+  /** About so many rows are moved at a time, on all shards together. */
+  private static final int STEP_ROWS = 32_768;
+
+  private static final int SHARD_ROWS_MIN = 256;
+
+  private record Waiter(RelationId stage, long sinceMillis, CompletableFuture<Long> result) {}
+
+  /** One kind of the rows of one stage. */
+  private record Pass(Stage stage, Stage.Kind kind) {}
+
+  private final Desk desk;
+  private final Database database;
+  private final Gathers gathers;
+  private final WriteRequests requests;
+  private final Registrations registrations;
+  private final List<Waiter> waiters = new ArrayList<>();
+  private final Map<StagedName, Job> jobs = new LinkedHashMap<>();
+  private CatalogVersion searched = CatalogVersion.EMPTY;
+
+  CommittedStages(
+      Desk desk,
+      Database database,
+      Gathers gathers,
+      WriteRequests requests,
+      Registrations registrations) {
+    this.desk = desk;
+    this.database = database;
+    this.gathers = gathers;
+    this.requests = requests;
+    this.registrations = registrations;
+  }
+
+  void await(RelationId stage, CompletableFuture<Long> result) {
+    waiters.add(new Waiter(stage, desk.nowMillis(), result));
+    tick();
+  }
+
+  /** A step that has failed is made again at the next tick, for as long as it takes. */
+  void tick() {
+    Cluster cluster = desk.cluster();
+    if (cluster != null) {
+      follow(cluster.rules().catalog());
+      List.copyOf(jobs.values()).stream()
+          .filter(job -> job.isIdle && job.isDue())
+          .forEach(Job::step);
+    }
+    for (Waiter waiter : List.copyOf(waiters)) {
+      if (cluster != null && searched.isDropped(waiter.stage())) {
+        waiters.remove(waiter);
+        answer(waiter, desk.numbering().versionOf(cluster.versionWithAllSaved()));
+      } else if (Writes.hasWaitedTooLong(desk, movedAtMillis(waiter))) {
+        waiters.remove(waiter);
+        waiter.result().completeExceptionally(notShownYet());
+      }
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A catalog is the same object until it changes.
+  private void follow(CatalogVersion catalog) {
+    if (catalog != searched) {
+      searched = catalog;
+      Map<StagedName, List<Stage>> committed =
+          Stage.allIn(catalog).stream()
+              .filter(Stage::isCommitted)
+              .collect(
+                  Collectors.groupingBy(Stage::write, LinkedHashMap::new, Collectors.toList()));
+      jobs.keySet().retainAll(committed.keySet());
+      committed.forEach((write, stages) -> jobs.computeIfAbsent(write, _ -> new Job(stages)));
+    }
+  }
+
+  private long movedAtMillis(Waiter waiter) {
+    return jobs.values().stream()
+        .filter(job -> job.has(waiter.stage()))
+        .mapToLong(job -> job.movedAtMillis)
+        .reduce(waiter.sinceMillis(), Math::max);
+  }
+
+  /** Any version from now on has all the rows. The first to be given is logged, for the repeats. */
+  private void answer(Waiter waiter, long version) {
+    CompletableFuture<Bytes> first = new CompletableFuture<>();
+    var _ =
+        first.whenComplete((logged, failure) ->
+            waiter
+                .result()
+                .complete(failure == null ? new WireReader(logged.array()).readLong() : version));
+    registrations.register(
+        new WriteId(WriteId.SCOPE_MARK + "stage", waiter.stage().number()),
+        new Bytes(WireWriter.encode(out -> out.writeLong(version))),
+        first);
+  }
+
+  private static SqlException notShownYet() {
+    return new SqlException(
+            SqlState.OUTCOME_UNKNOWN, "the write is saved, but not all of its rows show yet")
+        .withDetail("The rest follows by itself, once the cluster is available and has room.");
+  }
+
+  /** Finishes the stages of one write. */
+  private final class Job {
+    final List<Stage> stages;
+    boolean isIdle = true;
+    long movedAtMillis = desk.nowMillis();
+    private final List<Pass> passes = new ArrayList<>();
+
+    /** How far the first pass has come on the circle of {@link Arc arcs}. */
+    private long from;
+
+    Job(List<Stage> stages) {
+      this.stages = stages;
+      for (Stage.Kind kind : Stage.Kind.values()) {
+        stages.forEach(stage -> passes.add(new Pass(stage, kind)));
+      }
+    }
+
+    boolean has(RelationId stage) {
+      return stages.stream().anyMatch(one -> one.id().equals(stage));
+    }
+
+    boolean isDue() {
+      StagedName name = stages.getFirst().write();
+      return database.stagedNames().isOwn(name)
+          || AbandonedTables.fallsToThisNode(name, desk)
+          || waiters.stream().anyMatch(waiter -> has(waiter.stage()));
+    }
+
+    void step() {
+      Cluster cluster = desk.cluster();
+      isIdle = cluster == null || !jobs.containsValue(this);
+      if (cluster == null || isIdle) {
+        return;
+      }
+      if (passes.isEmpty()) {
+        List<Definition.ChangeTables.Dropped> drops =
+            stages.stream()
+                .map(stage -> new Definition.ChangeTables.Dropped(stage.id(), false))
+                .toList();
+        then(database.define(new Definition.ChangeTables(drops, List.of())), _ -> tick());
+        return;
+      }
+      Pass pass = passes.getFirst();
+      if (searched.isDropped(pass.stage().target())) {
+        goOnFrom(Arc.TURN);
+        return;
+      }
+      int rowsMax =
+          Math.max(SHARD_ROWS_MIN, STEP_ROWS / desk.place().ring().roster().shards().size());
+      CompletableFuture<List<Tagged>> keys = new CompletableFuture<>();
+      gathers.ask(
+          // No shard may answer before it has all that was staged.
+          Math.max(cluster.finished(), searched.firstVersion(pass.stage().id())),
+          new Question.StagedKeys(pass.stage().id(), pass.kind(), from, rowsMax),
+          keys::complete,
+          keys::completeExceptionally);
+      // The stage gives back the disk that its rows take, but not the memory that views need.
+      boolean mayAlwaysGoOn =
+          pass.kind() == Stage.Kind.REMOVED || !cluster.isShortOf(Shortage.STATE);
+      then(
+          keys.thenComposeAsync(
+              answers -> move(pass.stage(), answers, mayAlwaysGoOn), desk.queries),
+          this::goOnFrom);
+    }
+
+    /** Gives the end of the arc that every shard has answered for. Runs off the hub. */
+    private CompletableFuture<Long> move(Stage stage, List<Tagged> answers, boolean asDelete) {
+      long end = answers.stream().mapToLong(Tagged::tag).min().orElse(Arc.TURN);
+      List<Batch> keys =
+          answers.stream().map(Tagged::rows).filter(rows -> !rows.isEmpty()).toList();
+      if (keys.isEmpty()) {
+        return CompletableFuture.completedFuture(end);
+      }
+      Mutation delete = new Mutation.Delete(Batch.concat(keys), Ops.TRUE);
+      return requests
+          .write(
+              requests.split(new Database.Write(Optional.empty(), stage.table(), delete, false)),
+              PendingWrite.Terms.FINISHING,
+              asDelete,
+              database.caller())
+          .thenApply(_ -> end);
+    }
+
+    private void goOnFrom(long end) {
+      movedAtMillis = desk.nowMillis();
+      from = end % Arc.TURN;
+      if (from == 0) {
+        passes.removeFirst();
+      }
+      step();
+    }
+
+    private <T> void then(CompletableFuture<T> step, Consumer<T> next) {
+      var _ =
+          step.whenCompleteAsync(
+              (value, failure) -> {
+                if (failure == null) {
+                  next.accept(value);
+                } else {
+                  isIdle = true;
+                }
+              },
+              desk.hub);
+    }
+  }
+}

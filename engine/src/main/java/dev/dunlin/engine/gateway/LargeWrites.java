@@ -1,0 +1,190 @@
+package dev.dunlin.engine.gateway;
+
+import dev.dunlin.core.Lists;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.api.Caller;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Database.Saved;
+import dev.dunlin.engine.api.Database.Staging;
+import dev.dunlin.engine.shard.Conflicts;
+import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Stage;
+import dev.dunlin.plan.StagedName;
+import dev.dunlin.plan.Violations;
+import dev.dunlin.plan.access.User;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Saves all or none of a write that does not fit in an epoch. Any thread may call.
+ *
+ * <pre>
+ * staging     each shard judges its pieces, and keeps what they come to in a {@link Stage}
+ * sealing     one {@link Attempt} on all shards commits the stages, unless one was overtaken
+ * finishing   {@link CommittedStages} moves the rows to their tables, over many versions
+ * </pre>
+ *
+ * <p>The catalog has every stage, and tells whether it is committed. So if this node dies, another
+ * drops or finishes them.
+ */
+final class LargeWrites {
+  /** A statement starts over when it meets an older large write, and then waits for that one. */
+  private static final int TRIES_MAX = 20;
+
+  private final Desk desk;
+  private final Database database;
+  private final WriteRequests requests;
+
+  LargeWrites(Desk desk, Database database, WriteRequests requests) {
+    this.desk = desk;
+    this.database = database;
+    this.requests = requests;
+  }
+
+  /** For a write of any size, or a part of a large one. */
+  CompletableFuture<Saved> write(Database.Write write, Caller caller) {
+    if (write.hasNothingToLog()) {
+      return CompletableFuture.completedFuture(requests.nothing(write));
+    }
+    SplitWrite split = requests.split(write);
+    if (write.staging().isPresent()) {
+      return add(split, write.staging().get(), caller);
+    }
+    return write.inOneEpoch()
+        ? writeWhole(split, caller, 1)
+        : requests.write(split, PendingWrite.Terms.NONE, caller);
+  }
+
+  CompletableFuture<Saved> commit(Database.Commit commit, Caller caller) {
+    if (commit.staging().isEmpty()) {
+      return requests.commit(commit, Optional.empty(), caller);
+    }
+    Staging staging = commit.staging().get();
+    Database.TableChanges own =
+        commit
+            .tables()
+            .orElse(
+                new Database.TableChanges(
+                    new Definition.ChangeTables(List.of(), List.of()), User.ADMIN.id()));
+    Definition.ChangeTables all =
+        new Definition.ChangeTables(
+            own.change().drops(),
+            Lists.concat(
+                own.change().alters(), staging.stages().stream().map(Stage::committing).toList()));
+    return requests
+        .commit(
+            Database.Commit.of(
+                staging,
+                commit.naming(),
+                Optional.of(new Database.TableChanges(all, own.author()))),
+            Optional.of(
+                new PendingWrite.Sealing(staging.name().orElseGet(requests::name), staging)),
+            caller)
+        .thenCompose(saved -> database.awaitStaged(staging.id()).thenApply(saved::atLeastAt));
+  }
+
+  CompletableFuture<Staging> stage(List<RelationId> tables, Optional<WriteId> id, Caller caller) {
+    List<Relation.Table> targets = tables.stream().map(this::find).toList();
+    StagedName name = database.stagedNames().take();
+    List<CompletableFuture<Stage>> stages =
+        targets.stream().map(target -> create(Stage.tableFor(name, target), caller)).toList();
+    return CompletableFuture.allOf(stages.toArray(CompletableFuture<?>[]::new))
+        .handle((_, failure) -> {
+          if (failure == null) {
+            return new Staging(stages.stream().map(CompletableFuture::resultNow).toList(), id);
+          }
+          database.stagedNames().release(name);
+          SqlException error = Futures.errorOf(failure);
+          throw error.state().equals(SqlState.OUTCOME_UNKNOWN) ? desk.outage() : error;
+        });
+  }
+
+  /** It drops them by the names that they have until their commit, so it may race with that. */
+  CompletableFuture<Void> unstage(Staging staging) {
+    database.stagedNames().release(staging.stages().getFirst().write());
+    List<String> names = staging.stages().stream().map(stage -> stage.table().name()).toList();
+    return database.status().ready() && isAnyLeft(names)
+        ? database
+            .define(new Definition.Drop(names, Relation.Kind.TABLE, true, false))
+            .handle((_, _) -> null)
+        : CompletableFuture.completedFuture(null);
+  }
+
+  private boolean isAnyLeft(List<String> names) {
+    try {
+      return names.stream().anyMatch(name -> database.catalog().find(name).isPresent());
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
+  private Relation.Table find(RelationId table) {
+    return (Relation.Table) database.catalog().find(table).orElseThrow(Violations::dropped);
+  }
+
+  private CompletableFuture<Stage> create(Relation.Table table, Caller caller) {
+    return database
+        .define(new Definition.Create(table, false), User.ADMIN.id(), caller.tenure())
+        .thenApply(_ ->
+            database.catalog().find(table.name()).flatMap(Stage::of).orElseThrow(desk::outage));
+  }
+
+  private CompletableFuture<Saved> add(SplitWrite split, Staging staging, Caller caller) {
+    return requests.write(
+        split, PendingWrite.Terms.into(staging.stageOf(split.request().table().id())), caller);
+  }
+
+  /** Only its trial tells how large a statement is. That holds no key, and waits for those held. */
+  private CompletableFuture<Saved> writeWhole(SplitWrite split, Caller caller, int tries) {
+    return Futures.recovering(
+        requests.write(split, PendingWrite.Terms.NONE, caller),
+        error -> error instanceof PendingWrite.TooLarge,
+        desk.queries,
+        () -> stageOrTryAgain(split, caller, tries));
+  }
+
+  private CompletableFuture<Saved> stageOrTryAgain(SplitWrite split, Caller caller, int tries) {
+    CompletableFuture<Saved> whole =
+        Futures.recovering(
+            staged(split, caller),
+            failure ->
+                tries < TRIES_MAX
+                    && failure instanceof SqlException error
+                    && Conflicts.isConflict(error),
+            desk.queries,
+            () -> writeWhole(split, caller, tries + 1));
+    // Deletes are how room is made, so one that has no room to be staged goes on without.
+    return Futures.recovering(
+        whole,
+        failure ->
+            tries == 1
+                && split.request().mutation().onlyDeletes()
+                && failure instanceof SqlException error
+                && error.state().equals(SqlState.DISK_FULL),
+        desk.queries,
+        () -> requests.write(split.inPieces(), PendingWrite.Terms.NONE, caller));
+  }
+
+  private CompletableFuture<Saved> staged(SplitWrite split, Caller caller) {
+    return stage(List.of(split.request().table().id()), split.request().id(), caller)
+        .thenCompose(staging -> {
+          CompletableFuture<Saved> saved =
+              CompletableFuture.completedFuture(staging)
+                  .thenComposeAsync(into -> add(split, into, caller), desk.queries)
+                  .thenCompose(rows -> sealIfStaged(rows, staging, caller));
+          return saved.handle((_, _) -> staging).thenCompose(this::unstage).thenCompose(_ -> saved);
+        });
+  }
+
+  private CompletableFuture<Saved> sealIfStaged(Saved rows, Staging staging, Caller caller) {
+    return rows.isStaged()
+        ? commit(Database.Commit.of(staging, Optional.empty(), Optional.empty()), caller)
+            .thenApply(sealed -> rows.atLeastAt(sealed.version()))
+        : CompletableFuture.completedFuture(rows);
+  }
+}

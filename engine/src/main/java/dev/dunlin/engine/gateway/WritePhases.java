@@ -1,0 +1,416 @@
+package dev.dunlin.engine.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dunlin.core.Bytes;
+import dev.dunlin.core.ShardId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.message.Message;
+import dev.dunlin.engine.message.Outcome;
+import dev.dunlin.engine.rules.Ledger;
+import dev.dunlin.engine.shard.Conflicts;
+import dev.dunlin.plan.Violations;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * Takes admitted writes through their {@linkplain PendingWrite.Phase phases}: sends their pieces to
+ * the owners, and tells each client saved, refused or unknown.
+ */
+final class WritePhases {
+  /** The node's room for writes. */
+  interface Room {
+    /** Keeps a step until there is room for it. */
+    void enqueue(PendingWrite write, Runnable step);
+
+    /** Runs the steps that there is room for. */
+    void admit();
+
+    /** The write has ended. */
+    void leave(PendingWrite write, boolean mayBeWaiting);
+
+    boolean fitsAnswerOf(PendingWrite write);
+  }
+
+  /** A write that weighs no more goes on from its trial at once. */
+  private static final long LIGHT_BYTES = 64 << 10;
+
+  /** An untried piece may read stored rows this wide, and so many times as wide as its own. */
+  private static final long UNTRIED_ROW_BYTES = 1024;
+
+  private static final long UNTRIED_ROW_FACTOR = 8;
+
+  /** What a row takes in a stage, beside its key. */
+  private static final long STAGED_KEY_BYTES = 16;
+
+  /** {@code toSave} is what it takes of the budget. */
+  private record Sent(
+      PendingWrite write, Strand strand, Optional<Strand.Piece> toSave, long sentAtMillis) {}
+
+  private record Blocked(PendingWrite write, Strand strand) {}
+
+  private final Desk desk;
+  private final Budget budget;
+  private final Room room;
+
+  /** Those whose keys a large write holds. They ask again at each version. */
+  private final List<Blocked> blocked = new ArrayList<>();
+
+  private final Map<Long, Sent> sent = new LinkedHashMap<>();
+  private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
+  private final Attempt.Listener endings = new Endings();
+  private long reviewedEpoch;
+
+  WritePhases(Desk desk, Budget budget, Room room) {
+    this.desk = desk;
+    this.budget = budget;
+    this.room = room;
+  }
+
+  void start(PendingWrite write) {
+    begin(write, write.needsTrial ? PendingWrite.Phase.TRYING : PendingWrite.Phase.SAVING);
+  }
+
+  /** Call at each version. */
+  void askAgain() {
+    List<Blocked> waited = List.copyOf(blocked);
+    blocked.clear();
+    waited.forEach(entry -> send(entry.write(), entry.strand()));
+  }
+
+  void reserved(Message.Reserved reserved) {
+    Attempt attempt = attempts.get(reserved.ticket());
+    if (attempt != null) {
+      attempt.reserved(reserved);
+    }
+  }
+
+  /** The ledger may have taken more barriers. */
+  void decided(Ledger ledger) {
+    if (ledger.current() > reviewedEpoch) {
+      reviewedEpoch = ledger.current();
+      attempts.values().stream()
+          .filter(Attempt::isDeciding)
+          .toList()
+          .forEach(attempt -> attempt.review(ledger));
+    }
+  }
+
+  /** False if the answer is for none of its writes. */
+  boolean written(Message.Written written) {
+    Attempt attempt = attempts.get(written.ticket());
+    if (attempt != null) {
+      attempt.answered(written);
+      return true;
+    }
+    Sent answered = sent.remove(written.ticket());
+    if (answered == null) {
+      return false;
+    }
+    PendingWrite write = answered.write();
+    Strand strand = answered.strand();
+    switch (written.outcome()) {
+      case Outcome.Registered _, Outcome.Committed _, Outcome.Prepared _ ->
+          throw new IllegalStateException("no answer to a plain piece: " + written);
+      case Outcome.Settled settled -> {
+        write.isSettledInPart = true;
+        strand.settled(settled);
+        goOnTrying(write, strand);
+      }
+      case Outcome.Passed passed when write.phase == PendingWrite.Phase.TRYING ->
+          passed(write, strand, passed);
+      case Outcome.Passed passed -> {
+        strand.weighed(passed);
+        pause(write, () -> send(write, strand));
+      }
+      case Outcome.Postponed _ when answered.toSave().isEmpty() -> {
+        budget.release(write);
+        blocked.add(new Blocked(write, strand));
+      }
+      case Outcome.Postponed _ -> {
+        answered.toSave().ifPresent(budget::abandon);
+        strand.isHeavy = true;
+        send(write, strand);
+      }
+      case Outcome.Applied applied -> applied(answered, applied);
+      case Outcome.Rejected rejected -> {
+        answered.toSave().ifPresent(budget::abandon);
+        rejected(write, strand, rejected.error());
+      }
+    }
+    return true;
+  }
+
+  void begin(PendingWrite write, PendingWrite.Phase phase) {
+    withdraw(write);
+    write.begin(phase, desk.place().ring());
+    if (phase == PendingWrite.Phase.TRYING) {
+      budget.hold(write, 0);
+    }
+    if (phase == PendingWrite.Phase.COMMITTING) {
+      budget.hold(write, write.weight());
+      write.attempt = new Attempt(write, desk, budget, attempts, endings);
+      write.attempt.start();
+    } else if (write.open.isEmpty()) {
+      endPhase(write);
+    } else if (phase == PendingWrite.Phase.SAVING && write.weight() > LIGHT_BYTES) {
+      write.open.keySet().forEach(strand -> room.enqueue(write, () -> send(write, strand)));
+    } else {
+      List.copyOf(write.open.keySet()).forEach(strand -> send(write, strand));
+    }
+  }
+
+  private void pause(PendingWrite write, Runnable step) {
+    room.enqueue(write, step);
+    room.admit();
+  }
+
+  private void passed(PendingWrite write, Strand strand, Outcome.Passed passed) {
+    if (strand.write.slowCheck().isPresent()) {
+      SqlException error = strand.write.slowCheck().get();
+      fail(write, write.isInDoubt() ? Violations.unknownOutcome(error.getMessage()) : error);
+      return;
+    }
+    write.hasNewPieces = true;
+    write.tried(passed.rowCount(), desk.nowMillis());
+    strand.passed(passed);
+    goOnTrying(write, strand);
+  }
+
+  private void goOnTrying(PendingWrite write, Strand strand) {
+    if (strand.isDone()) {
+      close(write, strand);
+    } else {
+      send(write, strand);
+    }
+  }
+
+  private void applied(Sent answered, Outcome.Applied applied) {
+    PendingWrite write = answered.write();
+    Strand strand = answered.strand();
+    answered
+        .toSave()
+        .ifPresent(piece -> budget.saved(piece, applied.position(), answered.sentAtMillis()));
+    write.movedAtMillis = desk.nowMillis();
+    write.applied(strand, applied);
+    if (strand.isDone() || write.phase == PendingWrite.Phase.REFUSING) {
+      close(write, strand);
+    } else {
+      pause(write, () -> send(write, strand));
+    }
+  }
+
+  private void rejected(PendingWrite write, Strand strand, SqlException error) {
+    if (write.terms.stage().isPresent()
+        && (write.phase == PendingWrite.Phase.SAVING || Conflicts.isConflict(error))) {
+      // It starts over with other stages, so its name must not be used up.
+      fail(write, error);
+    } else if (write.phase == PendingWrite.Phase.TRYING
+        || error.state().equals(SqlState.UNDEFINED_TABLE)) {
+      refuse(write, error);
+    } else {
+      write.rejected(error);
+      close(write, strand);
+    }
+  }
+
+  private void refuse(PendingWrite write, SqlException error) {
+    if (error.state().equals(SqlState.UNDEFINED_TABLE)) {
+      // No copy of it matters now, and one that some shards saved must not keep it unknown for
+      // ever.
+      fail(write, error);
+    } else {
+      // A trial leaves no trace, and an earlier copy of the write may have passed its own. So the
+      // client is told no only once every shard has logged that no copy will be applied.
+      write.rejected(error);
+      begin(write, PendingWrite.Phase.REFUSING);
+    }
+  }
+
+  private void close(PendingWrite write, Strand strand) {
+    write.open.remove(strand);
+    if (write.open.isEmpty()) {
+      endPhase(write);
+    }
+  }
+
+  private void endPhase(PendingWrite write) {
+    if (write.phase != PendingWrite.Phase.TRYING || write.terms.isTrial()) {
+      finish(write);
+    } else if (write.isOrphan(false)) {
+      dropOrphan(write);
+    } else if (write.returnedBytes() > LIGHT_BYTES && !room.fitsAnswerOf(write)) {
+      // No refusal is logged: a repeat under its name may find room, here or on another node.
+      fail(write, WriteErrors.returnsTooMuch(write, desk.memory));
+    } else if (write.weight() > LIGHT_BYTES) {
+      budget.release(write);
+      pause(
+          write,
+          () ->
+              save(write, requireNonNull(desk.cluster()).diskRoomBytes() / Budget.DISK_ROOM_PARTS));
+    } else {
+      save(write, Long.MAX_VALUE);
+    }
+  }
+
+  /** What is saved whole cannot wait on the way for merges to make room. */
+  private void save(PendingWrite write, long diskBytesMax) {
+    if (write.terms.stage().isPresent()
+        && write.onlyDeletes
+        && write.hasNewPieces
+        && STAGED_KEY_BYTES * write.rowCount() + Math.min(write.bytes, write.weight())
+            > diskBytesMax) {
+      fail(write, WriteErrors.diskFull());
+    } else if (!write.wantsWhole || (write.isSettledInPart && !write.hasNewPieces)) {
+      begin(write, PendingWrite.Phase.SAVING);
+    } else if (write.fitsInEpoch(desk.memory) && write.weight() <= diskBytesMax) {
+      begin(write, PendingWrite.Phase.COMMITTING);
+    } else {
+      fail(write, write.isCommit() ? WriteErrors.diskFull() : new PendingWrite.TooLarge());
+    }
+  }
+
+  private void finish(PendingWrite write) {
+    withdraw(write);
+    room.leave(write, false);
+    write.finish();
+  }
+
+  private void send(PendingWrite write, Strand strand) {
+    ShardId shard = strand.shard.id();
+    if (write.phase == PendingWrite.Phase.REFUSING) {
+      long ticket = desk.newTicket();
+      Bytes refusal = new Bytes(write.refusal(desk.place().self(), ticket, strand).encode());
+      transmit(write, strand, ticket, Optional.empty(), new Message.Append(shard, refusal));
+      return;
+    }
+    Strand.Piece piece = strand.next(desk);
+    boolean isOnTrial = write.phase == PendingWrite.Phase.TRYING;
+    if (isOnTrial || (strand.isHeavy && !strand.isWeighed() && piece.rowCount() > 0)) {
+      long ticket = desk.newTicket();
+      transmit(
+          write,
+          strand,
+          ticket,
+          Optional.empty(),
+          new Message.Try(
+              shard,
+              ticket,
+              piece.command(),
+              isOnTrial ? Message.Try.Aim.JUDGE : Message.Try.Aim.WEIGH,
+              write.terms.stage()));
+      return;
+    }
+    Message.Append append =
+        new Message.Append(
+            shard,
+            write
+                .terms
+                .stage()
+                .map(stage -> Command.StagedWrite.encode(stage, piece.command().array()))
+                .orElse(piece.command()));
+    boolean isSafe =
+        write.needsTrial
+            || strand.isHeavy
+            || piece.rowCount() == 0
+            || !strand.write.readsStoredRows();
+    transmit(
+        write,
+        strand,
+        piece.ticket(),
+        Optional.of(piece),
+        isSafe
+            ? append
+            : new Message.Offer(
+                append,
+                desk.place().self(),
+                piece.ticket(),
+                strand.write.request().table().id(),
+                UNTRIED_ROW_BYTES
+                    + UNTRIED_ROW_FACTOR * piece.command().array().length / piece.rowCount()));
+  }
+
+  private void transmit(
+      PendingWrite write,
+      Strand strand,
+      long ticket,
+      Optional<Strand.Piece> toSave,
+      Message message) {
+    write.open.put(strand, OptionalLong.of(ticket));
+    sent.put(ticket, new Sent(write, strand, toSave, desk.nowMillis()));
+    toSave.ifPresent(budget::take);
+    // Staged rows cause nothing in views, and so say nothing of their table.
+    toSave
+        .filter(_ -> write.terms.stage().isEmpty())
+        .ifPresent(taken -> budget.noteRows(strand.write.request().table().id(), taken.rowCount()));
+    Cluster cluster = desk.cluster();
+    if (cluster != null) {
+      cluster.sendToOwner(strand.shard.id(), message);
+    }
+  }
+
+  private void withdraw(PendingWrite write) {
+    blocked.removeIf(entry -> entry.write().equals(write));
+    budget.release(write);
+    if (write.attempt != null) {
+      write.attempt.close();
+      write.attempt = null;
+    }
+    for (OptionalLong ticket : write.open.values()) {
+      Sent unanswered = ticket.isPresent() ? sent.remove(ticket.getAsLong()) : null;
+      if (unanswered != null) {
+        unanswered.toSave().ifPresent(budget::abandon);
+      }
+    }
+  }
+
+  void fail(PendingWrite write, RuntimeException error) {
+    withdraw(write);
+    room.leave(write, true);
+    write.result.completeExceptionally(error);
+  }
+
+  void dropOrphan(PendingWrite write) {
+    fail(
+        write,
+        write.mayBeLogged
+            ? Violations.unknownOutcome("the client closed its connection")
+            : new SqlException(
+                SqlState.UNAVAILABLE,
+                "the client closed its connection, and the write was not saved"));
+  }
+
+  private final class Endings implements Attempt.Listener {
+    @Override
+    public void won(PendingWrite write, long epoch, List<Attempt.Answer> answers) {
+      write.won(epoch, answers);
+      finish(write);
+    }
+
+    @Override
+    public void lost(PendingWrite write) {
+      begin(write, PendingWrite.Phase.TRYING);
+    }
+
+    @Override
+    public void rejected(PendingWrite write, SqlException error) {
+      refuse(write, error);
+    }
+
+    @Override
+    public void orphaned(PendingWrite write) {
+      dropOrphan(write);
+    }
+
+    @Override
+    public void missed(PendingWrite write) {
+      fail(write, Violations.unknownOutcome("this node has missed its version"));
+    }
+  }
+}

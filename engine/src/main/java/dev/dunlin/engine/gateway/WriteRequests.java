@@ -1,0 +1,139 @@
+package dev.dunlin.engine.gateway;
+
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.api.Caller;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Database.Saved;
+import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.rules.Authorship;
+import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.membership.Tenure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Makes {@link PendingWrite}s of clients' requests, on their threads, and hands them to the hub.
+ */
+final class WriteRequests {
+  /** What it needs of its gateway. Any thread may call. */
+  interface Host {
+    long finishedVersion();
+
+    Rules rules();
+
+    /** Runs {@code start} on the hub, or fails the result if that tenure is over. */
+    void startIn(Tenure sentIn, CompletableFuture<?> result, Runnable start);
+  }
+
+  private final Desk desk;
+  private final Host host;
+  private final Database database;
+  private final Writes writes;
+  private final Definitions definitions;
+  private final String producer;
+  private final AtomicLong sequences = new AtomicLong();
+
+  WriteRequests(Desk desk, Host host, Database database, Writes writes, Definitions definitions) {
+    this.desk = desk;
+    this.host = host;
+    this.database = database;
+    this.writes = writes;
+    this.definitions = definitions;
+    producer = "node-" + Long.toString(desk.newTicket(), Character.MAX_RADIX);
+  }
+
+  /** Throws if its own rows are bad. */
+  SplitWrite split(Database.Write write) {
+    WriteId id = write.id().orElseGet(this::name);
+    return SplitWrite.of(StoredWrites.of(write, id), id);
+  }
+
+  WriteId name() {
+    return new WriteId(
+        WriteId.dated(producer, host.finishedVersion()), sequences.incrementAndGet());
+  }
+
+  Saved nothing(Database.Write write) {
+    return new Saved(
+        host.finishedVersion(), 0, new LongColumn(new long[0]), write.mutation().rows());
+  }
+
+  CompletableFuture<Saved> write(SplitWrite split, PendingWrite.Terms terms, Caller caller) {
+    return write(split, terms, split.request().mutation().onlyDeletes(), caller);
+  }
+
+  /** A repeat is answered only once the rows that its first try has staged are in their table. */
+  CompletableFuture<Saved> write(
+      SplitWrite split, PendingWrite.Terms terms, boolean onlyDeletes, Caller caller) {
+    CompletableFuture<Saved> settled = new CompletableFuture<>();
+    PendingWrite pending =
+        new PendingWrite(List.of(split), terms, onlyDeletes, caller, desk, settled);
+    host.startIn(caller.tenure(), settled, () -> writes.start(pending));
+    return settled.thenCompose(saved -> {
+      CompletableFuture<Saved> shown = CompletableFuture.completedFuture(saved);
+      for (RelationId stage : pending.stagesOfEarlierTries()) {
+        shown = shown.thenCombine(database.awaitStaged(stage), Saved::atLeastAt);
+      }
+      return pending.hasStagedRows() ? shown.thenApply(Saved::asStaged) : shown;
+    });
+  }
+
+  CompletableFuture<Saved> commit(
+      Database.Commit commit, Optional<PendingWrite.Sealing> sealing, Caller caller) {
+    List<SplitWrite> splits = new ArrayList<>();
+    commit.writes().forEach(write -> splits.add(split(write)));
+    // A seal adds no row, and giving up now would waste all that is staged.
+    boolean onlyDeletes =
+        sealing.isPresent()
+            || (!splits.isEmpty()
+                && commit.writes().stream().allMatch(write -> write.mutation().onlyDeletes()));
+    Optional<PendingWrite.Defining> defining = commit.tables().map(this::defining);
+    PendingWrite.Terms terms =
+        new PendingWrite.Terms(
+            commit.naming(),
+            defining,
+            commit.isTrial(),
+            Optional.empty(),
+            sealing,
+            sealing.isPresent());
+    CompletableFuture<Saved> rows = new CompletableFuture<>();
+    PendingWrite pending = new PendingWrite(splits, terms, onlyDeletes, caller, desk, rows);
+    CompletableFuture<Saved> result =
+        defining.map(definition -> followedBy(rows, definition)).orElse(rows);
+    host.startIn(
+        caller.tenure(),
+        rows,
+        () -> {
+          defining.ifPresent(
+              definition -> definitions.expect(definition.command().ticket(), definition.result()));
+          writes.start(pending);
+        });
+    return result;
+  }
+
+  private PendingWrite.Defining defining(Database.TableChanges tables) {
+    Authorship.check(tables.change(), tables.author(), host.rules().catalog());
+    return new PendingWrite.Defining(
+        new Command.Define(desk.newTicket(), tables.author(), tables.change()),
+        new CompletableFuture<>());
+  }
+
+  /** Ends once a commit's rows are saved, and its definition governs too. */
+  private CompletableFuture<Saved> followedBy(
+      CompletableFuture<Saved> rows, PendingWrite.Defining definition) {
+    var _ =
+        rows.whenComplete((_, failure) -> {
+          if (failure instanceof SqlException error) {
+            desk.hub.execute(() -> definitions.rejected(definition.command().ticket(), error));
+          }
+        });
+    return rows.thenCompose(
+        saved -> definition.result().thenApply(defined -> saved.atLeastAt(defined.version())));
+  }
+}

@@ -1,0 +1,90 @@
+package dev.dunlin.engine.shard;
+
+import dev.dunlin.core.Arc;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.message.Question;
+import dev.dunlin.engine.message.Tagged;
+import dev.dunlin.engine.rules.CatalogVersion;
+import dev.dunlin.plan.Stage;
+import dev.dunlin.segment.StateTree;
+import dev.dunlin.segment.TimeRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** The {@link Stage}s that a shard's catalog has, for the tables that it still has. */
+final class Stages {
+  private List<StagedRows> all = List.of();
+  private volatile Set<RelationId> targets = Set.of();
+
+  /** The name under which the outcomes of a write's pieces wait for its commit. */
+  static WriteId pendingName(RelationId stage, WriteId write) {
+    return new WriteId(
+        WriteId.SCOPE_MARK + "stage " + stage.number() + " of " + write.producer(),
+        write.sequence());
+  }
+
+  /** Answers for a stage's rows on this shard. The tag is where its arc ends. */
+  static Tagged keysOf(Table staged, Question.StagedKeys question) {
+    Stage stage = Stage.of(staged.definition()).orElseThrow();
+    long length = Arc.TURN * question.rowsMax() / Math.max(1, staged.rows().scanCostRows());
+    Arc arc = new Arc(question.from(), Math.min(Arc.TURN, question.from() + Math.max(1, length)));
+    List<Batch> keys = new ArrayList<>(List.of(Batch.empty(stage.table().types())));
+    staged
+        .rows()
+        .scan(
+            arc,
+            TimeRange.ALL,
+            rows -> {
+              long[] kinds = ((LongColumn) rows.column(stage.kindColumn())).values();
+              keys.add(
+                  StagedRows.keepingOnly(
+                      stage.table().primaryKey(),
+                      rows.where(row -> kinds[row] == question.kind().code),
+                      stage.table()));
+            });
+    return Tagged.of(arc.to(), Batch.concat(keys));
+  }
+
+  void clear() {
+    all = List.of();
+  }
+
+  void follow(CatalogVersion catalog, Function<RelationId, Table> tables, StateTree state) {
+    List<StagedRows> next = new ArrayList<>();
+    for (Stage stage : Stage.allIn(catalog)) {
+      if (!catalog.isDropped(stage.target())) {
+        StagedRows rows =
+            find(stage.id())
+                .orElseGet(() ->
+                    new StagedRows(
+                        stage, tables.apply(stage.id()), tables.apply(stage.target()), state));
+        rows.isCommitted |= stage.isCommitted();
+        next.add(rows);
+      }
+    }
+    all = next;
+    targets = all.stream().map(rows -> rows.stage.target()).collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** Any thread may call. */
+  boolean isAnyOn(RelationId table) {
+    return targets.contains(table);
+  }
+
+  Optional<StagedRows> find(RelationId stage) {
+    return all.stream().filter(rows -> rows.stage.id().equals(stage)).findAny();
+  }
+
+  List<StagedRows> on(RelationId table) {
+    return isAnyOn(table)
+        ? all.stream().filter(rows -> rows.stage.target().equals(table)).toList()
+        : List.of();
+  }
+}

@@ -1,0 +1,87 @@
+package dev.dunlin.plan;
+
+import dev.dunlin.core.Field;
+import dev.dunlin.core.Lists;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.Expr;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * A hidden table in which the changes of a large write wait. It has the key of the table that they
+ * are for, so each lies on the shard of its row. Its name says all that this record does, and one
+ * definition commits all the stages of a write by renaming them.
+ *
+ * @param write shared by the stages of one write
+ */
+public record Stage(
+    Relation.Table table, StagedName write, RelationId target, boolean isCommitted) {
+  /**
+   * What a staged row does, in the order in which they reach their tables. So no version lacks a
+   * row that the write moves. The codes are stored, in a row's last column.
+   */
+  public enum Kind {
+    NEW(0),
+    CHANGED(1),
+    REMOVED(2);
+
+    public final long code;
+
+    Kind(long code) {
+      this.code = code;
+    }
+  }
+
+  private static final String COMMITTED = ", committed";
+  private static final Pattern ENDING = Pattern.compile(" for table (\\d+)(" + COMMITTED + ")?");
+
+  public static Optional<Stage> of(Relation relation) {
+    return StagedName.of(relation)
+        .flatMap(write -> {
+          Matcher ending = ENDING.matcher(relation.name().substring(write.text().length()));
+          return ending.matches()
+              ? Optional.of(
+                  new Stage(
+                      (Relation.Table) relation,
+                      write,
+                      new RelationId(Integer.parseInt(ending.group(1))),
+                      ending.group(2) != null))
+              : Optional.empty();
+        });
+  }
+
+  public static List<Stage> allIn(Catalog catalog) {
+    return catalog.relations().stream().flatMap(relation -> of(relation).stream()).toList();
+  }
+
+  /** The table to create: the target's stored columns with no rules, and then the kind. */
+  public static Relation.Table tableFor(StagedName write, Relation.Table target) {
+    Relation.Table stored = RowIds.stored(target);
+    List<Type> types = Lists.concat(stored.types(), List.of(Type.BIGINT));
+    return new Relation.Table(
+        Relation.UNASSIGNED,
+        write.text() + " for table " + target.id().number(),
+        IntStream.range(0, types.size())
+            .mapToObj(c -> new Field("column" + c, types.get(c), true))
+            .toList(),
+        stored.primaryKey(),
+        types.stream().<Expr>map(type -> new Expr.Literal(type, null)).toList());
+  }
+
+  public RelationId id() {
+    return table.id();
+  }
+
+  public int kindColumn() {
+    return table.fields().size() - 1;
+  }
+
+  public Definition.ChangeTables.Altered committing() {
+    return new Definition.ChangeTables.Altered(
+        id(), List.of(new Alteration.Rename(table.name() + COMMITTED)));
+  }
+}
