@@ -34,6 +34,7 @@ final class Fuse {
   private final long pairsAhead;
   private final long pairsBefore;
   private final long streamedPairs;
+  private final boolean isCrowded;
   private final Map<Integer, Outbox> held = new TreeMap<>();
   private long rowCount;
   private long linearCells;
@@ -48,6 +49,7 @@ final class Fuse {
     rowCount = join.rowCount();
     pairsAhead = join.pairsAhead();
     streamedPairs = Math.min(STREAMED_PAIRS_MAX, STREAMED_ROW_PAIRS * join.streamedRowCount());
+    isCrowded = STREAMED_ROW_PAIRS * join.changeCount() > STREAMED_PAIRS_MAX;
     pairsBefore = join.pairsTried();
   }
 
@@ -78,6 +80,14 @@ final class Fuse {
       count();
     }
     return pairs > PAIRS_MAX + streamedPairs + PAIRS_PER_ROW * rowCount || hasTooManyCells();
+  }
+
+  /**
+   * Why the join halts, once this has blown. An epoch with more rows than the bounds allow for says
+   * nothing against the query, so a build in small steps is left to judge that.
+   */
+  Overrun.Kind verdict() {
+    return isCrowded ? Overrun.Kind.FLOOD : Overrun.Kind.BURST;
   }
 
   private boolean hasTooManyCells() {

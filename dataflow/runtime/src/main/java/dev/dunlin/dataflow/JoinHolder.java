@@ -204,6 +204,11 @@ final class JoinHolder implements Multiplier {
   }
 
   @Override
+  public long changeCount() {
+    return input.stream().mapToLong(added -> added.rows().size()).sum();
+  }
+
+  @Override
   public long streamedRowCount() {
     long lead = 0;
     for (Added added : input) {

@@ -5,6 +5,11 @@ interface Multiplier extends Holder {
   /** The rows that its bounds grow with, those of an epoch that has not begun among them. */
   long rowCount();
 
+  /** The new rows of both sides of a join, before it has begun. */
+  default long changeCount() {
+    return 0;
+  }
+
   /** How many more new rows one side of a join has than the other, before it has begun. */
   default long streamedRowCount() {
     return 0;

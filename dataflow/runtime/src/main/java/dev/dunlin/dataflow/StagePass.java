@@ -327,7 +327,7 @@ final class StagePass {
     }
     fuse = null;
     if (own.isBlown()) {
-      halt(operator, Overrun.Kind.BURST);
+      halt(operator, own.verdict());
       announceHalt(operator);
     } else {
       own.release(epoch);

@@ -95,6 +95,21 @@ class RunawayTest implements FakeCluster.Observer {
   }
 
   @Test
+  void anEpochWithMoreInputThanTheFuseAllowsForIsAFloodAndLeavesTheLastRows() {
+    RelationId sums = add("SELECT t.a, sum(t.id * u.id) FROM t JOIN u ON u.a = t.a GROUP BY 1");
+    long last = run(Map.of(RIGHT, rows(800, 1), LEFT, rows(1, 1)));
+    long crowded = run(Map.of(LEFT, rows(60_000, 1)));
+
+    assertThat(firstSigns).isEqualTo(Map.of(sums, crowded));
+    assertThat(cluster.surveys()).allMatch(survey -> survey.halts().isEmpty());
+    int tail = ((SharedPlan) planner.plan()).tailOf(sums);
+    planner.suspend(tail, new Suspension(Suspension.FLOOD, last, crowded + 1, true));
+    watched.clear();
+    run(Map.of());
+    assertThat(size(sums, last)).isOne();
+  }
+
+  @Test
   void aViewThatOutgrowsMemoryTakesTheViewsOverItAndSparesTheOthersOnItsJoin() {
     RelationId pairs = add(PAIRS);
     RelationId above = add("SELECT count(*) FROM v" + pairs.number());
