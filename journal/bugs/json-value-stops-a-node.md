@@ -7,9 +7,10 @@
 **Cause.** All digits were written out before the length was checked, and nothing counted the tree.
 
 **Fix.** Input is put in normal form with no tree, and the length is checked after each value. A function that parses a long document pays for its tree first.
+A view whose tree would not fit is suspended. Operators compare and group JSON where no meter can stop them, so that now reads the text and builds no tree.
 
-**Tests.** `StatementLimitsTest.jsonThatGrowsIsStoppedAsItIsWritten`.
+**Tests.** `StatementLimitsTest.jsonThatGrowsIsStoppedAsItIsWritten`, `FloodTest.aViewIsSuspendedBeforeItTakesApartMoreJsonThanFits`, `LargeJsonTest`.
 
 **Cost.** A document of over 256 KiB is read twice by such a function.
 
-**Left.** An object's members are held until they are sorted, and no meter counts the tree that a view's expression parses.
+**Left.** A cast of text to JSON holds an object's members until they are sorted. Where a shared aggregate computes that cast at its root, no meter counts them.

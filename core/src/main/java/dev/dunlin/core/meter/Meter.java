@@ -53,6 +53,12 @@ public class Meter {
     check();
   }
 
+  /**
+   * The call that was last admitted is about to hold this much for one value. This may throw an
+   * error for that value.
+   */
+  public void checkValueBytes(long bytes) {}
+
   /** A function call has made a very long value, of which this much is no longer than it read. */
   public void copied(long bytes) {}
 

@@ -29,7 +29,10 @@ public sealed interface Overrun {
     UPGRADE,
 
     /** Its build needs a partition whole that does not fit in memory. */
-    LARGE_PARTITION
+    LARGE_PARTITION,
+
+    /** It has to take apart a JSON value whose parts do not fit in memory. */
+    LARGE_JSON
   }
 
   /** An operator that views are read from lacks this epoch and all later ones. */

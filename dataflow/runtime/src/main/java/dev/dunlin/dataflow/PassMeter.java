@@ -62,6 +62,9 @@ final class PassMeter extends Meter {
   /** A pass with this much input will be long, so it skips at once what nobody needs. */
   private static final long LARGE_INPUT_ROWS = 50_000;
 
+  /** What a call holds for one value is garbage right after, so it may be several shares. */
+  private static final int VALUE_SHARES = 4;
+
   private static final long NO_LONG_VALUE = Long.MAX_VALUE;
 
   private static final long FIRST_WEIGHING_ROWS = 32_768;
@@ -316,8 +319,21 @@ final class PassMeter extends Meter {
   public void checkWithinValue() {
     long nanos = host.cpuNanos();
     valueStartNanos = Math.min(valueStartNanos, nanos);
-    if (operator != null && admitted != null && nanos - valueStartNanos > CALLS_NANOS_MAX) {
-      stopUsersOf(admitted, Overrun.Kind.SLOW_EXPRESSION);
+    if (nanos - valueStartNanos > CALLS_NANOS_MAX) {
+      giveUpValue(Overrun.Kind.SLOW_EXPRESSION);
+    }
+  }
+
+  @Override
+  public void checkValueBytes(long bytes) {
+    if (bytes / VALUE_SHARES > host.viewBytesMax()) {
+      giveUpValue(Overrun.Kind.LARGE_JSON);
+    }
+  }
+
+  private void giveUpValue(Overrun.Kind kind) {
+    if (operator != null && admitted != null) {
+      stopUsersOf(admitted, kind);
       if (isUnwanted(admitted)) {
         throw Marks.exception(Marks.halted());
       }

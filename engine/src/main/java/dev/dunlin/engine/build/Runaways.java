@@ -67,6 +67,7 @@ final class Runaways {
           case FLOOD -> BuildOrder.Cause.FLOOD;
           case RECOVERY -> BuildOrder.Cause.RECOVERY;
           case LARGE_PARTITION -> BuildOrder.Cause.LARGE_PARTITIONS;
+          case LARGE_JSON -> BuildOrder.Cause.LARGE_JSON;
           case UPGRADE -> BuildOrder.Cause.UPGRADE;
         };
     return switch (overrun) {

@@ -114,6 +114,9 @@ public sealed interface BuildOrder {
     REBUILD_FAILED(Suspension.REBUILD_FAILED, false),
     LARGE_STEPS(
         "even the smallest step of its build changes more rows than fit in memory. Give its window functions a PARTITION BY, or its joins a key with fewer rows",
+        false),
+    LARGE_JSON(
+        "it reads a JSON value with more parts than fit in memory. Split that value, or give the nodes more memory",
         false);
 
     public final String reason;

@@ -8,7 +8,6 @@ import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.value.Floats;
 import dev.dunlin.expr.value.Intervals;
-import dev.dunlin.expr.value.Json;
 import dev.dunlin.expr.value.JsonText;
 import dev.dunlin.expr.value.Texts;
 import java.math.BigDecimal;
@@ -38,7 +37,7 @@ public final class Ordering {
     }
     if (a instanceof String text) {
       return type.kind() == Type.Kind.JSONB
-          ? Json.compare(JsonText.parse(text), JsonText.parse((String) b))
+          ? JsonText.compare(text, (String) b)
           : Texts.compare(text, (String) b);
     }
     if (a instanceof UUID id) {

@@ -107,6 +107,25 @@ class FloodTest {
   }
 
   @Test
+  void aViewIsSuspendedBeforeItTakesApartMoreJsonThanFits() {
+    shop.define("CREATE TABLE docs (id INT PRIMARY KEY, doc JSONB)");
+    shop.view("parts", "SELECT id, jsonb_array_length(doc) AS n FROM docs");
+    shop.view("equal", "SELECT count(*) AS n FROM docs GROUP BY doc");
+    shop.limitPasses(2_000_000);
+    shop.write("INSERT INTO docs VALUES (1, '[%s{}]')".formatted("{}, ".repeat(100_000)));
+    assertThat(shop.count("SELECT id FROM parts WHERE n = 100001")).isOne();
+
+    shop.write("INSERT INTO docs VALUES (2, '[%s{}]')".formatted("{}, ".repeat(200_000)));
+    console.awaitUntil(() -> !shop.database().viewStates().isEmpty());
+
+    assertThat(shop.database().viewStates())
+        .singleElement()
+        .isInstanceOfSatisfying(
+            ViewState.Suspended.class, state -> assertThat(state.reason()).contains("JSON"));
+    assertThat(shop.count("SELECT n FROM equal")).isEqualTo(2);
+  }
+
+  @Test
   void aDropOfOneViewDoesNotEndTheRebuildOfTheOthers() {
     shop.load(0, ROWS);
     shop.view("kept", CONVERTED);

@@ -89,7 +89,7 @@ public final class Conversions {
         case DATE -> Timestamps.ofDate((Long) cell);
         case TIMESTAMP, TIMESTAMPTZ ->
             to.kind() == Type.Kind.DATE ? Timestamps.date((Long) cell) : cell;
-        case JSONB -> fromJson(to, JsonText.parse((String) cell));
+        case JSONB -> fromJson(to, JsonText.parseTop((String) cell));
         default -> throw new IllegalArgumentException("no conversion from " + from + " to " + to);
       };
     } catch (ArithmeticException _) {
@@ -171,7 +171,7 @@ public final class Conversions {
       case Long bits -> Floats.value(bits) == 0 ? 0L : bits;
       case BigDecimal number -> Decimals.trimScale(number);
       case Interval span -> Intervals.canonical(span);
-      default -> JsonText.format(JsonText.parse((String) cell).canonical());
+      default -> JsonText.canonical((String) cell);
     };
   }
 }

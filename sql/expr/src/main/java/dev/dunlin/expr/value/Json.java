@@ -8,7 +8,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,53 +111,17 @@ public sealed interface Json {
     return new Items(Lists.concat(asItems(), other.asItems()));
   }
 
-  /** The same value with its numbers at their least scale, so that equal values have one text. */
-  default Json canonical() {
-    return switch (this) {
-      case Decimal number -> new Decimal(Decimals.trimScale(number.value()));
-      case Items items -> new Items(items.values().stream().map(Json::canonical).toList());
-      case Members members -> {
-        SortedMap<String, Json> copy = new TreeMap<>(members.values());
-        copy.replaceAll((_, value) -> value.canonical());
-        yield new Members(copy);
-      }
-      default -> this;
-    };
-  }
-
-  /** PostgreSQL's order, in which an empty array at the top comes before everything. */
-  static int compare(Json a, Json b) {
-    boolean aEmpty = a instanceof Items items && items.values().isEmpty();
-    boolean bEmpty = b instanceof Items items && items.values().isEmpty();
-    return aEmpty || bEmpty ? Boolean.compare(bEmpty, aEmpty) : compareNested(a, b);
-  }
-
-  private static int compareNested(Json a, Json b) {
+  /** PostgreSQL's order, without a look into arrays and objects. */
+  static int compareTops(Json a, Json b) {
     if (a.rank() != b.rank()) {
       return Integer.compare(a.rank(), b.rank());
     }
     return switch (a) {
-      case Null _ -> 0;
+      case Null _, Items _, Members _ -> 0;
       case Text text -> Texts.compare(text.value(), ((Text) b).value());
       case Decimal number -> number.value().compareTo(((Decimal) b).value());
       case Truth truth -> Boolean.compare(truth.value(), ((Truth) b).value());
-      case Items items -> compareLists(items.values(), ((Items) b).values());
-      case Members members -> compareLists(flatten(members), flatten((Members) b));
     };
-  }
-
-  private static int compareLists(List<Json> a, List<Json> b) {
-    int order = Integer.compare(a.size(), b.size());
-    for (int i = 0; order == 0 && i < a.size(); i++) {
-      order = compareNested(a.get(i), b.get(i));
-    }
-    return order;
-  }
-
-  private static List<Json> flatten(Members members) {
-    return members.values().entrySet().stream()
-        .flatMap(member -> Stream.of(new Text(member.getKey()), member.getValue()))
-        .toList();
   }
 
   private static boolean containsNested(@Nullable Json whole, Json part, Effort effort) {
@@ -176,7 +139,7 @@ public sealed interface Json {
                   .allMatch(wanted ->
                       held.values().stream()
                           .anyMatch(found -> containsNested(found, wanted, effort)));
-      default -> whole != null && compareNested(whole, part) == 0;
+      default -> whole != null && compareTops(whole, part) == 0;
     };
   }
 

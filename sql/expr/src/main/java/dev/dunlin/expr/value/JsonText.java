@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -26,6 +27,7 @@ import tools.jackson.core.json.JsonFactory;
 public final class JsonText {
   private static final int DEPTH_MAX = 200;
   private static final int METERED_LENGTH_MIN = 256 << 10;
+  private static final int METERED_MEMBERS = 4096;
   private static final long VALUE_BYTES = 64;
 
   /** Written in full, 1e100000 is long. This bounds how much longer a document can become. */
@@ -45,18 +47,58 @@ public final class JsonText {
 
   public static Json parse(String text) {
     // The tree of a long text can take many times its memory.
-    long treeBytes =
-        text.length() < METERED_LENGTH_MIN ? 0 : VALUE_BYTES * whole(text, JsonText::countValues);
-    try {
-      if (treeBytes > 0) {
-        Meter.current().charge(treeBytes);
-      }
-      return whole(text, parser -> read(parser, parser.nextToken()));
-    } finally {
-      if (treeBytes > 0) {
-        Meter.current().charge(-treeBytes);
-      }
+    Supplier<Json> tree = () -> whole(text, parser -> read(parser, parser.nextToken()));
+    return text.length() < METERED_LENGTH_MIN
+        ? tree.get()
+        : holding(VALUE_BYTES * whole(text, JsonText::countValues), tree);
+  }
+
+  /** A cell's scalar, or else its array or object with nothing in it. */
+  public static Json parseTop(String cell) {
+    return parse(cell.startsWith("[") ? "[]" : cell.startsWith("{") ? "{}" : cell);
+  }
+
+  /**
+   * PostgreSQL's order of two cells, in which an empty array at the top comes before everything.
+   * Operators sort where no meter can stop them, so this builds no tree.
+   */
+  public static int compare(String a, String b) {
+    if (a.equals("[]") || b.equals("[]")) {
+      return Boolean.compare(b.equals("[]"), a.equals("[]"));
     }
+    return whole(
+        a,
+        left ->
+            whole(
+                b,
+                right -> {
+                  left.nextToken();
+                  right.nextToken();
+                  return compare(left, right);
+                }));
+  }
+
+  /**
+   * A cell with its numbers at their least scale, so that equal values have one text. It builds no
+   * tree either.
+   */
+  public static String canonical(String cell) {
+    return whole(
+        cell,
+        parser -> {
+          StringBuilder out = new StringBuilder();
+          int copied = 0;
+          for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+            if (token == JsonToken.VALUE_NUMBER_FLOAT) {
+              int start = (int) parser.currentTokenLocation().getCharOffset();
+              String number = parser.getString();
+              out.append(cell, copied, start)
+                  .append(Decimals.trimScale(DecimalText.parseChecked(number)).toPlainString());
+              copied = start + number.length();
+            }
+          }
+          return copied == 0 ? cell : out.append(cell, copied, cell.length()).toString();
+        });
   }
 
   public static String format(Json value) {
@@ -84,6 +126,18 @@ public final class JsonText {
     return out.toString();
   }
 
+  /** Throws, or else does some work, if the meter has this much room for it. */
+  private static <T> T holding(long bytes, Supplier<T> work) {
+    Meter meter = Meter.current();
+    try {
+      meter.charge(bytes);
+      meter.checkValueBytes(bytes);
+      return work.get();
+    } finally {
+      meter.charge(-bytes);
+    }
+  }
+
   private static <T> T whole(String text, Function<JsonParser, T> reading) {
     try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), text)) {
       T value = reading.apply(parser);
@@ -96,6 +150,45 @@ public final class JsonText {
     } catch (JacksonException _) {
       throw invalid();
     }
+  }
+
+  /** Compares the values that two parsers are at, and reads to their ends. */
+  private static int compare(JsonParser a, JsonParser b) {
+    if (!a.currentToken().isStructStart() || a.currentToken() != b.currentToken()) {
+      return Json.compareTops(skipToEnd(a), skipToEnd(b));
+    }
+    int order = 0;
+    while (true) {
+      boolean aEnds = a.nextToken().isStructEnd();
+      boolean bEnds = b.nextToken().isStructEnd();
+      if (aEnds && bEnds) {
+        return order;
+      } else if (aEnds || bEnds) {
+        // The longer one is the greater, whatever is in it.
+        JsonParser longer = aEnds ? b : a;
+        do {
+          longer.skipChildren();
+        } while (!longer.nextToken().isStructEnd());
+        return aEnds ? -1 : 1;
+      } else if (order == 0) {
+        order = compare(a, b);
+      } else {
+        a.skipChildren();
+        b.skipChildren();
+      }
+    }
+  }
+
+  /** Gives the key or scalar that a parser is at, or its array or object with nothing in it. */
+  private static Json skipToEnd(JsonParser parser) {
+    JsonToken token = parser.currentToken();
+    parser.skipChildren();
+    return switch (token) {
+      case PROPERTY_NAME -> new Json.Text(parser.currentName());
+      case START_ARRAY -> new Json.Items(List.of());
+      case START_OBJECT -> new Json.Members(new TreeMap<>(Json.KEY_ORDER));
+      default -> read(parser, token);
+    };
   }
 
   private static long countValues(JsonParser parser) {
@@ -133,6 +226,9 @@ public final class JsonText {
                 .toString();
         String replaced = members.put(key, value);
         heldLength += value.length() - (replaced == null ? 0 : replaced.length());
+        if (members.size() % METERED_MEMBERS == 0) {
+          var _ = holding(2 * VALUE_BYTES * members.size(), () -> members);
+        }
       }
       writeMembers(members, out, out::append);
     } else {
