@@ -9,6 +9,8 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.core.Offload;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
+import dev.dunlin.dataflow.Overflow;
+import java.util.Optional;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
@@ -385,6 +387,13 @@ final class Run implements Cluster, Residents.Listener {
     @Override
     public byte[] seal(Consumer<WireWriter> body) {
       return seat.seal(Envelope.TREE, body);
+    }
+
+    @Override
+    public Optional<List<Section>> relieve(int route, List<Section> sections, List<List<Section>> parcels) {
+      return route < 0 || parcels.isEmpty()
+          ? Optional.empty()
+          : Overflow.relieve(sections, parcels, memory.parcelsBytesMax() / parcels.size());
     }
 
     @Override

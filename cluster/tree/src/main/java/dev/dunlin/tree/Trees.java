@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -39,6 +40,14 @@ public final class Trees {
   public interface Outbox {
     /** Makes a message of what the writer writes. Any thread may call. */
     byte[] seal(Consumer<WireWriter> body);
+
+    /**
+     * What to send on a hop in place of some sections, if those are too much for a node that gets as
+     * many such parcels as this one sends. Any thread may call.
+     */
+    default Optional<List<Section>> relieve(int route, List<Section> sections, List<List<Section>> parcels) {
+      return Optional.empty();
+    }
 
     void send(NodeId to, byte[] message);
 
@@ -221,9 +230,9 @@ public final class Trees {
   /** Makes a hop's parcels, and returns what sends them. */
   private Runnable pack(Round round, int hop, int place, List<Section> sections) {
     List<Runnable> sends = new ArrayList<>();
-    Split split = splitByNextPlace(round.route(), hop, sections);
     int ownDigit = grid.digit(place, hop);
     int radix = grid.radix(hop);
+    Split split = fittingSplit(round.route(), hop, ownDigit, sections);
     // Starting after its own digit, each node sends in another order, and to itself last.
     for (int step = 1; step <= radix; step++) {
       int digit = (ownDigit + step) % radix;
@@ -253,6 +262,22 @@ public final class Trees {
       sends.add(() -> out.send(host, parcel));
     }
     return () -> sends.forEach(Runnable::run);
+  }
+
+  private Split fittingSplit(int route, int hop, int ownDigit, List<Section> sections) {
+    Split split = splitByNextPlace(route, hop, sections);
+    if (sections.isEmpty()) {
+      return split;
+    }
+    // What a node's shards send to its own is in its memory already.
+    List<List<Section>> parcels =
+        IntStream.range(0, grid.radix(hop))
+            .filter(digit -> hop > 0 || digit != ownDigit)
+            .mapToObj(split::sections)
+            .toList();
+    return out.relieve(route, sections, parcels)
+        .map(fewer -> splitByNextPlace(route, hop, fewer))
+        .orElse(split);
   }
 
   private Split splitByNextPlace(int route, int hop, List<Section> sections) {

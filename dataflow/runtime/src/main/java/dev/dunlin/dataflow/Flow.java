@@ -132,7 +132,8 @@ final class Flow implements ShardFlow {
       // A delivery includes this shard's own part, so its epoch has been opened. A repeat adds up
       // to
       // the same rows, and a stage begins each epoch only once.
-      requireNonNull(findEpoch(epoch)).delivered[Stage.behind(route)] = Bundles.unpack(sections);
+      Epoch target = requireNonNull(findEpoch(epoch));
+      target.delivered[Stage.behind(route)] = Overflow.asOrders(Bundles.unpack(sections), target.plan);
     }
   }
 

@@ -98,6 +98,11 @@ public record Memory(
     return bytes <= answerBytesMax() / 8 || !isNearlyFull.getAsBoolean();
   }
 
+  /** What all other nodes together may send to one on a hop, for one stage in one epoch. */
+  public long parcelsBytesMax() {
+    return heapBytes / 4;
+  }
+
   /** The changes that subscribers have not read. */
   public long backlogBytesMax() {
     return heapBytes / 8;

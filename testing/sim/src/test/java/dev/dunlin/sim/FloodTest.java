@@ -126,6 +126,22 @@ class FloodTest {
   }
 
   @Test
+  void rowsThatEveryShardSendsToOneAreBoundedTogether() {
+    Payments many = new Payments(Settings.DEFAULT, 16 << 20, 8);
+    many.write(IntStream.range(1, 200).mapToObj("(%d, 1, '')"::formatted).collect(Collectors.joining(", ", "INSERT INTO fx VALUES ", "")));
+    many.view("v", "SELECT rate, max(memo) AS last, count(*) AS n" + JOINED + " GROUP BY 1");
+    for (int first = 0; first < 16_000; first += 500) {
+      many.load(first, first + 500, id -> "(%d, %d, 2, '%0200d')".formatted(id, id % 200, id));
+      many.console.scheduler.runFor(SECOND);
+    }
+    many.limitPasses(1L << 30);
+    many.write(IntStream.range(0, 200).mapToObj(String::valueOf).collect(Collectors.joining(", ", "UPDATE fx SET rate = 3 WHERE cur IN (", ")")));
+
+    assertThat(many.count("SELECT last FROM v WHERE rate = 3 AND n = 16000")).isOne();
+    assertThat(many.find("v").queryVersion()).isEqualTo(2);
+  }
+
+  @Test
   void aDropOfOneViewDoesNotEndTheRebuildOfTheOthers() {
     shop.load(0, ROWS);
     shop.view("kept", CONVERTED);

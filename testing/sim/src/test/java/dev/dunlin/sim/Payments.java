@@ -25,7 +25,11 @@ final class Payments {
   private long sequence;
 
   Payments(Settings settings, long heapBytes) {
-    console = Console.quick(3, settings, heapBytes);
+    this(settings, heapBytes, 3);
+  }
+
+  Payments(Settings settings, long heapBytes, int nodes) {
+    console = Console.quick(nodes, settings, heapBytes);
     define("CREATE TABLE pay (id INT PRIMARY KEY, cur INT, amount BIGINT, memo TEXT)");
     define("CREATE TABLE fx (cur INT PRIMARY KEY, rate BIGINT, name TEXT)");
     write("INSERT INTO fx VALUES (0, 1, 'zero')");

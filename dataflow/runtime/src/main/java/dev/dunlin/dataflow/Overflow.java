@@ -1,0 +1,93 @@
+package dev.dunlin.dataflow;
+
+import dev.dunlin.core.Section;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Bounds what many shards send to one. Each keeps to its own {@linkplain HeldRows bound}, but one
+ * key may draw all their rows. So no hop of a reducer tree sends more than its part of what the next
+ * node may take. It drops the heaviest lanes, and names those in the very parcels that lack their
+ * rows. The operators of those lanes then halt, as in any other flood.
+ */
+public final class Overflow {
+  private static final int LANE = Halts.LANE - 1;
+
+  private Overflow() {}
+
+  /**
+   * What a hop is to send in place of some sections, if it must not send those.
+   *
+   * @param parcels the same rows, by where they go next
+   */
+  public static Optional<List<Section>> relieve(
+      List<Section> sections, List<List<Section>> parcels, long parcelBytesMax) {
+    Set<Integer> dropped = new TreeSet<>();
+    parcels.forEach(parcel -> dropHeaviest(parcel, parcelBytesMax, dropped));
+    if (dropped.isEmpty()) {
+      return Optional.empty();
+    }
+    List<Section> left = new ArrayList<>();
+    for (Section section : sections) {
+      if (!dropped.contains(section.lane())) {
+        left.add(section);
+        continue;
+      }
+      for (Section own : Bundles.unpack(List.of(section))) {
+        left.add(new Section(LANE, new Section.EveryShard(), 0, Halts.row(own.lane())));
+      }
+    }
+    return Optional.of(left);
+  }
+
+  private static void dropHeaviest(List<Section> parcel, long bytesMax, Set<Integer> dropped) {
+    record Load(int lane, long bytes) {}
+    List<Load> loads = new ArrayList<>(parcel.size());
+    long bytes = 0;
+    for (Section section : parcel) {
+      if (section.lane() < LANE && !dropped.contains(section.lane())) {
+        loads.add(new Load(section.lane(), HeldRows.bytesOf(section.rows())));
+        bytes += loads.getLast().bytes();
+      }
+    }
+    if (bytes > bytesMax) {
+      loads.sort(Comparator.comparingLong(Load::bytes));
+      while (bytes > bytesMax) {
+        dropped.add(loads.getLast().lane());
+        bytes -= loads.removeLast().bytes();
+      }
+    }
+  }
+
+  /** A delivery, with orders to halt in place of the names of dropped lanes. */
+  static List<Section> asOrders(List<Section> sections, SharedPlan plan) {
+    List<Section> all = new ArrayList<>(sections.size());
+    for (Section section : sections) {
+      if (section.lane() != LANE) {
+        all.add(section);
+        continue;
+      }
+      for (long lane : Halts.numbers(section.rows())) {
+        targetsOf((int) lane, plan).forEach(target -> all.add(Halts.order(target, Overrun.Kind.FLOOD)));
+      }
+    }
+    return all;
+  }
+
+  private static List<Integer> targetsOf(int lane, SharedPlan plan) {
+    if (Shuffle.hasLane(lane)) {
+      return Shuffle.of(lane, plan.nodes()).feeds().stream().map(Feed::target).toList();
+    }
+    int firstLane = plan.inletsByLane().get(lane).firstLane();
+    return plan.nodes().values().stream()
+        .map(Node::operator)
+        .filter(operator -> !operator.isFrozen())
+        .filter(operator -> operator.inlets().stream().anyMatch(inlet -> inlet.firstLane() == firstLane))
+        .map(Operator::number)
+        .toList();
+  }
+}
