@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -75,6 +76,23 @@ class JoinStateTest {
             .isEqualTo(result.weights);
       }
     }
+  }
+
+  @Test
+  void aCacheThatDeletesHaveShrunkMayGoJustAsItIsAskedForPartners() {
+    StoredJoin state = onFirstColumn(JoinKind.INNER, false);
+    run(state, keys(0, 40_000, 1), List.of());
+    for (int first = 0; first < 20_000; first += 2_000) {
+      run(state, List.of(), keys(first, first + 2_000, 1));
+    }
+    assertThat(state.withLeftPartners(pair(-1L, 0L, 1)).size()).as("all is cached").isZero();
+    run(state, keys(0, 21_000, -1), List.of());
+
+    assertThat(state.withLeftPartners(pair(30_000L, 0L, 1)).size()).isOne();
+  }
+
+  private static List<Batch> keys(long from, long to, int weight) {
+    return LongStream.range(from, to).mapToObj(key -> pair(key, 0L, weight)).toList();
   }
 
   @Test

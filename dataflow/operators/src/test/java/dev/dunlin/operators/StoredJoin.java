@@ -70,6 +70,10 @@ final class StoredJoin {
     }
   }
 
+  Batch withLeftPartners(Batch rightChanges) {
+    return state.withLeftPartners(rightChanges);
+  }
+
   void shrinkCaches() {
     left.arrangement.shrink();
     right.arrangement.shrink();

@@ -163,6 +163,10 @@ public final class Arrangement {
       return others;
     }
     account((long) CHANGES_PER_READ * others.size());
+    if (cache == null) {
+      // Deletes had left it too small for its debt.
+      return others;
+    }
     int[] heads = cache.heads(others.columns(otherKey), others.size());
     return others.where(row -> heads[row] != Partners.NONE);
   }
