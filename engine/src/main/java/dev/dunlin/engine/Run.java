@@ -9,11 +9,10 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.core.Offload;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
-import dev.dunlin.dataflow.Overflow;
-import java.util.Optional;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.dataflow.Overflow;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.build.Foreman;
@@ -39,6 +38,7 @@ import dev.dunlin.overlay.Roster;
 import dev.dunlin.plan.Level;
 import dev.dunlin.tree.Trees;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -390,7 +390,8 @@ final class Run implements Cluster, Residents.Listener {
     }
 
     @Override
-    public Optional<List<Section>> relieve(int route, List<Section> sections, List<List<Section>> parcels) {
+    public Optional<List<Section>> relieve(
+        int route, List<Section> sections, List<List<Section>> parcels) {
       return route < 0 || parcels.isEmpty()
           ? Optional.empty()
           : Overflow.relieve(sections, parcels, memory.parcelsBytesMax() / parcels.size());

@@ -42,10 +42,11 @@ public final class Trees {
     byte[] seal(Consumer<WireWriter> body);
 
     /**
-     * What to send on a hop in place of some sections, if those are too much for a node that gets as
-     * many such parcels as this one sends. Any thread may call.
+     * What to send on a hop in place of some sections, if those are too much for a node that gets
+     * as many such parcels as this one sends. Any thread may call.
      */
-    default Optional<List<Section>> relieve(int route, List<Section> sections, List<List<Section>> parcels) {
+    default Optional<List<Section>> relieve(
+        int route, List<Section> sections, List<List<Section>> parcels) {
       return Optional.empty();
     }
 

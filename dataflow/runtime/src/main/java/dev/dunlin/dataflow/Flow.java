@@ -133,7 +133,8 @@ final class Flow implements ShardFlow {
       // to
       // the same rows, and a stage begins each epoch only once.
       Epoch target = requireNonNull(findEpoch(epoch));
-      target.delivered[Stage.behind(route)] = Overflow.asOrders(Bundles.unpack(sections), target.plan);
+      target.delivered[Stage.behind(route)] =
+          Overflow.asOrders(Bundles.unpack(sections), target.plan);
     }
   }
 

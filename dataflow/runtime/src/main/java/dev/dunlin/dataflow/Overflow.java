@@ -10,9 +10,9 @@ import java.util.TreeSet;
 
 /**
  * Bounds what many shards send to one. Each keeps to its own {@linkplain HeldRows bound}, but one
- * key may draw all their rows. So no hop of a reducer tree sends more than its part of what the next
- * node may take. It drops the heaviest lanes, and names those in the very parcels that lack their
- * rows. The operators of those lanes then halt, as in any other flood.
+ * key may draw all their rows. So no hop of a reducer tree sends more than its part of what the
+ * next node may take. It drops the heaviest lanes, and names those in the very parcels that lack
+ * their rows. The operators of those lanes then halt, as in any other flood.
  */
 public final class Overflow {
   private static final int LANE = Halts.LANE - 1;
@@ -72,7 +72,8 @@ public final class Overflow {
         continue;
       }
       for (long lane : Halts.numbers(section.rows())) {
-        targetsOf((int) lane, plan).forEach(target -> all.add(Halts.order(target, Overrun.Kind.FLOOD)));
+        targetsOf((int) lane, plan)
+            .forEach(target -> all.add(Halts.order(target, Overrun.Kind.FLOOD)));
       }
     }
     return all;
@@ -86,7 +87,8 @@ public final class Overflow {
     return plan.nodes().values().stream()
         .map(Node::operator)
         .filter(operator -> !operator.isFrozen())
-        .filter(operator -> operator.inlets().stream().anyMatch(inlet -> inlet.firstLane() == firstLane))
+        .filter(operator ->
+            operator.inlets().stream().anyMatch(inlet -> inlet.firstLane() == firstLane))
         .map(Operator::number)
         .toList();
   }

@@ -38,6 +38,9 @@ public interface Plan {
 
   boolean readsLargeTable(RelationId view);
 
+  /** The tables whose rows reach an operator, or none if it is gone. */
+  Set<RelationId> tablesOf(int operator);
+
   /** The scans that builds wait for, but for those of operators that are still being built. */
   List<Scan> scans();
 

@@ -81,6 +81,12 @@ record SharedPlan(
   }
 
   @Override
+  public Set<RelationId> tablesOf(int operator) {
+    Node node = nodes.find(operator);
+    return node == null ? Set.of() : node.operator().lineage().tables();
+  }
+
+  @Override
   public List<Scan> scans() {
     List<Scan> scans = new ArrayList<>();
     fills

@@ -161,7 +161,7 @@ public final class Foreman {
         new ArrayList<>(
             Runaways.find(surveys, plan, memory.swollenBytesMax(), !headroom.hasRoomForBuilds()));
     // An operator's next step has the same order as its last, so these are not held back.
-    hotRoots.orders(surveys).forEach(log);
+    hotRoots.orders(surveys, plan, sizes).forEach(log);
     swelling = surveys.stream().anyMatch(each -> !each.swelling().isEmpty());
     if (movesScans) {
       survey.passed().stream()

@@ -1,10 +1,13 @@
 package dev.dunlin.engine.build;
 
+import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.JoinLayout;
+import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Survey;
 import dev.dunlin.engine.message.BuildOrder;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -28,8 +31,29 @@ public final class HotRoots {
     this.shardCount = shardCount;
   }
 
-  public List<BuildOrder> orders(List<Survey> surveys) {
+  /**
+   * The orders that one node's surveys call for, each after those that have its tables move in
+   * slices. A hot key has the rows of all shards, so a table need not be large on any for that.
+   *
+   * @param tableRows those of one shard
+   */
+  public List<BuildOrder> orders(List<Survey> surveys, Plan plan, Map<RelationId, Long> tableRows) {
     Set<BuildOrder> orders = new LinkedHashSet<>();
+    for (BuildOrder.OfMove move : moves(surveys)) {
+      plan.tablesOf(move.operator()).stream()
+          .filter(table -> !plan.isLarge(table))
+          // One shard's count is only a sample, so it errs on the side of slices.
+          .filter(
+              table -> tableRows.getOrDefault(table, 0L) * shardCount * 2 >= settings.sliceRows())
+          .sorted()
+          .forEach(table -> orders.add(new BuildOrder.Large(table)));
+      orders.add(move);
+    }
+    return List.copyOf(orders);
+  }
+
+  private Set<BuildOrder.OfMove> moves(List<Survey> surveys) {
+    Set<BuildOrder.OfMove> orders = new LinkedHashSet<>();
     for (Survey survey : surveys) {
       survey.thresholds().stream()
           .filter(step -> step.leadRows() >= settings.hotLeadRows())
@@ -40,7 +64,7 @@ public final class HotRoots {
           .filter(values -> isHot(values.leadRows()))
           .ifPresent(values -> orders.add(new BuildOrder.Spread(values.operator())));
     }
-    return List.copyOf(orders);
+    return orders;
   }
 
   private boolean isHot(long leadRows) {
@@ -69,7 +93,7 @@ public final class HotRoots {
     return shardRows * shardCount <= settings.copyRowsMax();
   }
 
-  private Optional<BuildOrder> order(Survey.Join join) {
+  private Optional<BuildOrder.OfMove> order(Survey.Join join) {
     if (join.layout() != JoinLayout.BY_KEY
         && (join.oneSideRows() > GROWTH_MAX * settings.copyRowsMax() || changesTooOften(join))) {
       return Optional.of(new BuildOrder.Gather(join.operator()));

@@ -39,14 +39,19 @@ public sealed interface BuildOrder {
   /** Moves the cursor of an operator's scan. */
   record Move(int operator, long cursor) implements BuildOrder {}
 
+  /** One that sends a live operator's input through other feeds. */
+  sealed interface OfMove extends BuildOrder {
+    int operator();
+  }
+
   /** A join or an aggregate has a hot key, and is to take its next step in spreading that. */
-  record Spread(int operator) implements BuildOrder {}
+  record Spread(int operator) implements OfMove {}
 
   /** The side of a join that was copied has grown, and the join is to go back one layout. */
-  record Gather(int join) implements BuildOrder {}
+  record Gather(int operator) implements OfMove {}
 
   /** Aggregates with bounds are to take a step behind a threshold, or a step out. */
-  record MoveThreshold(int operator, ThresholdOrder order) implements BuildOrder {}
+  record MoveThreshold(int operator, ThresholdOrder order) implements OfMove {}
 
   /** A view on trial has had all its input, and has not run away. */
   record Pass(RelationId view) implements BuildOrder {}
@@ -134,7 +139,7 @@ public sealed interface BuildOrder {
       case Uncopyable large -> out.writeByte(UNCOPYABLE).writeInt(large.table().number());
       case Move move -> out.writeByte(MOVE).writeInt(move.operator()).writeLong(move.cursor());
       case Spread spread -> out.writeByte(SPREAD).writeInt(spread.operator());
-      case Gather gather -> out.writeByte(GATHER).writeInt(gather.join());
+      case Gather gather -> out.writeByte(GATHER).writeInt(gather.operator());
       case MoveThreshold move ->
           out.writeByte(THRESHOLD).writeInt(move.operator()).writeEnum(move.order());
       case Pass pass -> out.writeByte(PASS).writeInt(pass.view().number());

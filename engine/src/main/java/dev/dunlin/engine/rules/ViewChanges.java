@@ -124,7 +124,7 @@ final class ViewChanges {
       case BuildOrder.Move move -> moves.add(move);
       case BuildOrder.Spread spread -> planner.spread(spread.operator());
       case BuildOrder.MoveThreshold move -> planner.moveThreshold(move.operator(), move.order());
-      case BuildOrder.Gather gather -> planner.gather(gather.join());
+      case BuildOrder.Gather gather -> planner.gather(gather.operator());
       case BuildOrder.SuspendView one ->
           planner.suspendView(
               one.view(), new Suspension(one.cause().reason, version - 1, version, false));

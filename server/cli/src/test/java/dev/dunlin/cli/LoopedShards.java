@@ -125,10 +125,12 @@ final class LoopedShards {
   /** Changes the plan as a node would. No table counts as large, so each move takes one epoch. */
   private void followSurveys() {
     List<Survey> surveys = shards.stream().map(shard -> shard.flow.survey(false)).toList();
-    for (BuildOrder order : new HotRoots(BuildSettings.DEFAULT, shards.size()).orders(surveys)) {
+    for (BuildOrder order :
+        new HotRoots(BuildSettings.DEFAULT, shards.size())
+            .orders(surveys, planner.plan(), Map.of())) {
       switch (order) {
         case BuildOrder.Spread spread -> planner.spread(spread.operator());
-        case BuildOrder.Gather gather -> planner.gather(gather.join());
+        case BuildOrder.Gather gather -> planner.gather(gather.operator());
         case BuildOrder.MoveThreshold move -> planner.moveThreshold(move.operator(), move.order());
         default -> throw new IllegalStateException("not an order for a root: " + order);
       }

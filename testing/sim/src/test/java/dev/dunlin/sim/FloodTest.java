@@ -128,17 +128,41 @@ class FloodTest {
   @Test
   void rowsThatEveryShardSendsToOneAreBoundedTogether() {
     Payments many = new Payments(Settings.DEFAULT, 16 << 20, 8);
-    many.write(IntStream.range(1, 200).mapToObj("(%d, 1, '')"::formatted).collect(Collectors.joining(", ", "INSERT INTO fx VALUES ", "")));
+    many.write(
+        IntStream.range(1, 200)
+            .mapToObj("(%d, 1, '')"::formatted)
+            .collect(Collectors.joining(", ", "INSERT INTO fx VALUES ", "")));
     many.view("v", "SELECT rate, max(memo) AS last, count(*) AS n" + JOINED + " GROUP BY 1");
     for (int first = 0; first < 16_000; first += 500) {
       many.load(first, first + 500, id -> "(%d, %d, 2, '%0200d')".formatted(id, id % 200, id));
       many.console.scheduler.runFor(SECOND);
     }
     many.limitPasses(1L << 30);
-    many.write(IntStream.range(0, 200).mapToObj(String::valueOf).collect(Collectors.joining(", ", "UPDATE fx SET rate = 3 WHERE cur IN (", ")")));
+    many.write(
+        IntStream.range(0, 200)
+            .mapToObj(String::valueOf)
+            .collect(Collectors.joining(", ", "UPDATE fx SET rate = 3 WHERE cur IN (", ")")));
 
     assertThat(many.count("SELECT last FROM v WHERE rate = 3 AND n = 16000")).isOne();
     assertThat(many.find("v").queryVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void aHotKeyMovesInSlicesThoughItsTableIsSmallOnEveryShard() {
+    Payments hot =
+        new Payments(
+            Settings.DEFAULT.withBuilds(new BuildSettings(2_000, 1, 2_000, 100)), 1L << 30);
+    hot.view("v", "SELECT id, amount * rate AS usd, memo" + JOINED);
+    hot.limitPasses(PASS_BYTES);
+    for (int first = 0; first < 4_000; first += 100) {
+      hot.load(first, first + 100, id -> "(%d, 0, 2, '%0100d')".formatted(id, id));
+    }
+    hot.console.scheduler.runFor(20 * SECOND);
+
+    assertThat(hot.find("v").queryVersion()).as("it was never built again").isOne();
+    assertThat(hot.database().explain(hot.find("v").id()))
+        .anyMatch(line -> line.contains("spread"));
+    assertThat(hot.count("SELECT id FROM v")).isEqualTo(4_000);
   }
 
   @Test
