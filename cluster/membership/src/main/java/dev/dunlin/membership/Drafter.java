@@ -33,15 +33,15 @@ final class Drafter {
         .map(next -> Terms.assign(roster, next, evidence.losses()));
   }
 
-  Optional<NodeId> toRest(Roster roster) {
-    return absences.nextToRest(roster);
+  Optional<List<NodeId>> nextResting(Roster roster) {
+    return absences.nextResting(roster);
   }
 
   /** It can wait, so it gets a roster that changes nothing else. */
   private Optional<Roster> rest(Roster roster) {
-    return toRest(roster)
+    return nextResting(roster)
         .flatMap(
-            node -> placement.apply(roster, Facts.RENEWAL).map(next -> next.withResting(node)));
+            nodes -> placement.apply(roster, Facts.RENEWAL).map(next -> next.withResting(nodes)));
   }
 
   private Optional<Roster> place(Roster roster, Evidence evidence, List<NodeId> absent) {

@@ -23,12 +23,39 @@ class RemovalTest {
   }
 
   @Test
+  void aMemberThatHasLongBeenPausedMakesAMajorityWithTwoOthers() {
+    World world = fiveWithShards();
+    Host sleeper = world.hosts.getLast();
+    sleeper.pause(3 * Absences.REST_MILLIS);
+    world.run(Absences.REST_MILLIS + 10_000);
+    assertThat(world.newest().voters()).hasSize(4);
+    world.hosts.get(3).kill();
+    world.run(Absences.REST_MILLIS + 10_000);
+
+    world.hosts.get(2).kill();
+    world.await(Absences.REST_MILLIS, () -> world.isUp(sleeper) && world.newest().isActive());
+  }
+
+  @Test
+  void aMemberThatHasLongBeenDownMakesAMajorityAfterADrain() {
+    World world = fiveWithShards();
+    Host dead = world.hosts.getLast();
+    dead.cutPower();
+    world.run(Absences.REST_MILLIS + 10_000);
+    world.reportsShadows = true;
+    world.hosts.getFirst().membership().drain(world.id(world.hosts.get(3)));
+    world.run(20_000);
+    assertThat(world.newest().members()).hasSize(4);
+
+    world.hosts.get(2).kill();
+    world.run(5_000);
+    dead.start();
+    world.await(20_000, () -> dead.isSeated() && world.newest().isActive());
+  }
+
+  @Test
   void aMemberThatHasLongBeenDownBlocksNoRestartAndCanReturn() {
-    World world = new World(1, 5);
-    world.placement = Placement::next;
-    world.reportsReplicas = true;
-    world.hosts.forEach(Host::start);
-    world.run(10_000);
+    World world = fiveWithShards();
     Host dead = world.hosts.getLast();
     List<Host> others = world.hosts.subList(0, 4);
     dead.cutPower();
@@ -59,5 +86,14 @@ class RemovalTest {
     world.await(5_000, () -> !world.isUp(paused));
     world.run(5_000);
     assertThat(world.newest().members()).hasSize(3);
+  }
+
+  private static World fiveWithShards() {
+    World world = new World(1, 5);
+    world.placement = Placement::next;
+    world.reportsReplicas = true;
+    world.hosts.forEach(Host::start);
+    world.run(10_000);
+    return world;
   }
 }

@@ -49,6 +49,7 @@ final class World {
   boolean mayBranch;
 
   boolean reportsReplicas;
+  boolean reportsShadows;
   long restMillis = Absences.REST_MILLIS;
   int delayMillisMax = 2;
   long now;

@@ -1,6 +1,5 @@
 package dev.dunlin.overlay;
 
-import dev.dunlin.core.Lists;
 import dev.dunlin.core.NodeId;
 import java.util.Collections;
 import java.util.Comparator;
@@ -95,7 +94,7 @@ public record Roster(
   }
 
   /** The same, but that a member has lost its vote. */
-  public Roster withResting(NodeId node) {
+  public Roster withResting(List<NodeId> nodes) {
     return new Roster(
         cluster,
         number,
@@ -109,7 +108,7 @@ public record Roster(
         histories,
         routing,
         descent,
-        Lists.concat(resting, List.of(node)));
+        nodes);
   }
 
   /** The members that decide the next roster. */
