@@ -21,7 +21,8 @@ The roster already marks each vote that had to trust restarted members, each sal
 The next version is the time in microseconds, which is past all of a lost history: that began earlier, and made fewer than one version in each microsecond. If the clock is not past the present version, the gap is random.
 
 A skip starts with the epoch after its notice. Starting it where the cluster resumed would be tighter, but a subscriber on a node that stayed up gets those epochs before the notice, and could then not resume.
-Only after a fork does it start earlier, at the fork, since the epochs in between were lost and are used again.
+After a forced removal, the epochs from the fork up to the notice may have lost inputs. The first try renumbered them, and `FaultCasesTest` failed: the logs keep what they have of those epochs, so a view that began in one, or an acknowledged write,
+got a second version. They now keep their versions, and are marked as in doubt, so that `AFTER` one of them fails. That refuses a subscriber who got such a version after the removal too, since the number cannot tell. The simulator allows that one refusal.
 
 Catalogs and shards count in epochs. The dates in writes' names are versions, so shards map their epochs to compare them.
 

@@ -11,5 +11,5 @@ The same was seen after a `remove-node --force` that lost an epoch. A sink's boo
 
 **Tests.** `BackupTest.aVersionThatARestoreLostIsRefusedAndOneFromBeforeARestartIsNot` and `NumberingTest`. The simulator's runs have the gaps, and its checker steps over them.
 
-**Cost.** One more epoch at a first or cold start, not measured. A new notice, and 16 bytes in the recap for each cold start. Versions have 16 digits after the first cold start.
+**Cost.** One more epoch at a first or cold start, not measured. A new notice, and 24 bytes in the recap for each cold start. Versions have 16 digits after the first cold start.
 The error for a version that is no longer kept does not name it, since shards know only epochs.

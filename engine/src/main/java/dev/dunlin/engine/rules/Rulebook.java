@@ -203,10 +203,12 @@ public final class Rulebook {
 
   private void renumber(Command.Renumber notice, long epoch) {
     if (notice.roster() > catalog.numbering().roster()) {
-      long firstEpoch = Math.min(epoch - 1, notice.lastSharedEpoch()) + 1;
+      long firstInDoubt = Math.min(epoch - 1, notice.lastSharedEpoch()) + 1;
       catalog =
           catalog.with(
-              catalog.numbering().skipping(notice.roster(), firstEpoch, notice.firstVersion()));
+              catalog
+                  .numbering()
+                  .skipping(notice.roster(), epoch, notice.firstVersion(), firstInDoubt));
     }
   }
 

@@ -1,8 +1,8 @@
 package dev.dunlin.plan;
 
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -18,10 +18,15 @@ import java.util.OptionalLong;
  */
 public record Numbering(long roster, List<Span> spans) {
   /** Each epoch is its own version, and no roster has been noted. */
-  public static final Numbering PLAIN = new Numbering(-1, List.of(new Span(0, 0)));
+  public static final Numbering PLAIN = new Numbering(-1, List.of(new Span(0, 0, 0)));
 
-  /** Epochs with consecutive versions, up to the next span. */
-  public record Span(long firstEpoch, long firstVersion) {}
+  /**
+   * Epochs with consecutive versions, up to the next span.
+   *
+   * @param firstInDoubt from this epoch up to the span, a lost history may have had other inputs.
+   *     They keep their versions, since writes in them may have been acknowledged and kept
+   */
+  public record Span(long firstEpoch, long firstVersion, long firstInDoubt) {}
 
   public long versionOf(long epoch) {
     int place = spans.size() - 1;
@@ -42,31 +47,40 @@ public record Numbering(long roster, List<Span> spans) {
         end, spans.get(place).firstEpoch() + (version - spans.get(place).firstVersion()));
   }
 
-  /** Empty if the version was skipped. The epoch may be yet to come. */
+  /** Empty if the version may be of a lost history. The epoch may be yet to come. */
   public OptionalLong epochOf(long version) {
     long epoch = firstEpochFrom(version);
-    return versionOf(epoch) == version ? OptionalLong.of(epoch) : OptionalLong.empty();
+    boolean isInDoubt =
+        spans.stream().anyMatch(span -> span.firstInDoubt() <= epoch && epoch < span.firstEpoch());
+    return versionOf(epoch) == version && !isInDoubt
+        ? OptionalLong.of(epoch)
+        : OptionalLong.empty();
   }
 
-  /** With the versions from an epoch on moved up, so that they start at {@code versionMin}. */
-  public Numbering skipping(long newRoster, long firstEpoch, long versionMin) {
+  /**
+   * With the versions from a coming epoch on moved up, so that they start at {@code versionMin}.
+   */
+  public Numbering skipping(long newRoster, long firstEpoch, long versionMin, long firstInDoubt) {
     if (versionMin <= versionOf(firstEpoch)) {
       return new Numbering(newRoster, spans);
     }
-    List<Span> next = new ArrayList<>(spans);
-    next.removeIf(span -> span.firstEpoch() >= firstEpoch);
-    next.add(new Span(firstEpoch, versionMin));
-    return new Numbering(newRoster, List.copyOf(next));
+    return new Numbering(
+        newRoster, Lists.concat(spans, List.of(new Span(firstEpoch, versionMin, firstInDoubt))));
   }
 
   public void write(WireWriter out) {
     out.writeLong(roster)
         .writeList(
-            spans, (span, to) -> to.writeLong(span.firstEpoch()).writeLong(span.firstVersion()));
+            spans,
+            (span, to) ->
+                to.writeLong(span.firstEpoch())
+                    .writeLong(span.firstVersion())
+                    .writeLong(span.firstInDoubt()));
   }
 
   public static Numbering read(WireReader in) {
     return new Numbering(
-        in.readLong(), in.readList(from -> new Span(from.readLong(), from.readLong())));
+        in.readLong(),
+        in.readList(from -> new Span(from.readLong(), from.readLong(), from.readLong())));
   }
 }

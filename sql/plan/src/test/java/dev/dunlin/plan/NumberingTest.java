@@ -6,7 +6,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class NumberingTest {
-  private static final Numbering TWICE = Numbering.PLAIN.skipping(4, 3, 100).skipping(9, 5, 200);
+  private static final Numbering TWICE =
+      Numbering.PLAIN.skipping(4, 3, 100, 3).skipping(9, 5, 200, 5);
 
   @Test
   void versionsSkipAndMapBack() {
@@ -26,10 +27,13 @@ class NumberingTest {
   }
 
   @Test
-  void aForkTakesBackTheVersionsAfterIt() {
-    Numbering forked = TWICE.skipping(12, 4, 300);
-    assertThat(LongStream.range(3, 6).map(forked::versionOf)).containsExactly(100L, 300L, 301L);
-    assertThat(forked.epochOf(101)).isEmpty();
-    assertThat(forked.epochOf(200)).isEmpty();
+  void theEpochsAfterAForkKeepTheirVersionsAndCannotBeResumedFrom() {
+    Numbering forked = TWICE.skipping(12, 8, 300, 6);
+    assertThat(LongStream.range(5, 9).map(forked::versionOf))
+        .containsExactly(200L, 201L, 202L, 300L);
+    assertThat(forked.epochOf(200)).hasValue(5);
+    assertThat(forked.epochOf(201)).isEmpty();
+    assertThat(forked.epochOf(202)).isEmpty();
+    assertThat(forked.epochOf(300)).hasValue(8);
   }
 }

@@ -127,6 +127,16 @@ public final class Checker {
     return numbering;
   }
 
+  /** Whether a version lies between a forced removal's fork and the skip that followed it. */
+  public boolean isInDoubt(long version) {
+    Numbering known = numbering();
+    long epoch = known.firstEpochFrom(version);
+    return known.versionOf(epoch) == version
+        && known.epochOf(version).isEmpty()
+        && cluster.rosters().newest().histories().forks().stream()
+            .anyMatch(fork -> fork.commonEpoch() < epoch);
+  }
+
   /** The machines that had synced the last row to be acknowledged. */
   public List<Machine> holdersOfLastSaved() {
     return holdersOfLastSaved;
@@ -153,7 +163,7 @@ public final class Checker {
           disks.keySet().stream()
               .filter(machine ->
                   requireNonNull(disks.get(machine))
-                      .rowsOf(id, numbering().epochOf(position).orElseThrow())
+                      .rowsOf(id, numbering().firstEpochFrom(position))
                       .stream()
                       .flatMap(rows -> Row.allOf(rows, table.types()).stream())
                       .anyMatch(logged -> logged.pick(table.primaryKey()).equals(key)))

@@ -92,6 +92,11 @@ final class Follower {
           });
       return;
     }
+    if (error.state().equals(SqlState.VERSION_TOO_OLD)
+        && users.checker.isInDoubt(transcript.lastVersion().orElse(0))) {
+      hasEnded = true;
+      return;
+    }
     Invariant.SUBSCRIPTIONS_RESUME.require(
         !error.state().equals(SqlState.VERSION_TOO_OLD), () -> this + ": " + error.getMessage());
     hasEnded = error.state().equals(SqlState.UNDEFINED_TABLE) && Users.mayBeDropped(relation);
