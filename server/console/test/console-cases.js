@@ -231,6 +231,11 @@ visit("a write that was undone is not shown as done, nor a SET that does not las
   await run(page, "BEGIN; INSERT INTO undone VALUES (2)");
   await page.getByText("INSERT 0 1: undone").waitFor();
   assert.deepEqual(await sql("TABLE undone"), []);
+  await run(page, "BEGIN; INSERT INTO undone VALUES (3); SAVEPOINT s; ROLLBACK TO s; COMMIT");
+  await page.getByText("INSERT 0 1: a ROLLBACK may have undone it").waitFor();
+  await run(page, "INSERT INTO undone VALUES (4); SHOW last_version; SELECT 1 / 0");
+  await page.getByText("INSERT 0 1: may or may not be saved").waitFor();
+  assert.deepEqual(await sql("SELECT id FROM undone ORDER BY id"), [[3], [4]]);
 });
 
 visit("a write that the browser sends twice counts once", "sql", async (page) => {

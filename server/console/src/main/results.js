@@ -104,7 +104,7 @@ export async function execute(text, { output, status, signal }, locate) {
     );
   remark(first);
   const parts = results.flatMap(({ command }, place) => {
-    const doubt = caveat(results, place, error);
+    const doubt = caveat(first, place);
     const rows = tables[place]?.element;
     return doubt ? [html("p", "warning", `${command}: ${doubt}`), rows ?? null] : [rows ?? html("p", "done", command)];
   });
@@ -136,22 +136,23 @@ export async function execute(text, { output, status, signal }, locate) {
 
 /**
  * Why a statement that has its answer is still not done.
- * @param {import("./api.js").Result[]} results
+ * @param {import("./api.js").Answer} answer
  * @param {number} place
- * @param {Failure | undefined} error
  */
-function caveat(results, place, error) {
+function caveat({ results = [], warnings = [], error }, place) {
   const commands = results.map(({ command }) => command);
   const rest = commands.slice(place);
   if (!error && rest.every((command) => /^(?:SET|RESET)\b/.test(command))) {
     return "it does not last. Run it together with the statements that it is for";
   }
   if (!/^(?:INSERT|UPDATE|DELETE|TRUNCATE|COPY|DROP TABLE)\b/.test(rest[0])) return null;
-  const end = rest.find((command) => command === "COMMIT" || command === "ROLLBACK");
-  if (end === "COMMIT" || (!error && !end)) return null;
-  // A definition that needs a dropped table to be gone commits what came before it.
-  const mayBeCommitted = commands.includes("DROP TABLE") && rest.some((command) => command.startsWith("CREATE"));
-  return error?.code === "40003" || (error && mayBeCommitted) ? "may not be saved" : "undone";
+  const end = rest.findIndex((command) => command === "COMMIT" || command === "ROLLBACK");
+  if (rest[end] === "COMMIT" || (!error && end < 0)) return null;
+  // ROLLBACK TO has the same tag as ROLLBACK.
+  if (rest.slice(0, Math.max(0, end)).includes("SAVEPOINT")) return "a ROLLBACK may have undone it";
+  // Some statements commit those before them.
+  const isPartSaved = error?.code === "40003" || warnings.some(({ message }) => message.endsWith("and not undone"));
+  return isPartSaved || (error && end >= 0) ? "may or may not be saved" : "undone";
 }
 
 /** @param {LiveRows} live @param {unknown[][]} rows */

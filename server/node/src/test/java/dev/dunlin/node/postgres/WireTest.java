@@ -2,6 +2,7 @@ package dev.dunlin.node.postgres;
 
 import static dev.dunlin.node.postgres.SqlCluster.rows;
 import static dev.dunlin.node.postgres.SqlCluster.run;
+import static dev.dunlin.node.postgres.SqlCluster.stateOf;
 import static dev.dunlin.node.postgres.WireClient.VERSION_3_0;
 import static dev.dunlin.node.postgres.WireClient.message;
 import static dev.dunlin.node.postgres.WireClient.packet;
@@ -100,6 +101,48 @@ class WireTest {
       client.send(copy, row).finishSending();
       assertThat(client.answers()).isEqualTo("G closed");
       assertThat(rows(db, "SELECT * FROM abandoned")).isEmpty();
+    }
+  }
+
+  @Test
+  void aBoundQueryDoesNotSeeTheWritesThatFollowIt() throws Exception {
+    try (WireClient client = started(CLUSTER.port(0))) {
+      client
+          .send(message('Q', "CREATE TABLE jobs (id INT); INSERT INTO jobs VALUES (0), (1)"))
+          .answers();
+      client.send(message('Q', "BEGIN")).answers();
+      client.send(parse("SELECT id FROM jobs"), message('B', "all", "", NONE, NONE, NONE));
+      client.send(parse("SELECT 1 / id FROM jobs"), message('B', "bad", "", NONE, NONE, NONE));
+      assertThat(client.send(SYNC).answers()).isEqualTo("1 2 1 2 Z:T");
+      assertThat(client.send(message('Q', "DELETE FROM jobs")).answers())
+          .isEqualTo("C:DELETE 2 Z:T");
+      assertThat(client.send(message('E', "all", 0), message('E', "bad", 0), SYNC).answers())
+          .matches("D D C:SELECT 2 (D )?E:22012 Z:E");
+    }
+  }
+
+  @Test
+  void aSetGoesWithTheStatementsThatFailAfterIt() throws Exception {
+    try (Connection db = CLUSTER.connect(0)) {
+      run(db, "SET application_name = 'kept'");
+      assertThat(stateOf(db, "SET application_name = 'lost'; SELECT 1 / 0")).isEqualTo("22012");
+      run(db, "SET application_name = 'lost'; BEGIN; ROLLBACK");
+      assertThat(rows(db, "SHOW application_name")).containsExactly("kept");
+    }
+  }
+
+  @Test
+  void aCopyGoesWithThePipelineThatFailsAfterIt() throws Exception {
+    byte[] row = message('d', new byte[] {'1', '\n'});
+    try (Connection db = CLUSTER.connect(1);
+        WireClient client = started(CLUSTER.port(0))) {
+      run(db, "CREATE TABLE piped (id INT PRIMARY KEY)");
+      client.send(parse("COPY piped FROM STDIN"), BIND, EXECUTE, row, message('c'));
+      assertThat(client.send(parse("SELEC"), SYNC).answers()).endsWith("E:42601 Z:I");
+      assertThat(rows(db, "SELECT * FROM piped")).isEmpty();
+      client.send(parse("COPY piped FROM STDIN"), BIND, EXECUTE, SYNC, row, message('c'), SYNC);
+      assertThat(client.answers()).isEqualTo("1 2 G C:COPY 1 Z:I");
+      assertThat(rows(db, "SELECT * FROM piped")).containsExactly("1");
     }
   }
 

@@ -125,15 +125,16 @@ public sealed interface Command {
               .orElseGet(() -> remember(session, binding.get()));
       Statement statement = first.statement();
       return new Portal(
-          session,
-          session.runner().fields(statement),
-          formats.of(statement),
-          checkFields -> {
-            session.show(parsed.text());
-            session.versions().describeRequest(parsed.text(), values);
-            return NamedDefinition.runOnce(
-                session, statement, () -> run(session, first, binding, checkFields));
-          });
+              session,
+              session.runner().fields(statement),
+              formats.of(statement),
+              checkFields -> {
+                session.show(parsed.text());
+                session.versions().describeRequest(parsed.text(), values);
+                return NamedDefinition.runOnce(
+                    session, statement, () -> run(session, first, binding, checkFields));
+              })
+          .as(Portal.Kind.of(statement));
     }
 
     private Bound bindNow(Session session, List<Expr.Literal> values) {

@@ -3,11 +3,14 @@ package dev.dunlin.serve.session;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.serve.wire.Backend;
 import dev.dunlin.serve.wire.Formats;
 import dev.dunlin.serve.wire.Replies;
+import dev.dunlin.sql.Statement;
 import java.io.IOException;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -30,12 +33,31 @@ public final class Portal {
     SESSION
   }
 
+  /** What its statement means for a query that is bound and has not run. */
+  enum Kind {
+    QUERY,
+    HARMLESS,
+    OTHER;
+
+    static Kind of(Statement statement) {
+      return switch (statement) {
+        case Statement.Select _ -> QUERY;
+        case Statement.Commit _, Statement.Rollback _ -> HARMLESS;
+        default -> OTHER;
+      };
+    }
+  }
+
   private final Session session;
+  private Kind kind = Kind.OTHER;
   private Optional<List<Field>> fields;
   private final Formats formats;
   private @Nullable Action action;
   private Life life = Life.TRANSACTION;
   private @Nullable Result result;
+
+  /** Why it failed, if it ran before the client asked for its rows. */
+  private @Nullable SqlException earlyError;
 
   /** Its place among the session's cursors, or 0 if it is none. */
   private long cursorNumber;
@@ -55,7 +77,12 @@ public final class Portal {
 
   /** This portal without its plan, which can be far larger than its text and parameters. */
   public Portal boundAgainBy(Supplier<Portal> binding) {
-    return new Portal(session, fields, formats, check -> binding.get().result(check));
+    return new Portal(session, fields, formats, check -> binding.get().result(check)).as(kind);
+  }
+
+  Portal as(Kind newKind) {
+    kind = newKind;
+    return this;
   }
 
   public Optional<List<Field>> fields() {
@@ -70,6 +97,7 @@ public final class Portal {
    * As for a simple query: describes the rows once the statement has succeeded, then sends them.
    */
   public void executeWhole() throws IOException {
+    startBoundQueries();
     session.beginStatement();
     Result all = result(_ -> {});
     fieldsOf(all).ifPresent(present -> session.replies().rowDescription(present, formats));
@@ -99,9 +127,36 @@ public final class Portal {
    */
   public void start() throws IOException {
     if (action != null) {
+      startBoundQueries();
       session.beginStatement();
       Optional<List<Field>> given = fieldsOf(result());
       fields = isUntold ? given : fields;
+    }
+  }
+
+  /** A query sees the session's rows as they were when it was bound, as in PostgreSQL. */
+  private void startBoundQueries() throws IOException {
+    if (kind != Kind.OTHER || session.transaction().hasFailed()) {
+      return;
+    }
+    List<Portal> bound = new ArrayList<>();
+    session.portals().forEach(bound::add);
+    for (Portal other : bound) {
+      if (other.kind == Kind.QUERY && other.action != null) {
+        session.saveHeld();
+        other.startEarly();
+      }
+    }
+  }
+
+  private void startEarly() throws IOException {
+    try {
+      start();
+    } catch (SqlException error) {
+      if (error.state().equals(SqlState.CANCELED)) {
+        throw error;
+      }
+      earlyError = error;
     }
   }
 
@@ -143,7 +198,7 @@ public final class Portal {
       result = once.run(checkFields);
     }
     if (result == null) {
-      throw cannotRun();
+      throw earlyError == null ? cannotRun() : earlyError;
     }
     return result;
   }

@@ -31,6 +31,7 @@ final class Settings {
       defaults.put(setting, setting.initial());
     }
     resetAll();
+    beforeTransaction.putAll(values);
   }
 
   String get(Setting setting) {
@@ -63,6 +64,7 @@ final class Settings {
   /** Makes the present values those that RESET goes back to. */
   void keepAsDefaults() {
     defaults.putAll(values);
+    beforeTransaction.putAll(values);
   }
 
   void resetAll() {
@@ -80,15 +82,12 @@ final class Settings {
     locals.putAll(saved.locals());
   }
 
-  void beginTransaction() {
-    beforeTransaction.putAll(values);
-  }
-
+  /** The next one begins here, whether or not it is a block. */
   void endTransaction(boolean committed) {
     if (!committed) {
       values.putAll(beforeTransaction);
     }
-    beforeTransaction.clear();
+    beforeTransaction.putAll(values);
     locals.clear();
   }
 

@@ -74,7 +74,6 @@ final class Transaction {
 
   void begin() {
     state = State.OPEN;
-    settings.beginTransaction();
   }
 
   void setModes(Statement.TransactionModes modes) {
