@@ -1,5 +1,7 @@
 package dev.dunlin.engine.gateway;
 
+import java.util.SequencedMap;
+import java.util.LinkedHashMap;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
@@ -13,11 +15,18 @@ import java.util.stream.Stream;
  * name stood for, so a repeat cannot be told from another write, whose rows would be lost. And with
  * no credentials, or in a transaction, its write had another name than a repeat has now, which
  * would so count twice.
+ *
+ * <p>Only the shards of its rows know of such a name, also once they have forgotten its outcome.
+ * So all shards are asked.
  */
 final class Format4Names {
+  private static final int PRODUCERS_MAX = 10_000;
+
   private final Desk desk;
   private final Lookout lookout;
-  private volatile boolean areAllForgotten;
+
+  /** For the producers that were lately asked about, a sequence from which all names are new. */
+  private final SequencedMap<String, Long> newFrom = new LinkedHashMap<>();
 
   Format4Names(Desk desk, Lookout lookout) {
     this.desk = desk;
@@ -26,33 +35,56 @@ final class Format4Names {
 
   /** Has the hub run the first use of a name, or fails its result. Any thread may call. */
   void unlessUsed(WriteId name, CompletableFuture<?> result, Runnable use) {
-    if (areAllForgotten || desk.place().ring().roster().histories().lastOfFormat4() == 0) {
+    if (desk.place().ring().roster().histories().lastOfFormat4() == 0) {
       desk.hub.execute(use);
       return;
     }
+    desk.hub.execute(() -> {
+      Long first = newFrom.get(name.producer());
+      if (first != null && first <= name.sequence()) {
+        use.run();
+      } else {
+        ask(name, result, use);
+      }
+    });
+  }
+
+  private void ask(WriteId name, CompletableFuture<?> result, Runnable use) {
     CompletableFuture<List<Long>> answers = new CompletableFuture<>();
-    desk.hub.execute(
-        () -> lookout.oldUses(Stream.of(name, name.unscoped()).distinct().toList(), answers));
+    lookout.oldUses(Stream.of(name, name.unscoped()).distinct().toList(), answers);
     var _ =
         answers.whenComplete((tags, failure) ->
             desk.hub.execute(() -> {
               if (failure != null) {
                 result.completeExceptionally(failure);
-              } else if (tags.contains(Question.OldUses.USED)) {
+              } else if (wasUsed(tags)) {
                 result.completeExceptionally(used(name.unscoped()));
               } else {
                 if (tags.isEmpty()) {
-                  areAllForgotten = true;
+                  noteNew(name);
                 }
                 use.run();
               }
             }));
   }
 
+  private static boolean wasUsed(List<Long> tags) {
+    return !tags.contains(Question.OldUses.REGISTERED)
+        && tags.contains(Question.OldUses.USED);
+  }
+
+  /** All that is older than the upgrade is forgotten, and had lower sequences than this name. */
+  private void noteNew(WriteId name) {
+    newFrom.putLast(name.producer(), name.sequence());
+    if (newFrom.size() > PRODUCERS_MAX) {
+      newFrom.pollFirstEntry();
+    }
+  }
+
   private static SqlException used(WriteId name) {
     return new SqlException(
             SqlState.VERSION_TOO_OLD,
-            "the name %s:%d was used before the upgrade, and this write was not applied now"
+            "the name %s:%d may have been used before the upgrade, and this write was not applied now"
                 .formatted(name.producer(), name.sequence()))
         .withDetail(
             "That release kept too little to recognise a repeat. Look at the table for what the first write did, and give a new write a new name.");

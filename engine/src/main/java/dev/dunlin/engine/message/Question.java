@@ -51,6 +51,10 @@ public sealed interface Question {
 
   /** Whether any of these names was used before the upgrade. An answer has one tag, or none. */
   record OldUses(List<WriteId> names) implements Question {
+    /** The first was registered or claimed since, so it has been found to be new. */
+    public static final long REGISTERED = 2;
+
+    /** Also if it may be among the forgotten ones, which have no dates. */
     public static final long USED = 1;
 
     /** None of them, but the shard may remember others. */

@@ -172,9 +172,12 @@ final class Producers {
 
   /** The answer to {@link Question.OldUses}, about the epochs before one. */
   OptionalLong oldUses(List<WriteId> names, long upgraded) {
+    if (piecesOf(names.getFirst()).stream().anyMatch(piece -> piece.from() < 0)) {
+      return OptionalLong.of(Question.OldUses.REGISTERED);
+    }
     List<Batch> found = new ArrayList<>();
     names.forEach(name -> stored.latest().get(keyOf(name), 1, found::add));
-    if (found.stream()
+    if (names.stream().anyMatch(forgotten::mayInclude) || found.stream()
         .flatMapToLong(rows -> Arrays.stream(longs(rows, 0)))
         .anyMatch(epoch -> epoch < upgraded)) {
       return OptionalLong.of(Question.OldUses.USED);

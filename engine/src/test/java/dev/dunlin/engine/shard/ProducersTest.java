@@ -2,6 +2,7 @@ package dev.dunlin.engine.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.engine.message.Question;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.SqlState;
@@ -27,6 +28,27 @@ class ProducersTest {
   private final SavedTree saved = new SavedTree();
   private Producers producers = new Producers(saved.tree());
   private long epoch = 1;
+
+  @Test
+  void aNameFromBeforeTheUpgradeStaysUsedOnceItIsForgotten() {
+    WriteId old = new WriteId("till", 5);
+    producers.remember(old, 0, epoch, applied(Command.Write.END));
+    closeEpoch();
+    long upgraded = epoch;
+    List<WriteId> names = List.of(old.scopedTo(1), old);
+    for (int later = 0; later < 3 * KEPT_EPOCHS; later++) {
+      assertThat(producers.oldUses(names, upgraded)).hasValue(Question.OldUses.USED);
+      closeEpoch();
+    }
+    assertTooOld(producers.earlier(old, 0));
+    assertThat(producers.oldUses(List.of(new WriteId("till", 6)), upgraded)).isEmpty();
+
+    // The repeat of a later write is not refused for a higher sequence that is forgotten.
+    WriteId late = new WriteId("till", 4);
+    producers.claim(late, 1, epoch);
+    closeEpoch();
+    assertThat(producers.oldUses(List.of(late), upgraded)).hasValue(Question.OldUses.REGISTERED);
+  }
 
   /**
    * Producers of every kind come, go and repeat themselves, while the shard is restored now and
