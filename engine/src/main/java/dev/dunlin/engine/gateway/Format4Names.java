@@ -1,12 +1,12 @@
 package dev.dunlin.engine.gateway;
 
-import java.util.SequencedMap;
-import java.util.LinkedHashMap;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.message.Question;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -16,8 +16,8 @@ import java.util.stream.Stream;
  * no credentials, or in a transaction, its write had another name than a repeat has now, which
  * would so count twice.
  *
- * <p>Only the shards of its rows know of such a name, also once they have forgotten its outcome.
- * So all shards are asked.
+ * <p>Only the shards of its rows know of such a name, also once they have forgotten its outcome. So
+ * all shards are asked.
  */
 final class Format4Names {
   private static final int PRODUCERS_MAX = 10_000;
@@ -69,8 +69,7 @@ final class Format4Names {
   }
 
   private static boolean wasUsed(List<Long> tags) {
-    return !tags.contains(Question.OldUses.REGISTERED)
-        && tags.contains(Question.OldUses.USED);
+    return !tags.contains(Question.OldUses.REGISTERED) && tags.contains(Question.OldUses.USED);
   }
 
   /** All that is older than the upgrade is forgotten, and had lower sequences than this name. */

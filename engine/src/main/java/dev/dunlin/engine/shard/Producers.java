@@ -177,9 +177,10 @@ final class Producers {
     }
     List<Batch> found = new ArrayList<>();
     names.forEach(name -> stored.latest().get(keyOf(name), 1, found::add));
-    if (names.stream().anyMatch(forgotten::mayInclude) || found.stream()
-        .flatMapToLong(rows -> Arrays.stream(longs(rows, 0)))
-        .anyMatch(epoch -> epoch < upgraded)) {
+    if (names.stream().anyMatch(forgotten::mayInclude)
+        || found.stream()
+            .flatMapToLong(rows -> Arrays.stream(longs(rows, 0)))
+            .anyMatch(epoch -> epoch < upgraded)) {
       return OptionalLong.of(Question.OldUses.USED);
     }
     return earliestEpoch() < upgraded

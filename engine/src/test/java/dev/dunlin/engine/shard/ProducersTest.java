@@ -2,13 +2,13 @@ package dev.dunlin.engine.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dunlin.engine.message.Question;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
+import dev.dunlin.engine.message.Question;
 import dev.dunlin.plan.Numbering;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -51,6 +51,8 @@ public final class DataFolder implements Closeable {
 
   private static final Duration LOCK_PAUSE = Duration.ofMillis(50);
 
+  private record Stored(int version, Identity identity) {}
+
   private final Path path;
   private final FileChannel lock;
 
@@ -126,12 +128,12 @@ public final class DataFolder implements Closeable {
     if (!Files.exists(file) && !hasData()) {
       return Optional.empty();
     }
-    Identity identity;
+    Stored stored;
     try {
-      identity = read(file);
+      stored = read(file);
     } catch (IOException | MalformedException damage) {
       try {
-        identity = read(path.resolve(IDENTITY_COPY));
+        stored = read(path.resolve(IDENTITY_COPY));
       } catch (IOException | MalformedException _) {
         throw new NodeException(
             "%s is damaged (%s), and has no intact copy: move %s aside and start the node again with --join, and it will copy its inputs from its group-mates"
@@ -143,10 +145,13 @@ public final class DataFolder implements Closeable {
           "%s is damaged (%s), and is written again from its copy. Check the disk"
               .formatted(file, why(damage)));
     }
+    if (stored.version() == 5) {
+      Format5Check.run(path, checkpoints());
+    }
     // This raises the format before any other file changes, so no older release opens a mixed
     // folder.
-    writeIdentity(identity);
-    return Optional.of(identity);
+    writeIdentity(stored.identity());
+    return Optional.of(stored.identity());
   }
 
   /** It leaves a file alone that is right already, since the disk may be full. */
@@ -179,7 +184,7 @@ public final class DataFolder implements Closeable {
     return false;
   }
 
-  private Identity read(Path file) throws IOException {
+  private Stored read(Path file) throws IOException {
     WireReader in = new WireReader(Files.readAllBytes(file));
     require(in.readString().equals(MAGIC), "it is not a node's identity");
     int version = in.readInt();
@@ -191,7 +196,7 @@ public final class DataFolder implements Closeable {
           "%s has format %d, but this version of Dunlin reads formats %d to %d: run the version that wrote it"
               .formatted(path, version, OLDEST_FORMAT_VERSION, FORMAT_VERSION));
     }
-    return Identity.read(new WireReader(body));
+    return new Stored(version, Identity.read(new WireReader(body)));
   }
 
   private static boolean holds(Path file, byte[] content) {
