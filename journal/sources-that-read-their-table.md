@@ -12,5 +12,4 @@ keep a picture of them. That is wrong whenever the picture is not what the shard
 | **Waves: cut a batch wherever a record would rest on a row that is not yet sure** | Built. See `Waves` and `WavesTest` |
 | Fill in omitted columns from the picture | Built, and deleted: it undid other writers' values |
 
-A read and then a write is never safe beside another writer of the same rows. What is left of that is the check of `partial = 'reject'`, and placeholders. The next step is
-to send the row that was read along, have the shard compare it without passing the place, and make the wave again if it differs.
+A read and then a write is never safe beside another writer of the same rows. So the rows of `partial = 'reject'` and of placeholders carry [guards](bugs/source-wipes-racing-write.md), which their shards check.

@@ -6,8 +6,9 @@ Found by an independent tester (a model) of the fixes.
 
 **Cause.** The new weighing of a write's answer looks at the rows as they are now, before any shard tells of an earlier outcome.
 
-**Fix.** Only in part: a named write now gets `40003` there, which is true. It should get its first answer.
+**Fix.** A trial says when its piece is settled, and such a piece weighs nothing. The shards return and weigh only the columns that `RETURNING` reads.
+The gateway's meter on `CHECK`s had the same fault, since time differs from node to node. A named write that is too slow there now goes on to its trial, and is refused only if it is new.
 
-**Test.** `WritesTest.aNamedWriteThatWouldReturnTooMuchIsNotToldThatNothingWasSaved`.
+**Tests.** `WritesTest.theRepeatOfASavedWriteIsNotWeighedByItsRowsAsTheyAreNow` and `aSlowCheckRefusesANewWriteButNotTheRepeatOfASavedOne`, and `WeighingTest.aTrialWeighsOnlyTheReturnedColumnsAndKnowsASettledPiece`.
 
-**Cost and what else was tried.** A first try under a name gets `40003` too, though it saved nothing. Still to do: a trial should say that its piece is settled, and weigh only the columns that are returned.
+**Cost and what else was tried.** A logged write may list its unread columns. The first fix only gave `40003`, to first tries too.

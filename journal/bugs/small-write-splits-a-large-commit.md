@@ -8,7 +8,7 @@
 
 **Fix.** Its trial holds its keys in the owners' memory. Unlike the old claims, holds stop plain writes too, belong to one commit, and end with it or with the routing term.
 
-**Open.** A write that has passed its own trial, and is logged only after the hold is taken, can still split it. So can a fault.
+A write that was already on its way, or a fault, could still split it until it was [staged](../staged-writes.md).
 
 **Test.** `LargeWritesTest.noOtherWriteSplitsALargeCommit`.
 

@@ -11,7 +11,10 @@
 Plain puts have no trial, and must not get slower. So each carries a bound of 1 kB plus eight times its own rows, and the owner sends it back to be weighed if it knows of wider ones.
 Cutting a piece as it is applied was no option, since the halves of a split would stop elsewhere.
 
-**Open.** After a restart an owner knows only the mean width of its stored rows, and during a failover nothing. So puts or deletes from the Java client, HTTP or Kafka that pick many rare wide rows can still go unweighed.
+At first an owner knew only the mean width of its stored rows after a restart, and during a failover nothing. The widest row is now stored with the table (`WeighingTest.aFewWideRowsAreKnownAfterARestart`),
+and an untried piece waits until its shard has opened its state. That wait has no test, and was not measured.
+
+**Open.** Of the rows that formats 4 and 5 saved, only the mean is known until a write meets a wide one.
 
 **Test.** `WeighingTest`, `WritesTest.piecesAreCutByTheStoredRowsThatTheyChange` and `SweepTest.aSliceOfWideRowsHasFewOfThem`.
 

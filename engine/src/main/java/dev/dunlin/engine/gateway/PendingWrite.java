@@ -86,6 +86,9 @@ final class PendingWrite {
     }
   }
 
+  /** A record may delete one row and store another. */
+  private static final int RECORD_ROWS_MAX = 2;
+
   /** The errors that leave open whether rows were saved, the vaguest last. */
   private static final List<String> DOUBTS =
       List.of(SqlState.VERSION_TOO_OLD, SqlState.OUTCOME_UNKNOWN);
@@ -177,12 +180,12 @@ final class PendingWrite {
       tallies.put(split.id(), new Tally(split));
       unsettled.addAll(split.strands(split.rowsToSend(), 0, Database.Stretch.WHOLE, ring));
     }
-    // One row is whole by itself.
     wantsWhole =
         terms.naming().isPresent()
             || terms.definition().isPresent()
+            || isGuarded()
             || (terms.stage().isEmpty()
-                && rowCount() > 1
+                && hasSeveralPieces()
                 && splits.stream().allMatch(split -> split.request().inOneEpoch()));
     needsTrial =
         terms.isTrial()
@@ -203,11 +206,25 @@ final class PendingWrite {
     return splits.stream().mapToLong(split -> split.weights().total()).sum();
   }
 
-  /** Call after its trial. A commit has been cut to size already. */
+  /** Call after its trial. A commit has been cut to size already, and one record is the least. */
   boolean fitsInEpoch(Memory memory) {
     return isCommit()
+        || (isGuarded() && rowCount() <= RECORD_ROWS_MAX)
         || (rowCount() <= memory.wholeWriteRowsMax()
             && 2 * weight() <= memory.wholeWriteBytesMax());
+  }
+
+  /** Only an attempt can pass a source's places on all shards or on none. */
+  boolean isGuarded() {
+    return splits.stream()
+        .anyMatch(split ->
+            split.request().mutation() instanceof Mutation.Sourced rows && rows.isGuarded());
+  }
+
+  /** One row is whole by itself, unless the shards that were searched in vain must log that too. */
+  private boolean hasSeveralPieces() {
+    return rowCount() > 1
+        || splits.stream().anyMatch(split -> split.request().searched().isPresent());
   }
 
   boolean isCommit() {

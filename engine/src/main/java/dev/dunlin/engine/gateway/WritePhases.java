@@ -271,6 +271,9 @@ final class WritePhases {
       begin(write, PendingWrite.Phase.SAVING);
     } else if (write.fitsInEpoch(desk.memory) && write.weight() <= diskBytesMax) {
       begin(write, PendingWrite.Phase.COMMITTING);
+    } else if (write.isGuarded()) {
+      // Its reader then makes a smaller one.
+      fail(write, Conflicts.in(write.splits.getFirst().request().table()));
     } else {
       fail(write, write.isCommit() ? WriteErrors.diskFull() : new PendingWrite.TooLarge());
     }

@@ -10,7 +10,9 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
 import java.util.stream.IntStream;
 
-/** Judges a {@link Mutation.CompareAndSet}. Tables are given in their stored form. */
+/**
+ * Judges the mutations that rest on rows which were read. Tables are given in their stored form.
+ */
 public final class Conflicts {
   private static final String SERIALIZATION_FAILURE = "40001";
   private static final String MESSAGE = Marks.CONFLICT;
@@ -32,7 +34,27 @@ public final class Conflicts {
     }
   }
 
-  static SqlException in(Relation.Table table) {
+  /** Throws unless each row's guard holds for the stored row of its key. */
+  static void check(Mutation.Sourced records, Relation.Table table, KnownRows stored) {
+    Batch rows = records.rows();
+    KnownRows.Found found = stored.lookup(rows);
+    int next = 0;
+    for (int row = 0; row < rows.size(); row++) {
+      boolean isStored = next < found.places().length && found.places()[next] == row;
+      String guard = records.guards().cell(row) instanceof String marks ? marks : "";
+      for (int c = 0; c < guard.length(); c++) {
+        if (isStored
+            ? guard.charAt(c) != Mutation.Sourced.FREE
+                && !rows.column(c).sameCell(row, found.stored().column(c), next)
+            : guard.charAt(c) == Mutation.Sourced.SAME) {
+          throw in(table);
+        }
+      }
+      next += isStored ? 1 : 0;
+    }
+  }
+
+  public static SqlException in(Relation.Table table) {
     return new SqlException(SERIALIZATION_FAILURE, MESSAGE)
         .withDetail(
             "A row of \"%s\" has changed since the transaction read it.".formatted(table.name()));

@@ -30,6 +30,11 @@ record Judge(Relation.Table table, KnownRows rows, KnownRows tombstones, Level l
     Mutation mutation = AddedColumns.fit(asSent, table);
     if (mutation instanceof Mutation.CompareAndSet change) {
       Conflicts.checkAge(change, table, clockMicros);
+    } else if (mutation instanceof Mutation.Sourced records) {
+      // Their reader has judged their age. One that has aged since is stored, and soon expires.
+      if (records.isGuarded()) {
+        Conflicts.check(records, table, rows);
+      }
     } else if (!(mutation instanceof Mutation.Update || mutation instanceof Mutation.Delete)) {
       Violations.checkAge(table, mutation.rows(), clockMicros);
     }

@@ -28,7 +28,6 @@ import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
 import dev.dunlin.plan.Stage;
-import dev.dunlin.plan.TableOptions;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.segment.RowSet;
@@ -331,14 +330,11 @@ final class Tables {
     if (!(write.mutation() instanceof Mutation.Sourced sourced)) {
       return applyAfterStages(piece, write.table(), epoch);
     }
-    // Its reader has judged the rows' age. One that has aged since is stored, and soon expires.
+    // Guards were judged as the piece was prepared. Its own earlier rows may break them by now.
     return catalog.connectors().isDropped(sourced.source())
         ? new Outcome.Rejected(Violations.dropped())
         : applyAfterStages(
-            new KeyByKey(
-                table,
-                write.with(sourcePlaces.sift(sourced)),
-                TableOptions.Retention.BEFORE_ALL_MICROS),
+            new KeyByKey(table, write.with(sourcePlaces.sift(sourced.unguarded())), clockMicros),
             write.table(),
             epoch);
   }

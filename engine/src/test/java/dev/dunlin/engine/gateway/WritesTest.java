@@ -3,6 +3,7 @@ package dev.dunlin.engine.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.RelationId;
@@ -10,6 +11,8 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.core.meter.MeterHost;
+import dev.dunlin.core.meter.StatementMemory;
 import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.message.Command;
@@ -20,9 +23,11 @@ import dev.dunlin.expr.Ops;
 import dev.dunlin.membership.Tenure;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.TableOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
@@ -57,6 +62,36 @@ class WritesTest {
       gateway.writes.finished(1);
       assertThat(result.resultNow().rowCount()).isEqualTo(ROWS);
       assertThat(logged).allMatch(rows -> rows <= ROWS_PER_PIECE);
+    }
+  }
+
+  @Test
+  void aNamedSearchOfOneRowAndAGuardedRecordAreLoggedOnAllShardsOrNone() {
+    rowBytes = 0;
+    Batch record =
+        new BatchBuilder(List.of(Type.BIGINT, Type.BIGINT, Type.BIGINT, Type.TEXT), 1)
+            .add(1, 7L, 0L, 0L, "-")
+            .build();
+    for (Database.Write write :
+        List.of(
+            new Database.Write(
+                Optional.of(new WriteId("p", 1)),
+                LoneGateway.TABLE,
+                new Mutation.Delete(LoneGateway.keys(1), Ops.TRUE),
+                false,
+                Optional.of(Database.Stretch.WHOLE),
+                true),
+            new Database.Write(
+                Optional.empty(),
+                LoneGateway.TABLE,
+                new Mutation.Sourced(record, 1, true, false, true),
+                false))) {
+      gateway.sent.clear();
+      var _ = gateway.start(write, STAYING);
+      while (gateway.sent.peek() instanceof Message.Try) {
+        answer(gateway.sent.remove());
+      }
+      assertThat(gateway.sent).isNotEmpty().allMatch(Message.Reserve.class::isInstance);
     }
   }
 
@@ -97,6 +132,44 @@ class WritesTest {
     CompletableFuture<Database.Saved> repeat = gateway.start(write, STAYING);
     answerAll();
     assertThat(repeat.resultNow().rowCount()).isEqualTo(ROWS);
+  }
+
+  @Test
+  void aSlowCheckRefusesANewWriteButNotTheRepeatOfASavedOne() {
+    Expr text = new Expr.Call(Ops.CAST, List.of(new Expr.Input(0, Type.BIGINT)), Type.TEXT);
+    Expr isSet =
+        new Expr.Call(Ops.NOT_EQUAL, List.of(text, new Expr.Literal(Type.TEXT, "")), Type.BOOLEAN);
+    Relation.Table checked =
+        LoneGateway.TABLE.with(
+            new TableOptions(
+                OptionalInt.empty(),
+                Optional.empty(),
+                List.of(),
+                List.of(new TableOptions.Check("is_set", isSet))));
+    Database.Write write =
+        new Database.Write(
+            Optional.of(new WriteId("p", 1)),
+            checked,
+            new Mutation.Insert(LoneGateway.keys(ROWS), false),
+            false);
+    MeterHost slow =
+        new MeterHost(new StatementMemory(1L << 30)) {
+          private long nanos;
+
+          @Override
+          public long cpuNanos() {
+            return nanos += 10_000_000_000L;
+          }
+        };
+    List<CompletableFuture<Database.Saved>> tries = new ArrayList<>();
+    for (int count = 0; count < 2; count++) {
+      slow.during(() -> tries.add(gateway.start(write, STAYING)));
+      answerAll();
+      isSaved = true;
+    }
+    assertThat(((SqlException) tries.getFirst().exceptionNow()).state())
+        .isEqualTo(SqlState.LIMIT_EXCEEDED);
+    assertThat(tries.getLast().resultNow().rowCount()).isEqualTo(ROWS);
   }
 
   @Test

@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.Type;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.dataflow.RandomPlans;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.rules.CatalogVersion;
+import dev.dunlin.expr.Ops;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.segment.StateTree;
@@ -58,6 +61,64 @@ class WeighingTest {
     List<Integer> sizes = new ArrayList<>();
     tables.get(TABLE, rows(_ -> "").columns(List.of(0)), ROWS, 2, rows -> sizes.add(rows.size()));
     assertThat(sizes).allMatch(size -> size < ROWS / 4);
+  }
+
+  @Test
+  void aFewWideRowsAreKnownAfterARestart() {
+    BatchBuilder rows = new BatchBuilder(RandomPlans.TABLE_TYPES, 0);
+    LongStream.range(0, 10_000)
+        .forEach(key -> rows.add(1, key, 2L, 3L, key == 7 ? "x".repeat(ROW_BYTES) : ""));
+    tables.apply(piece(new Mutation.Put(rows.build())), 2, catalog);
+    tables.close(2, catalog);
+
+    tables = new Tables(shard, saved.reopenAt(2));
+    tables.opened(2, catalog);
+    assertThat(tables.widestRowBytes(TABLE)).isGreaterThan(ROW_BYTES);
+  }
+
+  @Test
+  void aTrialWeighsOnlyTheReturnedColumnsAndKnowsASettledPiece() {
+    tables.apply(piece(new Mutation.Put(rows(key -> "x".repeat(1000) + key))), 2, catalog);
+    Command.Write delete =
+        new Command.Write(
+            Script.GATEWAY,
+            ++sequence,
+            new WriteId("p", sequence),
+            0,
+            Command.Write.END,
+            shard.id(),
+            TABLE,
+            Command.Report.COLUMNS,
+            List.of(3),
+            new Mutation.Delete(rows(_ -> ""), Ops.TRUE));
+    Outcome.Passed passed = (Outcome.Passed) judge(delete);
+    assertThat(passed.bytes()).isGreaterThan(1000L * ROWS);
+    assertThat(passed.returnedBytes()).isBetween(1L, 100L * ROWS);
+
+    tables.apply(delete, 2, catalog);
+    assertThat(judge(delete)).isInstanceOf(Outcome.Settled.class);
+  }
+
+  @Test
+  void aRecordPassesOnlyWhileItsGuardHolds() {
+    tables.apply(piece(new Mutation.Put(rows(_ -> "set"))), 2, catalog);
+    assertThat(judge(record(1, "set", "+++="))).isInstanceOf(Outcome.Passed.class);
+    assertThat(judge(record(1, "default", "++++"))).isInstanceOf(Outcome.Passed.class);
+    assertThat(judge(record(ROWS, "default", "+++-"))).isInstanceOf(Outcome.Passed.class);
+    assertThat(judge(record(1, "default", "+++-"))).isInstanceOf(Outcome.Rejected.class);
+    assertThat(judge(record(ROWS, "set", "+++="))).isInstanceOf(Outcome.Rejected.class);
+  }
+
+  private Command.Write record(long key, String text, String guard) {
+    List<Type> types =
+        Lists.concat(RandomPlans.TABLE_TYPES, List.of(Type.BIGINT, Type.BIGINT, Type.TEXT));
+    Batch row = new BatchBuilder(types, 1).add(1, key, 8L, 9L, text, 0L, 0L, guard).build();
+    return piece(new Mutation.Sourced(row, 1, true, false, true));
+  }
+
+  private Outcome judge(Command.Write piece) {
+    Command.Write sent = (Command.Write) Command.decode(piece.encode());
+    return tables.tryOut(sent, Message.Try.Aim.JUDGE, Optional.empty(), 0, catalog);
   }
 
   @Test

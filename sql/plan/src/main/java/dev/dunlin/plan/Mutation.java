@@ -146,8 +146,33 @@ public sealed interface Mutation {
    *     with the same place
    * @param winsTies whether a row beats a tombstone of its own revision, because the revisions are
    *     timestamps too coarse to tell which came first
+   * @param isGuarded whether some rows were made from stored ones. After its place, each row then
+   *     has NULL or its <em>guard</em>: a text with a mark for each of its first columns. All rows
+   *     are saved only if every guard holds, and otherwise no place is passed
    */
-  record Sourced(Batch rows, int source, boolean passes, boolean winsTies) implements Mutation {
+  record Sourced(Batch rows, int source, boolean passes, boolean winsTies, boolean isGuarded)
+      implements Mutation {
+    /** The row may replace any value in this column. */
+    public static final char FREE = '+';
+
+    /** If its key has a row, that must have the same value. */
+    public static final char SAME_IF_ANY = '-';
+
+    /** Its key must have a row with the same value. */
+    public static final char SAME = '=';
+
+    public Sourced(Batch rows, int source, boolean passes, boolean winsTies) {
+      this(rows, source, passes, winsTies, false);
+    }
+
+    public Column guards() {
+      return rows.column(width() + 2);
+    }
+
+    public Sourced unguarded() {
+      return new Sourced(rows.withColumns(0, width() + 2), source, passes, winsTies);
+    }
+
     public long[] partitions() {
       return ((LongColumn) rows.column(width())).values();
     }
@@ -158,7 +183,7 @@ public sealed interface Mutation {
 
     @Override
     public int width() {
-      return rows.width() - 2;
+      return rows.width() - (isGuarded ? 3 : 2);
     }
   }
 
@@ -196,7 +221,8 @@ public sealed interface Mutation {
       case Put put -> new Put(others, put.omissions());
       case CompareAndSet _ -> new CompareAndSet(others);
       case Sourced sourced ->
-          new Sourced(others, sourced.source(), sourced.passes(), sourced.winsTies());
+          new Sourced(
+              others, sourced.source(), sourced.passes(), sourced.winsTies(), sourced.isGuarded());
       case Insert insert -> new Insert(others, insert.skipConflicts());
       case Upsert upsert -> new Upsert(others, upsert.condition(), upsert.newRow());
       case Update update -> new Update(others, update.condition(), update.newRow());

@@ -18,6 +18,7 @@ public final class MutationCodec {
   private static final byte CHECKED_PUT = 7;
   private static final byte MERGED_PUT = 8;
   private static final byte SOURCED_WINS_TIES = 9;
+  private static final byte GUARDED_SOURCED = 10;
   private static final byte COMPARE_AND_SET = 16;
   private static final byte JOINED_DELETE = 24;
 
@@ -34,6 +35,11 @@ public final class MutationCodec {
                 case MERGED -> MERGED_PUT;
               });
       case Mutation.CompareAndSet _ -> out.writeByte(COMPARE_AND_SET);
+      case Mutation.Sourced sourced when sourced.isGuarded() ->
+          out.writeByte(GUARDED_SOURCED)
+              .writeInt(sourced.source())
+              .writeBoolean(sourced.passes())
+              .writeBoolean(sourced.winsTies());
       case Mutation.Sourced sourced ->
           out.writeByte(sourced.winsTies() ? SOURCED_WINS_TIES : SOURCED)
               .writeInt(sourced.source())
@@ -66,6 +72,8 @@ public final class MutationCodec {
       case COMPARE_AND_SET -> new Mutation.CompareAndSet(rows);
       case SOURCED, SOURCED_WINS_TIES ->
           new Mutation.Sourced(rows, in.readInt(), in.readBoolean(), tag == SOURCED_WINS_TIES);
+      case GUARDED_SOURCED ->
+          new Mutation.Sourced(rows, in.readInt(), in.readBoolean(), in.readBoolean(), true);
       case INSERT -> new Mutation.Insert(rows, in.readBoolean());
       case UPSERT -> new Mutation.Upsert(rows, ExprCodec.read(in), RelCodec.readExpressions(in));
       case UPDATE -> new Mutation.Update(rows, ExprCodec.read(in), RelCodec.readExpressions(in));

@@ -70,6 +70,22 @@ class CommitTest {
   }
 
   @Test
+  void nothingIsMadeFromARevisionThatLosesToATombstone() throws Exception {
+    run(db, "CREATE TABLE tickets (id INT PRIMARY KEY, rev INT) WITH (revision = 'rev')");
+    run(db, "DELETE FROM tickets WHERE id = 1 AND rev <= 5");
+    String ship = "INSERT INTO b SELECT id, rev FROM tickets";
+    run(db, "BEGIN; DELETE FROM tickets WHERE id = 1 AND rev <= 2");
+    assertThat(run(db, "INSERT INTO tickets VALUES (1, 4), (2, 4)")).isEqualTo(1);
+    run(db, ship + "; COMMIT");
+    assertThat(rows(db, "SELECT id FROM b ORDER BY id")).containsExactly("0", "2");
+
+    run(db, "BEGIN; INSERT INTO tickets VALUES (3, 4);" + ship);
+    run(other, "DELETE FROM tickets WHERE id = 3 AND rev <= 5");
+    assertThat(stateOf(db, "COMMIT")).isEqualTo("40001");
+    assertThat(rows(db, "SELECT id FROM b ORDER BY id")).containsExactly("0", "2");
+  }
+
+  @Test
   void rowsAreDeletedOnlyIfTheTableThatTheyMoveToGetsItsName() throws Exception {
     String move =
         "BEGIN; CREATE TABLE tickets AS SELECT * FROM a WHERE id = %d; DELETE FROM a WHERE id = %<d";

@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +29,8 @@ final class SourceRows {
   private static final int PARTITION_BITS = 20;
   private static final int QUOTED_BYTES_MAX = 1 << 16;
 
-  /** {@code rows} are as {@link Mutation.Sourced} has them. */
-  record Sorted(Batch rows, Batch rejects) {}
+  /** {@code rows} are as {@link Mutation.Sourced} has them, with guards or without. */
+  record Sorted(Batch rows, boolean isGuarded, Batch rejects) {}
 
   private final Connector source;
   private final Relation.Table table;
@@ -40,6 +39,7 @@ final class SourceRows {
   private final List<ConsumerRecord<byte[], byte[]>> recordOfRow = new ArrayList<>();
   private final Map<Integer, Long> rewinds;
   private final Consumer<ConsumerRecord<byte[], byte[]>> onReject;
+  private boolean isGuarded;
 
   SourceRows(
       Connector source, Relation.Table table, Consumer<ConsumerRecord<byte[], byte[]>> onReject) {
@@ -47,7 +47,9 @@ final class SourceRows {
     this.source = source;
     this.table = table;
     rewinds = Offsets.rewindsOf(source);
-    rows = new BatchBuilder(Lists.concat(table.types(), List.of(Type.BIGINT, Type.BIGINT)), 0);
+    rows =
+        new BatchBuilder(
+            Lists.concat(table.types(), List.of(Type.BIGINT, Type.BIGINT, Type.TEXT)), 0);
     rejects = new BatchBuilder(ConnectorTables.rejects(source).types(), 0);
   }
 
@@ -76,16 +78,16 @@ final class SourceRows {
             reject(recordOfRow.get(row), error);
           }
         });
-    if (bad.isEmpty()) {
-      return new Sorted(all, rejects.build());
-    }
-    int[] good =
-        IntStream.range(0, all.size()).filter(row -> !bad.contains(recordOfRow.get(row))).toArray();
-    return new Sorted(all.gather(good, 0, good.length), rejects.build());
+    Batch good = bad.isEmpty() ? all : all.where(row -> !bad.contains(recordOfRow.get(row)));
+    return new Sorted(
+        isGuarded ? good : good.withColumns(0, good.width() - 1), isGuarded, rejects.build());
   }
 
   void add(
-      @Nullable Object @Nullable [] cells, long weight, ConsumerRecord<byte[], byte[]> record) {
+      @Nullable Object @Nullable [] cells,
+      long weight,
+      ConsumerRecord<byte[], byte[]> record,
+      @Nullable String guard) {
     if (cells == null) {
       return;
     }
@@ -94,6 +96,8 @@ final class SourceRows {
     }
     rows.column(cells.length).addLong(partition(record, rewinds));
     rows.column(cells.length + 1).addLong(place(record.offset()) + (weight > 0 ? 1 : 0));
+    rows.column(cells.length + 2).add(guard);
+    isGuarded |= guard != null;
     rows.endRow(weight);
     recordOfRow.add(record);
   }

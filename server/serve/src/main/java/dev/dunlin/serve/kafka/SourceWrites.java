@@ -11,6 +11,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.shard.Conflicts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.AddedColumns;
@@ -89,8 +90,25 @@ final class SourceWrites {
         finish();
       }
       if (!wave.rows().isEmpty()) {
-        send(table, new Mutation.Sourced(wave.rows(), source, true, winsTies));
+        send(table, new Mutation.Sourced(wave.rows(), source, true, winsTies, wave.isGuarded()));
       }
+      if (wave.isGuarded() && !haveGuardsHeld()) {
+        waves.takeBack();
+      }
+    }
+  }
+
+  private boolean haveGuardsHeld() {
+    try {
+      finish();
+      return true;
+    } catch (SqlException error) {
+      if (!Conflicts.isConflict(error)) {
+        throw error;
+      }
+      sent = Optional.empty();
+      shift.pause(PAUSE_MILLIS_MIN);
+      return false;
     }
   }
 

@@ -6,14 +6,18 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +41,9 @@ final class StoredRows {
 
   /** Null for a key that is known to have no row. */
   private final Map<List<@Nullable Object>, @Nullable Object @Nullable []> rows = new HashMap<>();
+
+  /** The keys whose rows are no longer those that were read. */
+  private final Set<List<@Nullable Object>> changed = new HashSet<>();
 
   /** What was read, and each copy of a stored text in an event's row. */
   private long bytes;
@@ -86,27 +93,54 @@ final class StoredRows {
     @Nullable Object[] copy = old.clone();
     table.primaryKey().forEach(c -> copy[c] = to[c]);
     timestampColumn.ifPresent(c -> copy[c] = to[c]);
-    rows.put(keyOf(table, copy), copy);
+    change(copy, copy);
     return true;
   }
 
-  /** Completes the next effect in place, or throws why its record is bad. */
-  void apply(Decoder.Effect effect) {
+  /**
+   * Completes the next effect in place, or throws why its record is bad. Returns the {@linkplain
+   * Mutation.Sourced guard} of the row that it stores, if that rests on the table.
+   */
+  @Nullable String apply(Decoder.Effect effect) {
     @Nullable Object[] deleted = effect.deleted();
     @Nullable Object[] stored = effect.stored();
     if (!isAsExpected(effect)) {
       throw requireNonNull(effect.needs().expected()).misfit();
     }
+    String guard = null;
     if (stored != null) {
       fill(stored, effect.needs().unsent());
+      guard = guardOf(stored, effect.needs());
       if (!loses(stored)) {
         checkOmissions(stored, effect.needs().omitted());
-        rows.put(keyOf(table, stored), stored);
+        change(stored, stored);
       }
     }
     if (deleted != null && !loses(deleted)) {
-      rows.put(keyOf(table, deleted), null);
+      change(deleted, null);
     }
+    return guard;
+  }
+
+  private void change(@Nullable Object[] key, @Nullable Object @Nullable [] row) {
+    rows.put(keyOf(table, key), row);
+    changed.add(keyOf(table, key));
+  }
+
+  /** It holds for the row that was read, so that a wave which is made again gets through. */
+  private @Nullable String guardOf(@Nullable Object[] row, Decoder.Needs needs) {
+    List<Integer> copied = changed.contains(keyOf(table, row)) ? List.of() : needs.unsent();
+    if (copied.isEmpty() && needs.omitted().isEmpty()) {
+      return null;
+    }
+    @Nullable Object[] old = row(row);
+    char[] marks = new char[row.length];
+    Arrays.fill(marks, Mutation.Sourced.FREE);
+    copied.forEach(c -> marks[c] = Mutation.Sourced.SAME);
+    needs.omitted().stream()
+        .filter(c -> old == null || Objects.equals(old[c], row[c]))
+        .forEach(c -> marks[c] = Mutation.Sourced.SAME_IF_ANY);
+    return new String(marks);
   }
 
   private boolean isAsExpected(Decoder.Effect effect) {

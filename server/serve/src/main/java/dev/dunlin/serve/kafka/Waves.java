@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * key gets another row only once the new key's shard has passed the move.
  */
 final class Waves {
-  /** {@code ahead} is to be saved first, without passing its places. */
-  record Wave(Batch ahead, Batch rows, Batch rejects) {}
+  /** {@code ahead} is to be saved first, without passing its places. It has no guards. */
+  record Wave(Batch ahead, Batch rows, boolean isGuarded, Batch rejects) {}
 
   private final Connector source;
   private final Relation.Table table;
@@ -44,6 +44,8 @@ final class Waves {
   private final boolean hasOnePartition;
 
   private int next;
+  private int firstOfWave;
+  private int eventsMax = Integer.MAX_VALUE;
 
   Waves(
       Connector source,
@@ -65,26 +67,36 @@ final class Waves {
     return next < events.size();
   }
 
+  /**
+   * Takes back the last wave, since a row that it was made from has changed, or it was too large to
+   * be whole. The rest of the batch goes in smaller ones.
+   */
+  void takeBack() {
+    eventsMax = Math.ceilDiv(next - firstOfWave, 2);
+    next = firstOfWave;
+  }
+
   Wave next(long clockMicros) {
+    firstOfWave = next;
     SourceRows ahead = new SourceRows(source, table, _ -> {});
     SourceRows rows = new SourceRows(source, table, rejected::add);
     if (needsStoredRows) {
       takeWithStoredRows(ahead, rows, new StoredRows(table));
     } else {
-      events.forEach(event -> add(event, rows));
+      events.forEach(event -> add(event, rows, null));
       next = events.size();
     }
     SourceRows.Sorted sorted = rows.sort(clockMicros);
     // A bad row that would go ahead is rejected with its own record.
-    return new Wave(ahead.sort(clockMicros).rows(), sorted.rows(), sorted.rejects());
+    return new Wave(
+        ahead.sort(clockMicros).rows(), sorted.rows(), sorted.isGuarded(), sorted.rejects());
   }
 
   private void takeWithStoredRows(SourceRows ahead, SourceRows rows, StoredRows stored) {
     // For each key, the columns that its last event has left out.
     Map<List<@Nullable Object>, List<Integer>> touched = new HashMap<>();
     Set<List<@Nullable Object>> moved = new HashSet<>();
-    int first = next;
-    while (hasNext() && !stored.isFull()) {
+    while (hasNext() && !stored.isFull() && next - firstOfWave < eventsMax) {
       Decoder.Effect effect = events.get(next).effect();
       boolean isMove = isMove(next);
       List<List<@Nullable Object>> keys = keysOf(next);
@@ -94,7 +106,7 @@ final class Waves {
           !omitted.isEmpty()
               && keys.stream().anyMatch(key -> !touched.getOrDefault(key, omitted).equals(omitted));
       if (restsOnUnsaved
-          || (next > first
+          || (next > firstOfWave
               && keys.stream().anyMatch((isMove ? touched.keySet() : moved)::contains))) {
         return;
       }
@@ -124,7 +136,7 @@ final class Waves {
       take(rows, stored);
     }
     if (isCopied) {
-      ahead.add(stored.row(to), 1, record);
+      ahead.add(stored.row(to), 1, record, null);
     }
   }
 
@@ -132,19 +144,18 @@ final class Waves {
     SourceBatch.Event event = events.get(next++);
     try {
       rejected.check(event.record(), event.effect().needs().unsent());
-      stored.apply(event.effect());
-      add(event, rows);
+      add(event, rows, stored.apply(event.effect()));
     } catch (SqlException error) {
       rows.reject(event.record(), error);
     }
   }
 
-  private static void add(SourceBatch.Event event, SourceRows rows) {
+  private static void add(SourceBatch.Event event, SourceRows rows, @Nullable String guard) {
     if (event.error() != null) {
       rows.reject(event.record(), event.error());
     }
-    rows.add(event.effect().deleted(), -1, event.record());
-    rows.add(event.effect().stored(), 1, event.record());
+    rows.add(event.effect().deleted(), -1, event.record(), null);
+    rows.add(event.effect().stored(), 1, event.record(), guard);
   }
 
   /** A delete whose create is yet to come may turn out to be one. */

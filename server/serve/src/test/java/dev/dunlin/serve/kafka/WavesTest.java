@@ -75,6 +75,20 @@ class WavesTest {
     assertThat(rows).isEqualTo(100);
   }
 
+  @Test
+  void aWaveThatIsTakenBackIsMadeFromTheNewRows() {
+    table.put(1L, List.of(1L, 0L, "old"));
+    emit(1, "u", null, row(1, 1, UNSENT));
+    Waves waves = waves(0, 1, 1);
+    Waves.Wave first = waves.next(0);
+    assertThat(first.isGuarded()).isTrue();
+    assertThat(first.rows().row(0)).startsWith(1L, 1L, "old").endsWith("++=");
+
+    table.put(1L, List.of(1L, 0L, "new"));
+    waves.takeBack();
+    assertThat(waves.next(0).rows().row(0)).startsWith(1L, 1L, "new");
+  }
+
   private void changeDatabase(Random random) {
     for (long n = 0; n < 40; n++) {
       long id = random.nextInt(KEYS);
