@@ -17,9 +17,9 @@ def test(cluster):
         majority = set(range(7)) - set(minority)
         sessions = [cluster.session(minority[0]) for _ in range(KEYS)]
         sessions[0].must(f"INSERT INTO t VALUES ({-1 - turn})")
-        time.sleep(0.2)
+        time.sleep(0.01)
         cluster.pause(*majority)
-        time.sleep(0.5 + 0.2 * (turn % 2))
+        time.sleep(0.01)
         writes = [spawn(each.ask, f"INSERT INTO t VALUES ({key})") for key, each in enumerate(sessions, turn * KEYS)]
         saved = sum(not write.result().error for write in writes)
         expect(not saved, f"three of seven nodes acknowledged {saved} of {KEYS} writes")

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.epoch;
 
+import dev.dunlin.overlay.Founding;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
@@ -34,6 +35,7 @@ public final class Closer {
   private final Reservations reservations = new Reservations();
 
   private int piecesSinceClose;
+  private boolean isBehind;
 
   Closer(
       Ring ring, Residents residents, InputLog log, Pace pace, Headroom headroom, Expiry expiry) {
@@ -48,11 +50,25 @@ public final class Closer {
 
   public void append(ShardId shard, byte[] command) {
     if (Command.isOfPiece(command)) {
-      appendIn(shard, reservations.firstFor(shard, log.openEpoch(shard)), command);
+      long open = log.openEpoch(shard);
+      long first = Math.max(reservations.firstFor(shard, open), isStale(open) ? open + 1 : open);
+      appendIn(shard, first, command);
     } else {
       log.append(shard, Notices.toLog(ring.shard(shard), command));
       pace.wantAtOnce(log.openEpoch(shard));
     }
+  }
+
+  /**
+   * A piece is acknowledged once all shards have closed the epoch before its own, which shows that
+   * they were within reach. In an idle cluster that may be a second ago. So the epoch is closed
+   * first, unless the shard's replicas are a majority by themselves.
+   */
+  private boolean isStale(long openEpoch) {
+    return ring.roster().members().size() >= 2 * Founding.GROUP_SIZE
+        && !isBehind
+        && openEpoch == ledger.current()
+        && pace.hasIdled(openEpoch);
   }
 
   public void appendIn(Message.AppendIn append) {
@@ -105,17 +121,17 @@ public final class Closer {
     long current = ledger.current();
     pace.finished(finished);
     long unfinished = current - finished;
+    boolean isForExpiry = expiry.isForExpiry(current);
+    // Writes wait while an epoch for expiry is open, and a longer one would gather nothing.
+    isBehind = unfinished > UNFINISHED_MAX && !isForExpiry;
     if (unfinished > TRICKLING_MAX) {
       return Long.MAX_VALUE;
     }
-    boolean isForExpiry = expiry.isForExpiry(current);
     if (isForExpiry) {
       pace.wantAtOnce(current);
     } else if (expiry.isDue()) {
       pace.want(current);
     }
-    // Writes wait while an epoch for expiry is open, and a longer one would gather nothing.
-    boolean isBehind = unfinished > UNFINISHED_MAX && !isForExpiry;
     long dueAtMillis = pace.dueAtMillis(current, isBehind);
     if (isBehind) {
       long trickleAtMillis =

@@ -7,8 +7,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Decides when a node would like to close an epoch, or to call for a checkpoint. It affects only
- * speed.
+ * Decides when a node would like to close an epoch, or to call for a checkpoint. No answer
+ * depends on it.
  */
 public final class Pace {
   /** An epoch closes after this long even if nobody needs it, so that subscribers see progress. */
@@ -143,6 +143,11 @@ public final class Pace {
     }
     long stretched = (long) Math.ceil(STRETCH * Math.max(usualMillis, (double) epochMillis));
     return closedAtMillis + (isBehind ? Math.max(millis, stretched) : millis);
+  }
+
+  /** Whether nobody has wanted the open epoch for longer than a busy one lasts. */
+  boolean hasIdled(long epoch) {
+    return epoch > wanted && clock.nowMillis() - closedAtMillis > longestMillis;
   }
 
   long closedAtMillis() {

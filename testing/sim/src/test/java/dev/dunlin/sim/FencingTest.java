@@ -1,5 +1,13 @@
 package dev.dunlin.sim;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.dunlin.sim.world.Network;
+import dev.dunlin.sim.world.Machine;
+import dev.dunlin.sim.world.Cluster;
+import dev.dunlin.overlay.Roster;
+import dev.dunlin.engine.Settings;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.engine.api.Database;
@@ -41,5 +49,28 @@ class FencingTest {
       Database other = console.cluster.processes().getLast().database();
       assertThat(console.countRows(other, "SELECT * FROM t")).as("seed " + seed).isZero();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {150, 300, 500, 700})
+  void threeOfSevenThatHoldAShardAcknowledgeNothingOnceCutOff(int afterMillis) {
+    Console console = Console.quick(7, Settings.DEFAULT, 1L << 30);
+    Cluster cluster = console.cluster;
+    Roster roster = cluster.rosters().newest();
+    List<Machine> minority =
+        roster.shards().getFirst().group().stream().map(id -> cluster.machine(roster, id)).toList();
+    Database database = minority.getFirst().process().orElseThrow().database();
+    console.define(database, "CREATE TABLE t (k INT PRIMARY KEY)");
+    console.scheduler.runFor(10_000_000);
+    console.write(database, 1, "INSERT INTO t VALUES (0)");
+    console.scheduler.runFor(100_000);
+
+    cluster.network().block(new Network.Split(Set.copyOf(minority), console.scheduler.nowMicros()));
+    console.scheduler.runFor(afterMillis * 1_000L);
+    List<CompletableFuture<Database.Saved>> answers = new ArrayList<>();
+    for (int key = 1; key <= WRITES; key++) {
+      answers.add(console.startWrite(database, key + 1, "INSERT INTO t VALUES (" + key + ")"));
+    }
+    assertThat(console.outcomes(answers)).doesNotContain(Console.DONE);
   }
 }
