@@ -13,4 +13,4 @@ could bring them back, unless a new history begins, which is what `salvage` does
 
 **Cost.** None.
 
-**Left.** Copies of running folders that are one epoch apart look like a crash, and may have part of a write. A restored cluster cannot tell its start from any other, so it takes a subscriber's `AFTER` from the lost history.
+**Left.** Copies of running folders that are one epoch apart look like a crash: see [a part of a write](running-copies-split-a-write.md). A restored cluster cannot tell its start from any other, so it takes a subscriber's `AFTER` from the lost history.

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.epoch;
 
+import dev.dunlin.engine.rules.Decisions;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Bytes;
@@ -303,6 +304,22 @@ public final class Epochs {
               ring.shard(id), log.lookAhead(id, found.barriersAfter())::next, lastEpoch()));
     }
     pace.wantAtOnce(found.firstLive());
+    if (isActive) {
+      vetoOpenEpochs(found);
+    }
+  }
+
+  /**
+   * A log from a copied folder may lack a piece of a commit whose decision another log has. No
+   * commit is acknowledged while some shard has its epoch open, so all of those may lose.
+   */
+  private void vetoOpenEpochs(ResumePoint found) {
+    for (Resident resident : residents.owned()) {
+      ShardId id = resident.id();
+      if (found.vetoers().contains(ring.indexOf(ring.shard(id).first()))) {
+        closer.append(id, Decisions.veto(log.openEpoch(id)));
+      }
+    }
   }
 
   /** In a cluster that stands still, later records of a log may not be committed. */

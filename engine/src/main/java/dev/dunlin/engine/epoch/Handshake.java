@@ -62,14 +62,9 @@ final class Handshake {
           Math.max(
               Math.max(ledger.safeCut(), resident.loadTarget()),
               Math.max(surveyedCuts.getOrDefault(id, 0L), log.trimmedThrough(id)));
-      // A delta of epochs that the log has yet to close is from before a restore, and would take
-      // the
-      // place of new inputs. Reporting its cut has the shard found outdated. A new history drops
-      // it.
-      long lastCut = lastCuts.getOrDefault(id, 0L);
-      if (lastCut >= openEpoch(id) && !ring.roster().histories().isPending()) {
-        safeCut = Math.max(safeCut, lastCut);
-      }
+      // A delta of epochs that some log has yet to close is from before a restore, and would take
+      // the place of new inputs. A new history drops it.
+      long lastCut = ring.roster().histories().isPending() ? 0 : lastCuts.getOrDefault(id, 0L);
       trunk.send(
           id,
           Routes.HANDSHAKE,
@@ -79,7 +74,7 @@ final class Handshake {
               safeCut,
               resident.finished(),
               ledger.current(),
-              openEpoch(id)));
+              openEpoch(id), lastCut));
     }
   }
 }

@@ -1,5 +1,8 @@
 package dev.dunlin.engine.epoch;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.LongColumn;
@@ -24,6 +27,7 @@ import java.util.stream.IntStream;
  * @param commonEpoch the last epoch that every shard's log, as it is now, has closed
  * @param outdated the ring indexes of shards whose logs have lost epochs that they once closed. No
  *     two shards are ever more than one epoch apart, so this shows disks that were rolled back
+ * @param vetoers for each epoch that some log has open, the ring index of the first such shard
  */
 record ResumePoint(
     long safeCut,
@@ -33,8 +37,9 @@ record ResumePoint(
     long firstLive,
     long lastClosed,
     long commonEpoch,
-    List<Integer> outdated) {
-  private static final List<Type> TYPES = Collections.nCopies(5, Type.BIGINT);
+    List<Integer> outdated,
+    Set<Integer> vetoers) {
+  private static final List<Type> TYPES = Collections.nCopies(6, Type.BIGINT);
 
   /** A node may still lack the feeds of so many epochs that every running shard has finished. */
   private static final long FEED_LAG_EPOCHS = 2;
@@ -52,16 +57,22 @@ record ResumePoint(
     return Math.max(safeCut, finished - FEED_LAG_EPOCHS) + 1;
   }
 
-  /** One shard's report. {@code current} is the epoch whose barrier its node waits for. */
+  /**
+   * One shard's report.
+   *
+   * @param current the epoch whose barrier its node waits for
+   * @param lastCut the last epoch that its holders have a delta for. A delta waits for that epoch's
+   *     barrier, so every shard had closed it
+   */
   static List<Section> report(
-      int ringIndex, long safeCut, long finished, long current, long openEpoch) {
+      int ringIndex, long safeCut, long finished, long current, long openEpoch, long lastCut) {
     return List.of(
         new Section(
             0,
             new Section.EveryNode(),
             Section.NO_FOLD,
             new BatchBuilder(TYPES, 1)
-                .add(1, (long) ringIndex, safeCut, finished, current, openEpoch)
+                .add(1, (long) ringIndex, safeCut, finished, current, openEpoch, lastCut)
                 .build()));
   }
 
@@ -82,13 +93,18 @@ record ResumePoint(
         Math.max(
             Math.max(safeCut, firstLive - 2),
             Arrays.stream(longs(rows, 3)).max().orElseThrow() - 1);
+    long closedByAll = Math.max(safeCut, Arrays.stream(longs(rows, 5)).max().orElseThrow());
     List<Integer> outdated =
         IntStream.range(0, rows.size())
-            .filter(row -> open[row] < firstLive - 1 || open[row] <= safeCut)
+            .filter(row -> open[row] < firstLive - 1 || open[row] <= closedByAll)
             .mapToObj(row -> (int) ringIndexes[row])
             .sorted()
             .toList();
     long commonEpoch = Arrays.stream(open).min().orElseThrow() - 1;
+    Map<Long, Integer> vetoers = new HashMap<>();
+    for (int row = 0; row < rows.size(); row++) {
+      vetoers.merge(open[row], (int) ringIndexes[row], Math::min);
+    }
     return new ResumePoint(
         safeCut,
         new LongColumn(neededAfter),
@@ -97,7 +113,8 @@ record ResumePoint(
         firstLive,
         lastClosed,
         commonEpoch,
-        outdated);
+        outdated,
+        Set.copyOf(vetoers.values()));
   }
 
   private static long[] longs(Batch rows, int column) {

@@ -14,7 +14,10 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** Works out which commits a barrier lets win. Every node comes to the same. */
-final class Decisions {
+public final class Decisions {
+  /** No attempt is this old, since epochs count from 1. */
+  private static final long VETO_SINCE = 0;
+
   private final List<Bytes> others;
 
   /** No two of them share a key. */
@@ -27,6 +30,9 @@ final class Decisions {
             .filter(decide -> decide.epoch() == epoch)
             .sorted(Comparator.comparingLong(Command.Decide::since))
             .toList();
+    if (byAge.stream().anyMatch(decide -> decide.since() == VETO_SINCE)) {
+      return;
+    }
     Set<Long> beaten = new HashSet<>();
     for (Command.Decide next : byAge) {
       if (!beaten.contains(next.attempt())
@@ -35,6 +41,11 @@ final class Decisions {
         beaten.addAll(next.rivals());
       }
     }
+  }
+
+  /** A notice that lets no attempt win the epoch in which it is logged. */
+  public static byte[] veto(long epoch) {
+    return new Command.Decide(0, epoch, VETO_SINCE, List.of(), Optional.empty()).encode();
   }
 
   /** The winners among notices that are {@link #settled}. */

@@ -32,7 +32,11 @@ class ResumingTest {
           true);
   private static final byte[] CUT = new Command.Cut().encode();
 
-  private record Report(long safeCut, long finished, long current, long openEpoch) {}
+  private record Report(long safeCut, long finished, long current, long openEpoch, long lastCut) {
+    Report(long safeCut, long finished, long current, long openEpoch) {
+      this(safeCut, finished, current, openEpoch, safeCut);
+    }
+  }
 
   @Test
   void onlyTheNewOwnerNeedsTheEpochsSinceTheSafeCut() {
@@ -58,6 +62,12 @@ class ResumingTest {
   @Test
   void aLogThatIsTwoEpochsBehindWasRolledBack() {
     assertThat(of(new Report(40, 0, 1, 100), new Report(40, 0, 1, 98)).outdated())
+        .containsExactly(1);
+  }
+
+  @Test
+  void aLogThatHasNotClosedAnotherShardsCheckpointWasRolledBack() {
+    assertThat(of(new Report(40, 0, 1, 100, 99), new Report(40, 0, 1, 99)).outdated())
         .containsExactly(1);
   }
 
@@ -97,7 +107,7 @@ class ResumingTest {
                         reports[index].safeCut(),
                         reports[index].finished(),
                         reports[index].current(),
-                        reports[index].openEpoch())
+                        reports[index].openEpoch(), reports[index].lastCut())
                     .getFirst())
             .toList();
     return ResumePoint.of(
