@@ -11,3 +11,5 @@
 **Test.** `StartingTest.everyDamagedByteOfAnIdentityIsNoticedAndMendedFromItsCopy`.
 
 **Cost.** One more small file. Damage to both, or to an older release's folder before its first start, still takes an operator.
+
+**Slip.** The first form of this change dropped the check for tables that an earlier upgrade had mixed up. `UpgradesTest` showed it, and it was put back.
