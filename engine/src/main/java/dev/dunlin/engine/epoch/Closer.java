@@ -1,6 +1,5 @@
 package dev.dunlin.engine.epoch;
 
-import dev.dunlin.overlay.Founding;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
@@ -9,6 +8,7 @@ import dev.dunlin.engine.resident.Resident;
 import dev.dunlin.engine.resident.Residents;
 import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.log.InputLog;
+import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
 

@@ -1,6 +1,5 @@
 package dev.dunlin.engine.epoch;
 
-import dev.dunlin.engine.rules.Decisions;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Bytes;
@@ -12,6 +11,7 @@ import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.resident.Headroom;
 import dev.dunlin.engine.resident.Resident;
 import dev.dunlin.engine.resident.Residents;
+import dev.dunlin.engine.rules.Decisions;
 import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.shard.ShardWorker;

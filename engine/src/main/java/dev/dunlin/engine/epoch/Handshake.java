@@ -74,7 +74,8 @@ final class Handshake {
               safeCut,
               resident.finished(),
               ledger.current(),
-              openEpoch(id), lastCut));
+              openEpoch(id),
+              lastCut));
     }
   }
 }

@@ -7,8 +7,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Decides when a node would like to close an epoch, or to call for a checkpoint. No answer
- * depends on it.
+ * Decides when a node would like to close an epoch, or to call for a checkpoint. No answer depends
+ * on it.
  */
 public final class Pace {
   /** An epoch closes after this long even if nobody needs it, so that subscribers see progress. */

@@ -1,8 +1,5 @@
 package dev.dunlin.engine.epoch;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Set;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.LongColumn;
@@ -10,7 +7,10 @@ import dev.dunlin.core.Section;
 import dev.dunlin.core.Type;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**

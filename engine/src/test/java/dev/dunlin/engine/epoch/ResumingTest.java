@@ -107,7 +107,8 @@ class ResumingTest {
                         reports[index].safeCut(),
                         reports[index].finished(),
                         reports[index].current(),
-                        reports[index].openEpoch(), reports[index].lastCut())
+                        reports[index].openEpoch(),
+                        reports[index].lastCut())
                     .getFirst())
             .toList();
     return ResumePoint.of(

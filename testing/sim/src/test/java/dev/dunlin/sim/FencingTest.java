@@ -1,23 +1,23 @@
 package dev.dunlin.sim;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.dunlin.sim.world.Network;
-import dev.dunlin.sim.world.Machine;
-import dev.dunlin.sim.world.Cluster;
-import dev.dunlin.overlay.Roster;
-import dev.dunlin.engine.Settings;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.overlay.Roster;
+import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Layout;
+import dev.dunlin.sim.world.Machine;
+import dev.dunlin.sim.world.Network;
 import dev.dunlin.sim.world.NodeProcess;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node usually learns within a round trip that it is out, so seeds seldom lean on the fence. */
 class FencingTest {

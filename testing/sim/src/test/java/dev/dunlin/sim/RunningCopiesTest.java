@@ -57,7 +57,15 @@ class RunningCopiesTest {
             .collect(Collectors.joining(", ", "INSERT INTO t VALUES ", ""));
     Statement.Write write = (Statement.Write) Console.bind(any(), sql);
     console.await(
-        any().write(new Database.Write(Optional.empty(), write.table(), write.mutation(), false, Optional.empty(), /* inOneEpoch= */ true)));
+        any()
+            .write(
+                new Database.Write(
+                    Optional.empty(),
+                    write.table(),
+                    write.mutation(),
+                    false,
+                    Optional.empty(),
+                    /* inOneEpoch= */ true)));
   }
 
   private int agreedCount() {
