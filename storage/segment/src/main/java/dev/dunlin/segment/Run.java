@@ -45,6 +45,15 @@ final class Run {
   /** In place of all those, if it is one block. */
   private long @Nullable [] filterOfOnlyBlock;
 
+  /**
+   * What the last read of a range has shown: no row lies from the one position up to the other, and
+   * the next is in this block. A scan of wide rows takes many steps to pass one block.
+   */
+  private long gapFrom = Long.MAX_VALUE;
+
+  private long gapTo;
+  private int blockAfterGap;
+
   /** A run in memory. */
   Run(EncodedRun run, PageCache cache) {
     this.cache = cache;
@@ -163,7 +172,10 @@ final class Run {
 
   /** Gives the blocks that have the positions from one up to another, each with those rows. */
   void readRange(long from, long to, Rows out) {
-    int first = firstBlock(from);
+    if (isKnownToLack(from, to)) {
+      return;
+    }
+    int first = gapFrom <= from && from <= gapTo ? blockAfterGap : firstBlock(from);
     int end = endBlock(to);
     int[] next = {first};
     read(
@@ -176,8 +188,19 @@ final class Run {
               number == end - 1 && to < Positions.END
                   ? block.firstAtOrAfter(to, fromRow)
                   : block.rowCount;
+          if (number == end - 1) {
+            boolean hasMore = toRow < block.rowCount;
+            gapTo = hasMore ? Math.max(to, Positions.first(block.keyHash(toRow))) : positionOf(end);
+            gapFrom = to;
+            blockAfterGap = hasMore ? number : end;
+          }
           out.accept(block, fromRow, toRow);
         });
+  }
+
+  /** Whether it surely has no row at the positions from one up to another. */
+  boolean isKnownToLack(long from, long to) {
+    return gapFrom <= from && to <= gapTo;
   }
 
   boolean isCold() {

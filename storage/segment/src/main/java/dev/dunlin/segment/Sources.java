@@ -73,7 +73,7 @@ record Sources(
   Gathering gather(long from, long to) {
     for (int place = 1; place < runs.size(); place++) {
       Run run = runs.get(place);
-      if (run.isCold()) {
+      if (run.isCold() && !run.isKnownToLack(from, to)) {
         run.prefetch(run.firstBlock(from), run.endBlock(to));
       }
     }
