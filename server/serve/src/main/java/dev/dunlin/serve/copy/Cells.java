@@ -21,9 +21,13 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Turns fields of text into cells, and counts the memory of the objects that this makes. */
 final class Cells {
-  static final int CHUNK_ROWS = 4096;
+  private static final int CHUNK_ROWS = 4096;
   static final int CHUNK_BYTES = 1 << 20;
   private static final int SHARED_VALUES_MAX = 1024;
+
+  /** Shared values stay after their rows have been passed on, and are not counted then. */
+  private static final int SHARED_BYTES_MAX = 128;
+
   private static final int OBJECT_BYTES = 48;
   private static final int QUOTED_LENGTH_MAX = 100;
 
@@ -65,6 +69,11 @@ final class Cells {
     return new Cells(columns, eventTime, encoding, zone, sharedValues);
   }
 
+  /** A short line still makes a cell for each of its table's columns. */
+  static int chunkRows(int width) {
+    return Math.clamp(CHUNK_BYTES / Long.BYTES / (width + 1), 1, CHUNK_ROWS);
+  }
+
   static String shorten(Object value) {
     String text = value.toString();
     return text.length() > QUOTED_LENGTH_MAX ? text.substring(0, QUOTED_LENGTH_MAX) + "..." : text;
@@ -96,13 +105,16 @@ final class Cells {
 
   /** Whether a chunk may grow further before it is paid for. */
   boolean hasRoom(BatchBuilder chunk) {
-    return chunk.size() < CHUNK_ROWS && objectBytes < CHUNK_BYTES;
+    return chunk.size() < chunkRows(columns.size()) && objectBytes < CHUNK_BYTES;
   }
 
-  void pay(Batch chunk, ClientMemory.Share memory) {
+  /** Gives what it has paid. */
+  long pay(Batch chunk, ClientMemory.Share memory) {
     // The columns are held twice while the chunks are joined.
-    memory.take(2 * chunk.estimatedBytes() + objectBytes);
+    long bytes = 2 * chunk.estimatedBytes() + objectBytes;
+    memory.grow(bytes);
     objectBytes = 0;
+    return bytes;
   }
 
   String place(int column) {
@@ -127,11 +139,11 @@ final class Cells {
 
   private Object sharedValue(int column, String text, int bytes) {
     Map<String, Object> shared = sharedValues.get(column);
-    Object value = shared.get(text);
+    Object value = bytes <= SHARED_BYTES_MAX ? shared.get(text) : null;
     if (value == null) {
       value = TextFormat.parse(columns.get(column).type(), text);
       objectBytes += OBJECT_BYTES + bytes;
-      if (shared.size() < SHARED_VALUES_MAX) {
+      if (bytes <= SHARED_BYTES_MAX && shared.size() < SHARED_VALUES_MAX) {
         shared.put(text, value);
       }
     }

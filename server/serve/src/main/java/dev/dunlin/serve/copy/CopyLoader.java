@@ -23,17 +23,23 @@ import java.util.concurrent.CompletionException;
  */
 public final class CopyLoader {
   private static final int CONVERTING_MAX = 3;
-  private static final int OVERFLOW_STEP_CHUNKS = 8;
+  private static final int OVERFLOW_STEP_BYTES = 8 << 20;
+
+  /** {@code rawBytes} have been paid for its fields. */
+  private record Converting(CompletableFuture<CopyChunk.Converted> result, long rawBytes) {}
+
+  private record Paid(Batch rows, long bytes) {}
 
   private final List<Field> columns;
   private final CopyOptions options;
   private final Relation.Table table;
   private final Cells cells;
   private final Projection toTableRow;
-  private final Deque<CompletableFuture<CopyChunk.Converted>> converting = new ArrayDeque<>();
-  private final List<Batch> chunks = new ArrayList<>();
+  private final Deque<Converting> converting = new ArrayDeque<>();
+  private final Deque<Paid> chunks = new ArrayDeque<>();
   private final Overflow overflow;
   private RawRow row = new RawRow();
+  private boolean isOverflowing;
 
   /** Takes the rows of a COPY that is too large to hold. */
   public interface Overflow {
@@ -69,25 +75,24 @@ public final class CopyLoader {
   public Batch load(CopyInput input, ClientMemory.Share memory) throws IOException {
     RowReader reader =
         isBinary() ? new TupleReader(input) : new LineReader(input, options, columns.size());
-    boolean isOverflowing = false;
     try {
+      row.chargeTo(memory, RawRow.WITH_TEXT);
       if (options.header() != CopyOptions.Header.NONE && reader.next(row)) {
         new CopyHeader(table, columns, options).check(row);
       }
       while (fillChunk(reader, memory)) {
+        RawRow full = row;
         converting.add(
-            CompletableFuture.supplyAsync(
-                chunkOf(takeRows())::convert, Thread::startVirtualThread));
-        collect(CONVERTING_MAX, memory);
-        if (overflow.wants(memory.heldBytes())) {
-          isOverflowing = true;
-          passOn();
-          memory.close();
-          isOverflowing = false;
-        }
+            new Converting(
+                CompletableFuture.supplyAsync(chunkOf(full)::convert, Thread::startVirtualThread),
+                full.paidBytes()));
+        row = full.another();
+        // Several wide rows at once would take more than one COPY may.
+        collect(full.keptBytes() > 2 * Cells.CHUNK_BYTES ? 0 : CONVERTING_MAX, memory);
+        row.chargeTo(memory, RawRow.WITH_TEXT);
       }
       finish(memory);
-      return Batch.concat(chunks);
+      return Batch.concat(chunks.stream().map(Paid::rows).toList());
     } catch (SqlException error) {
       // A row that its table rejects is not from the line that was read last.
       throw error.context().isEmpty() && !isOverflowing
@@ -96,19 +101,28 @@ public final class CopyLoader {
     }
   }
 
-  /** In steps, so that the rows are not all held twice. */
-  private void passOn() {
+  /** In steps, each of which gives its memory back for the one who takes it. */
+  private void passOn(ClientMemory.Share memory) {
+    isOverflowing = true;
     while (!chunks.isEmpty()) {
-      List<Batch> step = chunks.subList(0, Math.min(chunks.size(), OVERFLOW_STEP_CHUNKS));
+      List<Batch> step = new ArrayList<>();
+      long bytes = 0;
+      while (!chunks.isEmpty() && bytes < OVERFLOW_STEP_BYTES) {
+        Paid next = chunks.removeFirst();
+        step.add(next.rows());
+        bytes += next.bytes();
+      }
+      memory.shrink(bytes);
       overflow.take(Batch.concat(step));
-      step.clear();
     }
+    isOverflowing = false;
   }
 
   /** Says whether more may follow. */
   private boolean fillChunk(RowReader reader, ClientMemory.Share memory) throws IOException {
     try {
-      while (row.keptCount() < Cells.CHUNK_ROWS && row.keptBytes() < Cells.CHUNK_BYTES) {
+      int rowsMax = Cells.chunkRows(table.fields().size());
+      while (row.keptCount() < rowsMax && row.keptBytes() < Cells.CHUNK_BYTES) {
         if (!reader.next(row)) {
           return false;
         }
@@ -126,29 +140,28 @@ public final class CopyLoader {
     return new CopyChunk(table, columns, options, cells.another(), rows);
   }
 
-  private RawRow takeRows() {
-    RawRow full = row;
-    row = full.another();
-    return full;
-  }
-
   private void finish(ClientMemory.Share memory) {
     collect(0, memory);
-    add(chunkOf(row).convert(), memory);
+    add(chunkOf(row).convert(), row.paidBytes(), memory);
   }
 
   private void collect(int leftMax, ClientMemory.Share memory) {
     while (converting.size() > leftMax) {
+      Converting next = converting.removeFirst();
       try {
-        add(converting.removeFirst().join(), memory);
+        add(next.result().join(), next.rawBytes(), memory);
       } catch (CompletionException failure) {
         throw failure.getCause() instanceof SqlException error ? error : failure;
+      }
+      if (overflow.wants(memory.heldBytes())) {
+        passOn(memory);
       }
     }
   }
 
-  private void add(CopyChunk.Converted chunk, ClientMemory.Share memory) {
-    chunks.add(toTableRow.apply(chunk.rows()));
-    chunk.cells().pay(chunks.getLast(), memory);
+  private void add(CopyChunk.Converted chunk, long rawBytes, ClientMemory.Share memory) {
+    memory.shrink(rawBytes);
+    Batch rows = toTableRow.apply(chunk.rows());
+    chunks.add(new Paid(rows, chunk.cells().pay(rows, memory)));
   }
 }

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.copy;
 
+import dev.dunlin.serve.room.ClientMemory;
 import static dev.dunlin.serve.copy.CopyInput.badFormat;
 
 import dev.dunlin.core.Lists;
@@ -22,6 +23,11 @@ final class CsvRows extends NamedRows {
     options = CopyOptions.of(Lists.concat(List.of(csv), given), List.of(), true);
     // A blank line is never a row here, even of a single column.
     reader = new LineReader(input, options, Integer.MAX_VALUE);
+  }
+
+  @Override
+  void chargeTo(ClientMemory.Share memory) {
+    row.chargeTo(memory, RawRow.WITH_TEXT);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.copy;
 
+import dev.dunlin.serve.room.ClientMemory;
 import static dev.dunlin.serve.copy.CopyInput.badFormat;
 
 import dev.dunlin.core.Field;
@@ -24,6 +25,12 @@ final class JsonRows extends NamedRows {
 
   JsonRows(CopyInput input) {
     this.input = input;
+  }
+
+  /** A line is copied to be parsed, and again into the row. */
+  @Override
+  void chargeTo(ClientMemory.Share memory) {
+    text.chargeTo(memory, RawRow.WITH_TEXT + 2);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.copy;
 
+import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Relation;
@@ -33,6 +34,9 @@ public abstract sealed class NamedRows permits CsvRows, JsonRows {
   public static NamedRows jsonLines(CopyInput input) {
     return new JsonRows(input);
   }
+
+  /** Only {@link #next} may take memory, since an error of {@link #split} is that of one row. */
+  abstract void chargeTo(ClientMemory.Share memory);
 
   void begin(Relation.Table table) throws IOException {
     table.fields().forEach(field -> columns.put(field.name(), columns.size()));

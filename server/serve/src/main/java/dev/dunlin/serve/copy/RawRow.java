@@ -1,5 +1,7 @@
 package dev.dunlin.serve.copy;
 
+import org.jspecify.annotations.Nullable;
+import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
@@ -14,8 +16,14 @@ import java.util.stream.IntStream;
  * can go back to them.
  */
 final class RawRow {
+  /** The copies of a field while it becomes a cell: its bytes, and its text. */
+  static final int WITH_TEXT = 2;
+
   private static final int BYTES_MAX = 16 << 20;
   private static final int FIELDS_MAX = 1 << 16;
+
+  /** Its place here, and in the column that is made of it. */
+  private static final long FIELD_BYTES = 16;
 
   private byte[] bytes;
   private int size;
@@ -33,6 +41,10 @@ final class RawRow {
   private long[] lines;
   private int keptCount;
 
+  private ClientMemory.@Nullable Share memory;
+  private int copies;
+  private long paidBytes;
+
   RawRow() {
     this(256, 16, 1);
   }
@@ -45,9 +57,28 @@ final class RawRow {
     lines = new long[rowCount];
   }
 
-  /** An empty one, with room for as much as this holds. */
+  /** An empty one, with room for as much as this holds, short of a wide row. */
   RawRow another() {
-    return new RawRow(size + size / 8 + 1, end + 2, keptCount + 1);
+    int usual = Math.min(size, Cells.CHUNK_BYTES);
+    return new RawRow(usual + usual / 8 + 1, end + 2, keptCount + 1);
+  }
+
+  /** From now on it pays for so many copies of its bytes, before it makes room for them. */
+  void chargeTo(ClientMemory.Share share, int copyCount) {
+    memory = share;
+    copies = copyCount;
+    pay((long) copies * bytes.length + FIELD_BYTES * starts.length);
+  }
+
+  long paidBytes() {
+    return paidBytes;
+  }
+
+  private void pay(long more) {
+    if (memory != null) {
+      memory.grow(more);
+      paidBytes += more;
+    }
   }
 
   /** Starts a row, in place of any that was not kept. */
@@ -101,7 +132,9 @@ final class RawRow {
           .withDetail("If no row is that long, look for a quote that is never closed.");
     }
     if (length > bytes.length - size) {
-      bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, size + length));
+      int room = Math.clamp(2L * bytes.length, size + length, starts[first] + BYTES_MAX);
+      pay((long) copies * (room - bytes.length));
+      bytes = Arrays.copyOf(bytes, room);
     }
   }
 
@@ -121,6 +154,7 @@ final class RawRow {
     }
     nulls[end++] = isNull;
     if (end == starts.length) {
+      pay(FIELD_BYTES * end);
       starts = Arrays.copyOf(starts, 2 * end);
       nulls = Arrays.copyOf(nulls, 2 * end);
     }

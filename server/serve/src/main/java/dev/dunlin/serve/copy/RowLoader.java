@@ -80,6 +80,7 @@ public final class RowLoader {
     List<Type> types = Lists.concat(table.types(), List.of(Type.BIGINT, Type.TEXT));
     List<Batch> chunks = new ArrayList<>(List.of(Batch.empty(types)));
     try {
+      source.chargeTo(memory);
       source.begin(table);
       boolean more = source.next();
       while (more) {
@@ -88,7 +89,7 @@ public final class RowLoader {
           add(source, cells, chunk, memory);
         }
         Batch rows = chunk.build();
-        cells.pay(rows, memory);
+        var _ = cells.pay(rows, memory);
         int[] isRefused =
             Arrays.stream(rows.weights()).mapToInt(weight -> weight == 0 ? 1 : 0).toArray();
         chunks.add(allowed(new Buckets(isRefused, 2).take(rows, 0), memory));

@@ -1,5 +1,7 @@
 package dev.dunlin.serve.copy;
 
+import dev.dunlin.core.RowBytes;
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -112,6 +114,51 @@ class CopyFormatsTest {
       assertThatThrownBy(() -> second.take(60)).hasMessageContaining("others hold the memory");
     }
     memory.open("this COPY").take(100);
+  }
+
+  @Test
+  void aRowIsPaidForAsItIsRead() {
+    AtomicInteger pieces = new AtomicInteger();
+    CopyInput endless =
+        new CopyInput(() -> {
+          pieces.incrementAndGet();
+          return "x".repeat(1 << 16).getBytes(StandardCharsets.UTF_8);
+        });
+    CopyLoader loader = new CopyLoader(new Statement.CopyIn(TABLE, List.of(0, 1), List.of()), ZoneOffset.UTC, _ -> {});
+    assertThatThrownBy(() -> loader.load(endless, new ClientMemory(1 << 20).open("this COPY")))
+        .hasMessageContaining("needs more than");
+    assertThat(pieces).hasValueLessThan(16);
+  }
+
+  @Test
+  void wideRowsThatArePassedOnTakeNoMoreMemory() throws IOException {
+    ClientMemory memory = new ClientMemory(64 << 20);
+    AtomicInteger sent = new AtomicInteger();
+    AtomicInteger taken = new AtomicInteger();
+    CopyLoader.Overflow transaction =
+        new CopyLoader.Overflow() {
+          @Override
+          public boolean wants(long heldBytes) {
+            return heldBytes > memory.copyBytesMax();
+          }
+
+          @Override
+          public void take(Batch rows) {
+            try (ClientMemory.Share share = memory.open("this transaction")) {
+              share.take(3 * RowBytes.of(rows));
+              taken.addAndGet(rows.size());
+            }
+          }
+        };
+    CopyInput rows =
+        new CopyInput(() ->
+            sent.incrementAndGet() > 50
+                ? null
+                : ("a\t" + sent + "x".repeat(2_000_000) + "\n").getBytes(StandardCharsets.UTF_8));
+    Batch rest =
+        new CopyLoader(new Statement.CopyIn(TABLE, List.of(0, 1), List.of()), ZoneOffset.UTC, transaction)
+            .load(rows, memory.open("this COPY"));
+    assertThat(taken.get() + rest.size()).isEqualTo(50);
   }
 
   @Test
