@@ -1,5 +1,6 @@
 package dev.dunlin.sql.inspect;
 
+import dev.dunlin.core.meter.Meter;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.SqlException;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Inspection {
   private static final int STEPS_MAX = 30_000_000;
+  private static final int STEPS_PER_CHECK = 1024;
 
   /** What a row costs for being kept, apart from its cells, and so what bounds the memory. */
   private static final int STEPS_TO_KEEP = 30;
@@ -147,6 +149,10 @@ public final class Inspection {
   }
 
   void spend(long count) {
+    // It runs on its session's thread, which must take turns and hear of a cancel.
+    if (steps / STEPS_PER_CHECK != (steps + count) / STEPS_PER_CHECK) {
+      Meter.current().checkWithinValue();
+    }
     steps += count;
     Limits.checkSize(steps, STEPS_MAX, "the catalog query", "steps");
   }
