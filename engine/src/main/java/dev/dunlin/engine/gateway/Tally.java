@@ -1,5 +1,6 @@
 package dev.dunlin.engine.gateway;
 
+import com.carrotsearch.hppc.LongIntHashMap;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Lists;
@@ -21,6 +22,7 @@ final class Tally {
   private final SplitWrite split;
   private final long[] positions;
   private final List<Batch> returned = new ArrayList<>();
+  private final List<LongColumn> returnedHashes = new ArrayList<>();
   private boolean hasSavedRows;
   private long rowCount;
   private long version;
@@ -58,7 +60,30 @@ final class Tally {
     int[] own =
         IntStream.range(0, hashes.length).filter(row -> strand.shard.holds(hashes[row])).toArray();
     rowCount += own.length;
-    applied.returned().ifPresent(all -> returned.add(widened(all.gather(own, 0, own.length))));
+    if (applied.returned().isPresent()) {
+      returned.add(widened(applied.returned().get().gather(own, 0, own.length)));
+      returnedHashes.add(
+          new LongColumn(Arrays.stream(own).mapToLong(row -> hashes[row]).toArray()));
+    }
+  }
+
+  /** Clients match the rows of an INSERT with their own by place, as PostgreSQL lets them. */
+  private Batch inOrderSent(Batch rows) {
+    long[] sent = split.hashes().values();
+    LongIntHashMap places = new LongIntHashMap(sent.length);
+    for (int row = sent.length - 1; row >= 0; row--) {
+      places.put(sent[row], row);
+    }
+    long[] hashes =
+        returnedHashes.stream().flatMapToLong(part -> Arrays.stream(part.values())).toArray();
+    int[] order =
+        IntStream.range(0, hashes.length)
+            .mapToLong(
+                row -> (long) places.getOrDefault(hashes[row], sent.length) << Integer.SIZE | row)
+            .sorted()
+            .mapToInt(both -> (int) both)
+            .toArray();
+    return rows.gather(order, 0, order.length);
   }
 
   /** A repeat gets the rows of the first try, and the table may have gained columns since. */
@@ -81,6 +106,6 @@ final class Tally {
         new LongColumn(Arrays.stream(positions).map(numbering::versionOf).toArray()),
         returned.isEmpty()
             ? RowIds.hide(Batch.empty(table.types()), table)
-            : Batch.concat(returned));
+            : inOrderSent(Batch.concat(returned)));
   }
 }

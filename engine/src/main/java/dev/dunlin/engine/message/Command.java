@@ -335,7 +335,8 @@ public sealed interface Command {
   /**
    * Has versions skip ahead, from the next epoch on.
    *
-   * @param lastSharedEpoch if the logs are known to have lost what came after it, they skip there
+   * @param lastSharedEpoch the last one that a forced removal has surely left whole, if there was
+   *     one
    */
   record Renumber(long roster, long lastSharedEpoch, long firstVersion) implements Notice {}
 

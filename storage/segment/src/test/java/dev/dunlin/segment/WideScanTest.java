@@ -29,7 +29,8 @@ class WideScanTest {
         rows.add(1, key, key + "x".repeat(500_000));
       }
       Segment saved =
-          Segment.inMemory(List.of(EncodedRun.of(STORE, LAYOUT, rows.build(), SegmentSettings.DEFAULT)));
+          Segment.inMemory(
+              List.of(EncodedRun.of(STORE, LAYOUT, rows.build(), SegmentSettings.DEFAULT)));
       ByteSource counted =
           (offset, length) -> {
             bytesRead += length;
@@ -46,8 +47,12 @@ class WideScanTest {
       List<Long> keys = new ArrayList<>();
       tree.open(STORE, LAYOUT)
           .latest()
-          .scan(Arc.WHOLE, rows -> Arrays.stream(((LongColumn) rows.column(0)).values()).forEach(keys::add));
-      assertThat(keys).containsExactlyInAnyOrderElementsOf(LongStream.range(0, RUNS * ROWS_IN_RUN).boxed().toList());
+          .scan(
+              Arc.WHOLE,
+              rows -> Arrays.stream(((LongColumn) rows.column(0)).values()).forEach(keys::add));
+      assertThat(keys)
+          .containsExactlyInAnyOrderElementsOf(
+              LongStream.range(0, RUNS * ROWS_IN_RUN).boxed().toList());
       assertThat(bytesRead).isLessThan(2 * MemorySegments.bytes(segments));
     }
   }

@@ -12,6 +12,8 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -212,6 +214,99 @@ class RequestsTest {
       }
     }
     assertThat(balances()).containsExactly("100", "100");
+  }
+
+  @Test
+  void aNamedWriteIsRepeatedWheneverItsSyncComes() throws Exception {
+    try (WireClient client = WireClient.started(CLUSTER.port(0))) {
+      for (int round = 0; round < 4; round++) {
+        client.send(message('Q', "SET write_id = 'packets:%d'".formatted(round / 2)));
+        var _ = client.answers();
+        // Prompt and then late, and under the next name late and then prompt.
+        if (round == 1 || round == 2) {
+          assertThat(flushed(client, CREDIT)).isEqualTo("C:UPDATE 1");
+          client.send(message('S'));
+          assertThat(client.answers()).isEqualTo("Z:I");
+        } else {
+          client.send(
+              message('P', "", CREDIT, (short) 0),
+              message('B', "", "", (short) 0, (short) 0, (short) 0),
+              message('E', "", 0),
+              message('S'));
+          assertThat(client.answers()).isEqualTo("1 2 C:UPDATE 1 Z:I");
+        }
+      }
+    }
+    assertThat(balances()).containsExactly("100", "10");
+    assertThat(stateOf(db, "SET write_id = 'packets:0'; " + CREDIT + "; " + CREDIT))
+        .isEqualTo("22023");
+    assertThat(stateOf(db, "SET write_id = 'packets:1'; DELETE FROM a")).isEqualTo("22023");
+  }
+
+  @Test
+  void aRepeatWhoseQueryNowFailsGetsItsFirstAnswer() throws SQLException {
+    run(
+        db,
+        "CREATE TABLE stock (id INT PRIMARY KEY, n INT); CREATE TABLE sums (id INT PRIMARY KEY, n INT NOT NULL)");
+    run(db, "INSERT INTO stock VALUES (1, 1)");
+    List<String> writes =
+        List.of(
+            "INSERT INTO sums SELECT 1, sum(n) FROM stock WHERE n > 0 RETURNING n",
+            "UPDATE stock SET n = n - 1 WHERE 10 / n > 1 RETURNING n");
+    for (Connection each : List.of(db, other)) {
+      for (int write = 0; write < writes.size(); write++) {
+        run(each, "SET write_id = 'rereads:%d'".formatted(write));
+        assertThat(rows(each, writes.get(write))).containsExactly(write == 0 ? "1" : "0");
+      }
+    }
+    assertThat(stateOf(db, "SET write_id = 'rereads:2'; " + writes.getFirst())).isEqualTo("23502");
+    assertThat(stateOf(db, "SET write_id = 'rereads:3'; " + writes.getLast())).isEqualTo("22012");
+  }
+
+  @Test
+  void aLoneWriteWhoseReturningFailsSavesNothing() throws SQLException {
+    run(db, "CREATE TABLE jobs (id INT PRIMARY KEY, body TEXT); CREATE TABLE notes (body TEXT)");
+    run(db, "CREATE TABLE drafts (id INT PRIMARY KEY, rev INT, body TEXT) WITH (revision = 'rev')");
+    run(
+        db,
+        "INSERT INTO jobs VALUES (1, '1'), (2, 'x'); INSERT INTO notes VALUES ('1'), ('x'); INSERT INTO drafts VALUES (1, 1, 'x')");
+    for (String write :
+        List.of(
+            "DELETE FROM jobs",
+            "DELETE FROM notes",
+            "DELETE FROM drafts WHERE id = 1 AND rev <= 5",
+            "UPDATE notes SET body = body || '0'",
+            "UPDATE jobs SET body = 'y' WHERE id = 1",
+            "INSERT INTO jobs VALUES (3, '3'), (4, 'z')",
+            "INSERT INTO jobs VALUES (1, '5') ON CONFLICT (id) DO UPDATE SET body = 'w'")) {
+      assertThat(stateOf(db, write + " RETURNING body::int")).as(write).isEqualTo("22P02");
+    }
+    assertThat(
+            rows(
+                db,
+                "SELECT body FROM jobs UNION ALL SELECT body FROM notes UNION ALL SELECT body FROM drafts"))
+        .containsExactlyInAnyOrder("1", "x", "1", "x", "x");
+    assertThat(rows(db, "DELETE FROM jobs WHERE id IN (1, 2) AND body < 'a' RETURNING body::int"))
+        .containsExactly("1");
+    assertThat(rows(db, "UPDATE jobs SET body = '7' RETURNING body::int + id"))
+        .containsExactly("9");
+  }
+
+  @Test
+  void anInsertReturnsItsRowsInOrderWithKeysThatItsNameDoesNotTell() throws SQLException {
+    List<String> numbers = IntStream.range(0, 50).mapToObj(Integer::toString).toList();
+    run(db, "CREATE TABLE unkeyed (n INT)");
+    String values = " (n) VALUES (" + String.join("), (", numbers) + ") RETURNING n";
+    assertThat(rows(db, "INSERT INTO unkeyed" + values)).isEqualTo(numbers);
+    run(db, "CREATE TABLE keyed (id UUID PRIMARY KEY DEFAULT gen_random_uuid(), n INT)");
+    for (Connection each : List.of(db, other)) {
+      run(each, "SET write_id = 'keys:1'");
+      assertThat(rows(each, "INSERT INTO keyed" + values)).isEqualTo(numbers);
+    }
+    // A hash of the name has version 3.
+    assertThat(rows(db, "SELECT id FROM keyed"))
+        .hasSize(50)
+        .allMatch(id -> UUID.fromString(id).version() == 4);
   }
 
   @Test

@@ -54,6 +54,20 @@ class StatementLimitsTest {
   }
 
   @Test
+  void aLongCatalogQueryStopsAtItsTimeOut() throws SQLException {
+    try (Connection db = CLUSTER.connect(0)) {
+      run(db, "SET statement_timeout = '20ms'");
+      // With no time-out it would run to its limit of steps, and give 54000.
+      assertThat(
+              stateOf(
+                  db,
+                  "SELECT array_agg(a.oid) FROM pg_type a, pg_type b, pg_type c, pg_type d, pg_type e, pg_type f, pg_type g"
+                      + " WHERE g.oid + f.oid + e.oid + d.oid + c.oid + b.oid + a.oid < 0"))
+          .isEqualTo("57014");
+    }
+  }
+
+  @Test
   void aSettingIsShort() throws SQLException {
     try (Connection db = CLUSTER.connect(0)) {
       run(db, "SET application_name = '%s'".formatted("x".repeat(1000)));
@@ -75,7 +89,8 @@ class StatementLimitsTest {
           .isEqualTo("57014");
       run(db, "ROLLBACK");
       assertThat(stateOf(db, "DELETE FROM slow WHERE id = 1 RETURNING " + slow))
-          .isIn("40003", "57014");
+          .isIn("54000", "57014");
+      assertThat(rows(db, "SELECT id FROM slow")).containsExactly("1");
     }
   }
 }

@@ -1,10 +1,10 @@
 package dev.dunlin.serve.copy;
 
-import dev.dunlin.serve.room.ClientMemory;
 import static dev.dunlin.serve.copy.CopyInput.badFormat;
 
 import dev.dunlin.core.Lists;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.dunlin.serve.copy;
 
-import dev.dunlin.serve.room.ClientMemory;
 import static dev.dunlin.serve.copy.CopyInput.badFormat;
 
 import dev.dunlin.core.Field;
@@ -8,6 +7,7 @@ import dev.dunlin.core.Lists;
 import dev.dunlin.core.Type;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.serve.json.JsonRow;
+import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.wire.Utf8;
 import java.io.IOException;
 import java.util.Arrays;

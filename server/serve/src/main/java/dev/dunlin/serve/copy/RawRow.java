@@ -1,15 +1,15 @@
 package dev.dunlin.serve.copy;
 
-import org.jspecify.annotations.Nullable;
-import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.value.PlainText;
+import dev.dunlin.serve.room.ClientMemory;
 import java.nio.ByteBuffer;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The fields of one row, with quotes and escapes undone. It keeps the rows that it held before, and

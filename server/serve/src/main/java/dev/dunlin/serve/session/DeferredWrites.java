@@ -16,6 +16,7 @@ import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.TextGrowth;
+import dev.dunlin.plan.Violations;
 import dev.dunlin.serve.transaction.Commit;
 import dev.dunlin.serve.transaction.PendingTables;
 import dev.dunlin.serve.transaction.SavedRows;
@@ -64,6 +65,9 @@ final class DeferredWrites {
   /** Whether the statements that were sent along with the running one have had a write_id. */
   private boolean requestHasName;
 
+  /** The request's name, if that has turned out to stand for its first write alone. */
+  private Optional<WriteId> nameOfLoneWrite = Optional.empty();
+
   /** Whether a definition has made some of the statements that were sent together commit. */
   private boolean hasCommittedEarly;
 
@@ -106,6 +110,7 @@ final class DeferredWrites {
 
   void endRequest() {
     requestHasName = false;
+    nameOfLoneWrite = Optional.empty();
   }
 
   boolean hasCommittedEarly() {
@@ -118,6 +123,7 @@ final class DeferredWrites {
       commit();
     }
     session.versions().setWriteId(text);
+    nameOfLoneWrite = Optional.empty();
     requestHasName = session.versions().nextWriteId().isPresent();
   }
 
@@ -141,6 +147,9 @@ final class DeferredWrites {
             || statement instanceof Statement.Define(Definition.Drop _)
             || statement instanceof Statement.Define(Definition.Alter _);
     boolean hasName = session.versions().nextWriteId().isPresent();
+    if (writes && nameOfLoneWrite.isPresent()) {
+      throw NamedWrite.usedForAnother(nameOfLoneWrite.get());
+    }
     if (writes && hasUsedName()) {
       throw SqlException.notSupported("a write after the statement that has used up the write_id")
           .withDetail(
@@ -163,8 +172,18 @@ final class DeferredWrites {
         commit();
       }
       // The shards remember that they refused a lone write, and so would refuse each repeat too.
-      decide(session.isLast(statement) && !(hasName && mayConflict(statement)));
+      decide(
+          session.isLast(statement)
+              && !(hasName && mayConflict(statement))
+              && !mayFailTooLate(statement));
     }
+  }
+
+  /** A delete of revisions has no condition, in which its RETURNING could be tried. */
+  private static boolean mayFailTooLate(Statement statement) {
+    return statement instanceof Statement.Write write
+        && write.mutation() instanceof Mutation.Put
+        && !ReturningGuard.computed(write).isEmpty();
   }
 
   private static boolean mayConflict(Statement statement) {
@@ -207,10 +226,38 @@ final class DeferredWrites {
       throw DeferredDefinitions.underName();
     }
     if (naming == null && name.isPresent()) {
-      naming = new Naming(name, Optional.of(new NamedTransaction(session, name.get())));
+      NamedTransaction transaction = new NamedTransaction(session, name.get());
+      // How a request's bytes arrive decides whether it is a transaction, so its tries may differ.
+      if (!session.transaction().inBlock() && transaction.repeatsLoneWrite(table)) {
+        transaction.close();
+        isDeferring = false;
+        nameOfLoneWrite = name;
+        return write.run();
+      }
+      naming = new Naming(name, Optional.of(transaction));
     }
     Optional<NamedTransaction> named = naming().named;
     return named.isPresent() ? named.get().answer(table, returning, write) : write.run();
+  }
+
+  /** The answer of a lone write whose name has been committed, if that was with the same write. */
+  Database.Saved repeatCommitted(WriteId name, Statement.Write write) throws IOException {
+    session.versions().restoreWriteId(Optional.of(name));
+    isDeferring = true;
+    try {
+      Database.Saved first =
+          answer(
+              write.table(),
+              write.returning().isPresent(),
+              () -> {
+                throw Violations.unknownOutcome("its name has just been forgotten");
+              });
+      commit();
+      return first;
+    } finally {
+      discard();
+      isDeferring = false;
+    }
   }
 
   private Naming naming() {

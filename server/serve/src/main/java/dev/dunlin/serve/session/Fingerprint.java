@@ -24,6 +24,10 @@ public final class Fingerprint {
     }
   }
 
+  private Fingerprint(MessageDigest digest) {
+    this.digest = digest;
+  }
+
   public Fingerprint add(String text) {
     return add(new WireWriter(64).writeString(text).toBytes());
   }
@@ -46,8 +50,13 @@ public final class Fingerprint {
 
   /** The hash of all that has been added so far. */
   Bytes finish() {
+    return new Bytes(Arrays.copyOf(copy().digest.digest(), BYTES));
+  }
+
+  /** One that goes its own way from here. */
+  Fingerprint copy() {
     try {
-      return new Bytes(Arrays.copyOf(((MessageDigest) digest.clone()).digest(), BYTES));
+      return new Fingerprint((MessageDigest) digest.clone());
     } catch (CloneNotSupportedException impossible) {
       throw new IllegalStateException(impossible);
     }

@@ -56,6 +56,8 @@ final class NamedTransaction implements AutoCloseable {
   /** Present if the name was registered with no commit. */
   private final Optional<Format5Transaction> registered;
 
+  private final Optional<Bytes> registration;
+
   NamedTransaction(Session session, WriteId name) throws IOException {
     this.session = session;
     this.name = name;
@@ -69,12 +71,18 @@ final class NamedTransaction implements AutoCloseable {
               CommitRecord record = CommitRecord.decode(found.description());
               return new First(found.version(), record, new Transcript.Reader(record.answers()));
             });
-    registered =
-        receipt
-            .filter(found -> found.version() == 0)
-            .map(_ -> new Format5Transaction(session, name));
+    registration = receipt.filter(found -> found.version() == 0).map(Database.Receipt::description);
+    registered = registration.map(_ -> new Format5Transaction(session, name));
     share = session.memory().open("this transaction");
     share.take(receipt.map(found -> found.description().array().length).orElse(0));
+  }
+
+  /** Whether an earlier try was the running statement, and ran alone. */
+  boolean repeatsLoneWrite(Relation.Table table) {
+    return registration.isPresent()
+        && new NamedWrite(
+                new Writes(session, new Reads(session)), name, session.versions().request(), table)
+            .isDescribedBy(registration.get());
   }
 
   /** What the running statement gives. Its rows are kept only if it is {@code returning} them. */

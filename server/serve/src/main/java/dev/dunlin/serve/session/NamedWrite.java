@@ -41,11 +41,25 @@ final class NamedWrite {
    * @param request the fingerprint of what the client sent
    * @param rowsHash stands for the rows that were made from it, as far as a repeat needs the same
    * @param refusals the lines that were left out as bad
+   * @param secret what keys from {@code gen_random_uuid()} follow from. Format 5 had none
    */
-  private record Try(Bytes request, long rowsHash, List<RowLoader.Refusal> refusals) {
+  private record Try(
+      Bytes request, long rowsHash, List<RowLoader.Refusal> refusals, Optional<Bytes> secret) {
+    Try(Bytes request, long rowsHash, List<RowLoader.Refusal> refusals) {
+      this(request, rowsHash, refusals, Optional.of(NewUuids.newSecret()));
+    }
+
+    /** With no secret, they are left to follow from the name, as they did at that try. */
+    Mutation withNewKeys(Mutation mutation, Relation.Table table) {
+      return secret.isPresent() && NewRows.areIn(mutation)
+          ? mutation.withRows(NewUuids.fill(mutation.rows(), table, secret.get()))
+          : mutation;
+    }
+
     Bytes encode() {
       WireWriter out = new WireWriter(32).writeBytes(request.array()).writeLong(rowsHash);
       out.writeList(refusals, (refusal, to) -> refusal.error().write(to.writeLong(refusal.line())));
+      secret.ifPresent(bytes -> out.writeBytes(bytes.array()));
       return new Bytes(out.toBytes());
     }
 
@@ -54,7 +68,8 @@ final class NamedWrite {
       return new Try(
           new Bytes(in.readBytes()),
           in.readLong(),
-          in.readList(from -> new RowLoader.Refusal(from.readLong(), SqlException.read(from))));
+          in.readList(from -> new RowLoader.Refusal(from.readLong(), SqlException.read(from))),
+          in.remaining() == 0 ? Optional.empty() : Optional.of(new Bytes(in.readBytes())));
     }
   }
 
@@ -70,29 +85,47 @@ final class NamedWrite {
     this.table = table;
     session = writes.session();
     // A table that is dropped and created again is another, which the first try never reached.
-    this.request = request.add(Integer.toString(table.id().number())).finish();
+    this.request = request.copy().add(Integer.toString(table.id().number())).finish();
   }
 
   /** Saves a statement's rows. {@code searched} is present if they come from a query. */
   Database.Saved save(
       Mutation mutation, Writes.Returned returning, Optional<Database.Stretch> searched) {
+    Mutation filled = mutation;
     boolean isInsert = mutation instanceof Mutation.Insert || mutation instanceof Mutation.Upsert;
     if (searched.isPresent() && !isInsert) {
       registerSearch();
     } else {
       long rowsHash = hash(mutation, searched.isPresent() ? varying(mutation.rows()) : List.of());
-      if (register(rowsHash, List.of()).rowsHash() != rowsHash) {
+      Try first = register(rowsHash, List.of());
+      if (first.rowsHash() != rowsHash) {
         if (searched.isEmpty()) {
           throw otherKeys();
         }
         // Rows of two results cannot be mixed, so the first try stands as far as it got.
-        Database.Saved first =
-            writes.await(session.database().recall(session.principal().scoped(id), table));
-        session.versions().wrote(first.version());
-        return first;
+        return recall();
       }
+      filled = first.withNewKeys(mutation, table);
     }
-    return writes.save(Optional.of(id), table, mutation, returning, searched);
+    return writes.save(Optional.of(id), table, filled, returning, searched);
+  }
+
+  /** The first answer of a write that rests on a query. What it has not saved, it never will. */
+  Database.Saved recall() {
+    Database.Saved first =
+        writes.await(session.database().recall(session.principal().scoped(id), table));
+    session.versions().wrote(first.version());
+    return first;
+  }
+
+  /** Whether what is kept under the name is of this very request. */
+  boolean isDescribedBy(Bytes description) {
+    return requestOf(description).equals(request);
+  }
+
+  /** A transaction's description starts in the same way, and goes on in another. */
+  private static Bytes requestOf(Bytes description) {
+    return new Bytes(new WireReader(description.array()).readBytes());
   }
 
   /** For an UPDATE or a DELETE that reads to find its keys. A repeat of it may find others. */
@@ -113,7 +146,8 @@ final class NamedWrite {
       throw otherKeys();
     }
     long[] kept = Arrays.stream(lines).filter(line -> !refused.contains(line)).toArray();
-    return new RowLoader.Loaded(rest, new LongColumn(kept), first.refusals());
+    return new RowLoader.Loaded(
+        first.withNewKeys(rest, table), new LongColumn(kept), first.refusals());
   }
 
   /** Gives the first try under this name, which may be this one. */
@@ -129,8 +163,7 @@ final class NamedWrite {
   private static Try register(Session session, WriteId id, Try own) {
     Bytes first =
         Waiter.outcome(session.database().register(session.principal().scoped(id), own.encode()));
-    // A transaction's description starts in the same way, and goes on in another.
-    if (!new Bytes(new WireReader(first.array()).readBytes()).equals(own.request())) {
+    if (!requestOf(first).equals(own.request())) {
       throw usedForAnother(id);
     }
     return Try.decode(first);

@@ -18,15 +18,19 @@ final class NewRows {
   /** {@code now} is what {@code now()} gives in the write's statement. */
   static Mutation prepare(
       Mutation mutation, Relation.Table table, Optional<WriteId> id, Instant now) {
-    if (!(mutation instanceof Mutation.Put
-        || mutation instanceof Mutation.Insert
-        || mutation instanceof Mutation.Upsert)) {
+    if (!areIn(mutation)) {
       return mutation;
     }
     if (id.isPresent()) {
       refuseKeyOfTheMoment(mutation.rows(), table, ChronoUnit.MICROS.between(Instant.EPOCH, now));
     }
     return mutation.withRows(NewUuids.fill(mutation.rows(), table, id));
+  }
+
+  static boolean areIn(Mutation mutation) {
+    return mutation instanceof Mutation.Put
+        || mutation instanceof Mutation.Insert
+        || mutation instanceof Mutation.Upsert;
   }
 
   /** A retry would have another key, and so go to a shard that has not heard of the write. */

@@ -4,14 +4,12 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.LongColumn;
-import dev.dunlin.core.Marks;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.shard.Conflicts;
 import dev.dunlin.expr.Ops;
-import dev.dunlin.expr.Projection;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Mutation;
@@ -176,8 +174,21 @@ record Writes(Session session, Reads reads) {
 
   Result write(Statement.Write write) throws IOException {
     session.transaction().checkWritable(write.verb().name());
-    Database.Saved saved =
-        session.deferred().answer(write.table(), write.returning().isPresent(), () -> run(write));
+    Optional<WriteId> name = session.versions().nextWriteId();
+    Database.Saved saved;
+    try {
+      saved =
+          session.deferred().answer(write.table(), write.returning().isPresent(), () -> run(write));
+    } catch (SqlException error) {
+      if (name.isEmpty() || session.deferred().isDeferring()) {
+        throw error;
+      }
+      saved = new EarlierTry(this, name.get(), write).answerInPlaceOf(error);
+    }
+    return result(write, saved);
+  }
+
+  private Result result(Statement.Write write, Database.Saved saved) {
     String tag = tag(write.verb(), saved.rowCount());
     return write
         .returning()
@@ -218,6 +229,12 @@ record Writes(Session session, Reads reads) {
                 new LongColumn(new long[0]),
                 Batch.empty(List.of())));
       }
+    }
+    if (!session.deferred().isDeferring() && write.returning().isPresent()) {
+      Mutation bare = mutation;
+      mutation =
+          SessionMeter.running(
+              session, () -> ReturningGuard.around(bare, ReturningGuard.computed(write)));
     }
     boolean mayTryAgain =
         !isLastTry
@@ -399,17 +416,11 @@ record Writes(Session session, Reads reads) {
     }
     List<Column> columns = new ArrayList<>(saved.returned().columns());
     columns.add(SubscriptionRows.repeated(saved.version(), saved.returned().size()));
-    Projection projection = Projection.compile(returning.columns());
     try {
-      Batch rows =
-          SessionMeter.running(
-              session, () -> projection.apply(saved.returned().withColumns(columns)));
-      for (int row = 0; row < rows.size(); row++) {
-        if (Marks.isError(rows.worstMark(row))) {
-          throw Marks.exception(rows.worstMark(row));
-        }
-      }
-      return rows;
+      return SessionMeter.running(
+          session,
+          () ->
+              ReturningGuard.evaluate(returning.columns(), saved.returned().withColumns(columns)));
     } catch (SqlException error) {
       // The error's own SQLSTATE would say that nothing was saved.
       throw session.deferred().isDeferring()

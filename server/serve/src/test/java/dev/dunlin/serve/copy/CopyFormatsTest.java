@@ -1,7 +1,5 @@
 package dev.dunlin.serve.copy;
 
-import dev.dunlin.core.RowBytes;
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +7,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
@@ -30,6 +29,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -124,7 +124,9 @@ class CopyFormatsTest {
           pieces.incrementAndGet();
           return "x".repeat(1 << 16).getBytes(StandardCharsets.UTF_8);
         });
-    CopyLoader loader = new CopyLoader(new Statement.CopyIn(TABLE, List.of(0, 1), List.of()), ZoneOffset.UTC, _ -> {});
+    CopyLoader loader =
+        new CopyLoader(
+            new Statement.CopyIn(TABLE, List.of(0, 1), List.of()), ZoneOffset.UTC, _ -> {});
     assertThatThrownBy(() -> loader.load(endless, new ClientMemory(1 << 20).open("this COPY")))
         .hasMessageContaining("needs more than");
     assertThat(pieces).hasValueLessThan(16);
@@ -156,7 +158,8 @@ class CopyFormatsTest {
                 ? null
                 : ("a\t" + sent + "x".repeat(2_000_000) + "\n").getBytes(StandardCharsets.UTF_8));
     Batch rest =
-        new CopyLoader(new Statement.CopyIn(TABLE, List.of(0, 1), List.of()), ZoneOffset.UTC, transaction)
+        new CopyLoader(
+                new Statement.CopyIn(TABLE, List.of(0, 1), List.of()), ZoneOffset.UTC, transaction)
             .load(rows, memory.open("this COPY"));
     assertThat(taken.get() + rest.size()).isEqualTo(50);
   }

@@ -1,11 +1,11 @@
 package dev.dunlin.sql.inspect;
 
-import dev.dunlin.core.meter.Meter;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
+import dev.dunlin.core.meter.Meter;
 import dev.dunlin.expr.SessionZone;
 import dev.dunlin.expr.value.Texts;
 import dev.dunlin.sql.BindContext;

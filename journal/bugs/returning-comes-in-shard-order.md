@@ -1,0 +1,13 @@
+# `INSERT ... RETURNING` gives its rows in the order of the shards
+
+**Found by** an independent tester (a model) of the clients.
+
+**How it showed.** Ten generated keys came in another order than the rows of `VALUES`, so a client that matches them by place gave each object another's key.
+
+**Cause.** The gateway joined the shards' answers as they came.
+
+**Fix.** It sorts them by the places of their keys in the write.
+
+**Test.** `RequestsTest.anInsertReturnsItsRowsInOrderWithKeysThatItsNameDoesNotTell`.
+
+**Cost.** A sort of the returned rows. Not measured.

@@ -1,0 +1,59 @@
+package dev.dunlin.serve.session;
+
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.sql.Statement;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+
+/**
+ * Finds the first answer of a named write that has run alone, and has failed before any shard could
+ * say that it is a repeat. Its error would tell the client that nothing is saved.
+ */
+record EarlierTry(Writes writes, WriteId name, Statement.Write write) {
+  /** Throws the error itself, unless an earlier try was saved. */
+  Database.Saved answerInPlaceOf(SqlException error) throws IOException {
+    Session session = writes.session();
+    boolean restsOnRead = restsOnRead(error);
+    if (!restsOnRead && !error.state().equals(SqlState.INVALID_PARAMETER)) {
+      throw error;
+    }
+    long token = ThreadLocalRandom.current().nextLong();
+    Optional<Database.Receipt> receipt =
+        session.waiter().await(session.database().claim(session.principal().scoped(name), token));
+    if (receipt.isEmpty()) {
+      throw error;
+    }
+    if (receipt.get().version() > 0) {
+      // How a request's bytes arrive decides whether it is a transaction.
+      return session.deferred().repeatCommitted(name, write);
+    }
+    NamedWrite named = new NamedWrite(writes, name, session.versions().request(), write.table());
+    if (!named.isDescribedBy(receipt.get().description())) {
+      throw NamedWrite.usedForAnother(name);
+    }
+    if (!restsOnRead) {
+      throw error;
+    }
+    session.versions().setWriteId(Optional.empty());
+    try {
+      return named.recall();
+    } catch (SqlException unsaved) {
+      throw unsaved.state().equals(SqlState.INVALID_PARAMETER) ? error : unsaved;
+    }
+  }
+
+  /** Whether the rows that it has read may be at fault, which were others at the first try. */
+  private boolean restsOnRead(SqlException error) {
+    // The name is taken once the query is over. Shards then judge all but an INSERT's own cells.
+    boolean isOfQuery = writes.session().versions().nextWriteId().isPresent();
+    return write.rows().isPresent()
+        && (isOfQuery || write.verb() == Statement.Verb.INSERT)
+        && Stream.of("21", "22", "23", "54", "55").anyMatch(error.state()::startsWith)
+        && !error.state().equals(SqlState.UNIQUE_VIOLATION);
+  }
+}
