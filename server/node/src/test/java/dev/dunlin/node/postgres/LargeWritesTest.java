@@ -215,6 +215,34 @@ class LargeWritesTest {
   }
 
   @Test
+  void aLargeCommitSavesItsNewTablesTogetherWithItsRows() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder, 3, new Layout(1, 32, false));
+        Connection plain = cluster.connect(0);
+        Connection small =
+            connect(
+                new ClientServer(
+                    withSteps(cluster.database(1), (_, step) -> step.get()),
+                    new Memory(2L << 30, () -> false)))) {
+      run(plain, "CREATE TABLE t (id INT PRIMARY KEY)");
+      run(
+          small,
+          "BEGIN; DROP TABLE t; CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT INTO t SELECT i, 1 FROM generate_series(1, 2000) i; COMMIT");
+      assertThat(rows(plain, "SELECT sum(n) FROM t")).containsExactly("2000");
+
+      String wipe = "BEGIN; CREATE TABLE saved AS SELECT * FROM t; UPDATE t SET n = 0";
+      run(small, wipe);
+      run(plain, "CREATE TABLE saved (id INT)");
+      assertThat(stateOf(small, "COMMIT")).isEqualTo("42P07");
+      assertThat(rows(plain, "SELECT sum(n) FROM t")).containsExactly("2000");
+
+      run(plain, "DROP TABLE saved");
+      run(small, wipe + "; UPDATE saved SET n = n + 1; COMMIT");
+      assertThat(rows(plain, "SELECT sum(n), (SELECT sum(n) FROM saved) FROM t"))
+          .containsExactly("0|4000");
+    }
+  }
+
+  @Test
   void noOtherWriteSplitsALargeCommit() throws Exception {
     try (TestCluster cluster = TestCluster.start(folder, 3, new Layout(1, 32, false));
         Connection plain = cluster.connect(0)) {

@@ -68,11 +68,6 @@ public final class Commit {
       Optional<Name> name,
       Optional<Database.TableChanges> tables) {
     List<Draft> drafts = workspace.drafts().stream().filter(draft -> !draft.isEmpty()).toList();
-    if (drafts.isEmpty() && name.isEmpty()) {
-      tables.ifPresent(alone ->
-          saved.accept(waiting.outcome(database.define(alone.change(), alone.author())).version()));
-      return;
-    }
     drafts.forEach(draft -> draft.follow(table(draft.table().id())));
     if (saveWhole(drafts, memory, name, tables)) {
       return;
@@ -100,6 +95,11 @@ public final class Commit {
       ClientMemory memory,
       Optional<Name> name,
       Optional<Database.TableChanges> tables) {
+    if (drafts.isEmpty() && name.isEmpty()) {
+      tables.ifPresent(alone ->
+          saved.accept(waiting.outcome(database.define(alone.change(), alone.author())).version()));
+      return true;
+    }
     try (ClientMemory.Share share = memory.open("the COMMIT of this transaction")) {
       Optional<List<Database.Write>> whole =
           new CommitParts(drafts, database.memory()).whole(share);
