@@ -6,15 +6,15 @@
 
 **Cause.** A flooded view lost its rows at once, so no difference to its rebuild could be found. A join with itself was taken for a runaway.
 
-**Fix.** A flood leaves an operator just as it was before that epoch, so it keeps its rows until the rebuild takes over. A subscriber's node spools those and the new
-snapshot into buckets by key, and gives the difference as one version. Its wish for the feed holds the rebuild back until it has the old rows. A join with itself is [built again](../floods-and-rebuilds.md) like any other.
+**Fix.** A flood leaves an operator just as it was before that epoch, so it keeps its rows. A subscriber's node works out [the difference](../last-rows.md) from those, and gives it as one version.
+A join with itself is [built again](../floods-and-rebuilds.md) like any other.
 
-**Tests.** `LargeVersionTest.aSubscriberGetsTheDifferenceAcrossARebuildAndOneWhoResumesFromBeforeNeedsASnapshot`, `LargeCorrectionTest.aViewThatJoinsATableWithItselfIsBuiltAgainToo`.
+**Tests.** `LargeVersionTest.aLiveSubscriberGetsTheDifferenceAcrossARebuild`, `LargeCorrectionTest.aViewThatJoinsATableWithItselfIsBuiltAgainToo`.
 `KeptRowsTest` compares subscribers' copies through floods and faults.
 
-**Cost.** Each such subscriber scans the view twice, and needs disk for both results. Reads wait for its first scan too, up to 30 s.
+**Cost.** Each such subscriber scans the view twice, and needs disk for both results.
 
-**Still open.** A subscriber that loses its node during the rebuild, or is too slow, must start from a snapshot. So must one of an aggregate that is split or behind a threshold, whose operator is not frozen.
+**Still open.** A subscriber of an aggregate that is split or behind a threshold must start from a snapshot, since that operator is not frozen.
 
 **What failed.** The shards' own difference, as for a replace, was ruled out: it is held in memory. The first version never crossed on real nodes. It wanted the subscriber to be exactly
 at the view's last version, but versions with no changes are passed over.

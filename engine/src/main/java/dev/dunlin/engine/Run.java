@@ -117,6 +117,7 @@ final class Run implements Cluster, Residents.Listener {
         new Foreman(
             residents,
             settings.builds(),
+            settings.lifetimes().changes(),
             environment,
             headroom,
             ownsFirstShard,

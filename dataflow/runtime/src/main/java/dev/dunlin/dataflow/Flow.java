@@ -276,10 +276,10 @@ final class Flow implements ShardFlow {
 
   @Override
   public boolean scan(RelationId view, long version, Optional<Probe> keys, Consumer<Batch> rows) {
-    ViewPlan viewPlan = plan.views().find(view.number());
-    if (viewPlan == null) {
+    if (!isLive(view) && !isSuspended(view)) {
       return false;
     }
+    ViewPlan viewPlan = plan.views().get(view.number());
     if (keys.isPresent()) {
       ViewRead read = read(viewPlan, version, keys.get()::select);
       keys.get().forEachArc(arc -> read.scan(arc, rows));
@@ -319,12 +319,17 @@ final class Flow implements ShardFlow {
 
   @Override
   public boolean isSuspended(RelationId view) {
-    return plan.suspension(view).isPresent();
+    return plan.suspension(view).filter(why -> !why.reason().equals(Suspension.REPLACED)).isPresent();
+  }
+
+  @Override
+  public boolean endsAt(RelationId view, long version) {
+    return plan.suspension(view).filter(why -> why.lastVersion() == version).isPresent();
   }
 
   @Override
   public boolean isLive(RelationId view) {
-    return plan.views().find(view.number()) != null && !isSuspended(view);
+    return plan.views().find(view.number()) != null && plan.suspension(view).isEmpty();
   }
 
   @Override
@@ -390,8 +395,7 @@ final class Flow implements ShardFlow {
     checkReadable(view, version);
     Running operator = operators.get(view.tail().source());
     // A suspended view's last version may be long past, but nothing has been added since.
-    boolean isLast = view.suspension().filter(why -> why.lastVersion() == version).isPresent();
-    long stored = isLast ? Long.MAX_VALUE : version;
+    long stored = endsAt(view.id(), version) ? Long.MAX_VALUE : version;
     return new ViewRead(view, operator, stored, backlog.unstoredAt(operator, stored), select);
   }
 

@@ -27,6 +27,9 @@ public interface Plan {
 
   Optional<Suspension> suspension(RelationId view);
 
+  /** The suspended views that keep their rows. Some may be past query versions. */
+  List<RelationId> viewsWithLastRows();
+
   /** Whether new views take a table's rows a slice at a time. */
   boolean isLarge(RelationId table);
 

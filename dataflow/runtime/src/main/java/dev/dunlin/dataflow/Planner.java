@@ -5,6 +5,7 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.plan.Relation;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Builds the one plan that all standing queries share. Every node has one, gives it the same calls
@@ -51,6 +52,15 @@ public interface Planner {
 
   /** Removes a view that no other view reads. */
   void remove(RelationId view);
+
+  /**
+   * Removes some views that have given way to later query versions, each listed after those that it
+   * reads. But one that may be large, and that has its last operator to itself, stays as a suspended
+   * view with the rows of the version before, until it is {@linkplain #remove removed}.
+   *
+   * @param mayStay those of them that have the same columns as their successors
+   */
+  void retire(List<RelationId> views, Set<RelationId> mayStay, long version);
 
   /**
    * Moves a {@link Scan} on, if it is still there. No view is added after this in the same epoch.

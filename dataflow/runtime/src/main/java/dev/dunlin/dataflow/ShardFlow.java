@@ -147,7 +147,11 @@ public interface ShardFlow {
   /** The same for some keys. Empty if each has few rows, so that {@link #scan} will be brief. */
   Optional<SlicedScan> lookUpInSlices(RelationId view, long version, Probe keys);
 
+  /** One that is only {@linkplain Planner#retire retired} is neither this nor live. */
   boolean isSuspended(RelationId view);
+
+  /** Whether a view is suspended or retired, and this is its last version. */
+  boolean endsAt(RelationId view, long version);
 
   /** Whether it has this view, and still keeps it up to date. */
   boolean isLive(RelationId view);

@@ -66,6 +66,14 @@ record SharedPlan(
   }
 
   @Override
+  public List<RelationId> viewsWithLastRows() {
+    return views.values().stream()
+        .filter(view -> view.suspension().filter(Suspension::keepsRows).isPresent())
+        .map(ViewPlan::id)
+        .toList();
+  }
+
+  @Override
   public boolean isLarge(RelationId table) {
     return fills.largeTables().contains(table);
   }

@@ -14,6 +14,7 @@ import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -147,6 +148,54 @@ public final class SharedPlanner implements Planner {
     filteringLate.remove(view);
     inputs.remove(view);
     plan = null;
+  }
+
+  @Override
+  public void retire(List<RelationId> views, Set<RelationId> mayStay, long version) {
+    List<RelationId> left = new ArrayList<>();
+    for (RelationId id : views.reversed()) {
+      if (mayStay.contains(id) && hasRowsToKeep(id)) {
+        left.add(id);
+      } else {
+        remove(id);
+      }
+    }
+    // Readers come first, so an operator has lost their feeds by its turn.
+    for (RelationId id : List.copyOf(left)) {
+      int number = tailOf(id);
+      Node node = graph.nodes().get(number);
+      if (node.operator().isFrozen()) {
+        keepLastRows(id, version);
+      } else if (!node.hasFeeds()
+          && graph.isAtRest(number)
+          && node.viewCount() == left.stream().filter(other -> tailOf(other) == number).count()) {
+        keepLastRows(id, version);
+        graph.freeze(number);
+      } else {
+        left.remove(id);
+        remove(id);
+      }
+    }
+    plan = null;
+  }
+
+  /** The shards work out the difference to a small view themselves, if it lacks no version. */
+  private boolean hasRowsToKeep(RelationId view) {
+    Operator tail = graph.nodes().get(tailOf(view)).operator();
+    return suspension(view)
+        .map(why -> why.isPassing() && why.keepsRows())
+        .orElseGet(() -> tail.lineage().amplified() || graph.cursors().isLarge(tail));
+  }
+
+  private void keepLastRows(RelationId view, long version) {
+    if (suspension(view).isEmpty()) {
+      graph.endTrial(view);
+      suspend(graph.views().get(view.number()), new Suspension(Suspension.REPLACED, version - 1, version, true));
+    }
+  }
+
+  private int tailOf(RelationId view) {
+    return graph.views().get(view.number()).tail().source();
   }
 
   @Override

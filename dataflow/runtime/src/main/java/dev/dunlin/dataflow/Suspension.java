@@ -32,6 +32,8 @@ public record Suspension(String reason, long lastVersion, long since, boolean ke
   public static final String REBUILD_FAILED =
       "it had to be built again, and that has failed so far";
 
+  public static final String REPLACED = "a later query version has taken over";
+
   /** What format 5 has for {@link #FLOOD}. */
   public static final String LARGE_CORRECTION =
       "a correction changed more of its rows at once than fit in memory";

@@ -11,6 +11,7 @@ import dev.dunlin.engine.resident.Headroom;
 import dev.dunlin.engine.resident.Residents;
 import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.plan.Relation;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -41,6 +42,7 @@ public final class Foreman {
   private final HotRoots hotRoots;
   private final OldViews oldViews;
   private final Rebuilds rebuilds;
+  private final PastRows pastRows;
   private final OutdatedZones outdatedZones;
 
   /** Orders that would otherwise be logged again with each survey, until they govern. */
@@ -58,6 +60,7 @@ public final class Foreman {
   public Foreman(
       Residents residents,
       BuildSettings settings,
+      Duration keepChanges,
       Environment environment,
       Headroom headroom,
       boolean movesScans,
@@ -75,6 +78,7 @@ public final class Foreman {
     rebuilds =
         new Rebuilds(
             environment.hub(), stride, order -> oldViews.pass(order, residents.ledger().rules()));
+    pastRows = new PastRows(environment.hub(), keepChanges, log);
     hotRoots = new HotRoots(settings, shardCount);
     outdatedZones = new OutdatedZones(movesScans ? log : _ -> {});
   }
@@ -95,6 +99,7 @@ public final class Foreman {
     Plan plan = residents.ledger().rules().plan();
     if (movesScans) {
       stride.observe(plan, residents.ledger().current(), residents.finished());
+      pastRows.advance(residents.ledger().rules(), headroom.hasDiskRoom());
       if (answered.isEmpty()) {
         rebuilds.advance(residents.ledger().rules(), residents.finished());
       }

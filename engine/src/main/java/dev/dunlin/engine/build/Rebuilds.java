@@ -7,7 +7,6 @@ import dev.dunlin.engine.message.BuildOrder;
 import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.ViewChange;
-import dev.dunlin.engine.rules.Watches;
 import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -39,9 +38,6 @@ final class Rebuilds {
   private static final int RETRIES_MAX = 3;
   private static final long FIRST_PAUSE_MILLIS = 1_000;
   private static final long PAUSE_MILLIS_MAX = 300_000;
-
-  /** A subscriber may be stuck, and a node's wish for a feed outlasts the node. */
-  private static final long LAST_ROWS_MILLIS_MAX = 30_000;
 
   /** When a view may be built again, and the pause that comes before that. */
   private record Due(long atMillis, long pauseMillis) {}
@@ -76,8 +72,6 @@ final class Rebuilds {
   private @Nullable Rules reviewed;
   private List<Relation.View> suspended = List.of();
   private long lastSuspension;
-  private boolean lastRowsAreWanted;
-  private long wantedSinceMillis;
   private long orderedAtMillis;
 
   Rebuilds(Loop clock, Stride stride, Consumer<BuildOrder> log) {
@@ -139,21 +133,10 @@ final class Rebuilds {
           .ifPresent(why -> lastSuspension = Math.max(lastSuspension, why.since()));
       suspended.removeIf(view -> change.replaces(view.id()));
     }
-    boolean wereWanted = lastRowsAreWanted;
-    lastRowsAreWanted = suspended.stream().anyMatch(view -> hasReadersOfLastRows(view, rules));
-    wantedSinceMillis = wereWanted ? wantedSinceMillis : clock.nowMillis();
     wholeSince.keySet().retainAll(suspects);
     retries.keySet().retainAll(builds);
     answered.keySet().retainAll(builds);
     stride.setFloods(retries.values().stream().reduce(0, Math::max));
-  }
-
-  /** Its subscribers' nodes read its last rows, for the difference, before they let go of it. */
-  private static boolean hasReadersOfLastRows(Relation.View view, Rules rules) {
-    Watches.Watched watched = rules.watches().byRelation().get(view.origin());
-    return watched != null
-        && !watched.pushTo().isEmpty()
-        && rules.plan().suspension(view.id()).orElseThrow().keepsRows();
   }
 
   /** The latest passing suspension among the views of a build. */
@@ -195,9 +178,6 @@ final class Rebuilds {
       return;
     }
     long nowMillis = clock.nowMillis();
-    if (lastRowsAreWanted && nowMillis - wantedSinceMillis < LAST_ROWS_MILLIS_MAX) {
-      return;
-    }
     if (suspended.stream().anyMatch(view -> fullOrder.contains(view.id()))
         && nowMillis < orderedAtMillis + FIRST_PAUSE_MILLIS) {
       return;

@@ -184,7 +184,7 @@ final class Feeds {
     }
     feed.subscribers.removeIf(subscriber ->
         subscriber.outlet.isEnded()
-            && !(subscriber.wantsLastRows
+            && !(subscriber.awaitsRebuild
                 && ViewStates.floodedWithRows(relation, desk.rules()).isPresent()));
     if (!feed.subscribers.isEmpty()) {
       return false;

@@ -307,12 +307,12 @@ public final class Gateway implements Database {
   public Subscription subscribe(
       Relation relation, OptionalLong after, boolean snapshot, long versionMin) {
     Subscriber first = follow(relation, after, snapshot, versionMin);
-    return relation instanceof Relation.View
+    return relation instanceof Relation.View view
         ? new ViewSubscription(
-            relation,
+            view,
             after,
             first,
-            () -> follow(relation, OptionalLong.empty(), true, 0),
+            (same, version) -> follow(same, OptionalLong.of(version), false, 0),
             desk,
             gathers)
         : first.outlet;

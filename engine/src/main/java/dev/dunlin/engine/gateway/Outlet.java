@@ -17,6 +17,7 @@ import dev.dunlin.plan.Relation;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -106,9 +107,9 @@ final class Outlet implements Subscription {
     return end != null;
   }
 
-  /** Whether a halt's sign came right after this version, with all before it read. */
-  synchronized boolean hasHaltedAfter(long version) {
-    return haltedAt == version + 1;
+  /** The version before a halt's sign, if one has come. All up to there has been read. */
+  synchronized OptionalLong lastBeforeHalt() {
+    return haltedAt == 0 ? OptionalLong.empty() : OptionalLong.of(haltedAt - 1);
   }
 
   synchronized long waitingBytes() {
@@ -312,7 +313,7 @@ final class Outlet implements Subscription {
         throw Marks.exception(Marks.halted());
       }
       SqlException reason = differenceTooLarge(versionOf(version));
-      cutOff(reason);
+      haltAtSwitch(version, reason);
       throw reason;
     }
     // A subscriber keeps the columns that it began with, whatever a table has gained.
@@ -328,6 +329,11 @@ final class Outlet implements Subscription {
             fitted,
             version.removal(),
             endsVersion));
+  }
+
+  private synchronized void haltAtSwitch(Version version, SqlException reason) {
+    haltedAt = version.number();
+    cutOff(reason);
   }
 
   private SqlException differenceTooLarge(long version) {

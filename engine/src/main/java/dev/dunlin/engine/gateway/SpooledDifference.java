@@ -22,13 +22,22 @@ import java.util.stream.Stream;
 final class SpooledDifference implements AutoCloseable {
   static final int BUCKETS = 256;
 
-  private record Chunk(long place, boolean isOld) {}
+  /** Small batches are written together, or each of their rows would take a place in a bucket. */
+  private static final long PILE_BYTES_MAX = 2 << 20;
+
+  private static final long BATCH_BYTES = 256;
 
   private final Relation view;
   private final Spool spool;
   private final long bucketBytesMax;
-  private final List<List<Chunk>> buckets =
-      Stream.<List<Chunk>>generate(ArrayList::new).limit(BUCKETS).toList();
+
+  /** The places of each bucket's batches in the spool. */
+  private final List<List<Long>> buckets =
+      Stream.<List<Long>>generate(ArrayList::new).limit(BUCKETS).toList();
+
+  private final List<Batch> pile = new ArrayList<>();
+  private long pileBytes;
+  private volatile boolean isClosed;
 
   SpooledDifference(Relation view, Spool spool, long bucketBytesMax) {
     this.view = view;
@@ -36,8 +45,22 @@ final class SpooledDifference implements AutoCloseable {
     this.bucketBytesMax = bucketBytesMax;
   }
 
-  /** Throws an error for the client if the disk has no room. */
-  synchronized void add(Batch rows, boolean isOld) {
+  /** Adds weighted rows. Throws an error for the client if the disk has no room. */
+  synchronized void add(Batch rows) {
+    pile.add(rows);
+    pileBytes += RowBytes.of(rows) + BATCH_BYTES;
+    if (pileBytes >= Math.min(PILE_BYTES_MAX, bucketBytesMax)) {
+      writePile();
+    }
+  }
+
+  private void writePile() {
+    if (pile.isEmpty()) {
+      return;
+    }
+    Batch rows = Folding.consolidate(Batch.concat(pile));
+    pile.clear();
+    pileBytes = 0;
     long[] hashes = Hashing.hash(view.key().map(rows::columns).orElse(rows.columns()), rows.size());
     // A scan goes by a hash's lowest bits, and the ring by its highest.
     Buckets places =
@@ -46,29 +69,29 @@ final class SpooledDifference implements AutoCloseable {
             BUCKETS);
     for (int bucket = 0; bucket < BUCKETS; bucket++) {
       if (places.size(bucket) > 0) {
-        buckets.get(bucket).add(new Chunk(spool.end(), isOld));
+        buckets.get(bucket).add(spool.end());
         spool.add(BatchCodec.encode(places.take(rows, bucket)));
       }
     }
   }
 
-  synchronized void forgetNewRows() {
-    buckets.forEach(bucket -> bucket.removeIf(chunk -> !chunk.isOld()));
-  }
-
   /** The rows that do not cancel in one bucket. Throws an error for the client. */
   synchronized Batch read(int bucket) {
+    if (isClosed) {
+      throw new SqlException(SqlState.CANCELED, "the subscription is closed");
+    }
     List<Batch> parts = new ArrayList<>(List.of(Batch.empty(view.types())));
+    writePile();
     long bytes = 0;
-    for (Chunk chunk : buckets.get(bucket)) {
-      spool.seek(chunk.place());
+    for (long place : buckets.get(bucket)) {
+      spool.seek(place);
       Batch rows = spool.next();
-      parts.add(chunk.isOld() ? rows.negate() : rows);
+      parts.add(rows);
       bytes += RowBytes.of(rows);
       if (bytes > bucketBytesMax) {
         throw new SqlException(
                 SqlState.VERSION_TOO_OLD,
-                "\"%s\" was built again, and the difference is too large to send"
+                "\"%s\" has a new query version, and the difference is too large to send"
                     .formatted(view.name()))
             .withDetail("Subscribe again, and start from the new snapshot.");
       }
@@ -78,6 +101,7 @@ final class SpooledDifference implements AutoCloseable {
 
   @Override
   public void close() {
+    isClosed = true;
     spool.close();
   }
 }

@@ -47,10 +47,10 @@ final class Subscriber {
   final Outlet outlet;
 
   /**
-   * Whether its {@link ViewSubscription} may still read the last rows of a flooded view. It stays
-   * in the feed meanwhile, which tells the cluster to put the rebuild off.
+   * Whether its {@link ViewSubscription} goes on once a flooded view is back. It stays in the feed
+   * meanwhile, so that the view's changes and last rows are kept, however long that takes.
    */
-  volatile boolean wantsLastRows;
+  volatile boolean awaitsRebuild;
 
   private final Relation relation;
   private final boolean snapshot;
@@ -163,22 +163,33 @@ final class Subscriber {
 
   /**
    * The feed will give nothing more. Returns whether this is still owed versions from before a
-   * change of columns, which it then goes on to fetch as it has room.
+   * change of columns or a flood, which it then goes on to fetch as it has room.
    */
   boolean fetchesRest() {
+    if (given == NO_VERSION) {
+      return false;
+    }
     CatalogVersion catalog = desk.rules().catalog();
-    Optional<QueryVersions> versions =
-        catalog.successorOf(relation.origin()).map(catalog::queryVersions);
-    if (given == NO_VERSION || versions.isEmpty() || !findResumePoint()) {
+    Relation successor = catalog.successorOf(relation.origin()).orElse(null);
+    if (successor != null) {
+      QueryVersions versions = catalog.queryVersions(successor);
+      isReplaced = true;
+      return fetchesThrough(versions.endOf(relation.origin()).orElseThrow() - 1, versions);
+    }
+    return ViewStates.floodedWithRows(relation.origin(), desk.rules())
+        .filter(halt ->
+            fetchesThrough(
+                halt.lastVersion(),
+                catalog.queryVersions(catalog.findByOrigin(relation.origin()).orElseThrow())))
+        .isPresent();
+  }
+
+  private boolean fetchesThrough(long last, QueryVersions versions) {
+    if (!findResumePoint() || given >= last) {
       return false;
     }
-    long last = versions.get().endOf(relation.origin()).orElseThrow() - 1;
-    if (given >= last) {
-      return false;
-    }
-    isReplaced = true;
     leaveFeed();
-    attach(last, versions.get());
+    attach(last, versions);
     return true;
   }
 
@@ -428,6 +439,8 @@ final class Subscriber {
   private void fetchFailed(SqlException error) {
     if (error.state().equals(SqlState.OUTDATED_PLAN)
         || error.state().equals(SqlState.UNDEFINED_TABLE)
+        // A shard knows only that the view has halted, and not why.
+        || error.state().equals(SqlState.SUSPENDED)
         // A shard with a new owner may lack a snapshot's version. A newer one will do.
         || (given == NO_VERSION && error.state().equals(SqlState.VERSION_TOO_OLD))) {
       detach();

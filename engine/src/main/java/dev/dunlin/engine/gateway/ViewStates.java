@@ -49,9 +49,7 @@ final class ViewStates {
   }
 
   static boolean awaitsRebuild(RelationId view, Rules rules) {
-    return rules
-        .plan()
-        .suspension(view)
+    return suspensionOf(view, rules)
         .filter(why ->
             why.isPassing()
                 || (why.isDeferred()
@@ -68,9 +66,14 @@ final class ViewStates {
         .filter(why -> why.isPassing() && why.keepsRows());
   }
 
+  /** The plan may still have a past query version, but a query of that is bound again. */
+  private static Optional<Suspension> suspensionOf(RelationId view, Rules rules) {
+    return rules.plan().suspension(view).filter(_ -> rules.catalog().find(view).isPresent());
+  }
+
   static boolean readsSuspended(Query query, Rules rules) {
     return Rels.relations(query.rows()).stream()
-        .anyMatch(view -> rules.plan().suspension(view).isPresent());
+        .anyMatch(view -> suspensionOf(view, rules).isPresent());
   }
 
   /**
@@ -85,7 +88,7 @@ final class ViewStates {
         throw new Suspension(Suspension.UPGRADE, 0, 0, false)
             .error(rules.catalog().require(relation).name());
       }
-      Suspension suspension = rules.plan().suspension(relation).orElse(null);
+      Suspension suspension = suspensionOf(relation, rules).orElse(null);
       if (suspension != null) {
         SqlException error = suspension.error(rules.catalog().require(relation).name());
         if (!suspension.keepsRows()

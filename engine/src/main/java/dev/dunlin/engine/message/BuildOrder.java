@@ -29,6 +29,7 @@ public sealed interface BuildOrder {
   byte REBUILD = 33;
   byte RETRY = 34;
   byte GIVE_UP = 35;
+  byte FORGET_ROWS = 36;
 
   /** A table has too many rows for a new view to take in one epoch. */
   record Large(RelationId table) implements BuildOrder {}
@@ -85,6 +86,9 @@ public sealed interface BuildOrder {
 
   /** Ends such a build. The views that hold it up are suspended for this cause instead. */
   record GiveUp(RelationId view, Cause cause) implements BuildOrder {}
+
+  /** Frees the last rows of some past query versions. */
+  record ForgetRows(List<RelationId> views) implements BuildOrder {}
 
   /** Why views are suspended. Logs hold the places of these, so add only at the end. */
   enum Cause {
@@ -148,6 +152,7 @@ public sealed interface BuildOrder {
           out.writeByte(REBIND).writeList(rebind.views(), Rebinder.Rebound::write);
       case Starve _ -> out.writeByte(STARVE);
       case Rebuild rebuild -> out.writeByte(REBUILD).writeList(rebuild.views(), RelationId::write);
+      case ForgetRows forget -> out.writeByte(FORGET_ROWS).writeList(forget.views(), RelationId::write);
       case Retry retry -> out.writeByte(RETRY).writeInt(retry.view().number());
       case GiveUp end ->
           out.writeByte(GIVE_UP).writeInt(end.view().number()).writeEnum(end.cause());
@@ -175,6 +180,7 @@ public sealed interface BuildOrder {
       case REBIND -> new Rebind(in.readList(Rebinder.Rebound::read));
       case STARVE -> new Starve();
       case REBUILD -> new Rebuild(in.readList(RelationId::read));
+      case FORGET_ROWS -> new ForgetRows(in.readList(RelationId::read));
       case RETRY -> new Retry(new RelationId(in.readInt()));
       case GIVE_UP -> new GiveUp(new RelationId(in.readInt()), in.readEnum(Cause.class));
       case SUSPEND_VIEW -> new SuspendView(new RelationId(in.readInt()), in.readEnum(Cause.class));

@@ -6,6 +6,7 @@ import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.dataflow.Suspension;
 import java.util.List;
 
 /**
@@ -24,12 +25,18 @@ public record ChangeRange(
     this(relation, after, through, Arc.WHOLE, List.of());
   }
 
-  /** Those of some changes that are meant. Older rows of a table may lack some of the columns. */
+  /**
+   * Those of some changes that are meant. Older rows of a table may lack some of the columns. The
+   * sign of a gap is on every arc, so that no slice of that version is taken for changes.
+   */
   public Tagged select(Tagged changes) {
     if (arc.isWhole()) {
       return changes;
     }
     Batch rows = changes.rows();
+    if (Suspension.isSignIn(rows)) {
+      return changes;
+    }
     List<Integer> present = columns.stream().filter(column -> column < rows.width()).toList();
     return new Tagged(changes.tag(), BatchCodec.encode(arc.select(rows, present)), changes.maker());
   }

@@ -75,10 +75,15 @@ public final class Headroom {
     return diskRoomBytes / (RECENT_IN_ROOM / 2) - recentBytes;
   }
 
+  /** Whether every disk has room beyond its reserve. */
+  public boolean hasDiskRoom() {
+    return diskRoomBytes > 0;
+  }
+
   /** Whether the disks have room for another step of a build or a move. */
   public boolean hasDiskForSteps() {
     boolean isDiskTheLimit = diskRoomBytes / RECENT_IN_ROOM < environment.memory().recentBytesMax();
-    return diskRoomBytes > 0 && !(isDiskTheLimit && isAnyOverRecent);
+    return hasDiskRoom() && !(isDiskTheLimit && isAnyOverRecent);
   }
 
   /** Builds give way before writes have to. */

@@ -334,7 +334,8 @@ public final class CatalogVersion implements Catalog {
     return entry;
   }
 
-  private SqlException whyGone(RelationId id) {
+  /** The error for a reader of a relation that has been replaced or dropped. */
+  public SqlException whyGone(RelationId id) {
     return byId.values().stream()
         .filter(entry -> entry.versions().entries().stream().anyMatch(past -> past.id().equals(id)))
         .findFirst()

@@ -13,7 +13,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * New query versions that go live at one position: a view, and those that read it.
@@ -93,6 +96,14 @@ public record ViewChange(List<Relation.View> views, List<Relation.View> replaced
 
   public boolean replaces(RelationId view) {
     return ids(replaced).contains(view);
+  }
+
+  /** The replaced views whose subscribers go on to the new ones. */
+  Set<RelationId> replacedInPlace() {
+    return IntStream.range(0, replaced.size())
+        .filter(place -> views.get(place).origin().equals(replaced.get(place).origin()))
+        .mapToObj(place -> replaced.get(place).id())
+        .collect(Collectors.toSet());
   }
 
   /** Whether it reads or replaces a relation. */

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -130,6 +131,8 @@ final class ViewChanges {
               one.view(), new Suspension(one.cause().reason, version - 1, version, false));
       case BuildOrder.Rebuild _, BuildOrder.Rebind _, BuildOrder.Retry _, BuildOrder.GiveUp _ ->
           repairs.add(order);
+      case BuildOrder.ForgetRows(List<RelationId> views) ->
+          views.stream().filter(view -> planner.suspension(view).isPresent()).forEach(planner::remove);
       case BuildOrder.Pass pass -> planner.pass(pass.view());
       case BuildOrder.Cancel cancel -> {
         if (isWaiting(cancel.ticket())) {
@@ -419,7 +422,10 @@ final class ViewChanges {
   /** Makes a change live from {@code version}, and returns the catalog that has it. */
   private CatalogVersion switchOn(long ticket, CatalogVersion catalog, long version) {
     ViewChange change = requireNonNull(byTicket.remove(ticket));
-    change.replaced().reversed().forEach(view -> planner.remove(view.id()));
+    planner.retire(
+        change.replaced().stream().map(Relation::id).toList(),
+        catalog.level().isAtLeast(Level.V6) ? change.replacedInPlace() : Set.of(),
+        version);
     CatalogVersion next = catalog;
     for (Relation.View view : change.views()) {
       next = next.with(view, version);

@@ -55,6 +55,13 @@ final class Answers {
 
   /** Prepares a one-off query's fragments. Throws an error for the client. */
   LongRead begin(Message.Ask ask, List<Rel> fragments, Rules rules, Allowance allowance) {
+    if (fragments.size() == 1
+        && fragments.getFirst() instanceof Rel.Scan scan
+        && rules.catalog().find(scan.relation()).isEmpty()
+        && flow.endsAt(scan.relation(), ask.version())) {
+      LongRead.Slices rows = lastRows(scan.relation(), ask.version(), rules.catalog());
+      return new LongRead(ask, List.of(), fragments, List.of(rows), allowance);
+    }
     List<LongRead.Slices> inputs =
         fragments.stream().map(fragment -> input(fragment, ask.version(), rules)).toList();
     List<RelationId> origins =
@@ -161,7 +168,7 @@ final class Answers {
 
   private void requireKept(RelationId relation, long version, CatalogVersion catalog) {
     // A suspended view has only one version, and keeps it.
-    long oldest = flow.isSuspended(relation) ? 0 : forgottenBefore;
+    long oldest = flow.endsAt(relation, version) ? 0 : forgottenBefore;
     if (version < Math.max(oldest, catalog.firstVersion(relation))) {
       throw Violations.notKept();
     }
@@ -181,6 +188,19 @@ final class Answers {
       return tables.scanInSlices(scan, version);
     }
     return slicesOf(flow.scanInSlices(scan.relation(), version));
+  }
+
+  /** Those of a past query version. */
+  private LongRead.Slices lastRows(RelationId view, long version, CatalogVersion catalog) {
+    SlicedScan scan = flow.scanInSlices(view, version);
+    return rows -> {
+      if (!flow.endsAt(view, version)) {
+        // A query that the switch has overtaken is bound again, and a subscriber tries again.
+        throw catalog.whyGone(view);
+      }
+      scan.advance(rows);
+      return !scan.isDone();
+    };
   }
 
   private static LongRead.Slices slicesOf(SlicedScan view) {

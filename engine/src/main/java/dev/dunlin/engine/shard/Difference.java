@@ -4,6 +4,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Buckets;
 import dev.dunlin.core.Folding;
 import dev.dunlin.core.Hashing;
+import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.Type;
 import dev.dunlin.engine.message.Tagged;
 import java.util.ArrayList;
@@ -18,13 +19,19 @@ import java.util.stream.Stream;
  */
 final class Difference {
   private static final int PILE_ROWS_MAX = 32_768;
+  private static final long PILE_BYTES_MAX = 4 << 20;
   private static final int BUCKETS = 64;
 
   private final List<Type> types;
   private final List<Batch> pile = new ArrayList<>();
   private final List<List<Tagged>> buckets =
       Stream.<List<Tagged>>generate(ArrayList::new).limit(BUCKETS).toList();
+  private long pileBytes;
+  private long encodedBytes;
   private int pileRows;
+
+  /** The next bucket to add up, in a round of {@link #compactSome}. */
+  private int compacted;
 
   Difference(List<Type> types) {
     this.types = types;
@@ -33,15 +40,38 @@ final class Difference {
   void add(Batch rows) {
     pile.add(rows);
     pileRows += rows.size();
-    if (pileRows >= PILE_ROWS_MAX) {
+    pileBytes += RowBytes.of(rows);
+    if (pileRows >= PILE_ROWS_MAX || pileBytes >= PILE_BYTES_MAX) {
       encodePile();
     }
   }
 
-  /**
-   * Gives up the rows that do not cancel in one of so many parts, by hash. All must have been
-   * added.
-   */
+  long bytes() {
+    return encodedBytes + pileBytes;
+  }
+
+  boolean isCompacting() {
+    return compacted > 0;
+  }
+
+  /** Lets go of the rows that have cancelled in one bucket, and the next time in the next. */
+  void compactSome() {
+    Batch left = take(compacted, BUCKETS);
+    if (!left.isEmpty()) {
+      put(compacted, left);
+    }
+    compacted = (compacted + 1) % BUCKETS;
+  }
+
+  void clear() {
+    buckets.forEach(List::clear);
+    pile.clear();
+    pileRows = 0;
+    pileBytes = 0;
+    encodedBytes = 0;
+  }
+
+  /** Gives up the rows that have not cancelled in one of so many parts, by hash. */
   Batch take(int part, int parts) {
     encodePile();
     List<Batch> left = new ArrayList<>(List.of(Batch.empty(types)));
@@ -49,6 +79,7 @@ final class Difference {
         buckets.subList(part * BUCKETS / parts, (part + 1) * BUCKETS / parts)) {
       if (!bucket.isEmpty()) {
         left.add(Folding.consolidate(Batch.concat(bucket.stream().map(Tagged::rows).toList())));
+        encodedBytes -= bucket.stream().mapToLong(Tagged::sizeBytes).sum();
         bucket.clear();
       }
     }
@@ -67,11 +98,18 @@ final class Difference {
               BUCKETS);
       for (int bucket = 0; bucket < BUCKETS; bucket++) {
         if (places.size(bucket) > 0) {
-          buckets.get(bucket).add(Tagged.of(0, places.take(rows, bucket)));
+          put(bucket, places.take(rows, bucket));
         }
       }
     }
     pile.clear();
     pileRows = 0;
+    pileBytes = 0;
+  }
+
+  private void put(int bucket, Batch rows) {
+    Tagged encoded = Tagged.of(0, rows);
+    buckets.get(bucket).add(encoded);
+    encodedBytes += encoded.sizeBytes();
   }
 }

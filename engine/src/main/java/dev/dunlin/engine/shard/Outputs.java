@@ -10,6 +10,7 @@ import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.engine.message.FeedParcels;
 import dev.dunlin.engine.message.Replaces;
 import dev.dunlin.engine.message.Tagged;
+import dev.dunlin.engine.rules.LastRows;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.Watches;
 import dev.dunlin.plan.Relation;
@@ -98,12 +99,14 @@ final class Outputs {
 
   /**
    * A table keeps its old rows, since a subscriber may lack the only columns in which they differ.
+   * So does a view with {@link LastRows}, since its later changes may have to be taken back.
    */
   private static Batch shortened(Batch changes, RelationId origin, Rules rules) {
     return rules
         .catalog()
         .findByOrigin(origin)
         .filter(Relation.View.class::isInstance)
+        .filter(view -> view.queryVersion() == 1 || LastRows.of(view, rules).isEmpty())
         .flatMap(Relation::key)
         .map(key -> Replaces.mark(changes, key))
         .orElse(changes);

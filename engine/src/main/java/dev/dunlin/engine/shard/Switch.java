@@ -19,6 +19,9 @@ import java.util.stream.IntStream;
 final class Switch {
   private record Scan(SlicedScan slices, boolean isOld) {}
 
+  /** Rows may pass their bound by this part of it, so that they are not added up at each step. */
+  private static final int SLACK_PART = 4;
+
   final Relation live;
   final int stage;
 
@@ -29,7 +32,7 @@ final class Switch {
   private long sentBytes;
   private long leftBytes;
 
-  /** Its rows are too many, or it has run away and lacks a version, so no subscriber can cross. */
+  /** Its rows are too many, or it lacks a version. Subscribers then need its last rows. */
   private boolean cannotSend;
 
   private boolean isWhole = true;
@@ -50,15 +53,25 @@ final class Switch {
     }
   }
 
-  /** Reads a slice of either version, or says that there is none to read now. */
-  boolean read() {
-    Scan scan = scans.peekFirst();
-    if (scan == null) {
+  /**
+   * Does a step of the reading, or says that there is none to do now. The two versions are read in
+   * turns, so that the rows which they share cancel before they fill the memory.
+   */
+  boolean read(long bytesMax) {
+    if (awaitsStage || scans.isEmpty()) {
       return false;
     }
+    if (own.isCompacting() || own.bytes() - bytesMax > bytesMax / SLACK_PART) {
+      own.compactSome();
+      if (!own.isCompacting() && own.bytes() > bytesMax) {
+        giveUp();
+      }
+      return true;
+    }
+    Scan scan = scans.removeFirst();
     scan.slices().advance(rows -> own.add(scan.isOld() ? rows.negate() : rows));
-    if (scan.slices().isDone()) {
-      scans.removeFirst();
+    if (!scan.slices().isDone()) {
+      scans.addLast(scan);
     }
     return true;
   }
@@ -107,8 +120,14 @@ final class Switch {
     try {
       scans.add(new Scan(flow.scanInSlices(view.id(), version), isOld));
     } catch (SqlException _) {
-      cannotSend = true;
+      giveUp();
     }
+  }
+
+  private void giveUp() {
+    cannotSend = true;
+    scans.clear();
+    own.clear();
   }
 
   /** The next lane carries the sign. */

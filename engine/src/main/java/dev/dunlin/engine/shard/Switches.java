@@ -103,7 +103,7 @@ final class Switches {
     for (Map.Entry<Long, OfEpoch> entry : byEpoch.entrySet()) {
       OfEpoch switches = entry.getValue();
       for (Switch one : switches.all) {
-        if (one.read()) {
+        if (one.read(sentBytesMax)) {
           return true;
         }
       }

@@ -1,16 +1,16 @@
 package dev.dunlin.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
-import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.plan.Relation;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -25,7 +25,7 @@ class LargeReplaceTest {
   private final Database database = console.cluster.processes().getFirst().database();
 
   @Test
-  void aSubscriberResumesAcrossASmallDifferenceAndIsToldOfOneThatIsTooLarge() {
+  void aSubscriberResumesAcrossASmallDifferenceAndOneThatFitsInNoHeap() {
     console.define(database, "CREATE TABLE t (k INT PRIMARY KEY, a BIGINT, b BIGINT)");
     console.define(database, REPLACE + "SELECT k, a, b FROM t");
     for (int first = 0; first < ROWS; first += WRITE_ROWS) {
@@ -50,15 +50,21 @@ class LargeReplaceTest {
 
     console.scheduler.runFor(10_000_000);
     console.define(database, REPLACE + "SELECT k, -a AS a, b FROM t");
-    assertThatThrownBy(
-            () -> {
-              while (true) {
-                assertThat(console.await(resumed.next()).queryVersion()).isEqualTo(2);
-              }
-            })
-        .cause()
-        .hasFieldOrPropertyWithValue("state", SqlState.VERSION_TOO_OLD)
-        .hasMessageContaining("too large");
+    console.write(database, ROWS, "DELETE FROM t WHERE k = 5");
+    Map<ChangeOp, Integer> counts = new TreeMap<>();
+    Changes part;
+    do {
+      part = console.await(resumed.next());
+      part.ops().forEach(op -> counts.merge(op, 1, Integer::sum));
+    } while (part.queryVersion() == 2 || !part.complete());
+    assertThat(counts).isEqualTo(Map.of(ChangeOp.INSERT, 3, ChangeOp.REPLACE, ROWS - 3));
+    Relation replaced = database.catalog().find("v").orElseThrow();
+    assertThat(part.version())
+        .isEqualTo(database.catalog().queryVersions(replaced).live().firstVersion());
+    do {
+      part = console.await(resumed.next());
+    } while (part.ops().isEmpty());
+    assertThat(part.ops()).containsExactly(ChangeOp.DELETE);
     assertThat(console.countRows(database, "SELECT k FROM v WHERE a = -7")).isOne();
   }
 }

@@ -55,12 +55,9 @@ class LargeVersionTest {
   }
 
   @Test
-  void aSubscriberGetsTheDifferenceAcrossARebuildAndOneWhoResumesFromBeforeNeedsASnapshot() {
-    shop.view("v", "SELECT id, amount * rate AS usd" + JOINED);
-    shop.load(0, 10_000);
-    shop.limitPasses(50_000);
-    Subscription live = subscribe(shop.find("v"), OptionalLong.empty());
-    long before = console.await(live.next()).version();
+  void aLiveSubscriberGetsTheDifferenceAcrossARebuild() {
+    Subscription live = subscribe(floodable(), OptionalLong.empty());
+    console.await(live.next());
     console.scheduler.runFor(3 * SECOND);
     shop.write("UPDATE fx SET rate = 3 WHERE cur = 0");
     shop.write("DELETE FROM pay WHERE id = 7");
@@ -73,8 +70,60 @@ class LargeVersionTest {
     shop.write("INSERT INTO pay VALUES (7, 0, 2, '')");
     assertThat(nextChanges(live)).containsExactly(ChangeOp.INSERT);
     assertThat(shop.count("SELECT id FROM v WHERE usd = 6")).isEqualTo(10_000);
-    assertThat(endOf(subscribe(shop.find("v"), OptionalLong.of(before))))
-        .isEqualTo(SqlState.VERSION_TOO_OLD);
+  }
+
+  @Test
+  void oneThatWasAwayThroughTwoRebuildsAndARestartGetsEveryVersion() {
+    Relation view = floodable();
+    long before = startAndLeave(view);
+    shop.write("DELETE FROM pay WHERE id = 1");
+    correct(3);
+    shop.write("UPDATE pay SET amount = 5 WHERE id = 2");
+    console.scheduler.runFor(SECOND);
+    shop.write("DELETE FROM pay WHERE id = 3");
+    correct(4);
+    shop.write("UPDATE pay SET amount = 2 WHERE id = 2");
+    console.scheduler.runFor(SECOND);
+    shop.write("INSERT INTO pay VALUES (1, 0, 2, '')");
+    console.scheduler.runFor(10 * SECOND);
+    shop.restartAll();
+    console.awaitUntil(console.cluster::isHealthy);
+
+    Subscription resumed = subscribe(view, OptionalLong.of(before));
+    assertThat(nextChanges(resumed)).containsExactly(ChangeOp.DELETE);
+    assertThat(nextChanges(resumed)).hasSize(9_999).containsOnly(ChangeOp.REPLACE);
+    assertThat(nextChanges(resumed)).containsExactly(ChangeOp.REPLACE);
+    assertThat(nextChanges(resumed)).containsExactly(ChangeOp.DELETE);
+    assertThat(nextChanges(resumed)).hasSize(9_998).containsOnly(ChangeOp.REPLACE);
+    assertThat(nextChanges(resumed)).containsExactly(ChangeOp.REPLACE);
+    assertThat(nextChanges(resumed)).containsExactly(ChangeOp.INSERT);
+  }
+
+  @Test
+  void oneThatResumesDuringARebuildGetsTheVersionsBeforeItAndThenTheDifference() {
+    Relation view = floodable();
+    long before = startAndLeave(view);
+    shop.write("DELETE FROM pay WHERE id = 1");
+    console.scheduler.runFor(SECOND);
+    shop.write("UPDATE fx SET rate = 3 WHERE cur = 0");
+    console.awaitUntil(() -> !shop.database().viewStates().isEmpty());
+
+    Subscription resumed = subscribe(view, OptionalLong.of(before));
+    assertThat(shop.count("SELECT id FROM v WHERE usd = 6")).as("a read waits").isEqualTo(9_999);
+    assertThat(nextChanges(resumed)).containsExactly(ChangeOp.DELETE);
+    assertThat(nextChanges(resumed)).hasSize(9_999).containsOnly(ChangeOp.REPLACE);
+  }
+
+  @Test
+  void aVersionFromWithinARebuildIsNoPlaceToResume() {
+    Relation view = floodable();
+    startAndLeave(view);
+    shop.write("UPDATE fx SET rate = 3 WHERE cur = 0");
+    console.awaitUntil(() -> !shop.database().viewStates().isEmpty());
+    long within = console.read(shop.database(), "SELECT * FROM fx", false).version();
+    console.awaitUntil(() -> shop.database().viewStates().isEmpty());
+
+    assertThat(endOf(subscribe(view, OptionalLong.of(within)))).isEqualTo(SqlState.VERSION_TOO_OLD);
   }
 
   @Test
@@ -93,6 +142,27 @@ class LargeVersionTest {
       next = live.next();
     } while (large.console.outcome(next).equals(Console.DONE) && next.join().ops().isEmpty());
     assertThat(large.console.outcome(next)).isEqualTo(SqlState.UNDEFINED_TABLE);
+  }
+
+  private Relation floodable() {
+    shop.view("v", "SELECT id, amount * rate AS usd" + JOINED);
+    shop.load(0, 10_000);
+    shop.limitPasses(50_000);
+    return shop.find("v");
+  }
+
+  private long startAndLeave(Relation view) {
+    try (Subscription first = subscribe(view, OptionalLong.empty())) {
+      return console.await(first.next()).version();
+    }
+  }
+
+  private void correct(int rate) {
+    int before = shop.find("v").queryVersion();
+    console.scheduler.runFor(SECOND);
+    shop.write("UPDATE fx SET rate = %d WHERE cur = 0".formatted(rate));
+    console.awaitUntil(() -> shop.find("v").queryVersion() > before);
+    console.scheduler.runFor(SECOND);
   }
 
   private Subscription subscribe(Relation view, OptionalLong after) {

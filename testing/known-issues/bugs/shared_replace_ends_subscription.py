@@ -1,9 +1,9 @@
-"""A replace that changes every row of a large view must give its subscriber the difference."""
+"""A replace that changes every row of a large view, and keeps its aggregate, must give its subscriber the difference."""
 
 from rig import expect
 
 ROWS = 600_000
-VIEW = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT id, note, id + {} AS n FROM t"
+VIEW = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT note, count(*) + {} AS n FROM t GROUP BY note"
 
 
 def test(cluster):
