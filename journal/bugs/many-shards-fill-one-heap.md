@@ -6,7 +6,8 @@
 
 **Cause.** Each shard kept to its own bound on what it sends, and nothing added them up.
 
-**Fix.** On each hop of a reducer tree, a node sends another at most its part of a quarter of a heap. Past that it drops the heaviest lanes, and names them in the same parcels. Their operators halt as in any flood, and the views are built again.
+**Fix.** On each hop of a reducer tree, a node sends another at most its part of a sixth of a heap. Past that it drops the heaviest lanes, and names them in the same parcels. Their operators halt as in any flood, and the views are built again.
+A build's pace counts the rows of one key once for each shard.
 
 **Tests.** `FloodTest.rowsThatEveryShardSendsToOneAreBoundedTogether`.
 
@@ -14,3 +15,4 @@
 If a later hop drops a lane, only some shards halt in that epoch, so the view's subscribers need a new snapshot.
 
 **What failed.** A bound at the receiver was dropped unbuilt: all parcels are on their way at once, and are in its memory before it can count them. A bound for each pair of shards would shrink with the whole cluster, and not with a hop's width.
+With a quarter of a heap, and steps that went by one sender's load, the correction passed and then its rebuild stopped the nodes.

@@ -22,7 +22,10 @@ final class Epoch {
   /** What each stage has been sent, from its delivery until it begins. */
   final @Nullable List<Section>[] delivered;
 
-  /** What its stages have sent. It is counted only while there are scans. */
+  /**
+   * The {@linkplain Overflow#loadOf load} of what its stages have sent. It is counted only while
+   * there are scans.
+   */
   long sentBytes;
 
   private final @Nullable Outbox[] outboxes;
@@ -117,7 +120,8 @@ final class Epoch {
         outboxes[next] = null;
         List<Section> sections = outbox == null ? List.of() : outbox.sections();
         if (!fillsBefore.cursors().isEmpty()) {
-          sentBytes += sections.stream().mapToLong(each -> HeldRows.bytesOf(each.rows())).sum();
+          sentBytes +=
+              sections.stream().mapToLong(each -> Overflow.loadOf(each, shard.ringShare())).sum();
         }
         shard.send(
             Stage.routeInto(next),

@@ -319,7 +319,9 @@ final class Flow implements ShardFlow {
 
   @Override
   public boolean isSuspended(RelationId view) {
-    return plan.suspension(view).filter(why -> !why.reason().equals(Suspension.REPLACED)).isPresent();
+    return plan.suspension(view)
+        .filter(why -> !why.reason().equals(Suspension.REPLACED))
+        .isPresent();
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.dunlin.dataflow;
 
+import com.carrotsearch.hppc.LongIntHashMap;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Hashing;
 import dev.dunlin.core.Section;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -7,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
  * Bounds what many shards send to one. Each keeps to its own {@linkplain HeldRows bound}, but one
@@ -16,6 +20,8 @@ import java.util.TreeSet;
  */
 public final class Overflow {
   private static final int LANE = Halts.LANE - 1;
+
+  private static final int SAMPLE_ROWS = 256;
 
   private Overflow() {}
 
@@ -61,6 +67,29 @@ public final class Overflow {
         bytes -= loads.removeLast().bytes();
       }
     }
+  }
+
+  /**
+   * What a section weighs for the pace of a build. Every shard sends about the same, so rows of one
+   * key count once for each.
+   */
+  static long loadOf(Section section, double ringShare) {
+    double hotShare = 1;
+    if (section.target() instanceof Section.ByKey(List<Integer> key)) {
+      int size = section.rows().size();
+      int[] picks =
+          IntStream.range(0, Math.min(size, SAMPLE_ROWS))
+              .map(pick -> (int) ((long) pick * size / Math.min(size, SAMPLE_ROWS)))
+              .toArray();
+      Batch sample = section.rows().gather(picks, 0, picks.length);
+      LongIntHashMap counts = new LongIntHashMap();
+      int most = 0;
+      for (long hash : Hashing.hash(sample.columns(key), picks.length)) {
+        most = Math.max(most, counts.addTo(hash, 1));
+      }
+      hotShare = (most - 1.0) / Math.max(1, picks.length);
+    }
+    return (long) (Math.max(1, hotShare / ringShare) * (double) HeldRows.bytesOf(section.rows()));
   }
 
   /** A delivery, with orders to halt in place of the names of dropped lanes. */

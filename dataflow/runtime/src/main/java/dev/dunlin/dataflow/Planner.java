@@ -55,8 +55,8 @@ public interface Planner {
 
   /**
    * Removes some views that have given way to later query versions, each listed after those that it
-   * reads. But one that may be large, and that has its last operator to itself, stays as a suspended
-   * view with the rows of the version before, until it is {@linkplain #remove removed}.
+   * reads. But one that may be large, and that has its last operator to itself, stays as a
+   * suspended view with the rows of the version before, until it is {@linkplain #remove removed}.
    *
    * @param mayStay those of them that have the same columns as their successors
    */

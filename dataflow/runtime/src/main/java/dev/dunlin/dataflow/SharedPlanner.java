@@ -190,7 +190,9 @@ public final class SharedPlanner implements Planner {
   private void keepLastRows(RelationId view, long version) {
     if (suspension(view).isEmpty()) {
       graph.endTrial(view);
-      suspend(graph.views().get(view.number()), new Suspension(Suspension.REPLACED, version - 1, version, true));
+      suspend(
+          graph.views().get(view.number()),
+          new Suspension(Suspension.REPLACED, version - 1, version, true));
     }
   }
 

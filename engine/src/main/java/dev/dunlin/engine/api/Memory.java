@@ -100,7 +100,7 @@ public record Memory(
 
   /** What all other nodes together may send to one on a hop, for one stage in one epoch. */
   public long parcelsBytesMax() {
-    return heapBytes / 4;
+    return heapBytes / 6;
   }
 
   /** The changes that subscribers have not read. */

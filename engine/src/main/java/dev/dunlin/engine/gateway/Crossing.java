@@ -19,9 +19,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One try to work out the difference at a switch, on this node's disk. The shards have the rows from
- * before it. They no longer have those from just after it, but they have later ones, and the changes
- * in between:
+ * One try to work out the difference at a switch, on this node's disk. The shards have the rows
+ * from before it. They no longer have those from just after it, but they have later ones, and the
+ * changes in between:
  *
  * <pre>difference = later rows - changes since the switch - old rows</pre>
  *
@@ -122,7 +122,12 @@ final class Crossing implements AutoCloseable {
         });
   }
 
-  private void read(RelationId relation, long version, boolean isOld, Runnable rest, Consumer<SqlException> failed) {
+  private void read(
+      RelationId relation,
+      long version,
+      boolean isOld,
+      Runnable rest,
+      Consumer<SqlException> failed) {
     Consumer<List<Tagged>> add =
         part -> part.forEach(some -> difference.add(isOld ? some.rows().negate() : some.rows()));
     var _ =
@@ -152,8 +157,7 @@ final class Crossing implements AutoCloseable {
             view.text(),
             view.query(),
             view.planVersion());
-    Subscriber changes =
-        resumer.follow(keyless, desk.numbering().versionOf(target.firstVersion()));
+    Subscriber changes = resumer.follow(keyless, desk.numbering().versionOf(target.firstVersion()));
     undoing = changes;
     if (isClosed) {
       stopUndoing();

@@ -151,7 +151,8 @@ final class ViewSubscription implements Subscription {
     Suspension halt = rules.plan().suspension(live.id()).orElse(null);
     if (kept.isEmpty() || kept.getFirst().version() != has) {
       // A feed that has ended gives its error to newcomers too, until its subscribers have gone.
-      boolean isOwedMore = !kept.isEmpty() || (halt == null && has >= rules.catalog().firstVersion(live.id()));
+      boolean isOwedMore =
+          !kept.isEmpty() || (halt == null && has >= rules.catalog().firstVersion(live.id()));
       if (gap.reason().state().equals(SqlState.SUSPENDED) && isOwedMore) {
         tries++;
         subscriber.awaitsRebuild = false;

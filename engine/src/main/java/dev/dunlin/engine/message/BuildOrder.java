@@ -152,7 +152,8 @@ public sealed interface BuildOrder {
           out.writeByte(REBIND).writeList(rebind.views(), Rebinder.Rebound::write);
       case Starve _ -> out.writeByte(STARVE);
       case Rebuild rebuild -> out.writeByte(REBUILD).writeList(rebuild.views(), RelationId::write);
-      case ForgetRows forget -> out.writeByte(FORGET_ROWS).writeList(forget.views(), RelationId::write);
+      case ForgetRows forget ->
+          out.writeByte(FORGET_ROWS).writeList(forget.views(), RelationId::write);
       case Retry retry -> out.writeByte(RETRY).writeInt(retry.view().number());
       case GiveUp end ->
           out.writeByte(GIVE_UP).writeInt(end.view().number()).writeEnum(end.cause());

@@ -132,7 +132,9 @@ final class ViewChanges {
       case BuildOrder.Rebuild _, BuildOrder.Rebind _, BuildOrder.Retry _, BuildOrder.GiveUp _ ->
           repairs.add(order);
       case BuildOrder.ForgetRows(List<RelationId> views) ->
-          views.stream().filter(view -> planner.suspension(view).isPresent()).forEach(planner::remove);
+          views.stream()
+              .filter(view -> planner.suspension(view).isPresent())
+              .forEach(planner::remove);
       case BuildOrder.Pass pass -> planner.pass(pass.view());
       case BuildOrder.Cancel cancel -> {
         if (isWaiting(cancel.ticket())) {
