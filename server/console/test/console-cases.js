@@ -347,6 +347,23 @@ visit("the overview shows an outage, and no figure from before it", "overview", 
   assert.deepEqual(await page.locator(".chart .figure").allInnerTexts(), ["–", "–", "–"]);
 });
 
+visit("no query is shown as live during an outage", "queries", async (page) => {
+  await badge(page, "live").first().waitFor();
+  const error = { code: "57P03", message: "the cluster is not available" };
+  await page.route("**/v1/sql*", (route) => route.fulfill({ status: 503, json: { error } }));
+  await page.getByText(error.message).waitFor();
+  assert.equal(
+    await page
+      .locator("main")
+      .getByText(/\blive\b/)
+      .count(),
+    0,
+  );
+  await badge(page, "unknown").first().waitFor();
+  await page.unroute("**/v1/sql*");
+  await badge(page, "live").first().waitFor();
+});
+
 visit("a hot key is shown with its tree", "sql", async (page) => {
   await sql(`INSERT INTO payments SELECT n, '${MARKUP}', 1 FROM generate_series(10, 5000) n`);
   await page.getByRole("link", { name: "Hot keys" }).click();

@@ -68,6 +68,8 @@ async function describe({ name, version, state, reason, sql, cost }) {
 /** @param {AbortSignal} signal */
 export function queries(signal) {
   let costliest = 1;
+  /** @type {Query[]} */
+  let all = [];
   /** @type {Query | undefined} */
   let chosen;
   let describing = Promise.resolve();
@@ -123,8 +125,8 @@ export function queries(signal) {
     if (chosen === query) refresh(detail, described);
   }
 
-  /** Follows the open query by its name, through a replace or a drop. @param {Query[]} all */
-  async function followChosen(all) {
+  /** Follows the open query by its name, through a replace or a drop. */
+  async function followChosen() {
     if (!chosen) return;
     const { name, version } = chosen;
     const named = all.filter((query) => query.name === name);
@@ -139,10 +141,10 @@ export function queries(signal) {
     }
   }
 
-  repeat(signal, 2000, async () => {
+  async function look() {
     const listing = "SELECT name, query_version, state, percent_built, reason, sql FROM dunlin.queries";
     const [rows, byName] = await Promise.all([select(listing), costs()]);
-    const all = rows.map((row) => ({
+    all = rows.map((row) => ({
       name: `${row.name}`,
       version: Number(row.query_version),
       state: `${row.state}`,
@@ -158,8 +160,16 @@ export function queries(signal) {
       count: all.filter(({ state }) => state === word).length,
     }));
     refresh(summary, counts.flatMap(({ word, count }) => (count > 0 ? [`${whole(count)} ${word}`] : [])).join(", "));
-    await followChosen(all);
-  });
+    await followChosen();
+  }
+
+  /** With no answer, no view is known to be live. */
+  function onStale() {
+    list.update(all.map((query) => ({ ...query, state: "unknown", cost: undefined })));
+    refresh(summary, "");
+  }
+
+  repeat(signal, 2000, look, { onStale });
 
   return html(
     "div",
