@@ -92,27 +92,40 @@ final class Strand {
    */
   long encode(Desk desk, long bytesBefore) {
     long bytes = bytesBefore;
-    long bytesMax = desk.memory.oneWriteBytesMax();
-    boolean countsOwnRows = false;
+    long copiesMax = desk.memory.oneWriteBytesMax();
+    long ownBytes = -1;
     Strand ahead = copy();
-    do {
-      Piece piece = ahead.next(desk);
-      pieces.put(ahead.from, piece);
-      bytes += piece.command().array().length;
-      if (bytes > bytesMax && !countsOwnRows) {
-        // The node has had room for the rows themselves. Only their copies are news.
-        bytesMax += RowBytes.unshared(write.request().mutation().rows());
-        countsOwnRows = true;
-      }
-      if (bytes > bytesMax) {
-        throw new SqlException(
-                SqlState.LIMIT_EXCEEDED,
-                "the write's rows take over %d MB".formatted(bytesMax >> 20))
-            .withDetail("Nothing was saved. Write fewer rows at a time.");
-      }
-      var _ = ahead.advance(piece.to());
-    } while (!ahead.isDone());
+    desk.encodingBytes.addAndGet(bytes);
+    try {
+      do {
+        Piece piece = ahead.next(desk);
+        pieces.put(ahead.from, piece);
+        bytes += piece.command().array().length;
+        if (desk.encodingBytes.addAndGet(piece.command().array().length) > copiesMax) {
+          // The node has had room for the rows themselves. Only their copies are news.
+          ownBytes = ownBytes < 0 ? RowBytes.unshared(write.request().mutation().rows()) : ownBytes;
+          checkCopies(bytes, ownBytes, desk);
+        }
+        var _ = ahead.advance(piece.to());
+      } while (!ahead.isDone());
+    } finally {
+      desk.encodingBytes.addAndGet(-bytes);
+    }
     return bytes;
+  }
+
+  /** All writes that are being encoded share the room for copies. */
+  private static void checkCopies(long bytes, long ownBytes, Desk desk) {
+    long bytesMax = desk.memory.oneWriteBytesMax() + ownBytes;
+    if (bytes > bytesMax) {
+      throw new SqlException(SqlState.LIMIT_EXCEEDED, "the write's rows take over %d MB".formatted(bytesMax >> 20))
+          .withDetail("Nothing was saved. Write fewer rows at a time.");
+    }
+    // Encoding adds a little to any rows.
+    if (bytes > 2 * ownBytes + PIECE_BYTES_MAX && desk.encodingBytes.get() > bytesMax) {
+      throw new SqlException(SqlState.OUT_OF_MEMORY, "other writes hold the memory that this one's rows need")
+          .withDetail("Nothing was saved. Try again later, or on another node.");
+    }
   }
 
   /** The first try of a search may have found more rows, whose pieces count for the answer too. */

@@ -49,7 +49,7 @@ final class LoneGateway implements Cluster, Loop {
   final Deque<Message> sent = new ArrayDeque<>();
   final Writes writes;
   long nowMillis;
-  private final Desk desk;
+  final Desk desk;
   private final Rules rules =
       new Ledger(
               new Rulebook.Listener() {
