@@ -13,6 +13,10 @@ The halves go in order and inside the write's turn, so later rows of a key canno
 
 **Found on the way.** A callback that waits for another row of its write would have blocked that row's future. So each future that has callbacks is completed on its own thread.
 
-**Test.** `JavaClientTest.aBadRowFailsNoOtherAndChangesNoOrder`.
+**Gaps in the first fix,** which an independent tester (a model) found.
+- After an attempt with no answer, the refusal became `40003`, and the good rows failed with it. An error that follows from the rows alone now counts for the earlier attempts too.
+- With 5% of bad rows, the search outlasted the deadline of the writes behind it. They now wait for as long as a search gets answers.
+
+**Tests.** `JavaClientTest.aBadRowFailsNoOtherAndChangesNoOrder`, and in `ClientFaultsTest`, `aBadRowIsFoundAfterAnUnansweredAttemptToo` and `aWriteWaitsPastItsDeadlineForASearchThatGoesOn`.
 
 **Cost.** A future for each row, and a virtual thread for each with a callback. Not measured. One bad row among 2,048 takes 22 more round trips.

@@ -13,6 +13,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** One part of a write, from waiting for its turn until it is saved or given up. */
@@ -54,7 +55,7 @@ final class Delivery {
   Saved run(Bytes rows, int times) {
     awaitTurn();
     try {
-      return save(requests.apply(turn.await(), rows), times);
+      return save(requests.apply(turn.await(), rows), times, _ -> false);
     } finally {
       end.run();
     }
@@ -80,7 +81,7 @@ final class Delivery {
                 ? requests.apply(turn.await(), encoded)
                 : requests.apply(order.nextSequence(), encode.apply(some));
         try {
-          outcomes.saved(some, save(request, 1).version());
+          outcomes.saved(some, save(request, 1, Delivery::refusesEveryAttempt).version());
         } catch (SqlException error) {
           if (!mayBeOfOneRow(error)) {
             outcomes.failed(some, error);
@@ -107,10 +108,26 @@ final class Delivery {
     return Stream.of("22", "23", "54").anyMatch(error.state()::startsWith);
   }
 
+  /**
+   * Whether it follows from the rows alone. That a row is too old, or a check too slow, does not.
+   */
+  private static boolean refusesEveryAttempt(SqlException error) {
+    return switch (error.state()) {
+      case SqlState.INVALID_PARAMETER -> false;
+      case SqlState.CHECK_VIOLATION -> error.getMessage().contains("violates check constraint");
+      default -> error.state().startsWith("22");
+    };
+  }
+
   private void awaitTurn() {
-    if (!turn.becomesDueIn(retries.nanosLeft())
-        || turn.followsDoubt()
-        || retries.isPastDeadline()) {
+    // A search for bad rows may take long, and is no outage while it gets answers.
+    long steps = order.searchSteps();
+    while ((!turn.becomesDueIn(retries.nanosLeft()) || retries.isPastDeadline())
+        && order.searchSteps() > steps) {
+      steps = order.searchSteps();
+      retries = retries.renewed();
+    }
+    if (!turn.isDue() || turn.followsDoubt() || retries.isPastDeadline()) {
       order.skip(turn);
       throw notSent();
     }
@@ -121,13 +138,15 @@ final class Delivery {
         SqlState.UNAVAILABLE, "the write was not sent, as an earlier write got no answer in time");
   }
 
-  private Saved save(Request.Write request, int times) {
+  /** {@code settles} knows the errors that speak for earlier attempts too. */
+  private Saved save(Request.Write request, int times, Predicate<SqlException> settles) {
     maybeSaved = false;
     try {
       Response.Written written = deliver(request, times);
       return new Saved(written.version(), written.positions(), refusals);
     } catch (SqlException e) {
       // A refusal of the last attempt says nothing about an earlier one that got no answer.
+      maybeSaved &= !settles.test(e);
       if (!maybeSaved) {
         throw e;
       }

@@ -73,6 +73,7 @@ final class WriteOrder {
   private final TreeSet<Long> sequencesOut = new TreeSet<>();
   private long lastNumber;
   private long lastSequence;
+  private long searchSteps;
 
   synchronized Entry enter(long[] keyHashes) {
     lastWriters.reserve(keyHashes.length, this::unansweredNumbers);
@@ -103,7 +104,13 @@ final class WriteOrder {
 
   /** For a further write within a turn that is due. The turn's own number stays the older. */
   synchronized long nextSequence() {
+    searchSteps++;
     return ++lastSequence;
+  }
+
+  /** How many such writes there have been. */
+  synchronized long searchSteps() {
+    return searchSteps;
   }
 
   /** Ends a turn that was due. {@code inDoubt} says that the write's outcome is unknown. */

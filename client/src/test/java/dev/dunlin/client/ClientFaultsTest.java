@@ -91,6 +91,40 @@ class ClientFaultsTest {
   }
 
   @Test
+  void aBadRowIsFoundAfterAnUnansweredAttemptToo() throws Exception {
+    connect(PATIENT.withLinger(Duration.ofHours(1)));
+    TableWriter writer = client.table("t");
+    CompletableFuture<Long> good = writer.upsert(1L);
+    CompletableFuture<Long> bad = writer.upsert(2L);
+    writer.send();
+    calls.take().socket().close();
+    calls.take().fail(SqlState.DIVISION_BY_ZERO);
+    calls.take().save(5);
+    calls.take().fail(SqlState.DIVISION_BY_ZERO);
+    assertThat(good.get()).isEqualTo(5);
+    assertThat(bad.handle((_, error) -> ((SqlException) error).state()).get())
+        .isEqualTo(SqlState.DIVISION_BY_ZERO);
+  }
+
+  @Test
+  void aWriteWaitsPastItsDeadlineForASearchThatGoesOn() throws Exception {
+    int rowCount = 64;
+    connect(PATIENT.withLinger(Duration.ofHours(1)).withDeadline(Duration.ofSeconds(4)));
+    TableWriter writer = client.table("t");
+    for (int row = 0; row < rowCount; row++) {
+      var _ = writer.upsert(1L);
+    }
+    CompletableFuture<Saved> follower = write(1);
+    for (int step = 0; step < 2 * rowCount - 1; step++) {
+      Thread.sleep(40);
+      calls.take().fail(SqlState.CHECK_VIOLATION);
+    }
+    assertThat(follower).isNotDone();
+    calls.take().save(5);
+    assertThat(follower.get().version()).isEqualTo(5);
+  }
+
+  @Test
   void rowsOfAHotKeyGatherWhileItsWritesQueue() throws Exception {
     connect(PATIENT);
     TableWriter writer = client.table("t");

@@ -52,6 +52,7 @@ final class Desk {
   volatile long clockMicros;
 
   private volatile Numbering numbering = Numbering.PLAIN;
+
   /** What clients' threads have encoded of writes that they have yet to hand to the hub. */
   final AtomicLong encodingBytes = new AtomicLong();
 

@@ -118,12 +118,14 @@ final class Strand {
   private static void checkCopies(long bytes, long ownBytes, Desk desk) {
     long bytesMax = desk.memory.oneWriteBytesMax() + ownBytes;
     if (bytes > bytesMax) {
-      throw new SqlException(SqlState.LIMIT_EXCEEDED, "the write's rows take over %d MB".formatted(bytesMax >> 20))
+      throw new SqlException(
+              SqlState.LIMIT_EXCEEDED, "the write's rows take over %d MB".formatted(bytesMax >> 20))
           .withDetail("Nothing was saved. Write fewer rows at a time.");
     }
     // Encoding adds a little to any rows.
     if (bytes > 2 * ownBytes + PIECE_BYTES_MAX && desk.encodingBytes.get() > bytesMax) {
-      throw new SqlException(SqlState.OUT_OF_MEMORY, "other writes hold the memory that this one's rows need")
+      throw new SqlException(
+              SqlState.OUT_OF_MEMORY, "other writes hold the memory that this one's rows need")
           .withDetail("Nothing was saved. Try again later, or on another node.");
     }
   }

@@ -107,7 +107,7 @@ final class TableColumns {
     Parameters parameters = Parameters.of(binding);
     Expr given = parameters.asWritten(value, column.type());
     // It may be a json parameter that has come by a longer way, and lost its text.
-    if (parameters.hasJsonTexts()
+    if (parameters.hasLooseJson()
         && given.type().equals(Type.JSONB)
         && Types.isText(column.type())) {
       throw Errors.unsupported(

@@ -63,6 +63,15 @@ class JdbcTest {
           .hasSize(4)
           .containsOnly(text + "|" + asJsonb);
 
+      PreparedStatement cast =
+          db.prepareStatement(
+              "UPDATE bodies SET body = ?::jsonb WHERE id = 1 RETURNING body, ?::jsonb::text");
+      cast.setObject(1, json);
+      cast.setObject(2, json);
+      ResultSet normalised = cast.executeQuery();
+      assertThat(normalised.next()).isTrue();
+      assertThat(List.of(normalised.getString(1), normalised.getString(2))).containsOnly(asJsonb);
+
       PreparedStatement computed =
           db.prepareStatement("UPDATE bodies SET body = CASE WHEN id = 1 THEN ? END");
       computed.setObject(1, json);

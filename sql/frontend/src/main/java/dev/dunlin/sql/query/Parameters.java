@@ -27,6 +27,7 @@ public final class Parameters {
   private Map<Integer, Type> declaredArrays = Map.of();
 
   private Map<Integer, String> jsonTexts = Map.of();
+  private int looseJsonCount;
 
   private final Map<Integer, LocalEventTime> eventTimes = new TreeMap<>();
 
@@ -73,16 +74,22 @@ public final class Parameters {
     jsonTexts = textsByIndex;
   }
 
-  public boolean hasJsonTexts() {
-    return !jsonTexts.isEmpty();
+  /** Whether such a parameter has been used other than in a cast or for a column. */
+  public boolean hasLooseJson() {
+    return looseJsonCount > 0;
   }
 
-  /** The value itself, unless it is a json parameter that is to become text. */
+  /** What is to be converted to a type: the value, or for text a json parameter's own text. */
   @SuppressWarnings("ReferenceEquality") // An equal literal in the text is jsonb.
   public Expr asWritten(Expr value, Type target) {
     for (Map.Entry<Integer, String> json : jsonTexts.entrySet()) {
-      if (Types.isText(target) && values.get(json.getKey()) == value) {
-        return new Expr.Literal(Type.TEXT, json.getValue());
+      if (values.get(json.getKey()) == value
+          && value instanceof Expr.Literal(Type type, Object cell)) {
+        looseJsonCount--;
+        // A copy, since it is no longer json once it has been converted.
+        return Types.isText(target)
+            ? new Expr.Literal(Type.TEXT, json.getValue())
+            : new Expr.Literal(type, cell);
       }
     }
     return value;
@@ -140,6 +147,7 @@ public final class Parameters {
     if (number > values.size()) {
       throw Errors.at(token, Errors.UNDEFINED_PARAMETER, "there is no parameter $" + number);
     }
+    looseJsonCount += jsonTexts.containsKey(number - 1) ? 1 : 0;
     return values.get(number - 1);
   }
 
