@@ -10,7 +10,8 @@ import java.util.function.LongSupplier;
  * <pre>
  * inserts and builds       stop at the reserve
  * deletes and expiry       leave a margin, and enough to merge the largest shard
- * merges, copies           leave half a margin
+ * copies                   leave a margin, since they give nothing back
+ * merges                   leave half a margin
  * the log, new deltas      never stop
  * </pre>
  *
@@ -83,9 +84,9 @@ public final class Room {
     return Math.max(reserveBytesMin, largestShardBytes + 3 * marginBytes);
   }
 
-  /** The log gives room back only in whole segments, so one must be short beside the margin. */
+  /** The log gives room back only in whole segments, so two must fit in what merges leave. */
   public long logSegmentBytesMax() {
-    return Math.max(LOG_SEGMENT_BYTES_MIN, marginBytes / 2);
+    return Math.max(LOG_SEGMENT_BYTES_MIN, marginBytes / 4);
   }
 
   /** Whether the reserve has been reached. It takes a little more to leave it, against flapping. */
@@ -112,7 +113,7 @@ public final class Room {
     long free = freeBytes.getAsLong();
     long aboveFloor = free - marginBytes / 2;
     return switch (use) {
-          case COPY -> aboveFloor;
+          case COPY -> free - marginBytes;
           // Shards fall due together, and writes would wait until all were done.
           case MERGE -> claimedBytes == 0 ? aboveFloor : free - reserveBytes();
           case MERGE_FOR_ROOM -> Math.max(aboveFloor, free / LAST_ROOM_PARTS);
