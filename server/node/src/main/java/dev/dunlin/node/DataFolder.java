@@ -98,7 +98,7 @@ public final class DataFolder implements Closeable {
       throw new NodeException(
           "another node is using " + path + ": stop it, or give this one its own --dir");
     }
-    Ballast.dropIfFull(path, Files.getFileStore(path).getUsableSpace());
+    Ballast.dropIfFull(path, freeBytes(path));
     return new DataFolder(path, channel);
   }
 
@@ -145,7 +145,9 @@ public final class DataFolder implements Closeable {
           "%s is damaged (%s), and is written again from its copy. Check the disk"
               .formatted(file, why(damage)));
     }
-    if (stored.version() == 5) {
+    if (stored.version() == 4) {
+      Format4Check.run(path, checkpoints(), freeBytes(path));
+    } else if (stored.version() == 5) {
       Format5Check.run(path, checkpoints());
     }
     // This raises the format before any other file changes, so no older release opens a mixed
@@ -197,6 +199,10 @@ public final class DataFolder implements Closeable {
               .formatted(path, version, OLDEST_FORMAT_VERSION, FORMAT_VERSION));
     }
     return new Stored(version, Identity.read(new WireReader(body)));
+  }
+
+  private static long freeBytes(Path path) throws IOException {
+    return Files.getFileStore(path).getUsableSpace();
   }
 
   private static boolean holds(Path file, byte[] content) {

@@ -55,6 +55,16 @@ final class ReleasedFormatTest {
   }
 
   @Test
+  void aFolderWithNoRoomToBeConvertedIsRefused() throws IOException {
+    ReleasedFolders.unzip("format-4/folders.zip", directory);
+    Path folder = directory.resolve("node-0");
+    Path checkpoints = folder.resolve("checkpoints");
+    assertThatThrownBy(() -> Format4Check.run(folder, checkpoints, Ballast.BYTES))
+        .hasMessageContaining("The folder is unchanged");
+    Format4Check.run(folder, checkpoints, 1L << 30);
+  }
+
+  @Test
   void salvageRaisesTheFormatOfItsFolderAndLosesNothing() throws Exception {
     ReleasedFolders.unzip("format-4/folders.zip", directory);
     Path survivor = directory.resolve("node-0");
