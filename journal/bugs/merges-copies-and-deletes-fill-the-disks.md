@@ -29,4 +29,4 @@ another file had filled to the last block, all three started, and took writes 8 
 
 **Cost.** The reserve is at least the largest shard, so with few shards writes stop much earlier. Large deletes go in rounds. A stand-in with no room leaves its shard at two complete replicas. Speed was not measured.
 
-**Left.** A node that owns no shard does not report its room. If another program fills a disk while more than the ballast is unsaved, the node needs room from outside before it starts.
+**Left.** If another program fills a disk while more than the ballast is unsaved, the node needs room from outside before it starts.

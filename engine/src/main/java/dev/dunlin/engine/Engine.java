@@ -73,6 +73,7 @@ public final class Engine {
   private final Keeper keeper;
   private final Residents residents;
   private final Headroom headroom;
+  private final DiskReports diskReports;
   private final Shadows shadows;
   private final Sentry membership;
   private final List<Early> early = new ArrayList<>();
@@ -136,6 +137,7 @@ public final class Engine {
             environment.observer());
     shadows = new Shadows(environment, residents, new FromShadows());
     headroom = new Headroom(environment, residents);
+    diskReports = new DiskReports(headroom, environment.hub());
   }
 
   /** How a node's log line starts when a running shard has met a damaged block. */
@@ -227,7 +229,7 @@ public final class Engine {
   private static long oldestHeard(Envelope envelope, Roster roster) {
     return switch (envelope) {
       // The log knows each shard's term, and a shadow knows its stream.
-      case LOG, SHADOW -> 0;
+      case LOG, SHADOW, DISK_ROOM -> 0;
       case TREE, ROUTED, BROADCAST -> roster.routing();
       // Replicas only tell each other again what they have, and copies go on where they were.
       case CHECKPOINT, MEMBERSHIP -> roster.number();
@@ -258,6 +260,8 @@ public final class Engine {
       keeper.receive(sender, from, in);
     } else if (envelope == Envelope.SHADOW) {
       shadows.receive(from, in, why -> hangUp(sender, why));
+    } else if (envelope == Envelope.DISK_ROOM) {
+      diskReports.receive(from, in);
     } else if (envelope == Envelope.LOG) {
       log.receive(from, in);
       if (run != null) {
@@ -406,7 +410,11 @@ public final class Engine {
     if (seat != null && seat.isActive && run != null && !run.epochs().hasCaughtUp()) {
       membership.stillRecovering();
     }
+    if (seat != null) {
+      diskReports.sendIfFollower(seat);
+    }
     if (run != null) {
+      run.epochs().setFollowersShortages(diskReports.shortages());
       run.queueTurn();
       run.epochs()
           .commonEpoch()

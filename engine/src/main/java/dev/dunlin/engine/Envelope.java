@@ -17,7 +17,8 @@ enum Envelope {
   TREE(4),
   ROUTED(5),
   BROADCAST(6),
-  SHADOW(7);
+  SHADOW(7),
+  DISK_ROOM(8);
 
   private static final List<Envelope> ALL = List.of(values());
   private static final byte[] NO_CHECKSUM = new byte[Integer.BYTES];

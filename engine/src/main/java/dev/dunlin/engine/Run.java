@@ -157,7 +157,7 @@ final class Run implements Cluster, Residents.Listener {
         }
         spread(ask, whole);
       }
-      case MEMBERSHIP, LOG, CHECKPOINT, SHADOW ->
+      case MEMBERSHIP, LOG, CHECKPOINT, SHADOW, DISK_ROOM ->
           throw new IllegalArgumentException("not for a run: " + envelope);
     }
   }

@@ -72,6 +72,7 @@ public final class Epochs {
   private long safeCut;
   private long trimmedThrough = -1;
   private long shortages;
+  private long followersShortages;
 
   public Epochs(
       Ring ring,
@@ -180,6 +181,11 @@ public final class Epochs {
   /** What changes may still take on the fullest disk. */
   public long diskRoomBytes() {
     return Shortage.diskRoomIn(shortages);
+  }
+
+  /** What nodes that own no shard are short of. This node's barriers say so for them. */
+  public void setFollowersShortages(long bits) {
+    followersShortages = bits;
   }
 
   public boolean isShortOf(Shortage shortage) {
@@ -337,7 +343,7 @@ public final class Epochs {
             Math.min(storedCuts.getOrDefault(shard, 0L), resident.savedThrough()));
     List<Section> part =
         new ArrayList<>(
-            Barrier.part(ring.shard(shard).first(), notices, storedCut, headroom.shortages()));
+            Barrier.part(ring.shard(shard).first(), notices, storedCut, headroom.shortages() | followersShortages));
     if (resident.equals(residents.owned().getFirst())) {
       part.add(Barrier.clock(calendar.instant()));
       straggling.cost().ifPresent(cost -> part.add(Barrier.cost(cost)));

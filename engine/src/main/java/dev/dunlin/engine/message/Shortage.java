@@ -30,6 +30,11 @@ public enum Shortage {
     return bit;
   }
 
+  /** Those of these bits that tell of disks. */
+  public static long ofDisksIn(long shortages) {
+    return shortages & (DISK.bit | DISK_FOR_DELETES.bit | -1L << FIRST_ROOM_BIT);
+  }
+
   /** One bit for each power of two that is more than this, so that a union tells of the least. */
   public static long ofDiskRoom(long bytes) {
     int first = FIRST_ROOM_BIT + Long.SIZE - Long.numberOfLeadingZeros(bytes);

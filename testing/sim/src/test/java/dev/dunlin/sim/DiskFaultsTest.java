@@ -1,5 +1,7 @@
 package dev.dunlin.sim;
 
+import dev.dunlin.sim.world.NodeProcess;
+import dev.dunlin.core.SqlState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.engine.Settings;
@@ -26,6 +28,33 @@ class DiskFaultsTest {
     List<Machine> stuck = console.cluster.machines().subList(3, 5);
     assertRiddenOut(
         console, stuck, stuck.stream().flatMap(machine -> machine.drives().stream()).toList());
+  }
+
+  @Test
+  void aFullDiskHoldsWritesBackThoughItsNodeOwnsNoShard() {
+    Console console = Console.quick(5, Settings.DEFAULT, 1L << 30);
+    Cluster cluster = console.cluster;
+    Database database = cluster.processes().getFirst().database();
+    console.define(database, "CREATE TABLE t (k INT PRIMARY KEY)");
+    NodeProcess slow = cluster.processes().getLast();
+    console.scheduler.runFor(60 * SECOND);
+    slow.setWorkerTaskMicros(10_000);
+    int key = 0;
+    while (!slow.progress().isEmpty()) {
+      assertThat(++key).isLessThan(3_000);
+      var _ = console.startWrite(database, key, "INSERT INTO t VALUES (" + key + ")");
+      console.scheduler.runFor(SECOND / 100);
+    }
+    console.scheduler.runFor(3 * SECOND);
+
+    slow.machine().setNearlyFull(true);
+    console.scheduler.runFor(3 * SECOND);
+    assertThat(console.outcome(console.startWrite(database, ++key, "INSERT INTO t VALUES (-1)")))
+        .isEqualTo(SqlState.DISK_FULL);
+    slow.machine().setNearlyFull(false);
+    console.scheduler.runFor(3 * SECOND);
+    console.write(database, ++key, "INSERT INTO t VALUES (-1)");
+    assertThat(slow.progress()).isEmpty();
   }
 
   @Test

@@ -1,0 +1,50 @@
+package dev.dunlin.engine;
+
+import dev.dunlin.core.Loop;
+import dev.dunlin.core.NodeId;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.engine.message.Shortage;
+import dev.dunlin.engine.resident.Headroom;
+import dev.dunlin.overlay.Shard;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Only owners speak in barriers, but a node that owns no shard still stores those that it follows.
+ * So it tells one of their owners how full its disk is, and that owner speaks for both.
+ */
+final class DiskReports {
+  /** A report comes with every tick, so one this old is of a node that no longer needs to. */
+  private static final long KEPT_MILLIS = 2_000;
+
+  private record Report(long shortages, long atMillis) {}
+
+  private final Headroom headroom;
+  private final Loop clock;
+  private final Map<NodeId, Report> reports = new TreeMap<>();
+
+  DiskReports(Headroom headroom, Loop clock) {
+    this.headroom = headroom;
+    this.clock = clock;
+  }
+
+  void sendIfFollower(Seat seat) {
+    List<Shard> kept = seat.ring.keptBy(seat.self);
+    if (seat.isActive && !kept.isEmpty() && seat.ring.ownedBy(seat.self).isEmpty()) {
+      headroom.review();
+      long shortages = Shortage.ofDisksIn(headroom.shortages());
+      seat.send(kept.getFirst().owner(), seat.seal(Envelope.DISK_ROOM, out -> out.writeLong(shortages)));
+    }
+  }
+
+  void receive(NodeId from, WireReader in) {
+    reports.put(from, new Report(Shortage.ofDisksIn(in.readLong()), clock.nowMillis()));
+  }
+
+  /** The bits of all that the nodes which report here are short of. */
+  long shortages() {
+    reports.values().removeIf(report -> clock.nowMillis() - report.atMillis() > KEPT_MILLIS);
+    return reports.values().stream().mapToLong(Report::shortages).reduce(0, (a, b) -> a | b);
+  }
+}
