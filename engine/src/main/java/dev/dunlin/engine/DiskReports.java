@@ -34,7 +34,8 @@ final class DiskReports {
     if (seat.isActive && !kept.isEmpty() && seat.ring.ownedBy(seat.self).isEmpty()) {
       headroom.review();
       long shortages = Shortage.ofDisksIn(headroom.shortages());
-      seat.send(kept.getFirst().owner(), seat.seal(Envelope.DISK_ROOM, out -> out.writeLong(shortages)));
+      seat.send(
+          kept.getFirst().owner(), seat.seal(Envelope.DISK_ROOM, out -> out.writeLong(shortages)));
     }
   }
 

@@ -343,7 +343,11 @@ public final class Epochs {
             Math.min(storedCuts.getOrDefault(shard, 0L), resident.savedThrough()));
     List<Section> part =
         new ArrayList<>(
-            Barrier.part(ring.shard(shard).first(), notices, storedCut, headroom.shortages() | followersShortages));
+            Barrier.part(
+                ring.shard(shard).first(),
+                notices,
+                storedCut,
+                headroom.shortages() | followersShortages));
     if (resident.equals(residents.owned().getFirst())) {
       part.add(Barrier.clock(calendar.instant()));
       straggling.cost().ifPresent(cost -> part.add(Barrier.cost(cost)));

@@ -2,8 +2,8 @@ package dev.dunlin.node;
 
 import dev.dunlin.overlay.Founding;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.stream.Stream;
 
 /**

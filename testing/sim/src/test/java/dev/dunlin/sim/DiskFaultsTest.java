@@ -1,14 +1,14 @@
 package dev.dunlin.sim;
 
-import dev.dunlin.sim.world.NodeProcess;
-import dev.dunlin.core.SqlState;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Drive;
 import dev.dunlin.sim.world.Machine;
+import dev.dunlin.sim.world.NodeProcess;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
