@@ -177,6 +177,10 @@ public final class Rulebook {
       }
       case Command.Recap _ -> {
         catalog = catalog.trimmed();
+        if (!catalog.level().isAtLeast(Level.V6)) {
+          // Other nodes may start from the recap that format 5 has saved of this notice.
+          catalog = catalog.with(catalog.access().forgettingDropped());
+        }
         recapped = version;
       }
       case Command.Upgrade(Level level) -> upgrade(level, version);

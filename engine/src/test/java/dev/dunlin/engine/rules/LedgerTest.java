@@ -16,6 +16,7 @@ import dev.dunlin.plan.Level;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.segment.EncodedRun;
 import dev.dunlin.segment.Manifest;
 import dev.dunlin.segment.Segment;
@@ -24,6 +25,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -83,6 +85,26 @@ class LedgerTest {
     Ledger follower = newLedger();
     follower.catchUp(saved, cut);
     assertThat(follower.rules().catalog().level()).isEqualTo(Level.V6);
+  }
+
+  @Test
+  void aUserWhoWasDroppedBeforeTheUpgradeIsKnownUnlessARecapCameBetween() {
+    for (String name : List.of("ann", "bob")) {
+      close(new Command.Recap());
+      close(access(new AccessChange.SetUser(true, name, Optional.empty(), Set.of(), Set.of())));
+      close(access(new AccessChange.DropUsers(List.of(name), false)));
+    }
+    close(new Command.Upgrade(Level.V6));
+    assertThat(ledger.rules().catalog().access().wasDropped("bob")).isTrue();
+    assertThat(ledger.rules().catalog().access().wasDropped("ann")).isFalse();
+  }
+
+  private Command access(AccessChange change) {
+    return new Command.Define(ledger.current(), new Definition.ChangeAccess(change));
+  }
+
+  private void close(Command notice) {
+    ledger.close(List.of(new Bytes(notice.encode())));
   }
 
   @Test

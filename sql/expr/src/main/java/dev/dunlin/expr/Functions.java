@@ -50,7 +50,14 @@ public final class Functions {
           """
           decode encode jsonb_set justify_days justify_hours now overlay quote_nullable random regexp_count
           regexp_instr regexp_match regexp_matches regexp_split_to_array string_to_array to_number
-          << >> ?| ?& #- @? @@ &&\
+          acosd acosh asind asinh atan2d atand atanh cosd cosh cot cotd sind sinh tand tanh factorial gcd lcm
+          min_scale setseed bit_length is_normalized normalize parse_ident regexp_split_to_table
+          string_to_table to_ascii to_hex unistr isfinite make_time num_nonnulls num_nulls
+          json_build_array json_build_object to_json jsonb_array_elements jsonb_array_elements_text
+          jsonb_each jsonb_each_text jsonb_insert jsonb_object_keys jsonb_pretty jsonb_strip_nulls
+          daterange int4range int8range numrange tsrange tstzrange plainto_tsquery to_tsquery to_tsvector
+          bool int2 int4 int8 float4 float8 text timestamptz
+          << >> ?| ?& #- @? @@ && @ ^@ |/ ||/\
           """
               .split("\\s+", -1));
 
@@ -75,9 +82,21 @@ public final class Functions {
       throw SqlException.notSupported(
           (Resolution.isOperator(function) ? "operator " : "function ") + function);
     }
+    if (hasUnsupportedArguments(function, arguments)) {
+      throw SqlException.notSupported("function " + function + " with these arguments");
+    }
     Expr resolved = resolve(function, arguments);
     Expr call = resolved instanceof Expr.Call made ? Zoned.call(made) : resolved;
     return call instanceof Expr.Call made ? Constants.fold(made) : call;
+  }
+
+  /** Flags where only a replacement takes them, and places to start at. */
+  private static boolean hasUnsupportedArguments(String function, List<Expr> arguments) {
+    return switch (function) {
+      case "regexp_like", "regexp_substr" -> arguments.size() > 2;
+      case "regexp_replace" -> arguments.size() > 3 && Integers.isInteger(arguments.get(3).type());
+      default -> false;
+    };
   }
 
   private static Expr resolve(String name, List<Expr> arguments) {

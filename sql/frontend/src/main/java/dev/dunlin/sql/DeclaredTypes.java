@@ -6,21 +6,12 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.sql.grammar.SqlParser.QueryContext;
-import dev.dunlin.sql.grammar.SqlParser.ScalarTypeContext;
 import dev.dunlin.sql.query.Binding;
-import dev.dunlin.sql.syntax.StatementParser;
-import dev.dunlin.sql.syntax.Tokens;
-import dev.dunlin.sql.syntax.TypeNames;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
-import org.antlr.v4.runtime.tree.ParseTree;
-import org.antlr.v4.runtime.tree.Trees;
 
 /**
  * The types that a table gets when it is made from a query. Most precisions in a plan are inferred
@@ -30,10 +21,6 @@ import org.antlr.v4.runtime.tree.Trees;
 final class DeclaredTypes {
   private final Binding binding;
 
-  /** A plan does not say which of its casts were written, so they are taken from the texts. */
-  private final Set<Type> castTargets = new HashSet<>();
-
-  private final Set<RelationId> plainViewsSeen = new HashSet<>();
   private final IdentityHashMap<Rel, List<Boolean>> byPlan = new IdentityHashMap<>();
   private final Map<RelationId, Rel> views = new HashMap<>();
 
@@ -41,9 +28,8 @@ final class DeclaredTypes {
     this.binding = binding;
   }
 
-  static List<Type> of(Rel plan, QueryContext text, Binding binding) {
+  static List<Type> of(Rel plan, Binding binding) {
     DeclaredTypes tracer = new DeclaredTypes(binding);
-    tracer.noteCastsIn(text);
     List<Type> types = plan.types();
     List<Boolean> declared = tracer.columns(plan);
     return IntStream.range(0, types.size())
@@ -94,36 +80,16 @@ final class DeclaredTypes {
     if (plan == null) {
       plan = binding.plainViews().bindAgain(text.sql(), text.zone(), text.inputs());
       views.put(view.id(), plan);
-      noteCastsIn(parse(text.sql()));
     }
     return columns(plan).get(column);
-  }
-
-  /** Takes in a text that has just been bound, and the plain views that it has read. */
-  private void noteCastsIn(QueryContext text) {
-    for (ParseTree node : Trees.getDescendants(text)) {
-      if (node instanceof ScalarTypeContext type) {
-        castTargets.add(TypeNames.of(type));
-      }
-    }
-    for (RelationId id : binding.plainViews().expanded()) {
-      if (plainViewsSeen.add(id)
-          && binding.catalog().find(id).orElse(null) instanceof Relation.PlainView view) {
-        noteCastsIn(parse(view.sql()));
-      }
-    }
-  }
-
-  private static QueryContext parse(String sql) {
-    return StatementParser.parse(Tokens.of(sql)).query();
   }
 
   private boolean isDeclared(Expr value, List<Boolean> inputs) {
     return switch (value) {
       case Expr.Input input -> inputs.get(input.index());
-      case Expr.Call(String function, List<Expr> arguments, Type type) ->
+      case Expr.Call(String function, List<Expr> arguments, Type _) ->
           switch (function) {
-            case Ops.CAST -> castTargets.contains(type);
+            case Ops.CAST -> binding.writtenCasts().mayInclude(value);
             case Ops.CANONICAL, Ops.NULLIF, Ops.UNLESS_ERROR ->
                 isDeclared(arguments.getFirst(), inputs);
             case Ops.COALESCE, Ops.GREATEST, Ops.LEAST ->
@@ -134,7 +100,7 @@ final class DeclaredTypes {
                     .allMatch(at -> isDeclared(arguments.get(at), inputs));
             default -> false;
           };
-      default -> castTargets.contains(value.type());
+      default -> binding.writtenCasts().mayInclude(value);
     };
   }
 }

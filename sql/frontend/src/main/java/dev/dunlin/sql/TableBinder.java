@@ -100,7 +100,7 @@ final class TableBinder {
   /** CREATE TABLE AS, which makes a table with no key. */
   Statement bindAs() {
     Block block = QueryBinder.bind(node.query(), Scope.EMPTY, binding);
-    List<Type> types = DeclaredTypes.of(block.query(binding).rows(), node.query(), binding);
+    List<Type> types = DeclaredTypes.of(block.query(binding).rows(), binding);
     List<Expr> values = Outputs.typed(block.outputs(), binding);
     Query rows =
         block

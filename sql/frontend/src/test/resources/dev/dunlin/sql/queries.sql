@@ -288,3 +288,4 @@ SELECT E'a\013b' ~ '\s', E'\013' ~ '\S', E'\013' ~ '[x\s]', E'\013' ~* '[x\S]', 
 SELECT to_date('2027x11-05', E'YYYY"\U0001F600"MM-DD'), to_date(E'2027\U0001F60011-05', 'YYYY"x"MM-DD')
 SELECT '[1, 2]'::jsonb #>> '{" 1"}', '[1, 2]'::jsonb #>> '{"1 "}'
 SELECT a.t, a.x, b.y, grouping(b.y), count(*) FROM a, b GROUP BY a.id, ROLLUP (b.y, a.x)
+SELECT jsonb_build_object(1e15::float8, 1, 1e-7::real, 2, '-0'::float8, 3, 1.50, 4), interval '0.33 week 1:02', interval '1:02 2 days', timestamptz '2024-02-29 10:00 Sat-05'

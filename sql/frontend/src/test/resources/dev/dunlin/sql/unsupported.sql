@@ -112,3 +112,14 @@ SELECT id FROM a WHERE (x, y) = (SELECT x, max(y) FROM b GROUP BY x) -- comparin
 INSERT INTO a (id) VALUES (1) ON CONFLICT (id) WHERE x > 0 DO NOTHING -- WHERE in the target of ON CONFLICT
 SELECT interval '1:02.5' -- minutes and seconds
 SELECT quote_nullable('a') -- quote_nullable
+SELECT timestamptz '2024-02-29 10:00 Thu+05' -- the words "thu+05"
+SELECT timestamptz '2024-02-29 10:00pm-05' -- the words "pm-05"
+SELECT interval '1:02 0.33 week' -- a part of a day
+SELECT gcd(x, 4) FROM a -- gcd
+SELECT @ x FROM a -- operator @
+SELECT text(x) FROM a -- function text
+SELECT regexp_like(t, 'a', 'i') FROM a -- regexp_like
+SELECT regexp_replace(t, 'a', 'b', 2) FROM a -- regexp_replace
+REVOKE GRANT OPTION FOR SELECT ON a FROM ann -- GRANT OPTION
+TRUNCATE TABLE a RESTART IDENTITY -- RESTART IDENTITY
+SET TIME ZONE INTERVAL '+05:30' HOUR TO MINUTE -- an interval as the time zone

@@ -22,6 +22,8 @@ public enum Family {
       char_length(@text); octet_length(@text); strpos(@text, 'a'); position('a' IN @text)
       extract(hour FROM (@time)::timestamp)::int; (@time)::date - DATE '2026-03-07'
       CASE WHEN jsonb_typeof(@jsonb) = 'array' THEN jsonb_array_length(@same) END
+      -(-2147483648) + $; -(9223372036854775808) / 3 + $; width_bucket($decimal, -1, 2.5, 7)
+      extract(isodow FROM $time)::int; extract(week FROM $time)::int
       """,
       """
       @ + @; @ * 2; 6 / @; 6 / (@ - 1); 6 % (@ - 2); -@; (@)::smallint; abs(@); (@decimal)::int
@@ -71,7 +73,9 @@ public enum Family {
       split_part(@, 'a', 1); repeat($, 2); concat($, @integer); concat_ws('-', $, $); md5(@)
       (@)::varchar(2); (@integer)::text; trim_scale(@decimal)::text; (@boolean)::text; (@uuid)::text
       (@time)::text; to_char((@time)::timestamp, 'YYYY-MM-DD HH24:MI Dy'); jsonb_typeof(@jsonb)
-      @jsonb ->> 'b'; @jsonb ->> 1
+      @jsonb ->> 'b'; @jsonb ->> 1; @jsonb #>> '{" 1"}'; jsonb_extract_path_text(@jsonb, 'b')
+      regexp_replace($, '\\S', 'x', 'g'); substring(@ FROM '^(\\w)'); regexp_substr(@, '[^a]+')
+      format('%s%%%s', $, @integer); to_char($decimal, 'FM990.00'); to_char($integer, '099'); btrim(@, 'ab')
       """,
       "substr(@, 1, (@integer % 3)::int); chr((@integer % 3 * 97 + 1)::int); (@)::int::text",
       "min[@]; max[@]"),
@@ -84,6 +88,9 @@ public enum Family {
       @integer = ANY (ARRAY[1, 3]); @integer IS DISTINCT FROM @integer; (@integer, @text) < (2, 'b')
       @text LIKE 'a%'; @text NOT LIKE '_'; @text ILIKE '%A'; @text ~ '^[ab]+$'; @text !~* 'a'
       starts_with(@text, 'a'); @jsonb ? 'a'; @jsonb @> @jsonb; @jsonb <@ '[1, "é", 2]'
+      $decimal IN (0, @float); @float NOT IN (0.1, $decimal); @float = ANY (ARRAY[0.1, 0.2])
+      @text ~ '\\s'; regexp_like(@text, '^[^\\s]+$'); @text = ANY (E'{a\\u3000, b}'); @text LIKE ALL (ARRAY['a%', '_'])
+      @integer BETWEEN SYMMETRIC 2 AND @decimal; @time IN (@time, DATE '2026-03-08'); @interval > '29 days 24:00'
       """,
       "6 / @integer > 2; (@text)::boolean",
       "bool_and[@]; bool_or[@]; every[@]"),
@@ -102,7 +109,8 @@ public enum Family {
       $::date + 1; date_trunc('day', $::timestamptz, 'America/New_York'); $::text::timestamp
       $::timestamp AT TIME ZONE 'Europe/Paris'; $::timestamptz AT TIME ZONE 'Asia/Kathmandu'
       date_bin('20 minutes', $::timestamp, TIMESTAMP '2000-01-01'); to_timestamp($float)
-      make_date(2026, 3, abs(@integer % 9)::int + 1)
+      make_date(2026, 3, abs(@integer % 9)::int + 1); $ + $integer * INTERVAL '1 day'; date($)
+      to_date(to_char($::timestamp, 'YYYY"x"MM-DD'), 'YYYY"😀"MM-DD'); make_timestamp(2026, 3, 8, 2, 30, abs($float) / 2)
       """,
       "@ + INTERVAL '40 years'; @ - INTERVAL '2 years'; make_date(2026, (@integer % 20)::int, 1)",
       "min[@]; max[@]"),
@@ -111,14 +119,18 @@ public enum Family {
       "least(greatest(@, INTERVAL '-2 months'), INTERVAL '2 months')",
       """
       coalesce(@, @); nullif(@, @); greatest(@, @); -$; $ + $; $ * 2; $ / 2; $integer * INTERVAL '1 hour'
-      (@)::text::interval
+      (@)::text::interval; justify_interval($ + $); age($time, $time); $time::timestamp - $time
+      make_interval(days => $integer::int, mins => 90); $ * 0.25
       """,
       "@ * 20; @ / @integer",
       "min[@]; max[@]"),
   JSONB(
       "'1'::jsonb; '{\"a\": 1}'::jsonb",
       "@",
-      "@ -> 'a'; @ -> 0; @ -> -1; coalesce(@, @); nullif(@, @); @ || @; (@integer)::text::jsonb",
+      """
+      @ -> 'a'; @ -> 0; @ -> -1; coalesce(@, @); nullif(@, @); @ || @; (@integer)::text::jsonb
+      @ #> '{b}'; to_jsonb(@text); jsonb_build_array(@, @boolean); jsonb_build_object('a', @integer)
+      """,
       "@ - 'a'; (@text)::jsonb",
       "");
 

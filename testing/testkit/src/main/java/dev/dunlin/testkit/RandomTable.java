@@ -24,7 +24,8 @@ class RandomTable {
     }
   }
 
-  private static final String TEXTS = "a; b; A; ; é; e\u0301; Aa; BB; 😀; \uffee; a ; ''; \\N; 日本語";
+  private static final String TEXTS =
+      "a; b; A; ; é; e\u0301; Aa; BB; 😀; \uffee; a ; ''; \\N; 日本語; a\013b; a\u3000; ba";
   private static final String FLOATS = "1; 2; 0; -0; 0.1; NaN; Infinity; -Infinity; 1e30; ";
   private static final String DAYS = "2026-03-08; 2026-11-01; ";
   private static final String TIMES =
@@ -39,14 +40,15 @@ class RandomTable {
               Family.INTEGER,
               true,
               "1; 2; 3; 0; 4294967297; 9223372036854775807; -9223372036854775808"),
-          new Type("NUMERIC(6, 2)", Family.DECIMAL, true, "1; 2; 1.5; 0; -0.01; 9999.99"),
+          new Type("NUMERIC(6, 2)", Family.DECIMAL, true, "1; 2; 1.5; 0; -0.01; 0.1; 9999.99"),
           new Type(
               "NUMERIC(18, 3)",
               Family.DECIMAL,
               true,
               "1; 2; 1.5; 0; 0.001; 999999999999999.999; -999999999999999.999"),
           new Type("NUMERIC(30, 1)", Family.DECIMAL, true, "1; 2; 1.5; 0; -1e28; 1e18"),
-          new Type("NUMERIC", Family.DECIMAL, false, "1; 2.0; 1.50; 1.00; 0.000; 1e40; -1e-20"),
+          new Type(
+              "NUMERIC", Family.DECIMAL, false, "1; 2.0; 1.50; 1.00; 0.000; 0.1; 1e40; -1e-20"),
           new Type("REAL", Family.FLOAT, false, FLOATS + "3.4e38; 1e-45"),
           new Type("DOUBLE PRECISION", Family.FLOAT, false, FLOATS + "1.7e308; 5e-324"),
           new Type("TEXT", Family.TEXT, true, TEXTS + "; " + "long".repeat(80)),

@@ -7,6 +7,7 @@ import static dev.dunlin.core.Type.NUMERIC;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.expr.kernel.Arguments;
+import dev.dunlin.expr.value.Meaning;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 
@@ -24,14 +25,14 @@ final class Histograms {
   }
 
   private static long ofExact(Arguments row) {
-    BigDecimal width = row.decimal(2).subtract(row.decimal(1));
-    BigDecimal count = BigDecimal.valueOf(row.whole(3));
+    return ofExact(row.decimal(0), row.decimal(1), row.decimal(2), row.whole(3));
+  }
+
+  private static long ofExact(BigDecimal value, BigDecimal first, BigDecimal second, long buckets) {
+    BigDecimal width = second.subtract(first);
+    BigDecimal count = BigDecimal.valueOf(buckets);
     require(count.signum() > 0 && width.signum() != 0);
-    BigDecimal before =
-        row.decimal(0)
-            .subtract(row.decimal(1))
-            .multiply(count)
-            .divide(width, 0, RoundingMode.FLOOR);
+    BigDecimal before = value.subtract(first).multiply(count).divide(width, 0, RoundingMode.FLOOR);
     return before.signum() < 0 ? 0 : before.min(count).longValue() + 1;
   }
 
@@ -49,8 +50,11 @@ final class Histograms {
     if (first < second ? value < first : value > first) {
       return 0;
     }
-    return (first < second ? value >= second : value <= second)
-        ? count + 1
+    if (first < second ? value >= second : value <= second) {
+      return count + 1;
+    }
+    return Double.isInfinite(count * (second - first)) && !Meaning.FORMAT_5.applies()
+        ? ofExact(new BigDecimal(value), new BigDecimal(first), new BigDecimal(second), count)
         : Math.min(count, (long) (count * (value - first) / (second - first)) + 1);
   }
 

@@ -14,6 +14,7 @@ import dev.dunlin.expr.value.Errors;
 import dev.dunlin.expr.value.Floats;
 import dev.dunlin.expr.value.Json;
 import dev.dunlin.expr.value.JsonText;
+import dev.dunlin.expr.value.Meaning;
 import dev.dunlin.expr.value.Texts;
 import dev.dunlin.expr.value.Types;
 import java.math.BigDecimal;
@@ -21,6 +22,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Functions that make JSONB from values of other types. */
 final class JsonBuilders {
@@ -64,13 +66,21 @@ final class JsonBuilders {
     }
     SortedMap<String, Json> members = new TreeMap<>(Json.KEY_ORDER);
     for (int at = 0; at < row.count(); at += 2) {
-      String key = row.type(at).equals(JSONB) ? null : value(row, at).asText();
+      String key = key(row, at);
       if (key == null) {
         throw Errors.invalidParameter("a key must be a value that is not null, and not jsonb");
       }
       members.put(key, value(row, at + 1));
     }
     return new Json.Members(members);
+  }
+
+  private static @Nullable String key(Arguments row, int at) {
+    Type type = row.type(at);
+    if (Floats.isFloat(type) && !row.isNull(at) && !Meaning.FORMAT_5.applies()) {
+      return TextFormat.format(type, row.cell(at));
+    }
+    return type.equals(JSONB) ? null : value(row, at).asText();
   }
 
   private static Json value(Arguments row, int at) {

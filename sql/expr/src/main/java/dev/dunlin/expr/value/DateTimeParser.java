@@ -6,6 +6,7 @@ import dev.dunlin.core.Type;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.OptionalInt;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,16 @@ import org.jspecify.annotations.Nullable;
 public final class DateTimeParser {
   private static final int DIGITS_MAX = 9;
   static final int OFFSET_HOURS_MAX = 15;
+
+  /** PostgreSQL reads these as two fields. They look like a zone, whose hours count westward. */
+  private static final Pattern WORD_AND_NUMBER =
+      Pattern.compile(
+          """
+          (?:[ap]m|ad|bc|dst|now|today|tomorrow|yesterday|epoch|allballs|infinity|dow|doy|isodow\
+          |isoyear|julian|sun|sunday|mon|monday|tues?|tuesday|weds?|wednesday|thu|thurs?|thursday\
+          |fri|friday|sat|saturday|jan|january|feb|february|mar|march|apr|april|may|june?|july?\
+          |aug|august|sept?|september|oct|october|nov|november|dec|december)[+\\d].*|[ap]m-\\d.*\
+          """);
 
   private final Type type;
   private final String text;
@@ -167,6 +178,10 @@ public final class DateTimeParser {
       at++;
     }
     String word = Texts.lower(text.substring(start, at));
+    if (WORD_AND_NUMBER.matcher(word).matches() && !Meaning.FORMAT_5.applies()) {
+      throw SqlException.notSupported("the words " + Errors.quote(word) + " in a time")
+          .withDetail("Put a space after AM or PM, and leave out the names of days and months.");
+    }
     switch (word) {
       case "bc", "ad" -> {
         if (year < 0) {

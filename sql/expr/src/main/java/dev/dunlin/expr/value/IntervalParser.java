@@ -7,6 +7,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import java.util.EnumSet;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -57,11 +58,13 @@ public final class IntervalParser {
     }
     Matcher part = PART.matcher(text);
     int at = 0;
+    OptionalLong afterClock = OptionalLong.empty();
     do {
       require(part.region(at, text.length()).lookingAt());
       at = part.end();
       if (part.group("hours") != null) {
         addClock(part);
+        afterClock = OptionalLong.of(total.micros());
       } else if (part.group("years") != null) {
         require(seen.add(DateField.MONTH));
         add(DateField.YEAR, sign(part) * Long.parseLong(part.group("years")), 0);
@@ -76,6 +79,10 @@ public final class IntervalParser {
         addQuantity(DateField.DAY, part);
       }
     } while (at < text.length());
+    // PostgreSQL drops or refuses such a part.
+    if (afterClock.orElse(total.micros()) != total.micros() && !Meaning.FORMAT_5.applies()) {
+      throw SqlException.notSupported("a part of a day after an interval's clock");
+    }
     return ago ? Intervals.negate(total) : total;
   }
 

@@ -37,6 +37,7 @@ public final class Binding {
   private Optional<String> storedIn = Optional.empty();
   private Optional<String> withoutParameters = Optional.empty();
   private final PlainViews plainViews = new PlainViews(this);
+  private final WrittenCasts writtenCasts = new WrittenCasts();
   private int depth;
 
   public Binding(BindContext context, Parameters parameters) {
@@ -61,6 +62,10 @@ public final class Binding {
 
   public Symbols symbols() {
     return symbols;
+  }
+
+  public WrittenCasts writtenCasts() {
+    return writtenCasts;
   }
 
   public PlainViews plainViews() {

@@ -308,7 +308,10 @@ public final class ExpressionBinder {
   private Expr cast(Expr value, Type type, Token token) {
     return binding.made(
         quotes.getOrDefault(value, token),
-        () -> Casts.explicit(binding.parameters.asWritten(value, type), type));
+        () ->
+            binding
+                .writtenCasts()
+                .note(Casts.explicit(binding.parameters.asWritten(value, type), type)));
   }
 
   private Expr intervalInUnits(IntervalInUnitsContext node) {

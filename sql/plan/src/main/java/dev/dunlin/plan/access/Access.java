@@ -143,6 +143,11 @@ public final class Access {
     return new Access(users, relations, lastId, more);
   }
 
+  /** As a recap of format 5 has it. */
+  public Access forgettingDropped() {
+    return new Access(users, relations, lastId, new TreeSet<>());
+  }
+
   long nextId() {
     return lastId + 1;
   }

@@ -74,10 +74,7 @@ public final class AccessChanges {
               "It owns view %s. Drop its views, or use REASSIGN OWNED. ALTER USER ... NOLOGIN shuts it out at once."
                   .formatted(owned.getFirst()));
     }
-    access = access.without(user);
-    if (catalog.level().isAtLeast(Level.V6)) {
-      access = access.rememberingDropped(name);
-    }
+    access = access.without(user).rememberingDropped(name);
   }
 
   private void empower(String name, AccessChange.Empower empower) {

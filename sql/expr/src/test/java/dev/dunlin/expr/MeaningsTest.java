@@ -1,0 +1,57 @@
+package dev.dunlin.expr;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.value.Meaning;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A corrected result must stay as it was for the replay of an earlier release's writes. */
+class MeaningsTest {
+  @Test
+  void correctionsLeaveTheResultsOfFormat5() {
+    assertThat(
+            thenAndNow(
+                () -> call("width_bucket", real(1e308), real(-1.7e308), real(1.7e308), three())))
+        .containsExactly("1", "3");
+    assertThat(thenAndNow(() -> call("jsonb_build_object", real(1e15), three())))
+        .containsExactly("'{\"1000000000000000\": 3}'", "'{\"1e+15\": 3}'");
+    assertThat(thenAndNow(() -> parsed(Type.TIMESTAMPTZ, "2024-02-29 10:00 Thu+05")))
+        .containsExactly("'2024-02-29 15:00:00+00'", "0A000");
+    assertThat(thenAndNow(() -> parsed(Type.INTERVAL, "1:00 0.5 days")))
+        .containsExactly("'13:00:00'", "0A000");
+  }
+
+  private static List<String> thenAndNow(Supplier<Expr> value) {
+    List<String> results = new ArrayList<>();
+    for (Meaning meaning : List.of(Meaning.FORMAT_5, Meaning.NEWEST)) {
+      try {
+        meaning.run(() -> results.add(ExprText.describe(value.get())));
+      } catch (SqlException error) {
+        results.add(error.state());
+      }
+    }
+    return results;
+  }
+
+  private static Expr call(String function, Expr... arguments) {
+    return Functions.call(function, Stream.of(arguments).toList());
+  }
+
+  private static Expr real(double value) {
+    return parsed(Type.DOUBLE, Double.toString(value));
+  }
+
+  private static Expr three() {
+    return parsed(Type.INTEGER, "3");
+  }
+
+  private static Expr parsed(Type type, String text) {
+    return new Expr.Literal(type, TextFormat.parse(type, text));
+  }
+}
