@@ -10,4 +10,4 @@ Found by an independent tester (a model) of the clients and connectors, in the f
 
 **Test.** `DebeziumTest.anotherSnapshotOfOneRowStallsAndAdvisesNoEmptyingThatWouldLoseRows` and `SnapshotMarkTest`.
 
-**Cost and what else was tried.** Routed tables of a database that names no transaction still stall, once for each table.
+**Cost and what else was tried.** Routed tables of a database that names no transaction still stall, once for each table. The tester's script then showed a stalled source as `running` between its tries, whenever its first poll was empty. Now it counts as stalled until it has passed a record or has none left.

@@ -190,7 +190,13 @@ class DebeziumTest {
     Rig.await(() -> tries.addAll(rig.sql(stall)) && tries.size() >= 3, true);
     // This starts another reader, which knows only what is saved.
     rig.sql("ALTER SOURCE resent SET (decimals = 'text')");
-    Rig.await(() -> tries.addAll(rig.sql(stall)) && tries.size() >= 6, true);
+    Rig.await(() -> tries.addAll(rig.sql(stall)) && tries.size() >= 5, true);
+    Rig.await(
+        () -> {
+          assertThat(rig.sql(stall)).as("stalled between its tries too").isNotEmpty();
+          return tries.addAll(rig.sql(stall)) && tries.size() >= 7;
+        },
+        true);
     assertThat(
             rig.sql(
                 "SELECT last_error FROM dunlin.sources WHERE name = 'resent' AND kafka_partition = 0"))

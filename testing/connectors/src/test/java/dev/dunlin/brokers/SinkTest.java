@@ -1,5 +1,10 @@
 package dev.dunlin.brokers;
 
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -155,6 +160,42 @@ class SinkTest {
       Rig.await(() -> reader.rows().size() > 1, true);
       rig.sql("DELETE FROM aborted WHERE id < 20");
       Rig.await(reader::rows, List.of("20|a"));
+    }
+  }
+
+  @Test
+  void aSinkWhoseBookmarkIsHeldBackWritesASnapshot(Rig rig) throws Exception {
+    rig.createTopic("pending", 1);
+    rig.sql("CREATE TABLE pending (id INT PRIMARY KEY); INSERT INTO pending VALUES (1)");
+    String create = "CREATE SINK pending FROM pending WITH (" + rig.options("pending") + ")";
+    rig.sql(create);
+    try (SinkReader reader = new SinkReader(rig, "pending", "read_committed");
+        KafkaProducer<String, String> stuck =
+            rig.producer(Map.of("transactional.id", "stuck", "transaction.timeout.ms", 290_000))) {
+      Rig.await(reader::rows, List.of("1"));
+      rig.sql("DROP SINK pending; DELETE FROM pending; INSERT INTO pending VALUES (2)");
+      String group =
+          rig.admin.listGroups().all().get().stream()
+              .map(GroupListing::groupId)
+              .filter(id -> id.endsWith("-pending"))
+              .findFirst()
+              .orElseThrow();
+      // An open transaction holds the offset back just as one whose end was lost.
+      stuck.initTransactions();
+      stuck.beginTransaction();
+      try (KafkaConsumer<String, String> member =
+          new KafkaConsumer<>(
+              Map.of("bootstrap.servers", rig.brokers.addresses(), "group.id", group),
+              new StringDeserializer(),
+              new StringDeserializer())) {
+        stuck.sendOffsetsToTransaction(
+            Map.of(new TopicPartition("pending", 0), new OffsetAndMetadata(0)),
+            member.groupMetadata());
+      }
+      rig.sql(create);
+      rig.sql("INSERT INTO pending VALUES (3)");
+      Rig.await(reader::rows, List.of("2", "3"));
+      stuck.abortTransaction();
     }
   }
 

@@ -54,6 +54,11 @@ record Bookmark(
         : new Bookmark(version, first.get(2), Integer.parseInt(first.get(3)), first.get(4), marks);
   }
 
+  /** The topic may have later versions, so this fits no layout, and a snapshot follows. */
+  Bookmark inDoubt() {
+    return new Bookmark(version, "", partitionCount, errors, marks);
+  }
+
   Map<TopicPartition, OffsetAndMetadata> offsets(Topic topic, String prefix) {
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     Map<Integer, TopicTail.Mark> all = new HashMap<>(marks);

@@ -160,6 +160,11 @@ final class Shift {
     }
   }
 
+  /** Whether its last news is a failure. */
+  boolean hasStalled() {
+    return !trouble.isEmpty();
+  }
+
   /** The cluster refuses input for now. It may refuse this news too. */
   void heldUp(String cause) {
     progress.replaceAll((_, row) -> row.stalledBy(cause, row.lag()));

@@ -1,5 +1,7 @@
 package dev.dunlin.serve.kafka;
 
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -150,14 +152,7 @@ final class SinkWriter {
   }
 
   private void resume() {
-    // No earlier writer can move the bookmark now.
-    Bookmark bookmark =
-        Bookmark.read(
-            consumer.committed(
-                IntStream.range(0, shape.partitions())
-                    .mapToObj(topic::partition)
-                    .collect(Collectors.toSet())),
-            bookmarkPrefix);
+    Bookmark bookmark = readBookmark();
     Set<Integer> lost = tail.start(bookmark.marks());
     Optional<StandingErrors> errors = StandingErrors.parse(bookmark.errors());
     if (lost.isEmpty()
@@ -185,6 +180,23 @@ final class SinkWriter {
           shift.database.subscribe(relation, OptionalLong.empty(), true, bookmark.version() + 1)) {
         writeAfter(writeSnapshot(subscription, records, old), subscription, records);
       }
+    }
+  }
+
+  /**
+   * No earlier writer can move it now. But a broker that was killed may have lost the end of that
+   * one's transaction, and then holds its bookmark back until this writer has ended another.
+   */
+  private Bookmark readBookmark() {
+    Set<TopicPartition> partitions =
+        IntStream.range(0, shape.partitions()).mapToObj(topic::partition).collect(Collectors.toSet());
+    // This throws if the group's broker is only down or busy.
+    var earlier = topic.settledOffsets(consumer.groupMetadata().groupId());
+    try {
+      return Bookmark.read(consumer.committed(partitions), bookmarkPrefix);
+    } catch (TimeoutException _) {
+      var _ = topic.settledOffsets(consumer.groupMetadata().groupId());
+      return Bookmark.read(earlier, bookmarkPrefix).inDoubt();
     }
   }
 

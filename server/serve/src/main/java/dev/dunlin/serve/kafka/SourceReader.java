@@ -125,10 +125,6 @@ final class SourceReader {
       resume();
       return true;
     }
-    if (writes.isSettled() && gathered.equals(sent)) {
-      // Before a report says that the source is running again.
-      stop.ifPresent(this::checkMayPass);
-    }
     settle();
     if (writes.isTableAltered()) {
       return false;
@@ -219,9 +215,18 @@ final class SourceReader {
 
   private void settle() {
     writes.finish();
+    if (shift.hasStalled() && !hasGotOn()) {
+      return;
+    }
     sent.forEach((part, at) ->
         shift.reached(part, at, Math.max(0, ends.getOrDefault(part, 0L) - at.offset())));
     shift.report();
+  }
+
+  /** Until it has passed a record, or has none to pass, a reader may yet meet the same obstacle. */
+  private boolean hasGotOn() {
+    return sent.entrySet().stream().anyMatch(at -> at.getValue().offset() > shift.position(at.getKey()))
+        || sent.entrySet().stream().allMatch(at -> at.getValue().offset() >= ends.getOrDefault(at.getKey(), 0L));
   }
 
   /** No later row may be saved until no reader can start before the truncate. */

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.kafka;
 
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.SqlException;
@@ -101,6 +102,14 @@ final class Topic implements AutoCloseable {
     } catch (AuthorizationException | UnsupportedVersionException _) {
       return true;
     }
+  }
+
+  /** A group's offsets for this topic, without those of transactions that have not ended. */
+  Map<TopicPartition, OffsetAndMetadata> settledOffsets(String group) {
+    Map<TopicPartition, OffsetAndMetadata> offsets =
+        new HashMap<>(Outcomes.of(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata()));
+    offsets.keySet().removeIf(partition -> !partition.topic().equals(connector.topic()));
+    return offsets;
   }
 
   TopicPartition partition(int number) {
