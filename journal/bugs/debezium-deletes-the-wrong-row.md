@@ -12,4 +12,6 @@ Found by an independent tester (a model) of the connectors.
 
 **Cost and what else was tried.** A read of the stored row for such deletes, and more WAL in the database. Comparing every delete was weighed and dropped: after `ADD COLUMN ... DEFAULT` in the database, stored rows differ from it, and their deletes would be rejects. Rejecting each create that finds a row was dropped too, since every resend of Connect would give rejects, and every create would need a read.
 
-What is left cannot be told from the events. If the two rows under one key differ only in zeros, defaults or NULLs, the events are those of a row that moves twice, or of one that is created and deleted. Only the row before the create tells, and a resend makes that evidence false. The same holds for an index's identity that stays, when the index's values are all fillers or the primary key changes.
+The first version caused a worse bug, which an independent tester (a model) of this fix found. With `FULL` in the example, each delete of a key with a 0 in it was compared, and rejected if the table had an added column or followed only columns that were 0. So were changes of key in large transactions. Now fillers, added columns and stored NULLs tell nothing, and a delete with nothing to tell by holds, unless all of its key is fillers. `DebeziumTest.aDeleteOfAKeyWithAZeroHoldsThoughTheOldRowTellsLittle` shows it. That tester also lost rows under a deferrable key: past 4 MiB of created keys, and when the newer twin leaves or the older is updated. The last two need both twins stored, which a table with a key cannot do.
+
+What else is left cannot be told from the events. If the two rows under one key differ only in zeros, defaults or NULLs, the events are those of a row that moves twice, or of one that is created and deleted. Only the row before the create tells, and a resend makes that evidence false. The same holds for an index's identity that stays, when the index's values are all fillers or the primary key changes.

@@ -236,6 +236,8 @@ visit("a write that was undone is not shown as done, nor a SET that does not las
   await run(page, "INSERT INTO undone VALUES (4); SHOW last_version; SELECT 1 / 0");
   await page.getByText("INSERT 0 1: may or may not be saved").waitFor();
   assert.deepEqual(await sql("SELECT id FROM undone ORDER BY id"), [[3], [4]]);
+  await run(page, "INSERT INTO undone VALUES (5), (6); SHOW last_version; ROLLBACK");
+  await page.getByText("INSERT 0 2: may or may not be saved").waitFor();
 });
 
 visit("a write that the browser sends twice counts once", "sql", async (page) => {

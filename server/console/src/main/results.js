@@ -151,7 +151,10 @@ function caveat({ results = [], warnings = [], error }, place) {
   // ROLLBACK TO has the same tag as ROLLBACK.
   if (rest.slice(0, Math.max(0, end)).includes("SAVEPOINT")) return "a ROLLBACK may have undone it";
   // Some statements commit those before them.
-  const isPartSaved = error?.code === "40003" || warnings.some(({ message }) => message.endsWith("and not undone"));
+  const isPartSaved =
+    error?.code === "40003" ||
+    error?.message === "rolling back a definition is not supported" ||
+    warnings.some(({ message }) => message.endsWith("and not undone"));
   return isPartSaved || (error && end >= 0) ? "may or may not be saved" : "undone";
 }
 

@@ -281,6 +281,29 @@ class DebeziumTest {
     rig.awaitRows("SELECT state FROM thinned WHERE id = 1", "signed");
   }
 
+  @Test
+  void aDeleteOfAKeyWithAZeroHoldsThoughTheOldRowTellsLittle(Rig rig) throws Exception {
+    rig.createTopic("lines", 1);
+    rig.sql("CREATE TABLE lines (bill INT, line INT, qty INT, PRIMARY KEY (bill, line))");
+    rig.sql("INSERT INTO lines VALUES (1, 0, 0), (2, 0, 5), (3, 0, 5), (4, 0, 5)");
+    rig.sql("ALTER TABLE lines ADD COLUMN state TEXT DEFAULT 'here'");
+    rig.createSource("lines", ", format = 'debezium'");
+    List<String> olds =
+        List.of("'qty':0,'unfollowed':7", "'qty':5,'state':'there'", "'qty':'NaN'", "'qty':6");
+    for (int bill = 1; bill <= 4; bill++) {
+      String key = "'bill':%d,'line':0".formatted(bill);
+      rig.send(
+          "lines",
+          0,
+          "{" + key + "}",
+          "{'op':'d','before':{%s,%s}}".formatted(key, olds.get(bill - 1)));
+    }
+    rig.awaitRead("lines");
+    assertThat(rig.sql("SELECT bill FROM lines"))
+        .as("only one is another row")
+        .containsExactly("4");
+  }
+
   private record Feed(Rig rig, String name, boolean hasSchemas) {
     Feed(Rig rig, String name, boolean hasSchemas, int partitions, int scale, String options)
         throws Exception {

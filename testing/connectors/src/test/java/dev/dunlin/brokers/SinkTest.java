@@ -1,10 +1,5 @@
 package dev.dunlin.brokers;
 
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.admin.GroupListing;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.serialization.StringDeserializer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -13,9 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -139,13 +139,16 @@ class SinkTest {
     rig.sql("CREATE SINK bulky FROM bulky WITH (" + rig.options("bulky") + ")");
     try (SinkReader reader = new SinkReader(rig, "bulky", "read_committed")) {
       for (String note : List.of(NOISE, "'" + "x".repeat(9_000_000) + "'")) {
-        Rig.await(reader::rows, rig.sql("SELECT * FROM bulky"));
+        Rig.await(() -> reader.rows().size(), rig.sql("SELECT * FROM bulky").size());
         rig.sql("INSERT INTO bulky VALUES (2, %s)".formatted(note));
+        for (int id = 3; id < 40; id++) {
+          rig.sql("INSERT INTO bulky VALUES (%d, 'innocent')".formatted(id + 100 * note.length()));
+        }
         rig.awaitRows("SELECT state FROM dunlin.sinks WHERE name = 'bulky'", "stalled");
-        rig.sql("DELETE FROM bulky WHERE id = 2; UPDATE bulky SET note = note || 'a'");
+        rig.sql("DELETE FROM bulky WHERE id = 2; UPDATE bulky SET note = note || 'a' WHERE id = 1");
         rig.awaitRows("SELECT state FROM dunlin.sinks WHERE name = 'bulky'", "running");
       }
-      Rig.await(reader::rows, List.of("1|aaa"));
+      Rig.await(reader::rows, rig.sql("SELECT * FROM bulky").stream().sorted().toList());
     }
   }
 

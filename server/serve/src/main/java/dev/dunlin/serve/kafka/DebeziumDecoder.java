@@ -1,5 +1,7 @@
 package dev.dunlin.serve.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Relation;
@@ -131,9 +133,8 @@ final class DebeziumDecoder {
     if (event.snapshot().isEmpty() || event.after.isEmpty()) {
       return null;
     }
-    int firstAdded = table.fields().size() - table.options().fills().size();
     for (int c : rows.omitted(event.after)) {
-      if (c < firstAdded && rows.hasNoDefault(c)) {
+      if (c < firstAddedColumn() && rows.hasNoDefault(c)) {
         return new SqlException(
                 SqlState.UNDEFINED_COLUMN,
                 "Debezium does not send the column \"%s\"".formatted(table.fields().get(c).name()))
@@ -184,23 +185,24 @@ final class DebeziumDecoder {
 
   private @Nullable Expected expected(
       JsonRow.Spelling spelling, ConsumerRecord<byte[], byte[]> record) {
+    boolean isAllFillers =
+        table.primaryKey().stream().allMatch(c -> isFiller(event.before, c, valueEnvelope));
     if (isKeyInDoubt(record)) {
-      // Fillers would prove nothing.
-      if (oldColumns().allMatch(c -> isFiller(event.before, c, valueEnvelope))) {
+      Map<Integer, Object> cells = tellingCells(spelling);
+      if (isAllFillers && cells.isEmpty()) {
         throw ReplicaIdentity.keyNotSent();
       }
-      return new Expected(oldCells(oldColumns(), spelling), true);
+      return new Expected(cells, true);
     }
     // An index's values may look like fillers too. A true delete of this key finds its row.
-    if (table.primaryKey().stream().allMatch(c -> isFiller(event.before, c, valueEnvelope))) {
+    if (isAllFillers) {
       return new Expected(Map.of(), true);
     }
     boolean changesKey = record.headers().lastHeader(NEW_KEY) != null;
     if (record.key() == null || !deferredKeys(record).mayHaveTwin(record.key(), changesKey)) {
       return null;
     }
-    Map<Integer, @Nullable Object> cells =
-        oldCells(oldColumns().filter(c -> !isFiller(event.before, c, valueEnvelope)), spelling);
+    Map<Integer, Object> cells = tellingCells(spelling);
     return cells.isEmpty() ? null : new Expected(cells, false);
   }
 
@@ -236,17 +238,27 @@ final class DebeziumDecoder {
         .anyMatch(name -> keyNames.stream().noneMatch(name::equalsIgnoreCase));
   }
 
-  /** The columns in which the old row can be compared with the stored one. */
-  private IntStream oldColumns() {
-    return columns()
-        .filter(c -> event.before.has(c) && !table.primaryKey().contains(c))
-        .filter(c -> !rows.isStamped(c) && !Placeholder.is(event.before.given(c)));
+  /**
+   * The old row's cells that can tell it from another. A filler proves nothing, and no event says
+   * what a column that was added has in the rows that were there.
+   */
+  private Map<Integer, Object> tellingCells(JsonRow.Spelling spelling) {
+    Map<Integer, Object> cells = new HashMap<>();
+    try {
+      IntStream.range(0, firstAddedColumn())
+          .filter(c -> !table.primaryKey().contains(c) && !rows.isStamped(c))
+          .filter(c -> !isFiller(event.before, c, valueEnvelope))
+          .filter(c -> !Placeholder.is(event.before.given(c)))
+          .forEach(c -> cells.put(c, requireNonNull(event.before.cell(c, spelling))));
+      return cells;
+    } catch (SqlException _) {
+      // The change that gave the row this value was rejected, so the stored row is an older one.
+      return Map.of();
+    }
   }
 
-  private Map<Integer, @Nullable Object> oldCells(IntStream columns, JsonRow.Spelling spelling) {
-    Map<Integer, @Nullable Object> cells = new HashMap<>();
-    columns.forEach(c -> cells.put(c, event.before.cell(c, spelling)));
-    return cells;
+  private int firstAddedColumn() {
+    return table.fields().size() - table.options().fills().size();
   }
 
   private Effect deleteByKey(ConsumerRecord<byte[], byte[]> record) {

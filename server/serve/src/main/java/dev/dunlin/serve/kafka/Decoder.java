@@ -71,16 +71,18 @@ final class Decoder {
   }
 
   /**
-   * Cells that the deleted row must have, by column, or the delete is rejected.
+   * Cells that the deleted row must have, by column, or the delete is rejected. A stored NULL fits
+   * any, since the database may have filled that column with no event.
    *
    * @param isKeyInDoubt see {@link ReplicaIdentity}. Otherwise see {@link DeferredKeys}
    */
-  record Expected(Map<Integer, @Nullable Object> cells, boolean isKeyInDoubt) {
+  record Expected(Map<Integer, Object> cells, boolean isKeyInDoubt) {
     boolean fits(@Nullable Object @Nullable [] row) {
       return row == null
           ? !isKeyInDoubt
           : cells.entrySet().stream()
-              .allMatch(cell -> Objects.equals(row[cell.getKey()], cell.getValue()));
+              .allMatch(
+                  cell -> row[cell.getKey()] == null || cell.getValue().equals(row[cell.getKey()]));
     }
 
     SqlException misfit() {
@@ -88,7 +90,8 @@ final class Decoder {
           ? ReplicaIdentity.keyNotSent()
           : new SqlException(
                   SqlState.UNIQUE_VIOLATION, "the deleted row is not the one that has its key now")
-              .withDetail("That one stays. The database's key is deferrable.");
+              .withDetail(
+                  "That one stays, which is right if the database's key is deferrable. Otherwise delete it.");
     }
   }
 

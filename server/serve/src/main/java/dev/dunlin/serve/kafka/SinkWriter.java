@@ -1,7 +1,5 @@
 package dev.dunlin.serve.kafka;
 
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TimeoutException;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -27,6 +25,8 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
@@ -189,7 +189,9 @@ final class SinkWriter {
    */
   private Bookmark readBookmark() {
     Set<TopicPartition> partitions =
-        IntStream.range(0, shape.partitions()).mapToObj(topic::partition).collect(Collectors.toSet());
+        IntStream.range(0, shape.partitions())
+            .mapToObj(topic::partition)
+            .collect(Collectors.toSet());
     // This throws if the group's broker is only down or busy.
     var earlier = topic.settledOffsets(consumer.groupMetadata().groupId());
     try {
@@ -300,8 +302,7 @@ final class SinkWriter {
   private void send(ProducerRecord<byte[], byte[]> record, Changes of) {
     Future<?> sent =
         producer.send(
-            record,
-            shift.oversized.onRefusal(of.version(), record.key(), tail.onWritten(of.version())));
+            record, shift.oversized.onRefusal(of.version(), record, tail.onWritten(of.version())));
     // A send that fails at once has waited for room, and so would each one after it.
     if (sent.isDone()) {
       Outcomes.of(sent);

@@ -225,8 +225,10 @@ final class SourceReader {
 
   /** Until it has passed a record, or has none to pass, a reader may yet meet the same obstacle. */
   private boolean hasGotOn() {
-    return sent.entrySet().stream().anyMatch(at -> at.getValue().offset() > shift.position(at.getKey()))
-        || sent.entrySet().stream().allMatch(at -> at.getValue().offset() >= ends.getOrDefault(at.getKey(), 0L));
+    return sent.entrySet().stream()
+            .anyMatch(at -> at.getValue().offset() > shift.position(at.getKey()))
+        || sent.entrySet().stream()
+            .allMatch(at -> at.getValue().offset() >= ends.getOrDefault(at.getKey(), 0L));
   }
 
   /** No later row may be saved until no reader can start before the truncate. */

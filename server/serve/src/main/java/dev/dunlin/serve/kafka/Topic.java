@@ -1,6 +1,5 @@
 package dev.dunlin.serve.kafka;
 
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.SqlException;
@@ -25,6 +24,7 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
@@ -107,7 +107,8 @@ final class Topic implements AutoCloseable {
   /** A group's offsets for this topic, without those of transactions that have not ended. */
   Map<TopicPartition, OffsetAndMetadata> settledOffsets(String group) {
     Map<TopicPartition, OffsetAndMetadata> offsets =
-        new HashMap<>(Outcomes.of(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata()));
+        new HashMap<>(
+            Outcomes.of(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata()));
     offsets.keySet().removeIf(partition -> !partition.topic().equals(connector.topic()));
     return offsets;
   }

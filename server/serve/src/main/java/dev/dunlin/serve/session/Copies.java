@@ -34,6 +34,10 @@ record Copies(Session session, ClientMemory memory, Writes writes) {
               ? versions.request().over(this::nextPiece)
               : this::nextPiece;
       Batch rows = loader.load(new CopyInput(data), share);
+      if (!isDeferring && !session.isLastAfterCopy()) {
+        session.deferred().decide(false);
+        isDeferring = true;
+      }
       long rowCount =
           session.deferred().answer(copy.table(), false, () -> spill.save(rows)).rowCount()
               + spill.rowCount;

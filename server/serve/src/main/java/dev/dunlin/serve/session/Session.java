@@ -188,12 +188,17 @@ public final class Session implements AutoCloseable {
 
   /**
    * A COPY's client may wait for it to start before it sends more, so that one is not waited for.
-   * It counts as the last only under a name, which its request can use but once.
+   * It asks {@link #isLastAfterCopy} once it has its data.
    */
   boolean isLast(Statement statement) throws IOException {
     return isLast.isPresent()
         ? isLast.get()
-        : statement instanceof Statement.CopyIn ? hasWriteId() : frontend().isSyncNext();
+        : statement instanceof Statement.CopyIn || frontend().isSyncNext();
+  }
+
+  /** Under a name it stays a lone write, or its repeat might be taken for another. */
+  boolean isLastAfterCopy() throws IOException {
+    return isLast.isPresent() || hasWriteId() || frontend().isSyncNext();
   }
 
   /** Tells the client of an error, unless a statement that was held fails before it. */
