@@ -110,6 +110,15 @@ class RunawayTest implements FakeCluster.Observer {
   }
 
   @Test
+  void aFilterGoesBelowALeftJoinWhoseConditionMayFail() {
+    RelationId few = add("SELECT t.id, u.id AS y FROM t LEFT JOIN u ON t.id < u.id + 1 WHERE t.id < 1");
+    long loaded = run(Map.of(LEFT, rows(3_000, 1), RIGHT, rows(3_000, 1)));
+
+    assertThat(firstSigns).isEmpty();
+    assertThat(size(few, loaded)).isEqualTo(3_000);
+  }
+
+  @Test
   void aViewThatOutgrowsMemoryTakesTheViewsOverItAndSparesTheOthersOnItsJoin() {
     RelationId pairs = add(PAIRS);
     RelationId above = add("SELECT count(*) FROM v" + pairs.number());

@@ -37,7 +37,10 @@ public record EarlyFilters(Catalog catalog) {
         || inputs.stream().anyMatch(this::hasFilteredInput);
   }
 
-  /** The planner lifts nothing above a full join or one with no equality. */
+  /**
+   * The planner lifts nothing above a full join. Nor does it above one with no equality, but if that
+   * can fail, the steps that carry its errors keep the planner from moving a filter down.
+   */
   private boolean multiplies(Rel.Join join) {
     boolean triesPairs =
         switch (join.kind()) {
@@ -46,7 +49,6 @@ public record EarlyFilters(Catalog catalog) {
           case FULL -> false;
         };
     return triesPairs
-        && !join.keys().isEmpty()
         && !isOnKey(join, join.left(), Rel.JoinKey::left)
         && !isOnKey(join, join.right(), Rel.JoinKey::right);
   }
