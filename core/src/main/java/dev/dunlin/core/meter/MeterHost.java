@@ -7,6 +7,13 @@ import java.util.List;
  * base class has no clock and no limits, so a thread without a host works deterministically.
  */
 public class MeterHost {
+  /**
+   * The property saves the readings of the clocks, by a gain that was not recorded. It is off
+   * because a careless query can then stop its node. Turn it on only to test such a stop, or to
+   * time the meters. See journal/meters.md.
+   */
+  public static final boolean IS_METERING = !Boolean.getBoolean("dunlin.unmetered");
+
   private static final MeterHost NONE = new MeterHost(new StatementMemory(Long.MAX_VALUE / 4));
   private static final ScopedValue<MeterHost> CURRENT = ScopedValue.newInstance();
 

@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.LongIntHashMap;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.Section;
+import dev.dunlin.core.meter.MeterHost;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -34,7 +35,7 @@ public final class Overflow {
       List<Section> sections, List<List<Section>> parcels, long parcelBytesMax) {
     Set<Integer> dropped = new TreeSet<>();
     parcels.forEach(parcel -> dropHeaviest(parcel, parcelBytesMax, dropped));
-    if (dropped.isEmpty()) {
+    if (dropped.isEmpty() || !MeterHost.IS_METERING) {
       return Optional.empty();
     }
     List<Section> left = new ArrayList<>();

@@ -111,7 +111,8 @@ class RunawayTest implements FakeCluster.Observer {
 
   @Test
   void aFilterGoesBelowALeftJoinWhoseConditionMayFail() {
-    RelationId few = add("SELECT t.id, u.id AS y FROM t LEFT JOIN u ON t.id < u.id + 1 WHERE t.id < 1");
+    RelationId few =
+        add("SELECT t.id, u.id AS y FROM t LEFT JOIN u ON t.id < u.id + 1 WHERE t.id < 1");
     long loaded = run(Map.of(LEFT, rows(3_000, 1), RIGHT, rows(3_000, 1)));
 
     assertThat(firstSigns).isEmpty();

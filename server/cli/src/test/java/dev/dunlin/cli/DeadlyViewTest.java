@@ -2,6 +2,7 @@ package dev.dunlin.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.dataflow.Suspension;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -19,8 +20,13 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @Timeout(240)
 class DeadlyViewTest {
+  /**
+   * The first reason, but for the two under which the last resort builds views again. That comes
+   * first if a heap has filled between two looks at it, so that no operator was named.
+   */
   private static final String REASON =
-      "SELECT reason FROM dunlin.queries WHERE name = 'v' AND reason LIKE '%stopped by itself%'";
+      "SELECT reason FROM dunlin.queries WHERE name = 'v' AND reason NOT IN ('%s', '%s')"
+          .formatted(Suspension.RECOVERY, Suspension.REBUILD_FAILED);
 
   @TempDir Path directory;
   private int restarts;

@@ -12,13 +12,6 @@ class ThreadHost extends MeterHost {
   /** Reading the CPU time is a system call, so between two readings elapsed time stands in. */
   private static final long READING_GAP_NANOS = 1_000_000;
 
-  /**
-   * The property saves the readings of the clocks, by a gain that was not recorded. It is off
-   * because a careless query can then stop its node. Turn it on only to test such a stop, or to
-   * time the meters. See journal/meters.md.
-   */
-  static final boolean IS_METERING = !Boolean.getBoolean("dunlin.unmetered");
-
   private final Background background;
   private long readAtNanos = System.nanoTime() - READING_GAP_NANOS;
   private long readNanos;

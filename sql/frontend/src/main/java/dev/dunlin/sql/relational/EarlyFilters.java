@@ -38,8 +38,8 @@ public record EarlyFilters(Catalog catalog) {
   }
 
   /**
-   * The planner lifts nothing above a full join. Nor does it above one with no equality, but if that
-   * can fail, the steps that carry its errors keep the planner from moving a filter down.
+   * The planner lifts nothing above a full join. Nor does it above one with no equality, but if
+   * that can fail, the steps that carry its errors keep the planner from moving a filter down.
    */
   private boolean multiplies(Rel.Join join) {
     boolean triesPairs =
