@@ -10,4 +10,6 @@
 
 **Test.** `ReleasedFormatTest.salvageRaisesTheFormatOfItsFolderAndLosesNothing`.
 
-**Cost.** A `salvage` that is refused has raised the format too.
+**Slip.** At first a `salvage` that was refused had raised the format too, which an independent tester (a model) tried. It now judges the request before that.
+
+**Cost.** None.

@@ -132,9 +132,18 @@ public final class Membership {
    * @throws IllegalArgumentException if the disk has no roster, or the addresses do not fit it
    */
   public static Roster salvage(Disk disk, List<String> survivorAddresses, boolean force) {
+    Roster salvaged = planSalvage(disk, survivorAddresses, force);
     RosterFile file = new RosterFile(disk, _ -> {});
+    Optional<NodeId> member = file.contents().flatMap(RosterFile.Contents::member);
+    new Rival(disk, _ -> {}).forget();
+    file.replace(new RosterFile.Contents(salvaged, false, member, Pledge.NONE));
+    return salvaged;
+  }
+
+  /** The roster that {@link #salvage} would store, or its refusal. It changes nothing. */
+  public static Roster planSalvage(Disk disk, List<String> survivorAddresses, boolean force) {
     RosterFile.Contents stored =
-        file.contents()
+        new RosterFile(disk, _ -> {}).contents()
             .orElseThrow(() -> new IllegalArgumentException("this node has no readable roster"));
     List<NodeId> survivors = new ArrayList<>();
     for (String address : new TreeSet<>(survivorAddresses)) {
@@ -148,10 +157,7 @@ public final class Membership {
     if (stored.member().filter(survivors::contains).isEmpty()) {
       throw new IllegalArgumentException("this node must be a member, and one of the survivors");
     }
-    Roster salvaged = Placement.salvage(stored.roster(), force, survivors.toArray(NodeId[]::new));
-    new Rival(disk, _ -> {}).forget();
-    file.replace(new RosterFile.Contents(salvaged, false, stored.member(), Pledge.NONE));
-    return salvaged;
+    return Placement.salvage(stored.roster(), force, survivors.toArray(NodeId[]::new));
   }
 
   public void start() {

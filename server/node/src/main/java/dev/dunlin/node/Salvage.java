@@ -27,9 +27,11 @@ public final class Salvage {
     try (DataFolder folder = DataFolder.open(directory);
         LoopThread loop = new LoopThread("salvage", guard);
         FileDisk disk = new FileDisk(folder.roster(), loop, guard)) {
-      // The new roster is in today's format, so the folder must say so first.
-      var _ = folder.readIdentity();
       List<String> addresses = survivors.stream().map(Address::toString).toList();
+      // The new roster is in today's format, so the folder must say so first. A refusal must come
+      // before that, or it would shut the folder's own release out.
+      var _ = CompletableFuture.supplyAsync(() -> Membership.planSalvage(disk, addresses, force), loop).join();
+      var _ = folder.readIdentity();
       Roster salvaged =
           CompletableFuture.supplyAsync(
                   () -> {

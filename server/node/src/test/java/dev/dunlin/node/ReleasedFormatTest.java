@@ -68,6 +68,11 @@ final class ReleasedFormatTest {
   void salvageRaisesTheFormatOfItsFolderAndLosesNothing() throws Exception {
     ReleasedFolders.unzip("format-4/folders.zip", directory);
     Path survivor = directory.resolve("node-0");
+    byte[] released = Files.readAllBytes(survivor.resolve("identity"));
+    assertThatThrownBy(() -> Salvage.run(survivor, ADDRESSES.subList(1, 3), false))
+        .hasMessageContaining("one of the survivors");
+    assertThat(survivor.resolve("identity")).hasBinaryContent(released);
+
     Salvage.run(survivor, ADDRESSES, false);
     WireReader identity = new WireReader(Files.readAllBytes(survivor.resolve("identity")));
     assertThat(identity.readString()).isEqualTo("dunlin node");
