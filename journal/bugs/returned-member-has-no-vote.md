@@ -6,12 +6,14 @@
 
 **Cause.** Four voters bear one failure, where five bear two, and only a majority of the voters can give a vote back.
 
-**Fix.** A vote is taken away only while four members are up. Once only three are, those give the votes back, as far as they stay a majority.
+**It is open.** Nothing is lost, and the return of a failed voter ends it.
 
-**Tests.** `RemovalTest`: `aMemberThatHasLongBeenPausedMakesAMajorityWithTwoOthers` and `aMemberThatHasLongBeenDownMakesAMajorityAfterADrain`.
+**Tried, and undone.** Once only three members were up, they gave the votes back. Both of the tester's cases then passed. Another independent tester (a model) stopped the four live nodes in turn, as for a backup. The first stop gave the dead member its vote, and the next start waited for it.
+So did one restart with a second member down. Giving the votes back only after a delay would mend neither case for sure.
 
-**Cost.** With three members up, a cold start waits for the absent ones again. It waited for one of them already.
+**Why no rule covers both.** Say E has no vote, and A, B and the returned E may go on all the same. Later A and B get folders from before that. A, B, C and D then have just the disks of a cold start while E had no vote.
+If they go on without E there, they lose what E has here. So in any state of the roster, either a cold start waits for E, or E's return cannot make a majority.
 
-**Left.** If half of the voters fail before a roster can follow, the returned member is still of no help. Counting its vote is unsafe. Say A, B and the returned E go on, and later A and B get folders from before that.
-A, B, C and D then have just the disks of a cold start while E had no vote, where they must go on without E, and they would lose what E has. So either that cold start waits, or this case does.
-Undoing the earlier fix was weighed. A dead member and a restart are far likelier than a long absence and two deaths at once, and neither case loses anything.
+**The choice.** A dead member and a planned stop are far likelier than three members down at once, of which the longest absent returns first. So a member stays without a vote until the voters take it back.
+
+**Tests.** `RemovalTest.aMemberThatHasLongBeenDownBlocksNoStartAfterTheOthersWereStoppedInTurn` fails with the undone change. The known issue `returned_member_has_no_vote` shows what is left.

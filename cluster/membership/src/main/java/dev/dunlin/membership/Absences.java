@@ -1,11 +1,9 @@
 package dev.dunlin.membership;
 
-import dev.dunlin.core.Lists;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -40,24 +38,8 @@ final class Absences {
     }
   }
 
-  /** The members that should have no vote, if that differs from the roster's by one. */
-  Optional<List<NodeId>> nextResting(Roster roster) {
-    List<NodeId> resting = roster.resting();
-    long upCount = roster.members().stream().filter(Member::isUp).count();
-    if (upCount >= VOTERS_MIN) {
-      return nextToRest(roster).map(node -> Lists.concat(resting, List.of(node)));
-    }
-    // The next failure would end the majority, and then only a voter's return could help. So the
-    // votes go back now, as far as those that are up stay a majority.
-    return !resting.isEmpty()
-            && upCount == Founding.GROUP_SIZE
-            && 2 * upCount > roster.voters().size() + 1
-        ? Optional.of(List.copyOf(resting.subList(0, resting.size() - 1)))
-        : Optional.empty();
-  }
-
   /** Only a whole cluster does without a voter: those that are down then hold nothing. */
-  private Optional<NodeId> nextToRest(Roster roster) {
+  Optional<NodeId> nextToRest(Roster roster) {
     return downSinceMillis.entrySet().stream()
         .filter(down -> self.now() - down.getValue() >= restMillis)
         .map(Map.Entry::getKey)

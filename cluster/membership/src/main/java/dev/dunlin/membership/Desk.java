@@ -37,7 +37,7 @@ final class Desk {
 
   private record Filed(Petition petition, long millis) {}
 
-  private record Case(Facts facts, List<NodeId> ailing, Optional<List<NodeId>> resting) {}
+  private record Case(Facts facts, List<NodeId> ailing, Optional<NodeId> toRest) {}
 
   private final View view;
   private final Drafter drafter;
@@ -103,7 +103,7 @@ final class Desk {
     // Placing is costly, so it is not done again for each report that comes while they gather.
     if (!wantsChange() || now >= dueMillis(evidence)) {
       Case current =
-          new Case(evidence.facts(List.of()), evidence.ailing(), drafter.nextResting(view.roster));
+          new Case(evidence.facts(List.of()), evidence.ailing(), drafter.toRest(view.roster));
       if (!current.equals(judged)) {
         judged = current;
         boolean changes = drafter.draft(view.roster, evidence, List.of()).isPresent();

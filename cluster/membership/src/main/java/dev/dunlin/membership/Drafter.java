@@ -33,15 +33,15 @@ final class Drafter {
         .map(next -> Terms.assign(roster, next, evidence.losses()));
   }
 
-  Optional<List<NodeId>> nextResting(Roster roster) {
-    return absences.nextResting(roster);
+  Optional<NodeId> toRest(Roster roster) {
+    return absences.nextToRest(roster);
   }
 
   /** It can wait, so it gets a roster that changes nothing else. */
   private Optional<Roster> rest(Roster roster) {
-    return nextResting(roster)
+    return toRest(roster)
         .flatMap(
-            nodes -> placement.apply(roster, Facts.RENEWAL).map(next -> next.withResting(nodes)));
+            node -> placement.apply(roster, Facts.RENEWAL).map(next -> next.withResting(node)));
   }
 
   private Optional<Roster> place(Roster roster, Evidence evidence, List<NodeId> absent) {

@@ -143,7 +143,8 @@ public final class Membership {
   /** The roster that {@link #salvage} would store, or its refusal. It changes nothing. */
   public static Roster planSalvage(Disk disk, List<String> survivorAddresses, boolean force) {
     RosterFile.Contents stored =
-        new RosterFile(disk, _ -> {}).contents()
+        new RosterFile(disk, _ -> {})
+            .contents()
             .orElseThrow(() -> new IllegalArgumentException("this node has no readable roster"));
     List<NodeId> survivors = new ArrayList<>();
     for (String address : new TreeSet<>(survivorAddresses)) {

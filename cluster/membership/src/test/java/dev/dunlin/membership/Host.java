@@ -14,7 +14,6 @@ import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -92,12 +91,7 @@ final class Host {
                       && !shard.complete().contains(self))
               .map(Shard::id)
               .toList();
-      List<ShardId> warm =
-          roster.shards().stream()
-              .filter(shard -> world.reportsShadows && shard.successor().equals(Optional.of(self)))
-              .map(Shard::id)
-              .toList();
-      membership().report(roster.number(), fresh, warm);
+      membership().report(roster.number(), fresh, List.of());
     }
     after(200, this::reportReplicas);
   }

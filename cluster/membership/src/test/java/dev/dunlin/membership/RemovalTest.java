@@ -23,39 +23,12 @@ class RemovalTest {
   }
 
   @Test
-  void aMemberThatHasLongBeenPausedMakesAMajorityWithTwoOthers() {
-    World world = fiveWithShards();
-    Host sleeper = world.hosts.getLast();
-    sleeper.pause(3 * Absences.REST_MILLIS);
-    world.run(Absences.REST_MILLIS + 10_000);
-    assertThat(world.newest().voters()).hasSize(4);
-    world.hosts.get(3).kill();
-    world.run(Absences.REST_MILLIS + 10_000);
-
-    world.hosts.get(2).kill();
-    world.await(Absences.REST_MILLIS, () -> world.isUp(sleeper) && world.newest().isActive());
-  }
-
-  @Test
-  void aMemberThatHasLongBeenDownMakesAMajorityAfterADrain() {
-    World world = fiveWithShards();
-    Host dead = world.hosts.getLast();
-    dead.cutPower();
-    world.run(Absences.REST_MILLIS + 10_000);
-    world.reportsShadows = true;
-    world.hosts.getFirst().membership().drain(world.id(world.hosts.get(3)));
-    world.run(20_000);
-    assertThat(world.newest().members()).hasSize(4);
-
-    world.hosts.get(2).kill();
-    world.run(5_000);
-    dead.start();
-    world.await(20_000, () -> dead.isSeated() && world.newest().isActive());
-  }
-
-  @Test
   void aMemberThatHasLongBeenDownBlocksNoRestartAndCanReturn() {
-    World world = fiveWithShards();
+    World world = new World(1, 5);
+    world.placement = Placement::next;
+    world.reportsReplicas = true;
+    world.hosts.forEach(Host::start);
+    world.run(10_000);
     Host dead = world.hosts.getLast();
     List<Host> others = world.hosts.subList(0, 4);
     dead.cutPower();
@@ -69,6 +42,25 @@ class RemovalTest {
     dead.start();
     world.await(10_000, world::isWhole);
     assertThat(world.newest().voters()).hasSize(5);
+  }
+
+  @Test
+  void aMemberThatHasLongBeenDownBlocksNoStartAfterTheOthersWereStoppedInTurn() {
+    World world = new World(1, 5);
+    world.placement = Placement::next;
+    world.reportsReplicas = true;
+    world.hosts.forEach(Host::start);
+    world.run(10_000);
+    List<Host> others = world.hosts.subList(0, 4);
+    world.hosts.getLast().cutPower();
+    world.run(Absences.REST_MILLIS + 10_000);
+
+    for (Host host : others) {
+      host.kill();
+      world.run(10_000);
+    }
+    others.forEach(Host::start);
+    world.await(10_000, () -> others.stream().allMatch(Host::isSeated));
   }
 
   @Test
@@ -86,14 +78,5 @@ class RemovalTest {
     world.await(5_000, () -> !world.isUp(paused));
     world.run(5_000);
     assertThat(world.newest().members()).hasSize(3);
-  }
-
-  private static World fiveWithShards() {
-    World world = new World(1, 5);
-    world.placement = Placement::next;
-    world.reportsReplicas = true;
-    world.hosts.forEach(Host::start);
-    world.run(10_000);
-    return world;
   }
 }

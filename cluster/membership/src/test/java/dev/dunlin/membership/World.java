@@ -49,7 +49,6 @@ final class World {
   boolean mayBranch;
 
   boolean reportsReplicas;
-  boolean reportsShadows;
   long restMillis = Absences.REST_MILLIS;
   int delayMillisMax = 2;
   long now;

@@ -1,5 +1,6 @@
 package dev.dunlin.overlay;
 
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.NodeId;
 import java.util.Collections;
 import java.util.Comparator;
@@ -94,7 +95,7 @@ public record Roster(
   }
 
   /** The same, but that a member has lost its vote. */
-  public Roster withResting(List<NodeId> nodes) {
+  public Roster withResting(NodeId node) {
     return new Roster(
         cluster,
         number,
@@ -108,7 +109,7 @@ public record Roster(
         histories,
         routing,
         descent,
-        nodes);
+        Lists.concat(resting, List.of(node)));
   }
 
   /** The members that decide the next roster. */

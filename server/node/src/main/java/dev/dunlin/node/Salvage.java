@@ -30,7 +30,9 @@ public final class Salvage {
       List<String> addresses = survivors.stream().map(Address::toString).toList();
       // The new roster is in today's format, so the folder must say so first. A refusal must come
       // before that, or it would shut the folder's own release out.
-      var _ = CompletableFuture.supplyAsync(() -> Membership.planSalvage(disk, addresses, force), loop).join();
+      var _ =
+          CompletableFuture.supplyAsync(() -> Membership.planSalvage(disk, addresses, force), loop)
+              .join();
       var _ = folder.readIdentity();
       Roster salvaged =
           CompletableFuture.supplyAsync(
