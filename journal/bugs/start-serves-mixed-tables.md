@@ -11,7 +11,9 @@ Where the widths differed, a read gave `XX000`. Where the last table had rows, b
 up to the first notice that only format 5 writes. If format 5 skipped a number, and a table that it numbered otherwise still exists, the node names those tables and does not start.
 The folder stays readable by 89464723. An operator with no copy can accept it, since the other tables are sound.
 
-**Test.** `UpgradesTest.tablesThatTheLastUpgradeMixedUpAreRefusedUntilAccepted`, on a folder that the two releases wrote. The fixtures `format-5` and `format-4-then-5` must still open.
+The roster decides whether to look, and not the folder's format. An independent tester (a model) of this fix found that 89464723's `salvage` wrote its own roster into a folder of format 4, which then started mixed up.
+
+**Test.** `UpgradesTest.tablesThatTheLastUpgradeMixedUpAreRefusedUntilAccepted`, on a folder that the two releases wrote, and `Format5CheckTest`. The fixtures `format-5` and `format-4-then-5` must still open.
 
 **Cost.** One start plans the views of format 4 twice more, which was not measured. A table that 89464723 created itself in such a cluster, before its first view, is named too, since its definition looks the same.
 Definitions that are only in the log's tail are not looked at.

@@ -124,6 +124,11 @@ public final class Membership {
     petitioner = new Petitioner(self, watch);
   }
 
+  /** A stopped node's roster, if it has a readable one. */
+  public static Optional<Roster> storedOn(Disk disk) {
+    return new RosterFile(disk, _ -> {}).contents().map(RosterFile.Contents::roster);
+  }
+
   /**
    * Rewrites a stopped node's roster, for when all other members than these are gone for good. The
    * other survivors learn the new roster from this one. It is durable once the disk next syncs.

@@ -10,7 +10,6 @@ import dev.dunlin.plan.Rels;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 
 /**
  * Makes errors in conditions and keys show. Operators drop a row whose condition is not true, and
@@ -34,15 +33,15 @@ public final class Faults {
     return carry(rel, relations, Optional.empty());
   }
 
+  /** The same, which moves conditions that can fail too unless the plan {@code hidesRows}. */
+  public static Rel carry(Rel rel, Function<RelationId, Relation> relations, boolean hidesRows) {
+    return carry(rel, relations, Optional.empty(), Relation.View.PLAN_VERSION, hidesRows);
+  }
+
   /** A view's query, by the rules of its plan version. */
   public static Rel carry(Relation.View view, Function<RelationId, Relation> relations) {
     boolean hidesRows = view.planVersion() >= HIDES_ROWS_SINCE && !view.plainViews().isEmpty();
-    return carry(
-        view.query(),
-        relations,
-        view.key(),
-        view.planVersion(),
-        hidesRows ? FilterPushdown::holdingFailures : FilterPushdown::apply);
+    return carry(view.query(), relations, view.key(), view.planVersion(), hidesRows);
   }
 
   /**
@@ -51,7 +50,7 @@ public final class Faults {
    */
   public static Rel carry(
       Rel rel, Function<RelationId, Relation> relations, Optional<List<Integer>> key) {
-    return carry(rel, relations, key, Relation.View.PLAN_VERSION, FilterPushdown::holdingFailures);
+    return carry(rel, relations, key, Relation.View.PLAN_VERSION, true);
   }
 
   /** Whether any row of a view can hold an error. When unsure, this says yes. */
@@ -64,7 +63,7 @@ public final class Faults {
       Function<RelationId, Relation> relations,
       Optional<List<Integer>> key,
       int planVersion,
-      UnaryOperator<Rel> pushdown) {
+      boolean hidesRows) {
     // A join on a view's columns becomes an outer join, below which few filters could move later.
     // A shortcut's projections would keep filters above it too.
     Rel shorter = new TimeShortcuts(planVersion).apply(rel);
@@ -74,7 +73,7 @@ public final class Faults {
                     .map(relations)
                     .allMatch(Relation.Table.class::isInstance)
             ? rel
-            : pushdown.apply(shorter);
+            : hidesRows ? FilterPushdown.holdingFailures(shorter) : FilterPushdown.apply(shorter);
     Rel rewritten = new FaultCarrier(relations, planVersion).rewrite(ready, key);
     return rewritten.equals(rel) ? rel : rewritten;
   }

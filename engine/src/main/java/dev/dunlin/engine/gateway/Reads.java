@@ -396,13 +396,14 @@ final class Reads {
     Rel rows = Rels.mapExpressions(query.rows(), withVersion);
     return SplitQuery.of(
         new Query(
-            query.keepsErrors() ? rows : Faults.carry(rows, relations),
+            query.keepsErrors() ? rows : Faults.carry(rows, relations, query.hidesRows()),
             query.fields(),
             query.order().stream().map(key -> key.map(withVersion)).toList(),
             query.offset(),
             query.limit(),
             query.overlays(),
-            query.keepsErrors()));
+            query.keepsErrors(),
+            query.hidesRows()));
   }
 
   static Batch finish(SplitQuery split, List<Tagged> parts) {

@@ -145,10 +145,11 @@ public final class DataFolder implements Closeable {
           "%s is damaged (%s), and is written again from its copy. Check the disk"
               .formatted(file, why(damage)));
     }
+    if (stored.version() < FORMAT_VERSION) {
+      Format5Check.run(path, stored.version(), roster(), checkpoints());
+    }
     if (stored.version() == 4) {
       Format4Check.run(path, checkpoints(), freeBytes(path));
-    } else if (stored.version() == 5) {
-      Format5Check.run(path, checkpoints());
     }
     // This raises the format before any other file changes, so no older release opens a mixed
     // folder.

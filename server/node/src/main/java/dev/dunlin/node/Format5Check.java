@@ -1,8 +1,10 @@
 package dev.dunlin.node;
 
 import dev.dunlin.checkpoint.StoredRows;
+import dev.dunlin.core.disk.Disk;
 import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.engine.rules.MisnumberedTables;
+import dev.dunlin.membership.Membership;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -17,22 +19,33 @@ final class Format5Check {
 
   private Format5Check() {}
 
-  static void run(Path folder, Path checkpoints) throws IOException {
+  static void run(Path folder, int format, Path roster, Path checkpoints) throws IOException {
     if (Boolean.getBoolean(ACCEPT_PROPERTY)) {
       return;
     }
     CompletableFuture<List<String>> found = new CompletableFuture<>();
     Guard guard = new Guard(found::completeExceptionally);
     try (LoopThread loop = new LoopThread("upgrade", guard);
+        FileDisk rosters = new FileDisk(roster, loop, guard);
         FileDisk disk = new FileDisk(checkpoints, loop, guard)) {
       loop.execute(() ->
-          found.complete(MisnumberedTables.in(StoredRows.peek(disk, loop, Ledger::isOfNotices))));
+          found.complete(
+              keepsNumbers(rosters, format)
+                  ? List.of()
+                  : MisnumberedTables.in(StoredRows.peek(disk, loop, Ledger::isOfNotices))));
       List<String> tables = found.join();
       if (!tables.isEmpty()) {
         throw new NodeException(
-            "the last release mixed up tables when it upgraded %s from format 4, so these may be empty or hold each other's rows: %s. The folder is unchanged. Put back copies of all folders from before that upgrade, and start this version on them. Or start all nodes once with -D%s=true in DUNLIN_JAVA_OPTIONS, and load those tables again"
+            "the last release mixed up tables when it upgraded or salvaged %s from format 4, so these may be empty or hold each other's rows: %s. The folder is unchanged. Put back copies of all folders from before that, and start this version on them. Or start all nodes once with -D%s=true in DUNLIN_JAVA_OPTIONS, and load those tables again"
                 .formatted(folder, String.join(", ", tables), ACCEPT_PROPERTY));
       }
     }
+  }
+
+  /** The roster decides that. Format 5's salvage wrote its own into a folder of format 4. */
+  private static boolean keepsNumbers(Disk rosters, int format) {
+    return Membership.storedOn(rosters)
+        .map(roster -> roster.histories().lastOfFormat4() > 0)
+        .orElse(format == 4);
   }
 }

@@ -105,7 +105,7 @@ final class WriteBinder {
   private WrittenRows rowsOf(RowSearch search, Optional<Batch> keys) {
     return keys.filter(_ -> search.argumentCount() == 0)
         .map(WrittenRows::of)
-        .orElseGet(() -> WrittenRows.of(search.rows(), table));
+        .orElseGet(() -> WrittenRows.of(search.rows(), table, binding));
   }
 
   private Statement write(Statement.Verb verb, Mutation mutation, WrittenRows rows) {

@@ -43,9 +43,12 @@ record WrittenRows(Batch known, Optional<Query> query) {
     return new WrittenRows(known, Optional.empty());
   }
 
-  static WrittenRows of(Rel rows, Relation.Table table) {
+  static WrittenRows of(Rel rows, Relation.Table table, Binding binding) {
     List<Field> fields = rows.types().stream().map(type -> new Field("", type, true)).toList();
-    return of(new Query(rows, fields, List.of(), 0, Long.MAX_VALUE), table);
+    return of(
+        new Query(rows, fields, List.of(), 0, Long.MAX_VALUE)
+            .hidingRows(binding.plainViews().wereRead()),
+        table);
   }
 
   private static WrittenRows of(Query rows, Relation.Table table) {
@@ -87,7 +90,7 @@ record WrittenRows(Batch known, Optional<Query> query) {
     }
     return dependsOnOrder(node, table) && !block.order().isEmpty()
         ? of(block.giving(row).query(binding), table)
-        : of(block.rows(row, binding), table);
+        : of(block.rows(row, binding), table, binding);
   }
 
   /** Whether an item such as {@code localtimestamp} reads nothing of its query. */

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.operators.Faults;
 import dev.dunlin.plan.Query;
+import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Rels;
 import java.util.List;
 import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -112,6 +115,21 @@ final class HiddenRowsTest {
       }
     }
     all.assertAll();
+  }
+
+  @Test
+  void withNoPlainViewAComputedKeyStillReachesItsJoin() {
+    TestDatabase database = new TestDatabase();
+    SETUP.forEach(database::run);
+    String sql = "SELECT FROM (SELECT kept.id AS x, q.id FROM kept, q) s WHERE x + 1 = id";
+    Query query = ((Statement.Select) database.catalog.bind(sql)).query();
+    Rel plan =
+        Faults.carry(
+            query.rows(), id -> database.catalog.find(id).orElseThrow(), query.hidesRows());
+    while (!(plan instanceof Rel.Join join)) {
+      plan = Rels.inputs(plan).getFirst();
+    }
+    assertThat(join.keys()).hasSize(1);
   }
 
   private static void readAsView(TestDatabase database, String query) {

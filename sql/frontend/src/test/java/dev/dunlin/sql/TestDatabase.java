@@ -58,7 +58,7 @@ final class TestDatabase {
     SplitQuery split =
         SplitQuery.of(
             new Query(
-                Faults.carry(plan, id -> catalog.find(id).orElseThrow()),
+                Faults.carry(plan, id -> catalog.find(id).orElseThrow(), query.hidesRows()),
                 query.fields(),
                 query.order(),
                 query.offset(),

@@ -9,6 +9,9 @@ import java.util.Map;
 /**
  * A one-off SELECT. The result is the first {@code fields.size()} columns of {@code rows}; any more
  * are there to sort by. {@code limit} is {@link Long#MAX_VALUE} if there is none.
+ *
+ * @param hidesRows false only if it is known to read no plain view. See {@link
+ *     FilterPushdown#holdingFailures}
  */
 public record Query(
     Rel rows,
@@ -17,7 +20,8 @@ public record Query(
     long offset,
     long limit,
     Map<RelationId, Overlay> overlays,
-    boolean keepsErrors) {
+    boolean keepsErrors,
+    boolean hidesRows) {
   public Query(
       Rel rows,
       List<Field> fields,
@@ -25,7 +29,7 @@ public record Query(
       long offset,
       long limit,
       Map<RelationId, Overlay> overlays) {
-    this(rows, fields, order, offset, limit, overlays, false);
+    this(rows, fields, order, offset, limit, overlays, false, true);
   }
 
   public Query(Rel rows, List<Field> fields, List<SortKey> order, long offset, long limit) {
@@ -34,7 +38,11 @@ public record Query(
 
   /** One whose plan is run as it stands, and whose answer may have errors in its cells. */
   public Query keepingErrors() {
-    return new Query(rows, fields, order, offset, limit, overlays, true);
+    return new Query(rows, fields, order, offset, limit, overlays, true, hidesRows);
+  }
+
+  public Query hidingRows(boolean hides) {
+    return new Query(rows, fields, order, offset, limit, overlays, keepsErrors, hides);
   }
 
   /** Whether it reads {@code _version} anywhere. */

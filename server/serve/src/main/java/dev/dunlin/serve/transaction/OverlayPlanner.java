@@ -37,7 +37,8 @@ final class OverlayPlanner {
     Map<RelationId, Overlay> overlays = new HashMap<>();
     pinned.forEach(
         (id, keys) -> overlays.put(id, new DraftOverlay(requireNonNull(drafts.get(id)), keys)));
-    return new Query(rows, query.fields(), query.order(), query.offset(), query.limit(), overlays);
+    return new Query(rows, query.fields(), query.order(), query.offset(), query.limit(), overlays)
+        .hidingRows(query.hidesRows());
   }
 
   /**

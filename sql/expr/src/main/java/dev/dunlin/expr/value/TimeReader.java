@@ -44,11 +44,19 @@ public final class TimeReader {
         throw SqlException.notSupported(
             Errors.quote(pattern.substring(from)) + " in a pattern to read by");
       }
+      // After FM a field has any width.
+      boolean hasFillModes = !Meaning.FORMAT_5.applies();
+      int next = part.end() + (hasFillModes && isFillMode(pattern, part.end()) ? 2 : 0);
       boolean runsOn =
-          NUMBER_FIELD.matcher(pattern).region(part.end(), pattern.length()).lookingAt();
+          !(hasFillModes && isFillMode(pattern, from))
+              && NUMBER_FIELD.matcher(pattern).region(next, pattern.length()).lookingAt();
       reader.take(part, runsOn);
     }
     return reader.time();
+  }
+
+  private static boolean isFillMode(String pattern, int at) {
+    return pattern.regionMatches(true, at, "FM", 0, 2);
   }
 
   /** Skips as many characters as a quoted part of the pattern has, whatever they are. */

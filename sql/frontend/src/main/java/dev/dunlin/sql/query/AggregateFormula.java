@@ -15,12 +15,17 @@ import dev.dunlin.plan.AggregateCall.Kind;
 import dev.dunlin.sql.grammar.SqlParser.CallContext;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Literals;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** One aggregate as it was written, in terms of count, sum, min and max. */
 final class AggregateFormula {
+  /** A quotient and its root have the scale of the dividend, which must do for all of a float. */
+  private static final Expr LONG_ONE = new Expr.Literal(Type.NUMERIC, BigDecimal.ONE.setScale(20));
+
   private final Binding binding;
   private final String name;
   private final boolean distinct;
@@ -106,7 +111,7 @@ final class AggregateFormula {
   /** From exact sums, because the difference of two rounded ones can lose every digit. */
   private Expr spread(Expr value) {
     if (!isFloat(value)) {
-      return spread(exact(value), count(value));
+      return spread(exact(value), count(value), UnaryOperator.identity());
     }
     Expr wide = Casts.explicit(value, Type.DOUBLE);
     Expr zero = Literals.bigint(0);
@@ -115,17 +120,18 @@ final class AggregateFormula {
     Expr finite = apply(Ops.CASE, apply(Ops.NOT_EQUAL, taint, zero), zero, wide);
     // A cast keeps only 15 digits, and close values differ in the rest.
     Expr each = apply(PlanFunctions.EXACT_VALUE, finite);
-    return apply("+", Casts.explicit(spread(each, count(value)), Type.DOUBLE), sum(taint));
+    Expr result = spread(each, count(value), numerator -> apply("*", numerator, LONG_ONE));
+    return apply("+", Casts.explicit(result, Type.DOUBLE), sum(taint));
   }
 
-  private Expr spread(Expr each, Expr howMany) {
+  private Expr spread(Expr each, Expr howMany, UnaryOperator<Expr> widening) {
     Expr count = exact(howMany);
     Expr total = sum(each);
     Expr numerator = apply("-", apply("*", count, sumOfSquares(each)), apply("*", total, total));
     Expr freedom = name.endsWith("_pop") ? count : apply("-", count, Literals.bigint(1));
     Expr zero = Literals.bigint(0);
     Expr denominator = apply("nullif", apply("*", count, freedom), zero);
-    Expr variance = apply("/", numerator, denominator);
+    Expr variance = apply("/", widening.apply(numerator), denominator);
     Expr result =
         name.startsWith("stddev") ? apply(PlanFunctions.ROOT_AT_SCALE, variance) : variance;
     return apply(Ops.CASE, apply(Ops.EQUAL, variance, zero), exact(zero), result);

@@ -28,7 +28,20 @@ record ArrayElements(ExpressionBinder binder) {
   private static final Expr NULL = new Expr.Literal(Type.UNKNOWN, null);
 
   List<Expr> bind(ExpressionContext node) {
-    return bind(ExpressionBinder.bare(node), node);
+    OperandContext array = ExpressionBinder.bare(node);
+    List<Expr> elements = bind(array, node);
+    List<Expr> typed = elements.stream().filter(one -> !Types.isUnknown(one.type())).toList();
+    if (!(array instanceof ArrayContext) || typed.isEmpty() || typed.size() == elements.size()) {
+      return elements;
+    }
+    // A quoted element takes the type of the others, and not that of what it is compared with.
+    Binding binding = binder.binding;
+    return elements.stream()
+        .map(one ->
+            Types.isUnknown(one.type())
+                ? binding.made(node, () -> binding.coerce(one, Type.of(Casts.common(typed).kind())))
+                : one)
+        .toList();
   }
 
   private List<Expr> bind(@Nullable OperandContext array, ParserRuleContext node) {
@@ -40,7 +53,7 @@ record ArrayElements(ExpressionBinder binder) {
           case ArrayContext listed when listed.subquery() == null ->
               listed.expression().stream().map(binder::bind).toList();
           case CastContext cast when cast.type().array != null ->
-              cast(bind(cast.expression()), cast.type());
+              cast(bind(ExpressionBinder.bare(cast.expression()), cast.expression()), cast.type());
           case PostfixCastContext cast when cast.type().array != null ->
               cast(bind(cast.operand(), node), cast.type());
           case QuotedContext _, ParameterContext _, KeywordValueContext _ ->

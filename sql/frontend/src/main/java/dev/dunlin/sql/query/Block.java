@@ -104,6 +104,7 @@ public record Block(
     }
     Rel rows = flow.project(columns);
     List<Field> fields = Outputs.fields(Named.names(outputs), rows, binding.catalog());
-    return new Query(rows, fields, List.copyOf(keys), offset, limit);
+    return new Query(rows, fields, List.copyOf(keys), offset, limit)
+        .hidingRows(binding.plainViews().wereRead());
   }
 }

@@ -38,6 +38,10 @@ public final class PlainViews {
     return List.copyOf(expanded);
   }
 
+  public boolean wereRead() {
+    return !expanded.isEmpty();
+  }
+
   /** The relations that the statement's own text named. */
   public List<Relation.PlainView.Input> inputs() {
     return List.copyOf(inputs);
