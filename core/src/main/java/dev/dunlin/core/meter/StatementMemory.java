@@ -1,19 +1,23 @@
 package dev.dunlin.core.meter;
 
-import java.util.concurrent.atomic.AtomicLong;
 
 /** The memory that all one-off queries on a node share. Any thread may use it. */
 public final class StatementMemory {
   private final long bytesMax;
-  private final AtomicLong heldBytes = new AtomicLong();
+  private final RequestMemory.Account held;
 
   public StatementMemory(long bytesMax) {
+    this(bytesMax, RequestMemory.unlimited());
+  }
+
+  public StatementMemory(long bytesMax, RequestMemory requests) {
     this.bytesMax = bytesMax;
+    held = requests.newAccount();
   }
 
   /** Whether large reads should take turns, so that some finish where all would fail. */
   public boolean isCrowded() {
-    return heldBytes.get() > bytesMax / 3;
+    return held.heldBytes() > bytesMax / 3;
   }
 
   /** One query leaves room for the others. */
@@ -23,6 +27,6 @@ public final class StatementMemory {
 
   /** Counts the bytes in any case, and says whether they fit. */
   boolean add(long bytes) {
-    return heldBytes.addAndGet(bytes) <= bytesMax;
+    return held.add(bytes) <= bytesMax && held.admits(held.heldBytes());
   }
 }

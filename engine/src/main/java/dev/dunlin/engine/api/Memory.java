@@ -1,19 +1,21 @@
 package dev.dunlin.engine.api;
 
+import dev.dunlin.core.meter.RequestMemory;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 
 /**
- * A node's heap, and the share of it that each use may take. The shares add up to more than the
- * whole, since they seldom peak together. {@code isNearlyFull} is for when they do.
+ * A node's heap, and the share of it that each use may take. Those of requests have a
+ * joint limit. {@code isNearlyFull} is for when the others peak together with them.
  *
  * @param cacheBytesMax what the caches of all shards may take together
  * @param isNearlyFull whether a collection has found most of the heap in use. Any thread may ask
  * @param cacheShare how much of their most the caches may have at present, from 0 to 1. Any thread
  *     may ask
+ * @param requests what sessions, queries, answers, subscribers and writes being encoded hold
  */
 public record Memory(
-    long heapBytes, long cacheBytesMax, BooleanSupplier isNearlyFull, DoubleSupplier cacheShare) {
+    long heapBytes, long cacheBytesMax, BooleanSupplier isNearlyFull, DoubleSupplier cacheShare, RequestMemory requests) {
   /** What an idle node holds, with room for the buffers of a load and a compaction. */
   private static final long FIXED_BYTES = 64L << 20;
 
@@ -22,7 +24,7 @@ public record Memory(
   }
 
   public Memory(long heapBytes, BooleanSupplier isNearlyFull, DoubleSupplier cacheShare) {
-    this(heapBytes, stateBytesMax(heapBytes) / 6 * 5, isNearlyFull, cacheShare);
+    this(heapBytes, stateBytesMax(heapBytes) / 6 * 5, isNearlyFull, cacheShare, new RequestMemory(heapBytes / 2));
   }
 
   /** What the caches may take now. */
@@ -37,7 +39,7 @@ public record Memory(
 
   /** The same, but with less room for caches. */
   public Memory cachingAtMost(long bytes) {
-    return new Memory(heapBytes, Math.min(cacheBytesMax, bytes), isNearlyFull, cacheShare);
+    return new Memory(heapBytes, Math.min(cacheBytesMax, bytes), isNearlyFull, cacheShare, requests);
   }
 
   private static long stateBytesMax(long heapBytes) {

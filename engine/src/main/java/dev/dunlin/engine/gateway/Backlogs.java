@@ -16,7 +16,7 @@ final class Backlogs {
    * Cuts off those that are furthest behind, until the rest fit. The last is left to its own limit.
    */
   static void trim(Collection<Feed> feeds, Memory memory) {
-    while (weigh(feeds, memory) > memory.backlogBytesMax()) {
+    while (weigh(feeds, memory.answerBytesMax()) > memory.backlogBytesMax()) {
       List<Subscriber> behind =
           feeds.stream()
               .flatMap(feed -> feed.subscribers.stream())
@@ -34,11 +34,16 @@ final class Backlogs {
     }
   }
 
+  /** All that they hold, with their snapshots. */
+  static long heldBytes(Collection<Feed> feeds) {
+    return weigh(feeds, 0);
+  }
+
   /**
    * A feed's subscribers share its changes, but each has its own snapshot, which may be as large as
    * any answer.
    */
-  private static long weigh(Collection<Feed> feeds, Memory memory) {
+  private static long weigh(Collection<Feed> feeds, long freeSnapshotBytes) {
     long changeBytes = 0;
     long fetchedBytes = 0;
     for (Feed feed : feeds) {
@@ -49,7 +54,7 @@ final class Backlogs {
       }
       changeBytes += furthestBytes;
     }
-    return changeBytes + Math.max(0, fetchedBytes - memory.answerBytesMax());
+    return changeBytes + Math.max(0, fetchedBytes - freeSnapshotBytes);
   }
 
   private static long bytesOf(Subscriber subscriber) {

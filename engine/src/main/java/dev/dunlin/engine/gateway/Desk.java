@@ -1,5 +1,6 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.core.meter.RequestMemory;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Loop;
@@ -54,7 +55,10 @@ final class Desk {
   private volatile Numbering numbering = Numbering.PLAIN;
 
   /** What clients' threads have encoded of writes that they have yet to hand to the hub. */
-  final AtomicLong encodingBytes = new AtomicLong();
+  final RequestMemory.Account encoding;
+
+  /** What subscribers have not read, as of the last tick. */
+  final RequestMemory.Account unread;
 
   private long lostAtMillis;
   private @Nullable Rules rules;
@@ -70,6 +74,8 @@ final class Desk {
     hub = environment.hub();
     queries = environment.queries();
     memory = environment.memory();
+    encoding = memory.requests().newAccount();
+    unread = memory.requests().newAccount();
     this.environment = environment;
     tickets = new AtomicLong(environment.random().nextLong() >>> 2);
   }

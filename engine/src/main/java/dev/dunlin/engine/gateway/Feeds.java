@@ -146,6 +146,7 @@ final class Feeds {
 
   void tick() {
     Backlogs.trim(feeds.values(), desk.memory);
+    desk.unread.set(Backlogs.heldBytes(feeds.values()));
     feeds.entrySet().removeIf(entry -> closes(entry.getKey(), entry.getValue()));
     Cluster cluster = desk.cluster();
     if (cluster != null) {

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.core.meter.RequestMemory;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.LongColumn;
@@ -87,10 +88,11 @@ final class Gathers {
   private final Map<Long, Gather> open = new LinkedHashMap<>();
 
   /** The answers that have come and are not done with. Queries give theirs back on any thread. */
-  private final AtomicLong heldBytes = new AtomicLong();
+  private final RequestMemory.Account held;
 
   Gathers(Desk desk) {
     this.desk = desk;
+    held = desk.memory.requests().newAccount();
   }
 
   /** Long queries do not count, or a crowd of them would keep everybody else's reads out. */
@@ -110,8 +112,8 @@ final class Gathers {
   /** Goes on counting an answer against the node's memory, until {@code used} completes. */
   void hold(List<Tagged> answer, CompletableFuture<?> used) {
     long bytes = answer.stream().mapToLong(Tagged::heapBytes).sum();
-    heldBytes.addAndGet(bytes);
-    var _ = used.whenComplete((_, _) -> heldBytes.addAndGet(-bytes));
+    held.add(bytes);
+    var _ = used.whenComplete((_, _) -> held.add(-bytes));
   }
 
   /** Calls one of the two, once, unless the returned ticket is cancelled first. */
@@ -190,7 +192,7 @@ final class Gathers {
     gather.answers.put(answer.shard(), answer.rows());
     try {
       for (Tagged rows : answer.rows()) {
-        heldBytes.addAndGet(rows.heapBytes());
+        held.add(rows.heapBytes());
         gather.allowance.take(rows);
       }
     } catch (SqlException error) {
@@ -246,7 +248,7 @@ final class Gathers {
     Memory memory = desk.memory;
     return new Allowance(
         memory.answerBytesMax(),
-        own -> heldBytes.get() <= memory.answerBytesMax() && memory.admitsAnswer(own));
+        own -> held.heldBytes() <= memory.answerBytesMax() && held.admits(own) && memory.admitsAnswer(own));
   }
 
   /** Closes a question, and stops the shards that may still be working on it. */
@@ -261,7 +263,7 @@ final class Gathers {
   private @Nullable Gather close(long ticket) {
     Gather gather = open.remove(ticket);
     if (gather != null) {
-      heldBytes.addAndGet(-gather.allowance.takenBytes());
+      held.add(-gather.allowance.takenBytes());
     }
     return gather;
   }

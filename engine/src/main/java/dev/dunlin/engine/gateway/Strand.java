@@ -95,13 +95,13 @@ final class Strand {
     long copiesMax = desk.memory.oneWriteBytesMax();
     long ownBytes = -1;
     Strand ahead = copy();
-    desk.encodingBytes.addAndGet(bytes);
+    desk.encoding.add(bytes);
     try {
       do {
         Piece piece = ahead.next(desk);
         pieces.put(ahead.from, piece);
         bytes += piece.command().array().length;
-        if (desk.encodingBytes.addAndGet(piece.command().array().length) > copiesMax) {
+        if (desk.encoding.add(piece.command().array().length) > copiesMax || !desk.encoding.admits(bytes)) {
           // The node has had room for the rows themselves. Only their copies are news.
           ownBytes = ownBytes < 0 ? RowBytes.unshared(write.request().mutation().rows()) : ownBytes;
           checkCopies(bytes, ownBytes, desk);
@@ -109,7 +109,7 @@ final class Strand {
         var _ = ahead.advance(piece.to());
       } while (!ahead.isDone());
     } finally {
-      desk.encodingBytes.addAndGet(-bytes);
+      desk.encoding.add(-bytes);
     }
     return bytes;
   }
@@ -123,9 +123,9 @@ final class Strand {
           .withDetail("Nothing was saved. Write fewer rows at a time.");
     }
     // Encoding adds a little to any rows.
-    if (bytes > 2 * ownBytes + PIECE_BYTES_MAX && desk.encodingBytes.get() > bytesMax) {
+    if (bytes > 2 * ownBytes + PIECE_BYTES_MAX && (desk.encoding.heldBytes() > bytesMax || !desk.encoding.admits(bytes))) {
       throw new SqlException(
-              SqlState.OUT_OF_MEMORY, "other writes hold the memory that this one's rows need")
+              SqlState.OUT_OF_MEMORY, "others hold the memory that this write's rows need")
           .withDetail("Nothing was saved. Try again later, or on another node.");
     }
   }

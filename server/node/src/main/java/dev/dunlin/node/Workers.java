@@ -1,5 +1,6 @@
 package dev.dunlin.node;
 
+import dev.dunlin.core.meter.RequestMemory;
 import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.core.meter.StatementMemory;
 import java.nio.file.Path;
@@ -51,12 +52,12 @@ final class Workers implements AutoCloseable {
   private final ExecutorService forQueries;
 
   /** {@code directory} keeps what its next start should know of how it has ended. */
-  Workers(int cores, Path directory, Guard guard) {
+  Workers(int cores, Path directory, RequestMemory requests, Guard guard) {
     suspects = new Suspects(directory.resolve("suspects"));
     failedStarts = new FailedStarts(directory, suspects.barsAny());
     this.guard = guard;
     long heapBytes = Runtime.getRuntime().maxMemory();
-    StatementMemory memory = new StatementMemory(heapBytes / STATEMENT_PART);
+    StatementMemory memory = new StatementMemory(heapBytes / STATEMENT_PART, requests);
     background = new Background(Math.ceilDiv(cores, 2), memory, guard);
     AtomicReference<List<Object>> stops = new AtomicReference<>(List.of());
     ThreadFactory threads =

@@ -54,7 +54,7 @@ public final class ClientServer {
       List<String> hosts) {
     database = monitor.database();
     logins = new Logins(database, admin);
-    clientMemory = new ClientMemory(memory.clientBytesMax(), scratch);
+    clientMemory = new ClientMemory(memory.clientBytesMax(), scratch, memory.requests());
     int seatCount = OpenFiles.allow(memory.clientsMax());
     directSeats = new Seats(seatCount);
     postgres = new PostgresServer(logins, clientMemory, new Seats(seatCount));

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.room;
 
+import dev.dunlin.core.meter.RequestMemory;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.disk.MemoryScratch;
@@ -18,14 +19,15 @@ public final class ClientMemory {
 
   private final long bytesMax;
   private final Scratch disk;
-  private final AtomicLong heldByAll = new AtomicLong();
+  private final RequestMemory.Account heldByAll;
 
   /** With no disk to spill to. */
   public ClientMemory(long bytesMax) {
-    this(bytesMax, new MemoryScratch(() -> true));
+    this(bytesMax, new MemoryScratch(() -> true), RequestMemory.unlimited());
   }
 
-  public ClientMemory(long bytesMax, Scratch disk) {
+  public ClientMemory(long bytesMax, Scratch disk, RequestMemory requests) {
+    heldByAll = requests.newAccount();
     this.bytesMax = bytesMax;
     this.disk = disk;
   }
@@ -80,7 +82,7 @@ public final class ClientMemory {
     /** Throws an error for the client if there is no room, and then holds what it did before. */
     public synchronized void grow(long bytes) {
       held += bytes;
-      long total = heldByAll.addAndGet(bytes);
+      long total = heldByAll.add(bytes);
       if (held > heldMax) {
         shrink(bytes);
         throw new SqlException(
@@ -89,7 +91,7 @@ public final class ClientMemory {
             .withDetail("Nothing was saved. " + remedy + ", or give the node more memory.");
       }
       // Small uses always pass, so that a client can still close what it holds.
-      if (total > bytesMax && held > bytesMax / ALWAYS_PART) {
+      if ((total > bytesMax && held > bytesMax / ALWAYS_PART) || !heldByAll.admits(held)) {
         shrink(bytes);
         throw new SqlException(
                 SqlState.OUT_OF_MEMORY, "others hold the memory that %s needs".formatted(what))
@@ -100,7 +102,7 @@ public final class ClientMemory {
     /** For what is held already. Others are refused in its place. */
     public synchronized void growAnyway(long bytes) {
       held += bytes;
-      heldByAll.addAndGet(bytes);
+      heldByAll.add(bytes);
     }
 
     public synchronized long heldBytes() {
@@ -108,7 +110,7 @@ public final class ClientMemory {
     }
 
     public synchronized void shrink(long bytes) {
-      heldByAll.addAndGet(-bytes);
+      heldByAll.add(-bytes);
       held -= bytes;
     }
 

@@ -1,0 +1,49 @@
+package dev.dunlin.serve.room;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.disk.MemoryScratch;
+import dev.dunlin.core.meter.MeterHost;
+import dev.dunlin.core.meter.StatementMemory;
+import dev.dunlin.core.meter.StatementMeter;
+import dev.dunlin.engine.api.Memory;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class RequestMemoryTest {
+  private static final long MB = 1 << 20;
+
+  private final Memory memory = new Memory(240 * MB, () -> false);
+  private final ClientMemory sessions =
+      new ClientMemory(memory.clientBytesMax(), new MemoryScratch(() -> true), memory.requests());
+  private final MeterHost host = new MeterHost(new StatementMemory(60 * MB, memory.requests())) {};
+
+  @Test
+  void sessionsAndQueriesThatEachFitTheirShareDoNotFitTogether() {
+    try (ClientMemory.Share copy = sessions.open("this COPY");
+        StatementMeter first = newQuery()) {
+      copy.take(75 * MB);
+      first.charge(35 * MB);
+      try (StatementMeter second = newQuery();
+          ClientMemory.Share other = sessions.open("this result")) {
+        assertThatThrownBy(() -> second.charge(20 * MB))
+            .hasFieldOrPropertyWithValue("state", SqlState.OUT_OF_MEMORY);
+        other.take(MB / 2);
+        assertThatThrownBy(() -> other.take(2 * MB))
+            .hasFieldOrPropertyWithValue("state", SqlState.OUT_OF_MEMORY);
+      }
+    }
+    try (StatementMeter later = newQuery();
+        ClientMemory.Share copy = sessions.open("this COPY")) {
+      copy.take(75 * MB);
+      later.charge(35 * MB);
+    }
+  }
+
+  private StatementMeter newQuery() {
+    StatementMeter[] made = new StatementMeter[1];
+    host.during(() -> made[0] = new StatementMeter(() -> false, new AtomicLong()));
+    return made[0];
+  }
+}
