@@ -289,15 +289,23 @@ public final class Principal {
     /** Weak, since a subscription that is not read must not keep an old catalog. */
     private WeakReference<@Nullable Catalog> passed = new WeakReference<>(null);
 
+    /** For each relation. A revoke and a new grant may both come between two checks. */
+    private long[] lastGrants;
+
     Guard(List<Relation> read) {
       this.read = read;
+      lastGrants = read.stream().mapToLong(relation -> permissions().lastGrantOn(relation)).toArray();
     }
 
     @Override
     public void run() {
       if (!passed.refersTo(catalog.get())) {
         Permissions now = permissions();
-        read.forEach(now::checkStillReads);
+        for (int place = 0; place < lastGrants.length; place++) {
+          now.checkStillReads(read.get(place));
+          now.checkReadsSince(read.get(place), lastGrants[place]);
+        }
+        lastGrants = read.stream().mapToLong(now::lastGrantOn).toArray();
         passed = new WeakReference<>(now.catalog());
       }
     }

@@ -1,5 +1,6 @@
 package dev.dunlin.plan.access;
 
+import java.util.stream.LongStream;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Catalog;
@@ -81,15 +82,29 @@ public final class Permissions {
             .orElseThrow(Violations::dropped));
   }
 
+  /** The position of the newest grant by which it may read a relation, or -1 if it has none. */
+  public long lastGrantOn(Relation relation) {
+    return grantDates(relation).max().orElse(-1);
+  }
+
+  /** Throws if every grant that it had by that position has been revoked since, even for a while. */
+  public void checkReadsSince(Relation relation, long position) {
+    if (!user.has(Power.READ_ALL) && grantDates(relation).noneMatch(date -> date <= position)) {
+      throw deniedFor(relation).withDetail("The right to read it was revoked meanwhile. Ask again.");
+    }
+  }
+
+  private LongStream grantDates(Relation relation) {
+    Access.Rights rights = catalog.access().rights(relation.name());
+    return LongStream.of(user.id(), Access.PUBLIC)
+        .filter(rights::letsRead)
+        .map(id -> rights.readsFrom().getOrDefault(id, 0L));
+  }
+
   /** The changes after a version tell of the rows at it, which may have been masked since. */
   public void checkMayLookBack(Relation relation, long version) {
-    Access.Rights rights = catalog.access().rights(relation.name());
     if (!user.has(Power.READ_ALL)
-        && Stream.of(user.id(), Access.PUBLIC)
-            .noneMatch(id ->
-                rights.letsRead(id)
-                    && catalog.numbering().versionOf(rights.readsFrom().getOrDefault(id, 0L))
-                        <= version)) {
+        && grantDates(relation).noneMatch(date -> catalog.numbering().versionOf(date) <= version)) {
       throw new SqlException(
               SqlState.VERSION_TOO_OLD,
               "version %d is from before this user could read \"%s\""
