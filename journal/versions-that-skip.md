@@ -28,5 +28,7 @@ Catalogs and shards count in epochs. The dates in writes' names are versions, so
 
 ## What it leaves
 
-- The few epochs between a restart and its notice have the same versions in both histories. No client's write is in them, but an expiry could differ.
+- The few epochs between a restart and its notice have the same versions in both histories. If both began with a restart of this release, no client's write is in them, but an expiry could differ.
+- An independent tester (a model) showed two cases in which writes are in them. In one, the earlier release went on from the backup. So the first skip now marks those epochs as in doubt.
+- In the other, the copies were of running nodes. Those are the same disks as after a power cut, where a subscriber that has just been given such a version must be able to resume. So that stays, among the limits of such copies.
 - A cluster that is founded anew starts at version 1 again. Skipping there too would give every cluster versions of 16 digits.

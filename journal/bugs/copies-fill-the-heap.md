@@ -9,6 +9,7 @@
 - Rows that were being handed to a transaction were paid for twice, so 150 rows of 2 MB got `53200`.
 
 **Fix.** A buffer is paid for before it grows. A wide chunk is converted before the next is read. Only short values are shared, a chunk's rows follow the table's width, and each step of a hand-over gives its memory back first.
+The node then lived through 48 clients of wide and narrow rows.
 
 **Tests.** `CopyFormatsTest.aRowIsPaidForAsItIsRead` and `wideRowsThatArePassedOnTakeNoMoreMemory`.
 

@@ -1,6 +1,7 @@
 package dev.dunlin.engine;
 
 import dev.dunlin.engine.api.Environment;
+import dev.dunlin.engine.epoch.Epochs;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.expr.value.Timestamps;
@@ -33,20 +34,25 @@ final class Renumbering {
   }
 
   static Command.Renumber notice(
-      Roster roster, CatalogVersion catalog, long epoch, Environment environment) {
+      Roster roster, CatalogVersion catalog, Epochs epochs, Environment environment) {
     Numbering numbering = catalog.numbering();
     boolean isFirst = numbering.equals(Numbering.PLAIN);
-    // Clients of an earlier release know the epochs after its forks by their plain numbers.
+    // An earlier release did not skip, so it may have gone on from these very folders, and given
+    // clients the next epochs' numbers. Its own forks are long past.
     long lastSharedEpoch =
-        roster.histories().forks().stream()
-            .filter(fork -> !isFirst && fork.roster() > numbering.roster())
-            .mapToLong(Histories.Fork::commonEpoch)
-            .min()
-            .orElse(Long.MAX_VALUE);
+        isFirst
+            ? epochs.resumedAfter()
+            : roster.histories().forks().stream()
+                .filter(fork -> fork.roster() > numbering.roster())
+                .mapToLong(Histories.Fork::commonEpoch)
+                .min()
+                .orElse(Long.MAX_VALUE);
     return new Command.Renumber(
         roster.routing(),
         lastSharedEpoch,
-        isFirst && catalog.isUnused() ? 0 : firstVersion(numbering.versionOf(epoch), environment));
+        isFirst && catalog.isUnused()
+            ? 0
+            : firstVersion(numbering.versionOf(epochs.versionWithAllSaved()), environment));
   }
 
   /**

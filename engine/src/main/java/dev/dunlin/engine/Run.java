@@ -333,7 +333,7 @@ final class Run implements Cluster, Residents.Listener {
     }
     if (ownsFirstShard && !hasLoggedRenumber) {
       hasLoggedRenumber = true;
-      log(Renumbering.notice(seat.roster, rules().catalog(), versionWithAllSaved(), environment));
+      log(Renumbering.notice(seat.roster, rules().catalog(), epochs, environment));
     }
     return false;
   }

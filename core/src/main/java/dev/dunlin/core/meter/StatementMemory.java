@@ -1,6 +1,5 @@
 package dev.dunlin.core.meter;
 
-
 /** The memory that all one-off queries on a node share. Any thread may use it. */
 public final class StatementMemory {
   private final long bytesMax;

@@ -5,8 +5,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 
 /**
- * A node's heap, and the share of it that each use may take. Those of requests have a
- * joint limit. {@code isNearlyFull} is for when the others peak together with them.
+ * A node's heap, and the share of it that each use may take. Those of requests have a joint limit.
+ * {@code isNearlyFull} is for when the others peak together with them.
  *
  * @param cacheBytesMax what the caches of all shards may take together
  * @param isNearlyFull whether a collection has found most of the heap in use. Any thread may ask
@@ -15,7 +15,11 @@ import java.util.function.DoubleSupplier;
  * @param requests what sessions, queries, answers, subscribers and writes being encoded hold
  */
 public record Memory(
-    long heapBytes, long cacheBytesMax, BooleanSupplier isNearlyFull, DoubleSupplier cacheShare, RequestMemory requests) {
+    long heapBytes,
+    long cacheBytesMax,
+    BooleanSupplier isNearlyFull,
+    DoubleSupplier cacheShare,
+    RequestMemory requests) {
   /** What an idle node holds, with room for the buffers of a load and a compaction. */
   private static final long FIXED_BYTES = 64L << 20;
 
@@ -24,7 +28,12 @@ public record Memory(
   }
 
   public Memory(long heapBytes, BooleanSupplier isNearlyFull, DoubleSupplier cacheShare) {
-    this(heapBytes, stateBytesMax(heapBytes) / 6 * 5, isNearlyFull, cacheShare, new RequestMemory(heapBytes / 2));
+    this(
+        heapBytes,
+        stateBytesMax(heapBytes) / 6 * 5,
+        isNearlyFull,
+        cacheShare,
+        new RequestMemory(heapBytes / 2));
   }
 
   /** What the caches may take now. */
@@ -39,7 +48,8 @@ public record Memory(
 
   /** The same, but with less room for caches. */
   public Memory cachingAtMost(long bytes) {
-    return new Memory(heapBytes, Math.min(cacheBytesMax, bytes), isNearlyFull, cacheShare, requests);
+    return new Memory(
+        heapBytes, Math.min(cacheBytesMax, bytes), isNearlyFull, cacheShare, requests);
   }
 
   private static long stateBytesMax(long heapBytes) {

@@ -136,6 +136,11 @@ public final class Epochs {
         : OptionalLong.empty();
   }
 
+  /** The last epoch that every log had closed when this term began. Call once it is live. */
+  public long resumedAfter() {
+    return requireNonNull(start).commonEpoch();
+  }
+
   /** Where a pending history forks, once that is known. Nothing runs until a roster records it. */
   public OptionalLong commonEpoch() {
     return commonEpoch;

@@ -1,12 +1,12 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.core.meter.RequestMemory;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.meter.RequestMemory;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Memory;

@@ -1,11 +1,11 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.core.meter.RequestMemory;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.meter.RequestMemory;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.message.Allowance;
 import dev.dunlin.engine.message.Message;
@@ -24,7 +24,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -248,7 +247,10 @@ final class Gathers {
     Memory memory = desk.memory;
     return new Allowance(
         memory.answerBytesMax(),
-        own -> held.heldBytes() <= memory.answerBytesMax() && held.admits(own) && memory.admitsAnswer(own));
+        own ->
+            held.heldBytes() <= memory.answerBytesMax()
+                && held.admits(own)
+                && memory.admitsAnswer(own));
   }
 
   /** Closes a question, and stops the shards that may still be working on it. */

@@ -101,7 +101,8 @@ final class Strand {
         Piece piece = ahead.next(desk);
         pieces.put(ahead.from, piece);
         bytes += piece.command().array().length;
-        if (desk.encoding.add(piece.command().array().length) > copiesMax || !desk.encoding.admits(bytes)) {
+        if (desk.encoding.add(piece.command().array().length) > copiesMax
+            || !desk.encoding.admits(bytes)) {
           // The node has had room for the rows themselves. Only their copies are news.
           ownBytes = ownBytes < 0 ? RowBytes.unshared(write.request().mutation().rows()) : ownBytes;
           checkCopies(bytes, ownBytes, desk);
@@ -123,7 +124,8 @@ final class Strand {
           .withDetail("Nothing was saved. Write fewer rows at a time.");
     }
     // Encoding adds a little to any rows.
-    if (bytes > 2 * ownBytes + PIECE_BYTES_MAX && (desk.encoding.heldBytes() > bytesMax || !desk.encoding.admits(bytes))) {
+    if (bytes > 2 * ownBytes + PIECE_BYTES_MAX
+        && (desk.encoding.heldBytes() > bytesMax || !desk.encoding.admits(bytes))) {
       throw new SqlException(
               SqlState.OUT_OF_MEMORY, "others hold the memory that this write's rows need")
           .withDetail("Nothing was saved. Try again later, or on another node.");

@@ -270,7 +270,8 @@ public final class RunningNode implements AutoCloseable {
       keep(hub);
       keep(sentry);
     }
-    Workers workers = keep(new Workers(options.cores(), options.directory(), memory.requests(), guard));
+    Workers workers =
+        keep(new Workers(options.cores(), options.directory(), memory.requests(), guard));
     Switchboard links = connect(origin.address(), cluster, tls, memory, hub, sentry);
     Commentary commentary = new Commentary(() -> database().status(), hub);
     OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);

@@ -1,7 +1,7 @@
 package dev.dunlin.node;
 
-import dev.dunlin.core.meter.RequestMemory;
 import dev.dunlin.core.meter.MeterHost;
+import dev.dunlin.core.meter.RequestMemory;
 import dev.dunlin.core.meter.StatementMemory;
 import java.nio.file.Path;
 import java.time.Duration;

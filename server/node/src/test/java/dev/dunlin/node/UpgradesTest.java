@@ -58,6 +58,13 @@ final class UpgradesTest {
         }
         checkViews(sql, name);
         checkRulesStillHold(sql, name);
+        // The earlier release may have gone on from a copy of these folders, and used this version.
+        long beforeSkip = cluster.database(0).knownNumbering().spans().get(1).firstEpoch() - 1;
+        assertThatThrownBy(() ->
+                sql.execute(
+                    "DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE payments AFTER %d; FETCH 1 FROM c"
+                        .formatted(beforeSkip)))
+            .hasMessageContaining("not in this cluster's history");
         checkOldNames(cluster, sql, name);
         sql.execute("DELETE FROM payments WHERE id % 4 = 1");
         sql.execute("INSERT INTO refunds VALUES (9, 1, 1), (10, 3, 1)");

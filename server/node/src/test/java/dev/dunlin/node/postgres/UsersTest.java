@@ -152,14 +152,17 @@ class UsersTest {
   void anOpenSubscriptionEndsAtARevokeThatItHasSleptThrough(String relation) throws SQLException {
     run(admin, "GRANT SELECT ON secret TO ann; GRANT CREATE ON SCHEMA public TO ann");
     run(ann, "CREATE MATERIALIZED VIEW mine AS TABLE secret");
-    run(ann, "DECLARE slept CURSOR WITH HOLD FOR SUBSCRIBE %s; FETCH 1 FROM slept".formatted(relation));
+    run(
+        ann,
+        "DECLARE slept CURSOR WITH HOLD FOR SUBSCRIBE %s; FETCH 1 FROM slept".formatted(relation));
     run(admin, "GRANT SELECT ON pay TO ann");
     run(ann, "FETCH 1 FROM slept");
     run(admin, "REVOKE SELECT ON secret FROM ann");
     run(admin, "UPDATE secret SET word = 'not for ann'");
     run(admin, "UPDATE secret SET word = 'masked'");
     run(admin, "GRANT SELECT ON secret TO ann");
-    assertThatThrownBy(() -> run(ann, "FETCH 1 FROM slept")).hasMessageContaining("permission denied");
+    assertThatThrownBy(() -> run(ann, "FETCH 1 FROM slept"))
+        .hasMessageContaining("permission denied");
   }
 
   @Test

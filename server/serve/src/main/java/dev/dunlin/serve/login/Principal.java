@@ -294,7 +294,8 @@ public final class Principal {
 
     Guard(List<Relation> read) {
       this.read = read;
-      lastGrants = read.stream().mapToLong(relation -> permissions().lastGrantOn(relation)).toArray();
+      lastGrants =
+          read.stream().mapToLong(relation -> permissions().lastGrantOn(relation)).toArray();
     }
 
     @Override

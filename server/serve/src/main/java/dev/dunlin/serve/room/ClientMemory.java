@@ -1,11 +1,10 @@
 package dev.dunlin.serve.room;
 
-import dev.dunlin.core.meter.RequestMemory;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.disk.MemoryScratch;
 import dev.dunlin.core.disk.Scratch;
-import java.util.concurrent.atomic.AtomicLong;
+import dev.dunlin.core.meter.RequestMemory;
 
 /**
  * The memory that all of a node's sessions may hold: messages as they come, statements as they are

@@ -1,6 +1,5 @@
 package dev.dunlin.plan.access;
 
-import java.util.stream.LongStream;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Catalog;
@@ -11,6 +10,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** What one user may do under one catalog. Each check throws an error for the client. */
@@ -87,10 +87,13 @@ public final class Permissions {
     return grantDates(relation).max().orElse(-1);
   }
 
-  /** Throws if every grant that it had by that position has been revoked since, even for a while. */
+  /**
+   * Throws if every grant that it had by that position has been revoked since, even for a while.
+   */
   public void checkReadsSince(Relation relation, long position) {
     if (!user.has(Power.READ_ALL) && grantDates(relation).noneMatch(date -> date <= position)) {
-      throw deniedFor(relation).withDetail("The right to read it was revoked meanwhile. Ask again.");
+      throw deniedFor(relation)
+          .withDetail("The right to read it was revoked meanwhile. Ask again.");
     }
   }
 
