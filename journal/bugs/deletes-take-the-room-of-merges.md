@@ -6,7 +6,7 @@
 
 **Cause.** There were two. The spare room did not count the deletes that were applied and not yet in a checkpoint. And a merge of only some of a pack's deltas wrote them again while the pack stayed.
 
-**Fix.** A node reports its spare room less three times its recent changes. On a short disk, such a merge runs only within the spare room. The first alone makes that test pass, and the second alone does not.
+**Fix.** A node reports its spare room less three times its recent changes, up to 6 MB: more of those are bounded by the room already. On a short disk, such a merge runs only within the spare room. The first alone makes that test pass, and the second alone does not.
 
 **Cost.** Deletes at the reserve go in smaller rounds. Not measured.
 

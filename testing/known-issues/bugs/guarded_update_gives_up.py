@@ -1,4 +1,4 @@
-"""A lone UPDATE whose subquery reads a busy column of its own row must not fail with 40001."""
+"""A lone, named UPDATE whose subquery reads a busy column of its own row must not fail with 40001."""
 
 import threading
 
@@ -27,7 +27,7 @@ def test(cluster):
 
     for node in range(3):
         spawn(credit, cluster.session(node))
-    for _ in range(5):
-        answer = cluster.ask(DEBIT)
+    for sequence in range(1, 6):
+        answer = cluster.ask(f"SET write_id = 'till:{sequence}'; {DEBIT}")
         expect(answer.error != "40001", f"it gives {answer}")
         assert answer.tag == "UPDATE 1"

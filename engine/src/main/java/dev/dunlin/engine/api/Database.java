@@ -274,7 +274,8 @@ public interface Database {
    * Writes to be saved together. They have no ids unless on trial, and no two of them share a key.
    *
    * @param isTrial whether they are only to be tried
-   * @param staging what is to be saved in place of any writes
+   * @param staging what is to be saved in place of any writes. With a trial of one write, it only
+   *     holds the keys of that
    */
   record Commit(
       List<Write> writes,

@@ -11,12 +11,13 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.message.Question;
-import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.Stage;
 import dev.dunlin.plan.StagedName;
 import java.util.ArrayList;
@@ -105,6 +106,12 @@ final class CommittedStages {
     }
   }
 
+  private boolean isReadByViews(RelationId table) {
+    return searched.relations().stream()
+        .anyMatch(one ->
+            one instanceof Relation.View view && Rels.relations(view.query()).contains(table));
+  }
+
   private long movedAtMillis(Waiter waiter) {
     return jobs.values().stream()
         .filter(job -> job.has(waiter.stage()))
@@ -188,9 +195,9 @@ final class CommittedStages {
           new Question.StagedKeys(pass.stage().id(), pass.kind(), from, rowsMax),
           keys::complete,
           keys::completeExceptionally);
-      // The stage gives back the disk that its rows take, but not the memory that views need.
+      // The stage gives back the disk that its rows take, but not the room that views need.
       boolean mayAlwaysGoOn =
-          pass.kind() == Stage.Kind.REMOVED || !cluster.isShortOf(Shortage.STATE);
+          pass.kind() == Stage.Kind.REMOVED || !isReadByViews(pass.stage().target());
       then(
           keys.thenComposeAsync(
               answers -> move(pass.stage(), answers, mayAlwaysGoOn), desk.queries),

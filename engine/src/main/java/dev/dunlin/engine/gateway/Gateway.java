@@ -267,11 +267,7 @@ public final class Gateway implements Database {
 
   @Override
   public CompletableFuture<Saved> recall(WriteId id, Relation.Table table) {
-    return request(result -> {
-      PendingWrite pending =
-          new PendingWrite(SplitWrite.recalling(id, table), true, caller(), desk, result);
-      desk.hub.execute(() -> writes.start(pending));
-    });
+    return request(result -> Futures.relay(largeWrites.recall(id, table), result));
   }
 
   @Override

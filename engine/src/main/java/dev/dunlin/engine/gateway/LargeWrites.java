@@ -60,8 +60,14 @@ final class LargeWrites {
         : requests.write(split, PendingWrite.Terms.NONE, caller);
   }
 
+  /** The first try may have been staged. */
+  CompletableFuture<Saved> recall(WriteId id, Relation.Table table) {
+    return requests.write(
+        SplitWrite.recalling(id, table), PendingWrite.Terms.NONE, true, database.caller());
+  }
+
   CompletableFuture<Saved> commit(Database.Commit commit, Caller caller) {
-    if (commit.staging().isEmpty()) {
+    if (commit.staging().isEmpty() || commit.isTrial()) {
       return requests.commit(commit, Optional.empty(), caller);
     }
     Staging staging = commit.staging().get();

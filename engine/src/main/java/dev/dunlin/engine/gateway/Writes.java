@@ -220,7 +220,10 @@ final class Writes {
       if (!paused.isEmpty()) {
         Paused next = paused.removeFirst();
         PendingWrite write = next.write();
-        if (outgrowsMemory(write, cluster)) {
+        // The step of a large write can stop anywhere, and so leaves the reserve to deletes.
+        if (write.terms.continues() && isBarred(write, cluster)) {
+          phases.fail(write, WriteErrors.barred(cluster));
+        } else if (outgrowsMemory(write, cluster)) {
           phases.fail(
               write,
               write.mayBeLogged

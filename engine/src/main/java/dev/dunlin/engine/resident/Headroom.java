@@ -169,7 +169,8 @@ public final class Headroom {
     isTight = recentBytes > recentBytesMax / 2;
     residents.setTight(isTight);
     // The free bytes do not show these yet, and this disk gets as much from two other owners.
-    long unwrittenBytes = Founding.GROUP_SIZE * recentBytes;
+    // Past their floor, recent changes are bounded by the room itself.
+    long unwrittenBytes = Founding.GROUP_SIZE * Math.min(recentBytes, 2 * RECENT_BYTES_MIN);
     shortages =
         (room.isShort() ? Shortage.DISK.bit() : 0)
             | (room.isSpent() ? Shortage.DISK_FOR_DELETES.bit() : 0)

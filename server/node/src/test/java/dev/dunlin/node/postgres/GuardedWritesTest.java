@@ -19,6 +19,7 @@ import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +53,43 @@ class GuardedWritesTest {
     String credit =
         "UPDATE t SET n = (SELECT min(g) FROM generate_series(0, 200) g WHERE g > t.n) WHERE id = 1";
     assertThat(race("PRIMARY KEY", Collections.nCopies(CLIENTS, credit))).containsExactly("106");
+  }
+
+  @Test
+  void aSubqueryOfABusyColumnGetsThrough() throws Exception {
+    AtomicBoolean isOver = new AtomicBoolean();
+    try (Connection db = CLUSTER.connect(0);
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      createTables(db, "PRIMARY KEY");
+      List<Future<Integer>> credits = new ArrayList<>();
+      for (int node = 0; node < 3; node++) {
+        Connection client = CLUSTER.connect(node);
+        credits.add(
+            threads.submit(() -> {
+              try (client) {
+                int count = 0;
+                for (; !isOver.get(); count++) {
+                  run(client, "UPDATE t SET n = n + 1 WHERE id = 1");
+                }
+                return count;
+              }
+            }));
+      }
+      String debit =
+          "UPDATE t SET n = n - 1 WHERE id = 1 AND 0 < (SELECT count(*) FROM fees WHERE fee < n) RETURNING id";
+      try {
+        for (int count = 0; count < 3; count++) {
+          assertThat(rows(db, debit)).containsExactly("1");
+        }
+      } finally {
+        isOver.set(true);
+      }
+      int balance = 100 - 3;
+      for (Future<Integer> count : credits) {
+        balance += count.get();
+      }
+      assertThat(rows(db, "SELECT n FROM t")).containsExactly(Integer.toString(balance));
+    }
   }
 
   @Test

@@ -4,8 +4,11 @@ import static dev.dunlin.node.postgres.SqlCluster.rows;
 import static dev.dunlin.node.postgres.SqlCluster.run;
 import static dev.dunlin.node.postgres.SqlCluster.stateOf;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dunlin.core.Lists;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.disk.MemoryScratch;
@@ -15,11 +18,15 @@ import dev.dunlin.engine.api.ForwardingDatabase;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.node.Layout;
 import dev.dunlin.node.TestCluster;
+import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Query;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Stage;
+import dev.dunlin.plan.StagedName;
 import dev.dunlin.serve.ClientConnection;
 import dev.dunlin.serve.ClientServer;
 import dev.dunlin.serve.monitor.Monitor;
+import dev.dunlin.serve.transaction.MappedCatalog;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -43,6 +50,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -134,6 +142,34 @@ class LargeWritesTest {
             .isEqualTo("54000");
       }
       assertThat(rows(plain, "SELECT max(n) FROM t")).containsExactly("1");
+    }
+  }
+
+  @Test
+  void pagesWhoseSubqueryIsOutdatedAreReadAgain() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder, 3, new Layout(1, 32, false));
+        Connection plain = cluster.connect(0)) {
+      run(plain, "CREATE TABLE t (id INT PRIMARY KEY, n INT); CREATE TABLE fees (fee INT)");
+      run(plain, "INSERT INTO fees VALUES (2), (3)");
+      run(plain, "INSERT INTO t SELECT i, 2 FROM generate_series(1, %d) i".formatted(ROWS));
+      AtomicBoolean hasRaced = new AtomicBoolean();
+      Database racing =
+          withSteps(
+              cluster.database(1),
+              (_, step) -> {
+                if (!hasRaced.getAndSet(true)) {
+                  assertThatCode(() -> run(plain, "UPDATE t SET n = 3 WHERE id <= 100"))
+                      .doesNotThrowAnyException();
+                }
+                return step.get();
+              });
+      try (Connection limited = withSmallReads(racing)) {
+        String debit =
+            "UPDATE t SET n = n - 1 WHERE id <= %d AND n IN (SELECT fee FROM fees)"
+                .formatted(ROWS * 2 / 3);
+        assertThat(run(limited, debit)).isEqualTo(ROWS * 2 / 3);
+      }
+      assertThat(rows(plain, "SELECT sum(n) FROM t")).containsExactly("" + (ROWS * 4 / 3 + 100));
     }
   }
 
@@ -279,6 +315,46 @@ class LargeWritesTest {
         alone.get();
       }
       assertThat(rows(plain, "SELECT sum(n) FROM t")).containsExactly("2010");
+    }
+  }
+
+  @Test
+  void aSearchWaitsForTheRowsOfACommittedWrite() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder, 3, new Layout(1, 32, false));
+        Connection plain = cluster.connect(0)) {
+      run(plain, "CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE u (id INT PRIMARY KEY)");
+      Database database = cluster.database(1);
+      Relation.Table table = (Relation.Table) database.catalog().find("t").orElseThrow();
+      // Only the session sees this stage, and its rows reach the table when that waits for them.
+      Relation.Table stage = Stage.tableFor(new StagedName(0, 1), table).withId(new RelationId(99));
+      Relation.Table committed = stage.named(stage.name() + ", committed");
+      CompletableFuture<Long> moved = new CompletableFuture<>();
+      Database moving =
+          new ForwardingDatabase(database) {
+            @Override
+            public Catalog catalog() {
+              return new MappedCatalog(super.catalog(), Optional::of) {
+                @Override
+                public List<Relation> relations() {
+                  return Lists.concat(
+                      super.relations(), moved.isDone() ? List.of() : List.of(committed));
+                }
+              };
+            }
+
+            @Override
+            public CompletableFuture<Long> awaitStaged(RelationId staging) {
+              assertThatCode(() -> run(plain, "INSERT INTO t VALUES (1), (2)"))
+                  .doesNotThrowAnyException();
+              moved.complete(0L);
+              return moved;
+            }
+          };
+      try (Connection db = connect(new ClientServer(moving, new Memory(2L << 30, () -> false)))) {
+        run(db, "DELETE FROM u");
+        assertThat(moved).isNotDone();
+        assertThat(run(db, "DELETE FROM t")).isEqualTo(2);
+      }
     }
   }
 

@@ -117,6 +117,10 @@ record Reads(Session session) {
 
   /** The rows that a write is made from. Stale ones would leave out rows that it should change. */
   Batch readForWrite(Query query) throws IOException {
+    return new SettledSearch(session, query).run(() -> search(query));
+  }
+
+  private Batch search(Query query) throws IOException {
     if (session.deferred().isDeferring()) {
       return readForTransaction(query, true);
     }

@@ -31,6 +31,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Statements that change tables or the catalog. */
@@ -41,9 +42,16 @@ record Writes(Session session, Reads reads) {
   /** About five seconds' worth. */
   private static final int SEARCHES_MAX = 20;
 
+  /** To hold rows takes several epochs, and their other writers wait meanwhile. */
+  private static final int SEARCHES_BEFORE_HOLD = 3;
+
   /** Whether a write is to give its rows, and which of their columns it need not. */
   record Returned(boolean isWanted, List<Integer> unread) {
     static final Returned NONE = new Returned(false, List.of());
+
+    static Returned of(Statement.Write write) {
+      return write.returning().map(wanted -> of(wanted, write.table())).orElse(NONE);
+    }
 
     static Returned of(Statement.Returning returning, Relation.Table table) {
       return new Returned(
@@ -202,62 +210,84 @@ record Writes(Session session, Reads reads) {
    */
   private Database.Saved run(Statement.Write write) throws IOException {
     for (int attempt = 0; ; attempt++) {
-      Optional<Database.Saved> result = tryWrite(write, attempt == SEARCHES_MAX - 1);
-      if (result.isPresent()) {
-        return result.get();
+      boolean isDeferring = session.deferred().isDeferring();
+      boolean mayTryAgain =
+          attempt < SEARCHES_MAX - 1
+              && write.rows().isPresent()
+              && (isDeferring || session.versions().nextWriteId().isEmpty());
+      // Only a try that holds nothing can wait for another statement's hold.
+      boolean holds =
+          !isDeferring
+              && write.verb() != Statement.Verb.INSERT
+              && attempt >= SEARCHES_BEFORE_HOLD
+              && attempt % 2 == 1;
+      try {
+        Optional<Database.Saved> saved = holds ? Optional.of(tryHolding(write)) : tryWrite(write);
+        if (saved.isPresent()) {
+          return saved.get();
+        }
+        mayTryAgain = false;
+        return new Database.Saved(
+            0,
+            new PagedWrite(this, write).run(),
+            new LongColumn(new long[0]),
+            Batch.empty(List.of()));
+      } catch (SqlException error) {
+        if (!mayTryAgain
+            || !Conflicts.isConflict(error)
+            || !error.state().equals(SqlState.OUTDATED_PLAN)) {
+          throw error;
+        }
       }
       Catalogs.awaitChange(session, attempt);
     }
   }
 
-  private Optional<Database.Saved> tryWrite(Statement.Write write, boolean isLastTry)
-      throws IOException {
+  private Database.Saved tryHolding(Statement.Write write) throws IOException {
+    try (HeldRows held = new HeldRows(session.database(), write.table())) {
+      held.hold(search(write).rows());
+      return save(
+          Optional.empty(),
+          write.table(),
+          guarded(write, search(write)),
+          Returned.of(write),
+          Optional.of(Database.Stretch.WHOLE),
+          held::save);
+    }
+  }
+
+  private Mutation search(Statement.Write write) throws IOException {
+    Batch rows = reads.readForWrite(session.deferred().overlaid(rowsOf(write)));
+    session.checkBinding();
+    return write.mutation().withRows(rows);
+  }
+
+  private Mutation guarded(Statement.Write write, Mutation bare) {
+    return session.deferred().isDeferring() || write.returning().isEmpty()
+        ? bare
+        : SessionMeter.running(
+            session, () -> ReturningGuard.around(bare, ReturningGuard.computed(write)));
+  }
+
+  /** Empty if it finds too many rows, and can be taken in pages. Those have their own tries. */
+  private Optional<Database.Saved> tryWrite(Statement.Write write) throws IOException {
     Mutation mutation = write.mutation();
     if (write.rows().isPresent()) {
       try {
-        mutation =
-            mutation.withRows(reads.readForWrite(session.deferred().overlaid(rowsOf(write))));
-        session.checkBinding();
+        mutation = search(write);
       } catch (SqlException error) {
         if (!PagedWrite.mayRescue(write, error, session.database().catalog())) {
           throw error;
         }
-        return Optional.of(
-            new Database.Saved(
-                0,
-                new PagedWrite(this, write).run(),
-                new LongColumn(new long[0]),
-                Batch.empty(List.of())));
-      }
-    }
-    if (!session.deferred().isDeferring() && write.returning().isPresent()) {
-      Mutation bare = mutation;
-      mutation =
-          SessionMeter.running(
-              session, () -> ReturningGuard.around(bare, ReturningGuard.computed(write)));
-    }
-    boolean mayTryAgain =
-        !isLastTry
-            && write.rows().isPresent()
-            && (session.deferred().isDeferring() || session.versions().nextWriteId().isEmpty());
-    try {
-      return Optional.of(
-          save(
-              write.table(),
-              mutation,
-              write
-                  .returning()
-                  .map(wanted -> Returned.of(wanted, write.table()))
-                  .orElse(Returned.NONE),
-              write.rows().map(_ -> Database.Stretch.WHOLE)));
-    } catch (SqlException error) {
-      if (mayTryAgain
-          && Conflicts.isConflict(error)
-          && error.state().equals(SqlState.OUTDATED_PLAN)) {
         return Optional.empty();
       }
-      throw error;
     }
+    return Optional.of(
+        save(
+            write.table(),
+            guarded(write, mutation),
+            Returned.of(write),
+            write.rows().map(_ -> Database.Stretch.WHOLE)));
   }
 
   /**
@@ -323,7 +353,13 @@ record Writes(Session session, Reads reads) {
 
   /** Rows that each stand for themselves need not wait for an epoch, as those of a statement do. */
   Database.Saved saveRows(Optional<WriteId> given, Relation.Table table, Mutation mutation) {
-    return save(given, table, mutation, Returned.NONE, Optional.empty(), false);
+    return save(
+        given,
+        table,
+        mutation,
+        Returned.NONE,
+        Optional.empty(),
+        write -> session.database().write(write.inPieces()));
   }
 
   Database.Saved save(
@@ -332,7 +368,7 @@ record Writes(Session session, Reads reads) {
       Mutation mutation,
       Returned returning,
       Optional<Database.Stretch> searched) {
-    return save(given, table, mutation, returning, searched, true);
+    return save(given, table, mutation, returning, searched, session.database()::write);
   }
 
   private Database.Saved save(
@@ -341,7 +377,7 @@ record Writes(Session session, Reads reads) {
       Mutation mutation,
       Returned returning,
       Optional<Database.Stretch> searched,
-      boolean inOneEpoch) {
+      Function<Database.Write, CompletableFuture<Database.Saved>> send) {
     // A COPY, or an INSERT that was held, may have begun long ago.
     if (mutation instanceof Mutation.Insert || mutation instanceof Mutation.Upsert) {
       checkMayInsert(table);
@@ -359,11 +395,11 @@ record Writes(Session session, Reads reads) {
     Mutation filled =
         NewRows.prepare(TextGrowth.limit(mutation), table, id, session.transaction().start());
     Database.Write write =
-        new Database.Write(id, table, filled, returning.isWanted(), toMark, inOneEpoch)
+        new Database.Write(id, table, filled, returning.isWanted(), toMark, true)
             .notReturning(returning.unread());
     Database.Saved saved;
     try {
-      saved = await(SessionMeter.running(session, () -> session.database().write(write)));
+      saved = await(SessionMeter.running(session, () -> send.apply(write)));
     } catch (SqlException error) {
       boolean repeatsDouble =
           id.isEmpty()

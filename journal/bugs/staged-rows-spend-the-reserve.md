@@ -1,0 +1,13 @@
+# A large write's rows spend the disk that is kept for deletes
+
+**Found by** an independent tester (a model) of [staged writes](../staged-writes.md).
+
+**How it showed.** A stage fitted, and six views of its rows did not. The move went on until no `DELETE` in the cluster had room.
+
+**Cause.** Moves were let in as deletes, since a stage gives back what its rows take. That forgot the views.
+
+**Fix.** New and changed rows of a table with views stop at the reserve, between any two pieces. So does staging.
+
+**Test.** `CommittedStagesTest`.
+
+**Open.** Such a write shows in part until there is room. Refusing it before its commit would take knowing what its views will make: counting a copy for each would refuse every load under many aggregates.

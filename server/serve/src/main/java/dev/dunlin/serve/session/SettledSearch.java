@@ -1,0 +1,79 @@
+package dev.dunlin.serve.session;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Query;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Rels;
+import dev.dunlin.plan.Stage;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Keeps a write's search from seeing part of a large write, whose rows are committed and still on
+ * their way to their tables. The rest would land after this write, even if one session sent both.
+ */
+record SettledSearch(Session session, Query query) {
+  /** Large writes that are committed later still began after the statement, and could starve it. */
+  private static final int READS_MAX = 3;
+
+  interface Read {
+    Batch run() throws IOException;
+  }
+
+  Batch run(Read read) throws IOException {
+    for (int reads = 1; ; reads++) {
+      for (Stage stage : stages()) {
+        if (stage.isCommitted()) {
+          await(stage);
+        }
+      }
+      List<Stage> before = stages();
+      Batch rows = read.run();
+      List<Stage> after = stages();
+      if (reads == READS_MAX
+          || (after.containsAll(before) && after.stream().noneMatch(Stage::isCommitted))) {
+        return rows;
+      }
+    }
+  }
+
+  private void await(Stage stage) throws IOException {
+    try {
+      var _ = session.waiter().await(session.database().awaitStaged(stage.id()));
+    } catch (SqlException error) {
+      throw error.state().equals(SqlState.OUTCOME_UNKNOWN)
+          ? new SqlException(
+                  SqlState.UNAVAILABLE,
+                  "an earlier large write has yet to reach a table that this one reads")
+              .withDetail(
+                  "Nothing was saved. That write needs the cluster to be available, and to have room.")
+          : error;
+    }
+  }
+
+  /** Those of the tables that the query reads, by itself or through views. */
+  private List<Stage> stages() {
+    if (!Reads.asksShards(query)) {
+      return List.of();
+    }
+    Catalog catalog = session.database().catalog();
+    List<Stage> all = Stage.allIn(catalog);
+    Set<RelationId> read = new HashSet<>();
+    if (!all.isEmpty()) {
+      Rels.relations(query.rows()).forEach(id -> addWithInputs(id, catalog, read));
+    }
+    return all.stream().filter(stage -> read.contains(stage.target())).toList();
+  }
+
+  private static void addWithInputs(RelationId id, Catalog catalog, Set<RelationId> read) {
+    if (read.add(id) && catalog.find(id).orElse(null) instanceof Relation.View view) {
+      Rels.relations(view.query()).forEach(input -> addWithInputs(input, catalog, read));
+    }
+  }
+}
