@@ -14,3 +14,16 @@ The log now says which release's rules govern each epoch. [The formats](../docs/
 | | **a `Meaning` for the thread that replays** | It leaves a few old branches in the functions |
 | how the engine binds a text | it imports the binder | The engine knows no SQL, and the architecture's test holds that |
 | | **a service, `Rebinder`** | |
+
+## What the rebuild still costs
+
+Every query of `queries.sql`, `errors.sql` and, for 89464723, `unsupported.sql` that a released build took as a view was upgraded on real nodes: 204 from 5bce8da and 210 from 89464723. All came back live.
+By a comparison of the binders' refusals, those that are new hit texts that failed before, or that could give a wrong answer: groups of a regular expression, and `'1'::interval day`.
+The exception is the limit on a parse's complexity, which is newer than format 4. A view past it is suspended, since its old plan may hold a mistake of its binder.
+
+A replace that is under way goes live at the upgrade, before its build has shown that it can run. If it cannot, the view is suspended, where the last version should go on. `upgrade_forces_replace` shows it. Neither way out was built:
+
+| option | why not |
+|---|---|
+| Give the replace up | A build is promised to outlast a cold start, and nearly all would have succeeded |
+| Keep it waiting, and bind it again | It conflicts with the rebuild of any view that it reads, so it would have to be put aside in the recap and defined again later |
