@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -70,9 +69,9 @@ final class RejectedValues {
     }
   }
 
-  /** Whether a reject before this record had a value for any column. */
-  boolean hasAny(ConsumerRecord<byte[], byte[]> record) {
-    return IntStream.range(0, table.fields().size()).anyMatch(c -> has(record, c));
+  /** Whether a reject before this record had a value for any of these columns. */
+  boolean hasAny(ConsumerRecord<byte[], byte[]> record, List<Integer> columns) {
+    return columns.stream().anyMatch(c -> has(record, c));
   }
 
   /** Throws if the stored value of one of these columns may be outdated. */

@@ -128,8 +128,9 @@ final class Waves {
     ConsumerRecord<byte[], byte[]> record = events.get(next).record();
     @Nullable Object[] to = requireNonNull(effect.needs().movesTo());
     boolean hasCreate = effect.stored() == null && createAfter(next).isPresent();
+    List<Integer> unsent = (hasCreate ? createAfter(next).orElseThrow() : effect).needs().unsent();
     boolean isCopied =
-        !rejected.hasAny(record)
+        !rejected.hasAny(record, unsent)
             && stored.copy(effect, ConnectorTables.timestampColumn(source, table));
     take(rows, stored);
     if (hasCreate) {

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
 
@@ -87,6 +88,26 @@ class WavesTest {
     table.put(1L, List.of(1L, 0L, "new"));
     waves.takeBack();
     assertThat(waves.next(0).rows().row(0)).startsWith(1L, 1L, "new");
+  }
+
+  @Test
+  void aRejectBarsAChangeOfKeyOnlyIfItHadAValueThatIsNotSent() {
+    for (long id = 0; id < 2; id++) {
+      table.put(id, List.of(id, 0L, "old"));
+      emit(id, "u", null, row(id, 1, id == 0 ? UNSENT : "new").replace("\"n\":1", "\"n\":\"bad\""));
+      emit(id, "d", key(id), null);
+      topic.getLast().headers().add("__debezium.newkey", key(id + 10).getBytes(UTF_8));
+      emit(id + 10, "c", null, row(id + 10, 2, UNSENT));
+    }
+    Waves waves = waves(0, topic.size(), 4);
+    List<Object> stored = new ArrayList<>();
+    while (waves.hasNext()) {
+      Batch rows = waves.next(0).rows();
+      IntStream.range(0, rows.size())
+          .filter(row -> rows.weights()[row] > 0)
+          .forEach(row -> stored.add(rows.row(row).subList(0, 3)));
+    }
+    assertThat(stored).containsExactly(List.of(10L, 2L, "old"));
   }
 
   private void changeDatabase(Random random) {
