@@ -11,6 +11,9 @@ An expression that reads `_version`, a time-out, or results that are too large t
 
 **Rejected.** Running every such write as a transaction: `UPDATE ... RETURNING n + 1` would then get `40001`.
 
-**Test.** `RequestsTest.aLoneWriteWhoseReturningFailsSavesNothing`.
+**A regression of the first fix.** An independent tester (a model) found that an upsert failed for a proposed row which met a stored one, and was never returned. Where that may be so, the write now runs as a transaction.
+One that also returns `_version` cannot, and is still refused for such a row.
 
-**Cost.** The list's expressions are computed again on the owners, under the limits of logged work. An `INSERT` fails for a bad new row even if `ON CONFLICT` would have left that row out.
+**Tests.** `RequestsTest.aLoneWriteWhoseReturningFailsSavesNothing` and `returningDoesNotFailOnAProposedRowThatMeetsAStoredOne`.
+
+**Cost.** The list's expressions are computed again on the owners, under the limits of logged work. An `INSERT` from a query with `ON CONFLICT` and a computed list is a transaction, and can get `40001`.

@@ -1,7 +1,6 @@
 """Java programs on the class path that `./dunlin known-issues` prepares, which has Kafka and the Java client."""
 
 import os
-import subprocess
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[3]
@@ -11,10 +10,3 @@ BUILT = ROOT / "testing/connectors/target"
 def java(cluster, *arguments):
     command = [Path(os.environ["JAVA_HOME"], "bin/java"), "-Xmx768m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"]
     return [*command, f"-Djava.io.tmpdir={cluster.folder}", "-cp", (BUILT / "class-path").read_text(), *arguments]
-
-
-def run_program(cluster, source, *arguments, seconds=300):
-    """Gives the output of a compact source file."""
-    file = cluster.folder / "Program.java"
-    file.write_text(source)
-    return subprocess.check_output(java(cluster, file, *arguments), timeout=seconds, text=True).strip()

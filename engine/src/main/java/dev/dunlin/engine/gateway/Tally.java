@@ -8,12 +8,14 @@ import dev.dunlin.core.LongColumn;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.plan.AddedColumns;
+import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -67,9 +69,14 @@ final class Tally {
     }
   }
 
-  /** Clients match the rows of an INSERT with their own by place, as PostgreSQL lets them. */
-  private Batch inOrderSent(Batch rows) {
-    long[] sent = split.hashes().values();
+  /**
+   * Clients match the rows of an INSERT with their own by place, as PostgreSQL lets them. Others go
+   * by hash, since a repeat may have found other keys, and must get the same order.
+   */
+  private Batch inOrder(Batch rows) {
+    Mutation mutation = split.request().mutation();
+    boolean findsKeys = mutation instanceof Mutation.Update || mutation instanceof Mutation.Delete;
+    long[] sent = findsKeys ? new long[0] : split.hashes().values();
     LongIntHashMap places = new LongIntHashMap(sent.length);
     for (int row = sent.length - 1; row >= 0; row--) {
       places.put(sent[row], row);
@@ -78,10 +85,12 @@ final class Tally {
         returnedHashes.stream().flatMapToLong(part -> Arrays.stream(part.values())).toArray();
     int[] order =
         IntStream.range(0, hashes.length)
-            .mapToLong(
-                row -> (long) places.getOrDefault(hashes[row], sent.length) << Integer.SIZE | row)
-            .sorted()
-            .mapToInt(both -> (int) both)
+            .boxed()
+            .sorted(
+                Comparator.<Integer>comparingInt(
+                        row -> places.getOrDefault(hashes[row], sent.length))
+                    .thenComparingLong(row -> hashes[row]))
+            .mapToInt(Integer::intValue)
             .toArray();
     return rows.gather(order, 0, order.length);
   }
@@ -106,6 +115,6 @@ final class Tally {
         new LongColumn(Arrays.stream(positions).map(numbering::versionOf).toArray()),
         returned.isEmpty()
             ? RowIds.hide(Batch.empty(table.types()), table)
-            : inOrderSent(Batch.concat(returned)));
+            : inOrder(Batch.concat(returned)));
   }
 }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -290,6 +291,28 @@ class RequestsTest {
         .containsExactly("1");
     assertThat(rows(db, "UPDATE jobs SET body = '7' RETURNING body::int + id"))
         .containsExactly("9");
+  }
+
+  @Test
+  void returningDoesNotFailOnAProposedRowThatMeetsAStoredOne() throws SQLException {
+    for (String rows : List.of("VALUES (1, 0)", "SELECT 1, n FROM a WHERE id = 2")) {
+      String insert = "INSERT INTO a " + rows + " ON CONFLICT (id) DO ";
+      assertThat(rows(db, insert + "UPDATE SET n = 5 RETURNING 100 / n")).containsExactly("20");
+      assertThat(rows(db, insert + "NOTHING RETURNING 100 / n")).isEmpty();
+    }
+    assertThat(balances()).containsExactly("5", "0");
+  }
+
+  @Test
+  void aRepeatThatFindsOtherKeysReturnsItsRowsInTheSameOrder() throws SQLException {
+    run(db, "INSERT INTO a SELECT i, 7 FROM generate_series(3, 40) i");
+    List<List<String>> answers = new ArrayList<>();
+    for (Connection each : List.of(db, other)) {
+      run(each, "SET write_id = 'orders:1'");
+      answers.add(rows(each, "DELETE FROM a WHERE n = 7 RETURNING id"));
+      run(db, "INSERT INTO a VALUES (30, 7), (20, 7)");
+    }
+    assertThat(answers.getLast()).hasSize(38).isEqualTo(answers.getFirst());
   }
 
   @Test

@@ -175,15 +175,13 @@ final class DeferredWrites {
       decide(
           session.isLast(statement)
               && !(hasName && mayConflict(statement))
-              && !mayFailTooLate(statement));
+              && !needsTransaction(statement));
     }
   }
 
-  /** A delete of revisions has no condition, in which its RETURNING could be tried. */
-  private static boolean mayFailTooLate(Statement statement) {
+  private boolean needsTransaction(Statement statement) {
     return statement instanceof Statement.Write write
-        && write.mutation() instanceof Mutation.Put
-        && !ReturningGuard.computed(write).isEmpty();
+        && SessionMeter.running(session, () -> ReturningGuard.cannotJudge(write));
   }
 
   private static boolean mayConflict(Statement statement) {

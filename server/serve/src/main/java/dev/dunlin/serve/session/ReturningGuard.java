@@ -12,6 +12,7 @@ import dev.dunlin.sql.Statement;
 import dev.dunlin.sql.syntax.Limits;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * Makes a lone write fail, with nothing saved, on a row for which its RETURNING would. That list is
@@ -30,6 +31,22 @@ final class ReturningGuard {
         .filter(column ->
             column instanceof Expr.Call && !column.inputs().get(write.table().fields().size()))
         .toList();
+  }
+
+  /** Whether only a transaction can tell if the list fails on a row that is returned. */
+  static boolean cannotJudge(Statement.Write write) {
+    List<Expr> computed = computed(write);
+    Mutation mutation = write.mutation();
+    if (computed.isEmpty() || write.verb() != Statement.Verb.INSERT) {
+      // A delete of revisions has no condition, in which the list could be tried.
+      return !computed.isEmpty() && mutation instanceof Mutation.Put;
+    }
+    // A new row that would fail may meet a stored one, and so never be returned.
+    if (write.rows().isPresent()) {
+      return !(mutation instanceof Mutation.Insert insert) || insert.skipConflicts();
+    }
+    Batch rows = Projection.compile(computed).apply(mutation.rows());
+    return IntStream.range(0, rows.size()).anyMatch(row -> Marks.isError(rows.worstMark(row)));
   }
 
   /** Throws for a new row. The rows that exist are left to their owners. */
