@@ -24,6 +24,7 @@ public final class Seeds {
           + List.of(Fault.values());
   private static final String FAULTS = "--faults=";
   private static final int LINE_CHARS_MAX = 400;
+  private static final int PROGRESS_SEEDS = 100;
   private static final int SEEDS_SHOWN_MAX = 8;
 
   private final NavigableMap<Long, AssertionError> failures = new ConcurrentSkipListMap<>();
@@ -71,6 +72,7 @@ public final class Seeds {
   static Seeds run(long first, long count, Simulation.Options options, PrintStream out) {
     Seeds seeds = new Seeds();
     AtomicLong next = new AtomicLong(first);
+    AtomicLong done = new AtomicLong();
     // Runs differ widely in length, so each core takes the next seed when it is free.
     IntStream.range(0, Runtime.getRuntime().availableProcessors())
         .parallel()
@@ -79,6 +81,10 @@ public final class Seeds {
               seed - first < count;
               seed = next.getAndIncrement()) {
             seeds.run(seed, options, out);
+            long doneCount = done.incrementAndGet();
+            if (doneCount % PROGRESS_SEEDS == 0 && doneCount < count) {
+              out.println(doneCount + " of " + count + " seeds have run");
+            }
           }
         });
     return seeds;

@@ -72,7 +72,7 @@ public final class Simulation {
     Workload.Mix usual = isLight ? Workload.Mix.LIGHT : Workload.Mix.HEAVY;
     Workload.Mix mix = options.clients().orElse(usual);
     stage = new Stage(Layout.draw(random), mix, random.split(), options.trace());
-    kinds = options.kinds().orElse(drawKinds(random.split()));
+    kinds = options.kinds().orElse(drawKinds(seed, random.split()));
     limits = Optional.of(new SplittableRandom(~seed)).filter(_ -> seed % 3 == 2);
     if (seed % 2 != 0) {
       stage.cluster.limitCaches(CACHE_BYTES.get(Math.floorMod(seed / 2, CACHE_BYTES.size())));
@@ -106,8 +106,8 @@ public final class Simulation {
   }
 
   /** Few kinds meet each other more often than all kinds do. */
-  private static List<Fault> drawKinds(RandomGenerator random) {
-    List<Fault> all = new ArrayList<>(List.of(Fault.values()));
+  private static List<Fault> drawKinds(long seed, RandomGenerator random) {
+    List<Fault> all = new ArrayList<>(Fault.of(seed));
     Collections.shuffle(all, random);
     return all.subList(0, List.of(1, 3, 6, all.size()).get(random.nextInt(4)));
   }
@@ -163,6 +163,7 @@ public final class Simulation {
     switch (fault) {
       case OUTAGE -> rideOutAnOutage();
       case ROLL_BACK_TWO -> stage.rollBackTwo(ROLLBACK_MICROS_MIN + ROLLBACK_AGE.draw(random));
+      case ROLL_BACK_GROWN -> stage.rollBackGrown();
       default -> stage.inject(fault);
     }
   }

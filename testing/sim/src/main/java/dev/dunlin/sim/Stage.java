@@ -85,6 +85,14 @@ final class Stage {
     tally(Fault.ROLL_BACK_TWO, faults.rollBackTwo(isKnown ? holders : cluster.machines(), older));
   }
 
+  /** The cluster grows, if it is small, and then some of its earlier nodes forget that. */
+  void rollBackGrown() {
+    Map<Machine, Machine.Backup> copies = copyDisks();
+    inject(Fault.GROW);
+    awaitHealth();
+    tally(Fault.ROLL_BACK_GROWN, faults.rollBackSome(copies));
+  }
+
   private Map<Machine, Machine.Backup> copyDisks() {
     return cluster.machines().stream()
         .collect(Collectors.toMap(machine -> machine, Machine::backUp));

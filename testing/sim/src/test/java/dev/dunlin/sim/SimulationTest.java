@@ -8,6 +8,8 @@ import dev.dunlin.sim.fault.Fault;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -37,9 +39,21 @@ class SimulationTest {
             "calls failed with " + SqlState.OUTCOME_UNKNOWN,
             "calls failed with " + SqlState.UNDEFINED_TABLE,
             "calls failed with " + SqlState.UNIQUE_VIOLATION);
-    for (Fault fault : Fault.values()) {
+    for (Fault fault : Fault.of(0)) {
       assertThat(seeds.tallies()).containsKey("faults of kind " + fault);
     }
+  }
+
+  @Test
+  void theKindsThatOnlyLaterSeedsDrawKeepThePromises() {
+    List<Fault> kinds = new ArrayList<>(Fault.of(Fault.FIRST_SEED_OF_ALL_KINDS));
+    kinds.removeAll(Fault.of(0));
+    Simulation.Options options =
+        new Simulation.Options(Optional.of(kinds), Optional.empty(), Optional.empty());
+    Seeds seeds = Seeds.run(0, 16, options, System.out);
+
+    assertThat(seeds.failures()).isEmpty();
+    kinds.forEach(kind -> assertThat(seeds.tallies()).containsKey("faults of kind " + kind));
   }
 
   @Test

@@ -1,5 +1,8 @@
 package dev.dunlin.sim.fault;
 
+import java.util.EnumSet;
+import java.util.List;
+
 /** The kinds of fault. */
 public enum Fault {
   CRASH_ONE,
@@ -41,5 +44,28 @@ public enum Fault {
   GROW,
   DRAIN,
   /** One node of five or more fails, and stays so until the cluster serves without it. */
-  OUTAGE
+  OUTAGE,
+
+  /** A minority's calendars are years wrong, while other nodes crash. */
+  WRONG_CALENDARS,
+  TWO_STUCK_DISKS,
+  /** A node's links lose every message over some length. */
+  LOSE_LARGE,
+  /** A node's links lose every message of one lane. */
+  LOSE_LANE,
+  /** Reads of one place in a file of checkpoints fail. */
+  BAD_SECTOR,
+  /** The cluster grows, and then up to two of its earlier nodes get old or empty disks. */
+  ROLL_BACK_GROWN;
+
+  /** One more kind changes every draw, and tests name seeds below this one for what they draw. */
+  public static final long FIRST_SEED_OF_ALL_KINDS = 100_000;
+
+  /** The kinds that a seed draws from. */
+  public static List<Fault> of(long seed) {
+    return List.copyOf(
+        seed < FIRST_SEED_OF_ALL_KINDS
+            ? EnumSet.range(CRASH_ONE, OUTAGE)
+            : EnumSet.allOf(Fault.class));
+  }
 }

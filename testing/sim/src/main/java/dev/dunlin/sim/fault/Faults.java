@@ -2,6 +2,7 @@ package dev.dunlin.sim.fault;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.engine.Lane;
 import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.sim.world.Cluster;
@@ -11,6 +12,7 @@ import dev.dunlin.sim.world.Machine;
 import dev.dunlin.sim.world.Network;
 import dev.dunlin.sim.world.NodeProcess;
 import dev.dunlin.sim.world.Scheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
@@ -42,6 +45,7 @@ public final class Faults {
   private final Losses losses;
   private final Map<Machine, Machine.Backup> backups = new HashMap<>();
   private int inForce;
+  private int wrongCalendarCount;
   private long lastEndMicros;
 
   public Faults(Cluster cluster, RandomGenerator random) {
@@ -110,8 +114,21 @@ public final class Faults {
           last(LASTING, slowDisk(someDrives(one), random.nextLong(50_000, 1_000_000)));
       case STUCK_DISK -> last(LASTING, stuckDisk(someDrives(one)));
       case FULL_DISK -> last(LASTING, fullDisk(one));
-
-      case FLIP_BIT, WIPE, ROLL_BACK, DESTROY -> {
+      case TWO_STUCK_DISKS ->
+          all.subList(0, 2)
+              .forEach(each ->
+                  lastFor(LATE_MICROS_MIN + LASTING.draw(random), stuckDisk(someDrives(each))));
+      case LOSE_LARGE -> {
+        int bytesMax = 1 << random.nextInt(7, 14);
+        last(LASTING, loseMessages(one, message -> message.length > bytesMax));
+      }
+      case LOSE_LANE -> {
+        List<Lane> lanes = List.of(Lane.values());
+        Lane lane = lanes.get(random.nextInt(lanes.size()));
+        last(LASTING, loseMessages(one, message -> Lane.of(message) == lane));
+      }
+      case WRONG_CALENDARS -> setCalendarsWrong(all);
+      case FLIP_BIT, BAD_SECTOR, WIPE, ROLL_BACK, DESTROY -> {
         return lose(fault, one);
       }
       case JOIN -> cluster.addMachine();
@@ -121,7 +138,7 @@ public final class Faults {
       case DRAIN -> {
         return drain(one);
       }
-      case OUTAGE, ROLL_BACK_TWO ->
+      case OUTAGE, ROLL_BACK_TWO, ROLL_BACK_GROWN ->
           throw new IllegalArgumentException(fault + " takes several steps");
     }
     return true;
@@ -153,6 +170,27 @@ public final class Faults {
     return true;
   }
 
+  /** Puts back the copies of up to two machines, or empties them. Returns whether it did any. */
+  public boolean rollBackSome(Map<Machine, Machine.Backup> copies) {
+    List<Machine> earlier = new ArrayList<>(cluster.machines());
+    earlier.retainAll(copies.keySet());
+    Collections.shuffle(earlier, random);
+    List<Machine> stale = earlier.subList(0, Math.min(2, earlier.size()));
+    if (!isCovered(Fault.ROLL_BACK_GROWN)
+        || !losses.allows(stale, Fault.ROLL_BACK_GROWN, areOver())) {
+      return false;
+    }
+    scheduler.note(() -> "FAULT ROLL_BACK_GROWN of " + stale);
+    (random.nextBoolean() ? stale : cluster.machines()).forEach(this::crash);
+    for (Machine machine : stale) {
+      losses.add(machine);
+      machine.restore(
+          random.nextInt(3) == 0 ? Machine.Backup.EMPTY : requireNonNull(copies.get(machine)),
+          machine.drives());
+    }
+    return true;
+  }
+
   /** Makes one node useless in one of several ways. Returns what ends that. */
   public Runnable disable(Machine machine) {
     int way = random.nextInt(6);
@@ -172,6 +210,9 @@ public final class Faults {
   private boolean isCovered(Fault fault) {
     return switch (fault) {
       case BREAK_LINK, ECHO, FULL_DISK, JOIN, GROW -> true;
+      // With fewer members, the wrong calendars could be a majority.
+      case DRAIN, DESTROY -> wrongCalendarCount == 0 && !losses.isMajorityTight();
+      case WRONG_CALENDARS -> !operator.isBusy() && !losses.isMajorityTight();
       default -> !losses.isMajorityTight();
     };
   }
@@ -272,6 +313,34 @@ public final class Faults {
     process.moveClock(millis);
   }
 
+  /** Makes the largest minority wrong, with any calendar that the clients have set wrong. */
+  private void setCalendarsWrong(List<Machine> all) {
+    List<Machine> right = all.stream().filter(each -> each.calendarError().isZero()).toList();
+    int count =
+        (int) Math.max(0, (operator.membersStaying() - 1) / 2 - (all.size() - right.size()));
+    Duration error = Duration.ofDays(random.nextBoolean() ? 20_000 : -10_000);
+    for (Machine machine : right.subList(0, count)) {
+      machine.setCalendarError(error);
+      wrongCalendarCount++;
+      last(
+          LASTING,
+          () -> {
+            machine.setCalendarError(Duration.ZERO);
+            wrongCalendarCount--;
+          });
+    }
+    right.stream()
+        .skip(count)
+        .limit(random.nextInt(1, 3))
+        .forEach(each -> last(LASTING, stop(each)));
+  }
+
+  private Runnable loseMessages(Machine machine, Predicate<byte[]> isLost) {
+    Network.Loss loss = new Network.Loss(machine, isLost);
+    network.begin(loss);
+    return noting(machine + "'s links carry all again", () -> network.end(loss));
+  }
+
   private void stallThread(NodeProcess process) {
     long micros = DOWNTIME.draw(random);
     process.stallOneThread(micros);
@@ -318,11 +387,12 @@ public final class Faults {
       }
       return true;
     }
-    if (fault != Fault.FLIP_BIT || random.nextBoolean()) {
+    if ((fault != Fault.FLIP_BIT && fault != Fault.BAD_SECTOR) || random.nextBoolean()) {
       crash(machine);
     }
     switch (fault) {
       case FLIP_BIT -> flipBits(machine);
+      case BAD_SECTOR -> spoilSector(machine);
       case ROLL_BACK ->
           machine.restore(backups.getOrDefault(machine, Machine.Backup.EMPTY), someDrives(machine));
       default -> machine.restore(Machine.Backup.EMPTY, someDrives(machine));
@@ -346,6 +416,20 @@ public final class Faults {
         if (machine.process().isPresent()) {
           losses.addFlaw(machine, drive, file);
         }
+      }
+    }
+  }
+
+  private void spoilSector(Machine machine) {
+    Drive drive = machine.checkpoints();
+    List<String> files = drive.list().stream().filter(file -> drive.syncedSize(file) > 0).toList();
+    if (!files.isEmpty()) {
+      String file = files.get(random.nextInt(files.size()));
+      long offset = random.nextLong(drive.syncedSize(file));
+      scheduler.note(() -> "%s cannot be read at %s".formatted(file, offset));
+      drive.spoil(file, offset);
+      if (machine.process().isPresent()) {
+        losses.addFlaw(machine, drive, file);
       }
     }
   }

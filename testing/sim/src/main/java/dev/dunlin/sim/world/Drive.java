@@ -2,7 +2,12 @@ package dev.dunlin.sim.world;
 
 import dev.dunlin.core.disk.ForwardingDisk;
 import dev.dunlin.core.disk.MemoryDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -22,6 +27,10 @@ public final class Drive extends ForwardingDisk {
   private final Mount mount;
   private final MemoryDisk disk;
   private final Gate gate = new Gate();
+
+  /** Of each file that has been opened. Its readers keep theirs after it is deleted. */
+  private final Map<String, NavigableSet<Long>> badOffsets = new HashMap<>();
+
   private long lagMicros;
   private long microsPerByte;
   private long unsyncedBytes;
@@ -87,6 +96,36 @@ public final class Drive extends ForwardingDisk {
       watcher.accept(file);
     }
     disk.delete(file);
+    badOffsets.remove(file);
+  }
+
+  /** From now on, every {@link Reader} fails at this byte. */
+  public void spoil(String file, long offset) {
+    badOffsetsOf(file).add(offset);
+  }
+
+  @Override
+  public Reader open(String file) {
+    Reader reader = disk.open(file);
+    NavigableSet<Long> bad = badOffsetsOf(file);
+    return new Reader() {
+      @Override
+      public byte[] read(long offset, int length) {
+        if (!bad.isEmpty() && !bad.subSet(offset, offset + length).isEmpty()) {
+          throw new UncheckedIOException(new IOException("Input/output error"));
+        }
+        return reader.read(offset, length);
+      }
+
+      @Override
+      public void close() {
+        reader.close();
+      }
+    };
+  }
+
+  private NavigableSet<Long> badOffsetsOf(String file) {
+    return badOffsets.computeIfAbsent(file, _ -> new TreeSet<>());
   }
 
   public void flipBit(String file, long offset, int bit) {
@@ -113,6 +152,7 @@ public final class Drive extends ForwardingDisk {
   void restore(Map<String, byte[]> backup) {
     list().forEach(watcher);
     disk.restore(backup);
+    badOffsets.clear();
   }
 
   void mount(Executor processSyncs) {

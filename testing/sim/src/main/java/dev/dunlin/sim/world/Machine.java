@@ -117,7 +117,7 @@ public final class Machine {
     calendarError = error;
   }
 
-  Duration calendarError() {
+  public Duration calendarError() {
     return calendarError;
   }
 

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,9 @@ public final class Network {
 
   /** Blocks the way from one machine to another. */
   public interface Block extends BiPredicate<Machine, Machine> {}
+
+  /** Holds up some of the messages to and from a machine. */
+  public record Loss(Machine machine, Predicate<byte[]> isLost) {}
 
   /** A full partition: the machines on one side of it, and since when. */
   public record Split(Set<Machine> side, long sinceMicros) implements Block {
@@ -77,6 +81,7 @@ public final class Network {
   private final RandomGenerator random;
   private final Map<Way, Link> links = new LinkedHashMap<>();
   private final List<Block> blocks = new ArrayList<>();
+  private final List<Loss> losses = new ArrayList<>();
   private final List<Recorded> recorded = new ArrayList<>();
 
   private @Nullable Traffic traffic;
@@ -99,6 +104,15 @@ public final class Network {
 
   public void free(Block block) {
     blocks.remove(block);
+    retransmit();
+  }
+
+  public void begin(Loss loss) {
+    losses.add(loss);
+  }
+
+  public void end(Loss loss) {
+    losses.remove(loss);
     retransmit();
   }
 
@@ -212,7 +226,7 @@ public final class Network {
     if (connection.isBroken && (isStalled(link) || random.nextBoolean())) {
       return;
     }
-    if (isStalled(link)) {
+    if (isStalled(link) || isLost(link.way, message)) {
       hold(connection, message);
       return;
     }
@@ -296,6 +310,16 @@ public final class Network {
           links.remove(link.way);
           link.way.from().linkBroken(link.way.to());
         });
+  }
+
+  private boolean isLost(Way way, Numbered message) {
+    for (Loss loss : losses) {
+      if ((loss.machine().equals(way.to()) || loss.machine().equals(way.from().machine()))
+          && loss.isLost().test(message.message().array())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isStalled(Link link) {
