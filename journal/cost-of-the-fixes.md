@@ -16,7 +16,11 @@ The seed was new. All six runs sustained the rate with no refusal, and their che
 | heap in use at the end, in GiB | 22, 27, 30 | 40, 39, 38 |
 
 The median of events for each CPU-second fell by 3%, which is less than the old build's own runs differ. The heap in use is higher in each run. That is
-one look at the end, with garbage in it, and the cause was not looked for.
+one look at the end, with garbage in it.
+
+A small run shows no leak. Three nodes of 1 GB had the first 300 views, 20,000 cards and 3,000 events/s for 75 s, on a busy machine, once with each build. A class histogram every 20 s or so gave the live heap.
+From its first sample under load to its peak, a node's went from 36-42 to 64-66 MB at `89464723`, and from 39-51 to 63-70 MB at `3b4791fe`. The reports gave 337 and 392 MiB in use for all three, so about half of that figure is garbage.
+The full size has not been measured that way.
 
 `eb251f40` has the commits that a barrier decides, the bounds on passes, the weighing of writes and the asking for room. Later fixes are not in it. The runs are
 shorter than the 120 s of a recorded figure, and have no transaction, no user but the administrator and no fault. Those have costs of their own: see `bugs/`.

@@ -22,7 +22,7 @@ some joins, in some epochs, for some views. [Builds](../docs/builds.md#floods) h
 | One scan for both sides of a table's join with itself | Each step revised all earlier rows, and the build failed. The many side's tap now starts a turn later |
 
 Two equal joins can now both take readers. A planner that is read from a recap offers the newest, so the live one has to offer the older again when that goes.
-Otherwise nodes would number operators differently.
+Otherwise nodes would number operators differently. That acts only on joins of plan version 6, which a recap records, so a replay of format 5 numbers its operators as before.
 
 ## Checks
 

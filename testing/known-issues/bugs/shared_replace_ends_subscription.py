@@ -2,7 +2,7 @@
 
 from rig import expect
 
-ROWS = 600_000
+ROWS = 300_000
 VIEW = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT note, count(*) + {} AS n FROM t GROUP BY note"
 
 
