@@ -14,6 +14,6 @@ Three blank nodes that list each other are either a new cluster, or the emptied 
 | A file in one founder's folder, which the founding uses up | Built. It works before or after the start, and a script can make it for any release |
 | Whoever has the file makes the first roster | Not built. Two orders that came at different times could make two clusters. The lowest address still makes it, once any founder reports an order |
 
-`cluster start` gives the order only if none of its nodes is marked as having joined. Nodes that were added by hand may outlive all the folders that it knows.
+`cluster start` gives the order only if none of its nodes is marked as having joined. Nodes that were added by hand may outlive all the folders that it knows. If none of those has called in 15 s, it fails and names the command. At first it only waited, which an independent tester (a model) met.
 
 An order beside a live cluster is obeyed. The new cluster has another name, and the two refuse each other's links.

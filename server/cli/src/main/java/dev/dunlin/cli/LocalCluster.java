@@ -227,10 +227,24 @@ public final class LocalCluster {
         throw new CommandFailure(state);
       }
       if (waited.compareTo(nextNotice) > 0) {
+        failIfNoneHasACluster(launched);
         notices.accept(state);
         nextNotice = waited.plus(NOTICE_EVERY);
       }
       Thread.sleep(POLL);
+    }
+  }
+
+  /** A member that lives elsewhere would have called them by now. */
+  private void failIfNoneHasACluster(Map<NodeProcess, Process> launched) {
+    // In this order, since a node deletes the order only once it has a cluster.
+    if (nodes.stream()
+        .noneMatch(
+            node -> FoundingOrder.isGiven(node.folder()) || DataFolder.isFounded(node.folder()))) {
+      abandon(launched);
+      throw new CommandFailure(
+          "the cluster in %s has run before, but all its nodes' folders are gone. Put them back. To begin a new cluster, run `dunlin found --dir %s` and start again"
+              .formatted(directory, members().getFirst().folder()));
     }
   }
 

@@ -60,6 +60,23 @@ class ClusterCommandTest {
   }
 
   @Test
+  void aClusterThatHasLostAllItsFoldersBeginsAnewOnlyOnAnOrder() throws Exception {
+    LocalCluster cluster = Run.cluster(directory, 3);
+    try {
+      cluster.stop();
+      for (NodeProcess node : cluster.nodes()) {
+        Files.move(node.folder(), directory.resolve("aside-" + node.index()));
+      }
+      start(directory).assertFailure("dunlin found --dir");
+      cluster.stop();
+      Run.dunlin("found", "--dir", cluster.nodes().getFirst().folder()).assertSuccess();
+      start(directory).assertSuccess();
+    } finally {
+      cluster.stop();
+    }
+  }
+
+  @Test
   void badOptionsAreRefusedBeforeAnythingIsCreated() {
     Path folder = directory.resolve("new");
     start(folder, "--nodes=2").assertFailure("at least 3");

@@ -24,7 +24,7 @@ public final class FoundingOrder {
     DurableFiles.replace(folder.resolve(NAME), new byte[0]);
   }
 
-  static boolean isGiven(Path folder) {
+  public static boolean isGiven(Path folder) {
     return Files.exists(folder.resolve(NAME));
   }
 
