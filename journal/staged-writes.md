@@ -42,4 +42,5 @@ A table that the transaction drops goes with the decision, so for a few versions
 
 ## Tests
 
-`Payroll` in the simulator stages named and unnamed writes beside single-row updates, under every fault. `LargeWritesTest` covers SQL.
+`Payroll` in the simulator stages named and unnamed writes beside single-row updates, under every fault. With overtaking unnoticed, 11 of 20 seeds failed. None reached a logged write of a committed key, so `StagedRowsTest` has that.
+`CommittedStagesTest` has another node finish a write, and `LargeWritesTest` covers SQL.

@@ -6,8 +6,8 @@
 
 **Cause.** Tables that only got `INSERT`s were saved last. The repeat computed its rows again, from the table that had been emptied.
 
-**Fix.** A commit is [whole](../atomic-commits.md). A very large one saves new rows first and deletes last, and its repeat finishes it from stored parts.
+**Fix.** A commit is [whole](../atomic-commits.md). So is a very large one, which is [staged](../staged-writes.md).
 
-**Test.** `LargeWritesTest.aLargeCommitThatStopsAtAnyStepLosesNoRowAndItsRepeatFinishesIt`, and the simulator's `Bank`.
+**Test.** `LargeWritesTest.aLargeCommitThatStopsAtAnyStepIsSavedWholeOrNotAtAll`, and the simulator's `Bank`.
 
 **Cost.** A large named commit is written twice, and the copy stays on disk for as long as writes are remembered. Not measured.

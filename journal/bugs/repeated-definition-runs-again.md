@@ -13,3 +13,6 @@
 **Cost.** Three more syncs for a named definition. If its node dies while it runs, every repeat gets `40003`.
 
 **Chosen against.** Remembering names in the catalog would answer that case too, but puts a day of names into every recap.
+
+**Not built.** The first try could log its ticket and its process. Once that process is gone, a repeat would send a definition that must fail under the same ticket, and the catalog would repeat the ticket's outcome.
+It keeps only the tickets today, and not their outcomes, so that changes the recap.

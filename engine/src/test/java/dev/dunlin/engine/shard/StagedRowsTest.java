@@ -1,0 +1,118 @@
+package dev.dunlin.engine.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.Arc;
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.WriteId;
+import dev.dunlin.dataflow.RandomPlans;
+import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.message.Outcome;
+import dev.dunlin.engine.rules.CatalogVersion;
+import dev.dunlin.overlay.Shard;
+import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Stage;
+import dev.dunlin.plan.StagedName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A write of a staged key is logged, though its trial would have made it wait. */
+class StagedRowsTest {
+  private static final RelationId TABLE = RandomPlans.TABLES.getFirst();
+  private static final long EPOCH = 3;
+  private static final long ATTEMPT = 77;
+
+  private final Script script = new Script(3);
+  private final Shard shard = script.ring.roster().shards().getFirst();
+  private final SavedTree saved = new SavedTree();
+  private final CatalogVersion catalog;
+  private final RelationId stage;
+  private final long key =
+      LongStream.range(0, 100)
+          .filter(one -> script.byShard(insert(one, "").rows(), List.of(0)).size(0) > 0)
+          .findFirst()
+          .orElseThrow();
+  private Tables tables = new Tables(shard, saved.tree());
+
+  StagedRowsTest() {
+    script.createTable("t");
+    script.closeEpoch();
+    Relation.Table table = (Relation.Table) script.newLedger().rules().catalog().require(TABLE);
+    Definition create = new Definition.Create(Stage.tableFor(new StagedName(1, 1), table), false);
+    script.notice(new Command.Define(1000, create));
+    script.closeEpoch();
+    catalog = script.newLedger().rules().catalog();
+    stage = Stage.allIn(catalog).getFirst().id();
+    assertThat(tables.apply(new Command.StagedWrite(stage, piece(1, "staged")), EPOCH, catalog))
+        .isInstanceOf(Outcome.Applied.class);
+  }
+
+  @Test
+  void beforeTheSealItSpoilsTheStageEvenAfterARestart() {
+    tables.apply(piece(2, "plain"), EPOCH, catalog);
+    tables.close(EPOCH, catalog);
+    tables = new Tables(shard, saved.reopenAt(EPOCH));
+    tables.opened(EPOCH, catalog);
+    assertThat(seal(EPOCH + 1)).isInstanceOf(Outcome.Rejected.class);
+    assertThat(texts()).containsExactly("plain");
+  }
+
+  @Test
+  void behindTheSealItFindsTheStagedRowInItsTable() {
+    assertThat(seal(EPOCH)).isInstanceOf(Outcome.Prepared.class);
+    tables.take(piece(2, "plain"), EPOCH, catalog, Optional.empty());
+    tables.commit(List.of(ATTEMPT), EPOCH, catalog);
+    tables.close(EPOCH, catalog);
+    assertThat(texts()).containsExactly("staged");
+  }
+
+  private Outcome seal(long epoch) {
+    Command.Seal seal =
+        new Command.Seal(
+            Script.GATEWAY, 9, new WriteId("p", 1), shard.id(), List.of(stage), List.of(TABLE));
+    List<Outcome> answers = new ArrayList<>();
+    tables.take(
+        new Command.Prepare(9, ATTEMPT, epoch, OptionalLong.empty(), seal),
+        epoch,
+        catalog,
+        Optional.of(answers::add));
+    return answers.getFirst();
+  }
+
+  private List<Object> texts() {
+    List<Object> texts = new ArrayList<>();
+    tables.scan(
+        TABLE,
+        EPOCH,
+        Arc.WHOLE,
+        rows ->
+            IntStream.range(0, rows.size()).forEach(row -> texts.add(rows.column(3).cell(row))));
+    return texts;
+  }
+
+  private static Mutation insert(long key, String text) {
+    return new Mutation.Insert(
+        new BatchBuilder(RandomPlans.TABLE_TYPES, 1).add(1, key, 2L, 3L, text).build(), true);
+  }
+
+  private Command.Write piece(long sequence, String text) {
+    return new Command.Write(
+        Script.GATEWAY,
+        sequence,
+        new WriteId("p", sequence),
+        0,
+        Command.Write.END,
+        shard.id(),
+        TABLE,
+        Command.Report.COUNT,
+        insert(key, text));
+  }
+}
