@@ -13,6 +13,9 @@ The folder stays readable by 89464723. An operator with no copy can accept it, s
 
 The roster decides whether to look, and not the folder's format. An independent tester (a model) of this fix found that 89464723's `salvage` wrote its own roster into a folder of format 4, which then started mixed up.
 
+A node on which 89464723 merely started is refused too, which that tester reported as wrong. Its rows are sound, but that start rewrote its roster, which no longer says that it is from format 4.
+With the folder accepted, the tables came up right in two runs and mixed up in three, as one roster or the other won. So the refusal stays. With that folder moved aside, they were right, and the message now says to do that.
+
 **Test.** `UpgradesTest.tablesThatTheLastUpgradeMixedUpAreRefusedUntilAccepted`, on a folder that the two releases wrote, and `Format5CheckTest`. The fixtures `format-5` and `format-4-then-5` must still open.
 
 **Cost.** One start plans the views of format 4 twice more, which was not measured. A table that 89464723 created itself in such a cluster, before its first view, is named too, since its definition looks the same.

@@ -36,7 +36,7 @@ final class Format5Check {
       List<String> tables = found.join();
       if (!tables.isEmpty()) {
         throw new NodeException(
-            "the last release mixed up tables when it upgraded or salvaged %s from format 4, so these may be empty or hold each other's rows: %s. The folder is unchanged. Put back copies of all folders from before that, and start this version on them. Or start all nodes once with -D%s=true in DUNLIN_JAVA_OPTIONS, and load those tables again"
+            "the last release mixed up tables when it upgraded or salvaged %s from format 4, so these may be empty or hold each other's rows: %s. The folder is unchanged. If that release never ran on most nodes, move this folder aside and start this node again with --join. Otherwise put back copies of all folders from before that, and start this version on them. Or start all nodes once with -D%s=true in DUNLIN_JAVA_OPTIONS, and load those tables again"
                 .formatted(folder, String.join(", ", tables), ACCEPT_PROPERTY));
       }
     }
