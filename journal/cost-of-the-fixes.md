@@ -22,5 +22,21 @@ A small run shows no leak. Three nodes of 1 GB had the first 300 views, 20,000 c
 From its first sample under load to its peak, a node's went from 36-42 to 64-66 MB at `89464723`, and from 39-51 to 63-70 MB at `3b4791fe`. The reports gave 337 and 392 MiB in use for all three, so about half of that figure is garbage.
 The full size has not been measured that way.
 
-`eb251f40` has the commits that a barrier decides, the bounds on passes, the weighing of writes and the asking for room. Later fixes are not in it. The runs are
-shorter than the 120 s of a recorded figure, and have no transaction, no user but the administrator and no fault. Those have costs of their own: see `bugs/`.
+`eb251f40` has the commits that a barrier decides, the bounds on passes, the weighing of writes and the asking for room. Later fixes are not in it.
+
+## With large writes in stages
+
+The same, against `c56d0f27`, with the seed 8417. Again all six runs sustained the rate with no refusal, and their answers were right.
+
+| | `89464723` | `c56d0f27` |
+|---|---|---|
+| revision to result, p99 in ms | 179, 182, 181 | 238, 187, 187 |
+| the same, p99.9 | 200, 214, 210 | 313, 273, 240 |
+| acknowledgment, p99 in ms | 71, 64, 73 | 95, 71, 74 |
+| a single `INSERT`, p50 in ms | 5.5, 5.0, 5.5 | 7.0, 5.5, 5.3 |
+| events for each CPU-second | 19,579, 19,712, 19,043 | 16,875, 18,232, 18,869 |
+| heap in use at the end, in GiB | 19, 26, 26 | 40, 43, 47 |
+
+The median of events for each CPU-second fell by 7%, and each run is below each of the old build's. The longest waits grew too.
+
+All these runs are shorter than the 120 s of a recorded figure, and have no transaction, no user but the administrator and no fault. Those have costs of their own: see `bugs/`.

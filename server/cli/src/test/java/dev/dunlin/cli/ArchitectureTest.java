@@ -77,7 +77,9 @@ class ArchitectureTest {
               "java\\.lang\\.Object\\.wait\\(.*",
               "java\\.util\\.Timer\\..*",
               "java\\.util\\.concurrent\\.(Executors|ForkJoinPool|\\w*ThreadPoolExecutor)\\..*",
-              "java\\.util\\.concurrent\\.CompletableFuture\\.(\\w+Async|\\w+Timeout|delayed\\w+)\\(.*",
+              "java\\.util\\.concurrent\\.CompletableFuture\\.(\\w+Timeout|delayed\\w+)\\(.*",
+              // One that is given its executor starts no thread.
+              "java\\.util\\.concurrent\\.CompletableFuture\\.\\w+Async\\((?!.*Executor\\)).*",
               "java\\.util\\..*\\.parallel\\w*\\(.*",
               "java\\.(net|nio\\.file|nio\\.channels)\\..*",
               "java\\.io\\.(File\\w*|RandomAccessFile)\\..*",

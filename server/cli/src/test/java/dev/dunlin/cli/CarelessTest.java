@@ -95,9 +95,18 @@ class CarelessTest {
 
   @Test
   void aCubeOfUniqueColumnsIsRefused() throws Exception {
+    // Other tests make pay large. A slow build in slices would then stay within the meter's rate.
+    persist(
+        "CREATE TABLE IF NOT EXISTS cubed (id BIGINT PRIMARY KEY, card INT NOT NULL, merchant INT NOT NULL, cur INT NOT NULL, amount NUMERIC(12, 2), at TIMESTAMP, ref TEXT)");
+    for (int from = 0; from < ROWS; from += ROWS / 4) {
+      persist(
+          "INSERT INTO cubed SELECT * FROM pay WHERE id >= %d AND id < %d ON CONFLICT DO NOTHING"
+              .formatted(from, from + ROWS / 4));
+    }
     assertStopped(
-        "SELECT id, card, merchant, cur, ref, at, sum(amount) FROM pay GROUP BY CUBE (id, card, merchant, cur, ref, at)",
+        "SELECT id, card, merchant, cur, ref, at, sum(amount) FROM cubed GROUP BY CUBE (id, card, merchant, cur, ref, at)",
         "too many rows");
+    persist("DROP TABLE IF EXISTS cubed CASCADE");
   }
 
   @Test

@@ -304,6 +304,18 @@ class DebeziumTest {
         .containsExactly("4");
   }
 
+  @Test
+  void aDeleteOfTheKeyZeroThatFindsNoRowIsRejected(Rig rig) throws Exception {
+    Feed feed = new Feed(rig, "zeroed", false, 1, 2, "");
+    feed.event(5, "c", null, "{'id':5,'note':''}");
+    feed.event(0, "d", "{'id':0,'note':''}", null);
+    rig.awaitRead("zeroed");
+    assertThat(rig.sql("SELECT reason FROM zeroed_rejects"))
+        .singleElement()
+        .asString()
+        .contains("REPLICA IDENTITY");
+  }
+
   private record Feed(Rig rig, String name, boolean hasSchemas) {
     Feed(Rig rig, String name, boolean hasSchemas, int partitions, int scale, String options)
         throws Exception {

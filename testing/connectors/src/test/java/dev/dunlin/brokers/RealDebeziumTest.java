@@ -81,13 +81,7 @@ class RealDebeziumTest {
                       table.equals("reborn") ? ", timestamp_column = 'at'" : ""));
         }
         Rig.rows(postgres, "INSERT INTO nulls (id) VALUES (9)");
-        // Only an offset from after the snapshot has a last commit, or a processed position.
-        Path offsets = KafkaConnect.offsets(folder);
-        awaitWhileAlive(
-            connect,
-            () ->
-                Files.exists(offsets)
-                    && new String(Files.readAllBytes(offsets), UTF_8).contains("lsn_proc"));
+        awaitWhileAlive(connect, this::hasStreamed);
       }
       for (String transaction : script("changes.sql").lines().skip(1).toList()) {
         Rig.rows(postgres, transaction);
@@ -120,6 +114,56 @@ class RealDebeziumTest {
                     .equals(List.of("1", "3")));
       }
     }
+  }
+
+  @Test
+  void theExampleAsItIsGetsKeysAndLargeValuesAlsoWhenItSendsAgain(Rig rig) throws Exception {
+    Path example =
+        Files.writeString(
+            folder.resolve("whole.properties"),
+            Files.readString(EXAMPLE) + "topic.prefix=whole\nslot.name=whole\n");
+    String rows = "SELECT id, code, n, md5(words), %s FROM whole ORDER BY id";
+    try (Connection postgres = PostgresServer.shared().connect()) {
+      Map<String, String> login = PostgresServer.shared().environment(postgres);
+      Rig.rows(
+          postgres,
+          """
+          CREATE TABLE whole (id int PRIMARY KEY, code text NOT NULL UNIQUE, n int, words text, floats float8[]);
+          ALTER TABLE whole REPLICA IDENTITY USING INDEX whole_code_key;
+          INSERT INTO whole SELECT id, id, 0, string_agg(md5(id || '-' || g), ''), array_agg(random())
+            FROM generate_series(0, 3) id, generate_series(1, 2000) g GROUP BY id\
+          """);
+      rig.sql(
+          "CREATE TABLE whole (id INT PRIMARY KEY, code TEXT, n INT, words TEXT, floats JSONB)");
+      Callable<Boolean> agrees =
+          () ->
+              rig.sql(rows.formatted("jsonb_array_length(floats)"))
+                  .equals(Rig.rows(postgres, rows.formatted("cardinality(floats)")));
+      try (Jvm connect = KafkaConnect.start(folder, rig, example, 200, login)) {
+        String topic = "whole.public.whole";
+        awaitWhileAlive(connect, () -> rig.admin.listTopics().names().get().contains(topic));
+        rig.sql(
+            "CREATE SOURCE whole INTO whole WITH (%s, format = 'debezium')"
+                .formatted(rig.options(topic)));
+        Rig.rows(postgres, "INSERT INTO whole (id, code) VALUES (9, 'streamed')");
+        awaitWhileAlive(connect, this::hasStreamed);
+      }
+      Rig.rows(postgres, "DELETE FROM whole WHERE id = 1; UPDATE whole SET id = 20 WHERE id = 2");
+      for (int n = 1; n <= 2; n++) {
+        Rig.rows(postgres, "UPDATE whole SET n = " + n);
+        try (Jvm connect = KafkaConnect.start(folder, rig, example, NEVER_MILLIS, login)) {
+          awaitWhileAlive(connect, agrees);
+        }
+      }
+      assertThat(rig.sql("SELECT reason FROM whole_rejects")).isEmpty();
+    }
+  }
+
+  /** Only an offset from after the snapshot has a last commit, or a processed position. */
+  private boolean hasStreamed() throws IOException {
+    Path offsets = KafkaConnect.offsets(folder);
+    return Files.exists(offsets)
+        && new String(Files.readAllBytes(offsets), UTF_8).contains("lsn_proc");
   }
 
   /** The example, for tables that keep their replica identities. */

@@ -59,7 +59,7 @@ public enum Fault {
   ROLL_BACK_GROWN;
 
   /** One more kind changes every draw, and tests name seeds below this one for what they draw. */
-  public static final long FIRST_SEED_OF_ALL_KINDS = 100_000;
+  public static final long FIRST_SEED_OF_ALL_KINDS = 100_000_000;
 
   /** The kinds that a seed draws from. */
   public static List<Fault> of(long seed) {
