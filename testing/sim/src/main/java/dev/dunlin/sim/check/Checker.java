@@ -19,11 +19,11 @@ import dev.dunlin.sim.world.Rosters;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -44,7 +44,7 @@ public final class Checker {
   private final QueryChanges queries = new QueryChanges(model, this);
   private final Cluster cluster;
   private final Map<Machine, DiskAudit> disks = new LinkedHashMap<>();
-  private final Map<Long, Roster> rosters = new HashMap<>();
+  private final NavigableMap<Long, Roster> rosters = new TreeMap<>();
   private final List<Runnable> deferred = new ArrayList<>();
   private final Set<Row> refusedRows = new HashSet<>();
   private final Map<String, Long> tallies = new TreeMap<>();
@@ -127,14 +127,29 @@ public final class Checker {
     return numbering;
   }
 
-  /** Whether a version lies between a forced removal's fork and the skip that followed it. */
+  /**
+   * Whether a version lies between the fork at which an operator gave up a holder, and the first
+   * skip after it. It does not ask which epochs the nodes doubt, since that is under test.
+   */
   public boolean isInDoubt(long version) {
     Numbering known = numbering();
     long epoch = known.firstEpochFrom(version);
     return known.versionOf(epoch) == version
-        && known.epochOf(version).isEmpty()
         && cluster.rosters().newest().histories().forks().stream()
-            .anyMatch(fork -> fork.commonEpoch() < epoch);
+            .filter(fork -> fork.commonEpoch() < epoch && givesUpAHolder(fork.roster()))
+            .flatMap(fork ->
+                known.spans().stream()
+                    .filter(skip -> skip.firstEpoch() > fork.commonEpoch())
+                    .limit(1))
+            .anyMatch(skip -> epoch < skip.firstEpoch());
+  }
+
+  private boolean givesUpAHolder(long rosterNumber) {
+    Roster before = requireNonNull(rosters.lowerEntry(rosterNumber)).getValue();
+    Roster after = requireNonNull(rosters.ceilingEntry(rosterNumber)).getValue();
+    return before.shards().stream()
+        .flatMap(shard -> shard.holders().stream())
+        .anyMatch(holder -> cluster.isGivenUp(holder) && after.member(holder).isEmpty());
   }
 
   /** The machines that had synced the last row to be acknowledged. */
@@ -156,14 +171,19 @@ public final class Checker {
     tally("writes saved");
     versionSaved = Math.max(versionSaved, saved.version());
     disks.values().forEach(DiskAudit::catchUp);
+    Numbering known = numbering();
     for (int row = 0; row < keys.size(); row++) {
       Row key = keys.get(row);
       long position = saved.positions().values()[row];
+      long epoch = known.firstEpochFrom(position);
+      Invariant.SAVED_MEANS_ON_THREE_DISKS.require(
+          known.versionOf(epoch) == position,
+          () -> "key %s of %s has position %s, which versions skip".formatted(key, id, position));
       holdersOfLastSaved =
           disks.keySet().stream()
               .filter(machine ->
                   requireNonNull(disks.get(machine))
-                      .rowsOf(id, numbering().firstEpochFrom(position))
+                      .rowsOf(id, epoch)
                       .stream()
                       .flatMap(rows -> Row.allOf(rows, table.types()).stream())
                       .anyMatch(logged -> logged.pick(table.primaryKey()).equals(key)))

@@ -14,9 +14,9 @@ final class Follower {
   private final Users users;
   private final Relation relation;
   private final Catalog catalog;
-  private final boolean snapshot;
-  private final Transcript transcript;
   private final long pauseMicros;
+  private boolean snapshot;
+  private Transcript transcript;
   private boolean hasEnded;
 
   Follower(Users users, Relation relation, Catalog catalog) {
@@ -93,8 +93,11 @@ final class Follower {
       return;
     }
     if (error.state().equals(SqlState.VERSION_TOO_OLD)
-        && users.checker.isInDoubt(transcript.lastVersion().orElse(0))) {
-      hasEnded = true;
+        && transcript.lastVersion().stream().anyMatch(users.checker::isInDoubt)) {
+      users.checker.tally("subscriptions begun anew after a holder was given up");
+      snapshot = true;
+      transcript = users.checker.follow(relation, catalog, snapshot);
+      resume();
       return;
     }
     Invariant.SUBSCRIPTIONS_RESUME.require(
