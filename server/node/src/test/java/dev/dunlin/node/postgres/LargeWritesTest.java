@@ -40,6 +40,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -251,6 +252,38 @@ class LargeWritesTest {
   }
 
   @Test
+  void rowsThatALargeCommitMovesAreInOneOfTheTablesAtEveryVersion() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder, 3, new Layout(1, 32, false));
+        Connection plain = cluster.connect(0);
+        Connection small =
+            connect(
+                new ClientServer(
+                    withSteps(cluster.database(1), (_, step) -> step.get()),
+                    new Memory(2L << 30, () -> false)))) {
+      run(plain, "CREATE TABLE live (id INT PRIMARY KEY); CREATE TABLE archive (id INT)");
+      run(plain, "INSERT INTO live SELECT generate_series(1, 2000)");
+      try (Follower live = new Follower(cluster.connect(0), "live");
+          Follower archive = new Follower(cluster.connect(2), "archive")) {
+        // The table that loses its rows is both the older and the first to be written.
+        run(
+            small,
+            "BEGIN; DELETE FROM live WHERE id = 1; INSERT INTO archive SELECT generate_series(1, 2000); DELETE FROM live; COMMIT");
+        long moved = Long.parseLong(rows(small, "SHOW last_version").getFirst());
+        Map<String, Long> left = versionsById(live.through(moved), "delete");
+        Map<String, Long> arrived = versionsById(archive.through(moved), "insert");
+
+        assertThat(left).hasSize(2000);
+        assertThat(arrived.keySet()).isEqualTo(left.keySet());
+        left.forEach((id, version) ->
+            assertThat(arrived.get(id)).as("arrival of %s", id).isLessThanOrEqualTo(version));
+        assertThat(Collections.min(arrived.values()))
+            .as("a commit that shows in one version has no order to check")
+            .isLessThan(Collections.max(left.values()));
+      }
+    }
+  }
+
+  @Test
   void aLargeCommitSavesItsNewTablesTogetherWithItsRows() throws Exception {
     try (TestCluster cluster = TestCluster.start(folder, 3, new Layout(1, 32, false));
         Connection plain = cluster.connect(0);
@@ -422,6 +455,15 @@ class LargeWritesTest {
           .containsExactly(ROWS + "|" + (ROWS - 1));
       assertThat(disk.totalBytes()).isZero();
     }
+  }
+
+  /** When each id had this change. Any other but an insert fails, and so does a second one. */
+  private static Map<String, Long> versionsById(List<List<Follower.Change>> versions, String op) {
+    List<Follower.Change> changes = versions.stream().flatMap(List::stream).toList();
+    assertThat(changes).extracting(Follower.Change::op).isSubsetOf("insert", op);
+    return changes.stream()
+        .filter(change -> change.op().equals(op))
+        .collect(Collectors.toMap(change -> change.cells().getFirst(), Follower.Change::version));
   }
 
   /** A session of a node whose reads fail as too large once they have half of the rows. */
