@@ -1,9 +1,11 @@
 package dev.dunlin.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Subscription;
@@ -26,16 +28,7 @@ class LargeReplaceTest {
 
   @Test
   void aSubscriberResumesAcrossASmallDifferenceAndOneThatFitsInNoHeap() {
-    console.define(database, "CREATE TABLE t (k INT PRIMARY KEY, a BIGINT, b BIGINT)");
-    console.define(database, REPLACE + "SELECT k, a, b FROM t");
-    for (int first = 0; first < ROWS; first += WRITE_ROWS) {
-      String rows =
-          IntStream.range(first, first + WRITE_ROWS)
-              .mapToObj(key -> "(%1$s, %1$s, %1$s)".formatted(key))
-              .collect(Collectors.joining(", "));
-      console.write(database, first, "INSERT INTO t VALUES " + rows);
-      console.scheduler.runFor(1_000_000);
-    }
+    fillUnder("SELECT k, a, b FROM t");
     Relation view = database.catalog().find("v").orElseThrow();
     long before;
     try (Subscription first = database.subscribe(view, OptionalLong.empty(), false, 0)) {
@@ -66,5 +59,39 @@ class LargeReplaceTest {
     } while (part.ops().isEmpty());
     assertThat(part.ops()).containsExactly(ChangeOp.DELETE);
     assertThat(console.countRows(database, "SELECT k FROM v WHERE a = -7")).isOne();
+  }
+
+  /** The new query takes over the aggregate, so no last rows are kept to work it out from. */
+  @Test
+  void aDifferenceThatIsTooLargeToSendEndsTheSubscriptionWithNoPartOfIt() {
+    fillUnder("SELECT a, sum(b) AS b, sum(k) AS k FROM t GROUP BY a");
+    Relation view = database.catalog().find("v").orElseThrow();
+    Subscription subscription = database.subscribe(view, OptionalLong.empty(), false, 0);
+    console.await(subscription.next());
+
+    console.define(database, REPLACE + "SELECT a, -sum(b) AS b, sum(k) AS k FROM t GROUP BY a");
+    assertThatThrownBy(
+            () -> {
+              while (true) {
+                assertThat(console.await(subscription.next()).queryVersion()).isEqualTo(1);
+              }
+            })
+        .cause()
+        .hasFieldOrPropertyWithValue("state", SqlState.VERSION_TOO_OLD)
+        .hasMessageContaining("too large");
+    assertThat(console.countRows(database, "SELECT a FROM v WHERE b = -7")).isOne();
+  }
+
+  private void fillUnder(String query) {
+    console.define(database, "CREATE TABLE t (k INT PRIMARY KEY, a BIGINT, b BIGINT)");
+    console.define(database, REPLACE + query);
+    for (int first = 0; first < ROWS; first += WRITE_ROWS) {
+      String rows =
+          IntStream.range(first, first + WRITE_ROWS)
+              .mapToObj(key -> "(%1$s, %1$s, %1$s)".formatted(key))
+              .collect(Collectors.joining(", "));
+      console.write(database, first, "INSERT INTO t VALUES " + rows);
+      console.scheduler.runFor(1_000_000);
+    }
   }
 }

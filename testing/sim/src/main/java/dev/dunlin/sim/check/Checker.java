@@ -182,9 +182,7 @@ public final class Checker {
       holdersOfLastSaved =
           disks.keySet().stream()
               .filter(machine ->
-                  requireNonNull(disks.get(machine))
-                      .rowsOf(id, epoch)
-                      .stream()
+                  requireNonNull(disks.get(machine)).rowsOf(id, epoch).stream()
                       .flatMap(rows -> Row.allOf(rows, table.types()).stream())
                       .anyMatch(logged -> logged.pick(table.primaryKey()).equals(key)))
               .toList();

@@ -44,10 +44,14 @@ final class Operator {
 
   void removeAfter(long micros, NodeId node) {
     leaving.add(node);
-    cluster.scheduler().after(micros, () -> {
-      cluster.noteGivenUp(node);
-      keepAsking(node, database -> database.remove(node, true));
-    });
+    cluster
+        .scheduler()
+        .after(
+            micros,
+            () -> {
+              cluster.noteGivenUp(node);
+              keepAsking(node, database -> database.remove(node, true));
+            });
   }
 
   private void keepAsking(NodeId node, Consumer<Database> request) {
