@@ -12,4 +12,4 @@
 
 **Cost.** Such a try takes three definitions, and the rows' other writers wait for it. Not measured.
 
-**Open.** Under a name it runs as a transaction, since a shard would remember its first conflict, and that holds nothing. Pages are not held before their search either.
+**Open.** Under a name it runs as a transaction, since a shard would remember its first conflict, and that holds nothing. Pages are not held before their search either, nor are [several rows](held-update-shows-in-part.md).

@@ -93,6 +93,53 @@ class GuardedWritesTest {
   }
 
   @Test
+  void severalRowsWithASubqueryOfABusyColumnChangeInOneVersion() throws Exception {
+    AtomicBoolean isOver = new AtomicBoolean();
+    try (Connection db = CLUSTER.connect(0);
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      createTables(db, "PRIMARY KEY");
+      run(db, "CREATE TABLE even (id INT PRIMARY KEY, n INT, hits INT)");
+      run(db, "INSERT INTO even SELECT g, 0, 1000 FROM generate_series(1, 20) g");
+      List<Future<?>> others = new ArrayList<>();
+      for (int node = 0; node < 6; node++) {
+        Connection client = CLUSTER.connect(node % 3);
+        boolean reads = node >= 3;
+        others.add(
+            threads.submit(() -> {
+              try (client) {
+                while (!isOver.get()) {
+                  if (reads) {
+                    assertThat(rows(client, "SELECT count(DISTINCT n) FROM even"))
+                        .containsExactly("1");
+                  } else {
+                    run(client, "UPDATE even SET hits = hits + 1 WHERE id = 1");
+                  }
+                }
+                return null;
+              }
+            }));
+      }
+      try {
+        for (int count = 0; count < 60; count++) {
+          try {
+            run(
+                db,
+                "UPDATE even SET n = n + 1 WHERE 0 < (SELECT count(*) FROM fees WHERE fee < hits)");
+          } catch (SQLException refused) {
+            assertThat(refused.getSQLState()).isEqualTo("40001");
+            break;
+          }
+        }
+      } finally {
+        isOver.set(true);
+      }
+      for (Future<?> other : others) {
+        other.get();
+      }
+    }
+  }
+
+  @Test
   void aSubqueryBesideAnOrNeitherFailsARowThatHasChangedNorOneThatDoesNotNeedIt() throws Exception {
     try (Connection db = CLUSTER.connect(0)) {
       createTables(db, "PRIMARY KEY");

@@ -222,7 +222,7 @@ record Writes(Session session, Reads reads) {
               && attempt >= SEARCHES_BEFORE_HOLD
               && attempt % 2 == 1;
       try {
-        Optional<Database.Saved> saved = holds ? Optional.of(tryHolding(write)) : tryWrite(write);
+        Optional<Database.Saved> saved = holds ? tryHolding(write) : tryWrite(write);
         if (saved.isPresent()) {
           return saved.get();
         }
@@ -243,17 +243,28 @@ record Writes(Session session, Reads reads) {
     }
   }
 
-  private Database.Saved tryHolding(Statement.Write write) throws IOException {
-    try (HeldRows held = new HeldRows(session.database(), write.table())) {
-      held.hold(search(write).rows());
-      return save(
-          Optional.empty(),
-          write.table(),
-          guarded(write, search(write)),
-          Returned.of(write),
-          Optional.of(Database.Stretch.WHOLE),
-          held::save);
+  /**
+   * Held rows take their places shard by shard, so only one can be held and show in one version.
+   */
+  private Optional<Database.Saved> tryHolding(Statement.Write write) throws IOException {
+    Batch wanted = search(write).rows();
+    if (wanted.size() == 1) {
+      try (HeldRows held = new HeldRows(session.database(), write.table())) {
+        held.hold(wanted);
+        Mutation found = search(write);
+        if (found.rows().size() <= 1) {
+          return Optional.of(
+              save(
+                  Optional.empty(),
+                  write.table(),
+                  guarded(write, found),
+                  Returned.of(write),
+                  Optional.of(Database.Stretch.WHOLE),
+                  held::save));
+        }
+      }
     }
+    return tryWrite(write);
   }
 
   private Mutation search(Statement.Write write) throws IOException {
