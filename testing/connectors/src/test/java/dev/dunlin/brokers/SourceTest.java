@@ -178,6 +178,24 @@ class SourceTest {
   }
 
   @Test
+  void aLongBatchWipesNoColumnThatIsAddedMeanwhile(Rig rig) throws Exception {
+    rig.createTopic("slow", 1);
+    rig.sql("CREATE TABLE slow (id INT PRIMARY KEY, n INT, a INT)");
+    // Each of these is a wave of its own.
+    for (int n = 1; n <= 200; n++) {
+      rig.send("slow", 0, null, "{'id':1,'n':%d%s}".formatted(n, n % 2 == 0 ? ",'a':null" : ""));
+    }
+    rig.createSource("slow", "");
+    rig.awaitRows("SELECT id FROM slow", "1");
+    rig.sql("ALTER TABLE slow ADD COLUMN b INT");
+    int reached = Integer.parseInt(rig.sql("SELECT n FROM slow").getFirst());
+    rig.awaitRows("SELECT n >= %d FROM slow".formatted(Math.min(200, reached + 3)), "t");
+    rig.sql("UPDATE slow SET b = 1");
+    rig.awaitRead("slow");
+    assertThat(rig.sql("SELECT b FROM slow")).containsExactly("1");
+  }
+
+  @Test
   void anAbortedTransactionLeavesNothing(Rig rig) throws Exception {
     rig.createTopic("txn", 1);
     rig.sql("CREATE TABLE txn (n INT)");

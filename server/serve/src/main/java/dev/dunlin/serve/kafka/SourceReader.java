@@ -130,7 +130,9 @@ final class SourceReader {
       return false;
     }
     account.nextBatch();
-    writes.start(batch, partitionCount == 1, decoder.rows.stampsAreRevisions);
+    if (!writes.start(batch, partitionCount == 1, decoder.rows.stampsAreRevisions)) {
+      return false;
+    }
     sent = gathered;
     stop.ifPresent(at -> {
       settle();

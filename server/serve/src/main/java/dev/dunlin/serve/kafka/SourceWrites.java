@@ -71,14 +71,19 @@ final class SourceWrites {
   /**
    * Bad records go first. Another reader may judge one in another way, and must not find that the
    * shards have passed it while it is in neither table.
+   *
+   * @return false if the table has been altered, so that the batch must be read again
    */
-  void start(SourceBatch batch, boolean hasOnePartition, boolean winsTies) {
+  boolean start(SourceBatch batch, boolean hasOnePartition, boolean winsTies) {
     int source = shift.connector.id();
     RejectedValues rejected =
         new RejectedValues(shift.connector, table, batch.events(), this::rejectsOf);
     Waves waves = new Waves(shift.connector, table, batch, hasOnePartition, lookup, rejected);
     while (waves.hasNext()) {
       finish();
+      if (isTableAltered()) {
+        return false;
+      }
       Waves.Wave wave = waves.next(shift.database.clockMicros());
       if (!wave.rejects().isEmpty()) {
         Relation.Table rejects = find(shift.connector.rejects());
@@ -96,6 +101,7 @@ final class SourceWrites {
         waves.takeBack();
       }
     }
+    return true;
   }
 
   private boolean haveGuardsHeld() {
