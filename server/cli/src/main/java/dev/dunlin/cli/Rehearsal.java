@@ -5,11 +5,13 @@ import dev.dunlin.bench.churn.Churn;
 import dev.dunlin.bench.faults.FaultSource;
 import dev.dunlin.bench.load.Rig;
 import dev.dunlin.bench.load.Trial;
+import dev.dunlin.bench.support.BenchException;
 import dev.dunlin.bench.tollgate.QuerySet;
 import dev.dunlin.bench.tollgate.Scale;
 import dev.dunlin.bench.tollgate.Scenario;
 import dev.dunlin.bench.tollgate.Workload;
 import dev.dunlin.client.Login;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.node.Address;
 import dev.dunlin.node.Credentials;
@@ -19,6 +21,7 @@ import dev.dunlin.node.RunningNode;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -39,6 +42,13 @@ final class Rehearsal {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
   private static final Trial LOAD =
       new Trial(20_000, Duration.ZERO, Duration.ofSeconds(20), PATIENCE, false);
+
+  private static final List<String> REFUSALS =
+      List.of(
+          SqlState.OVERLOADED,
+          SqlState.OUT_OF_MEMORY,
+          SqlState.UNAVAILABLE,
+          SqlState.OUTCOME_UNKNOWN);
 
   private final Path folder;
   private final Path credentials;
@@ -81,6 +91,26 @@ final class Rehearsal {
     for (FutureTask<RunningNode> node : nodes) {
       awaitReady(node.get());
     }
+    try {
+      runBenchmark();
+    } catch (BenchException failure) {
+      // A busy machine cannot take the load, and the JVM has seen the same code even so.
+      if (!(failure.getCause() instanceof SQLException refusal
+          && REFUSALS.contains(String.valueOf(refusal.getSQLState())))) {
+        throw failure;
+      }
+      log(failure.toString());
+    }
+    nodes.getFirst().get().close();
+    try (RunningNode again = start(addresses.getFirst()).get()) {
+      awaitReady(again);
+    }
+    for (FutureTask<RunningNode> node : nodes) {
+      node.get().close();
+    }
+  }
+
+  private void runBenchmark() throws IOException, InterruptedException {
     Workload workload =
         new Workload(QuerySet.named("full").first(VIEWS), Scenario.STEADY, SCALE, 1);
     var _ =
@@ -93,13 +123,6 @@ final class Rehearsal {
                 Integer.MAX_VALUE,
                 folder,
                 Rehearsal::log);
-    nodes.getFirst().get().close();
-    try (RunningNode again = start(addresses.getFirst()).get()) {
-      awaitReady(again);
-    }
-    for (FutureTask<RunningNode> node : nodes) {
-      node.get().close();
-    }
   }
 
   /** Founders wait for each other, so each starts on a thread of its own. */
