@@ -1,6 +1,6 @@
 # A hot key of wide rows has its view built again and again, with no input
 
-**Found by** a fixer (a model), in the simulator.
+**Found by** a developer (a model), in the simulator.
 
 **How it showed.** A view got a new query version every 16 epochs on an idle cluster.
 

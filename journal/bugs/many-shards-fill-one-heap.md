@@ -1,6 +1,6 @@
 # One correction sends all shards' rows to one node, which runs out of heap
 
-**Found by** reading the code, and then shown by a fixer (a model) on six node processes of 256 MB.
+**Found by** reading the code, and then shown by a developer (a model) on six node processes of 256 MB.
 
 **How it showed.** A view had `max(note)` for each rate, over 150,000 notes of 1 kB. An `UPDATE` gave all rates one value. The group's node ran out of heap, and then its two heirs, which left no majority.
 

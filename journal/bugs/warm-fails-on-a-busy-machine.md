@@ -8,6 +8,6 @@ Found by two full runs of the tests, under other load.
 
 **Fix.** A refusal that passes ends the rehearsal's load, and not the rehearsal.
 
-**Test.** `CodeCacheIT`, but only on a busy machine. The twelve runs were repeated by hand.
+**Test.** `CodeCacheIT`, but only on a busy machine. By hand, six runs at once on 8 cores now all succeed.
 
 **Cost and what else was tried.** None.
