@@ -42,10 +42,14 @@ class CredentialsCommandsTest {
       assertThat(dunlin(admin, "drain", "0", connect)).contains("add a node first");
 
       Run.start(cluster.directory(), "--nodes=4").assertSuccess();
-      assertThat(
-              Run.dunlin("cluster", "status", "--dir", cluster.directory(), "--json")
-                  .assertSuccess())
-          .contains("\"ready\":true", "\"node\":3");
+      // Shards go on moving to the new node, and one that takes a shard is not ready meanwhile.
+      String status;
+      do {
+        Thread.sleep(100);
+        status =
+            Run.dunlin("cluster", "status", "--dir", cluster.directory(), "--json").assertSuccess();
+      } while (!status.contains("\"ready\":true"));
+      assertThat(status).contains("\"node\":3");
       for (NodeProcess node : cluster.nodes()) {
         String shown =
             printed
