@@ -1,5 +1,22 @@
 package dev.dunlin.node.postgres;
 
+import org.assertj.core.api.SoftAssertions;
+import java.util.Optional;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.io.OutputStream;
+import java.io.IOException;
+import dev.dunlin.client.protocol.Response;
+import dev.dunlin.client.protocol.Request;
+import dev.dunlin.client.protocol.Frames;
+import dev.dunlin.core.WriteId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.Type;
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.BatchCodec;
+import dev.dunlin.core.Bytes;
+import dev.dunlin.core.RelationId;
 import static dev.dunlin.node.postgres.SqlCluster.number;
 import static dev.dunlin.node.postgres.SqlCluster.run;
 import static dev.dunlin.node.postgres.SqlCluster.stateOf;
@@ -49,6 +66,7 @@ class CutOffNodeTest {
       run(
           admin,
           "CREATE VIEW fees AS SELECT 2 AS fee; CREATE USER ann; GRANT ALL ON t TO ann; GRANT SELECT ON fees TO ann");
+      run(admin, "CREATE USER eve; GRANT INSERT, UPDATE ON t TO eve");
       Map<String, Callable<String>> asking = new LinkedHashMap<>();
       for (String sql : statements) {
         Connection ann = CLUSTER.connect(0);
@@ -78,14 +96,44 @@ class CutOffNodeTest {
             }
           });
 
+      RelationId table = CLUSTER.nodes().database(0).catalog().find("t").orElseThrow().origin();
+      Bytes wider =
+BatchCodec.encode(
+                  new BatchBuilder(List.of(Type.INTEGER, Type.INTEGER), 1).add(1, 1L, 2L).build());
+      asking.put("describe", () -> outcomeOf(new Request.Describe("t")));
+      asking.put("a subscription", () -> outcomeOf(new Request.Subscribe(table, true, 0)));
+      asking.put(
+          "a write with an unknown column",
+          () -> outcomeOf(new Request.Write(new WriteId("eve", 1), table, wider)));
+
       CLUSTER.nodes().stop(1);
       CLUSTER.nodes().stop(2);
       Map<String, Future<String>> answers = new LinkedHashMap<>();
       asking.forEach((sql, ask) -> answers.put(sql, threads.submit(ask)));
+      SoftAssertions each = new SoftAssertions();
       for (Map.Entry<String, Future<String>> answer : answers.entrySet()) {
-        assertThat(answer.getValue().get()).as(answer.getKey()).isEqualTo("57P03");
+        each.assertThat(answer.getValue().get()).as(answer.getKey()).isEqualTo("57P03");
       }
+      each.assertAll();
       assertThat(number(admin, "SELECT count(*) FROM dunlin.nodes")).isEqualTo(3);
+    }
+  }
+
+  /** The SQLSTATE that a call of the Java client gets, or else its answer. */
+  private static String outcomeOf(Request request) throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), CLUSTER.port(0))) {
+      OutputStream out = socket.getOutputStream();
+      Frames.writeStart(out);
+      Frames.write(new Request.Hello(Frames.VERSION, Optional.of("eve")).encode(0), out);
+      Frames.write(request.encode(1), out);
+      WireReader frame;
+      do {
+        frame = new WireReader(Frames.read(socket.getInputStream(), Frames.RESPONSE_BYTES_MAX));
+      } while (frame.readLong() != 1);
+      Response response = Response.decode(frame);
+      return response instanceof Response.Failed(SqlException error)
+          ? error.state()
+          : response.toString();
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.dunlin.node.postgres;
 
+import java.io.IOException;
 import static dev.dunlin.node.postgres.SqlCluster.error;
 import static dev.dunlin.node.postgres.SqlCluster.rows;
 import static dev.dunlin.node.postgres.SqlCluster.run;
@@ -24,7 +25,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.postgresql.util.ServerErrorMessage;
 
 /** With no credentials, a client that names a user has only that user's rights. */
 @Timeout(120)
@@ -45,13 +45,12 @@ class UsersWithoutCredentialsTest {
     try (Connection admin = CLUSTER.connect(0)) {
       run(admin, "CREATE USER gone");
       run(admin, "DROP USER gone");
-      ServerErrorMessage refusal =
-          SqlCluster.error(() -> {
-            try (Connection gone = CLUSTER.connect(1, "&user=gone")) {
-              rows(gone, "TABLE t");
-            }
-          });
-      assertThat(refusal.getSQLState()).isIn("28000", "57P01");
+      for (int attempt = 0; attempt < 20; attempt++) {
+        assertThat(error(() -> CLUSTER.connect(1, "&user=gone")).getSQLState()).isEqualTo("28000");
+      }
+      try (Socket socket = greet("gone")) {
+        assertThat(refusalOf(socket, 0)).isEqualTo("28000");
+      }
 
       run(admin, "CREATE USER gone");
       try (Connection again = CLUSTER.connect(0, "&user=gone")) {
@@ -82,20 +81,40 @@ class UsersWithoutCredentialsTest {
 
   @Test
   void theJavaClientNamesItsUserInItsHello() throws Exception {
-    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), CLUSTER.port(0))) {
-      Frames.writeStart(socket.getOutputStream());
-      Frames.write(
-          new Request.Hello(Frames.VERSION, Optional.of("eve")).encode(0),
-          socket.getOutputStream());
+    try (Socket socket = greet("eve")) {
       Frames.write(new Request.Status().encode(1), socket.getOutputStream());
-      WireReader frame;
-      do {
-        frame = new WireReader(Frames.read(socket.getInputStream(), Frames.RESPONSE_BYTES_MAX));
-      } while (frame.readLong() != 1);
-      assertThat(Response.decode(frame))
-          .isInstanceOfSatisfying(
-              Response.Failed.class,
-              failed -> assertThat(failed.error().state()).isEqualTo("42501"));
+      assertThat(refusalOf(socket, 1)).isEqualTo("42501");
+    }
+  }
+
+  @Test
+  void anIdleJavaClientIsToldWhyItsConnectionEnds() throws Exception {
+    try (Connection admin = CLUSTER.connect(0)) {
+      run(admin, "CREATE USER idle");
+      try (Socket socket = greet("idle")) {
+        Frames.write(new Request.Status().encode(1), socket.getOutputStream());
+        assertThat(refusalOf(socket, 1)).isEqualTo("42501");
+        run(admin, "DROP USER idle");
+        assertThat(refusalOf(socket, 0)).isEqualTo("57P01");
+      }
+    }
+  }
+
+  private static Socket greet(String user) throws IOException {
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), CLUSTER.port(0));
+    Frames.writeStart(socket.getOutputStream());
+    Frames.write(
+        new Request.Hello(Frames.VERSION, Optional.of(user)).encode(0), socket.getOutputStream());
+    return socket;
+  }
+
+  private static String refusalOf(Socket socket, long call) throws IOException {
+    while (true) {
+      WireReader frame =
+          new WireReader(Frames.read(socket.getInputStream(), Frames.RESPONSE_BYTES_MAX));
+      if (frame.readLong() == call) {
+        return ((Response.Failed) Response.decode(frame)).error().state();
+      }
     }
   }
 

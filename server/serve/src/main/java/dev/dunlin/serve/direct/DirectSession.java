@@ -1,5 +1,7 @@
 package dev.dunlin.serve.direct;
 
+import java.util.concurrent.CompletableFuture;
+import java.io.EOFException;
 import dev.dunlin.client.RelationInfo;
 import dev.dunlin.client.protocol.CellCheck;
 import dev.dunlin.client.protocol.Frames;
@@ -43,7 +45,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** One connection of the Java client. It trusts nothing that it reads. */
 public final class DirectSession {
@@ -67,6 +69,7 @@ public final class DirectSession {
   private final ClientMemory.Share reading;
   private final Outbox outbox;
   private final Feeds feeds;
+  private final Confirmations confirmations;
   private final ClientMemory memory;
 
   /** For the positions of writes, until the client has been sent them. */
@@ -77,6 +80,11 @@ public final class DirectSession {
 
   /** The cluster that the client has come for, or 0. */
   private long clientsCluster;
+
+  private interface ConfirmedTask {
+    /** {@code catalog} throws if the cluster has not vouched for it. */
+    void run(Supplier<Catalog> catalog) throws IOException;
+  }
 
   private DirectSession(
       Database database,
@@ -94,6 +102,7 @@ public final class DirectSession {
     this.connection = connection;
     outbox = new Outbox(connection.output());
     feeds = new Feeds(database, principal, outbox);
+    confirmations = new Confirmations(database);
   }
 
   /**
@@ -191,6 +200,7 @@ public final class DirectSession {
         }
         if (request instanceof Request.Hello hello) {
           hello.user().ifPresent(name -> principal.takeName(name, database::confirmCatalog));
+          principal.checkMayLogIn();
           connection.admit();
         }
         if (request instanceof Request.Ping ping) {
@@ -212,6 +222,9 @@ public final class DirectSession {
         }
         handle(call, request);
       }
+    } catch (EOFException ended) {
+      // Its seat ends the input of a user who is barred.
+      return principal.whyEnded().orElseThrow(() -> ended);
     } catch (MalformedException e) {
       return new SqlException(SqlState.PROTOCOL_VIOLATION, "malformed request: " + e.getMessage());
     } catch (SqlException noRoom) {
@@ -257,12 +270,11 @@ public final class DirectSession {
           post(call, () -> outbox.send(call, NodeReports.status(database.status())));
         }
         case Request.Describe describe -> {
-          Response described = describe(describe.name());
-          post(call, () -> outbox.send(call, described));
+          checkName(describe.name());
+          postConfirmed(call, catalog -> outbox.send(call, describe(describe.name(), catalog.get())));
         }
         case Request.Write write -> write(call, write);
-        case Request.Subscribe subscribe ->
-            post(call, () -> feeds.start(call, find(subscribe.relation()), subscribe));
+        case Request.Subscribe subscribe -> subscribe(call, subscribe);
         case Request.Credit credit -> post(call, () -> feeds.credit(call, credit.bytes()));
         case Request.Cancel _ -> post(call, () -> feeds.cancel(call));
       }
@@ -280,6 +292,10 @@ public final class DirectSession {
   /** Leaves a task for the outbox. A {@link SqlException} from it fails the call. */
   private void post(long call, Outbox.Task task) throws IOException, InterruptedException {
     spend(REQUEST_COST_BYTES);
+    postPaid(call, task);
+  }
+
+  private void postPaid(long call, Outbox.Task task) {
     outbox.post(() -> {
       budget.release(REQUEST_COST_BYTES);
       try {
@@ -288,6 +304,27 @@ public final class DirectSession {
         outbox.send(call, new Response.Failed(e));
       }
     });
+  }
+
+  /**
+   * For an answer that no shard would check. Neither of the connection's threads waits for the
+   * cluster, since the client would take their silence for the node's death.
+   */
+  private void postConfirmed(long call, ConfirmedTask task)
+      throws IOException, InterruptedException {
+    spend(REQUEST_COST_BYTES);
+    CompletableFuture<Catalog> confirming = confirmations.next();
+    var _ =
+        confirming.whenComplete(
+            (_, _) -> postPaid(call, () -> task.run(() -> Catalogs.outcome(confirming))));
+  }
+
+  private void subscribe(long call, Request.Subscribe request)
+      throws IOException, InterruptedException {
+    post(call, () -> feeds.announce(call));
+    postConfirmed(
+        call,
+        catalog -> feeds.start(call, () -> find(request.relation(), catalog.get()), request));
   }
 
   private void spend(int bytes) throws IOException, InterruptedException {
@@ -302,7 +339,32 @@ public final class DirectSession {
     if (request.id().sequence() < 0) {
       throw new SqlException(SqlState.INVALID_PARAMETER, "a sequence number cannot be negative");
     }
-    Relation relation = find(request.table());
+    Catalog known = database.catalog();
+    try {
+      save(call, request, find(request.table(), known));
+    } catch (SqlException error) {
+      if (error.state().startsWith("53") || error.state().equals(SqlState.UNAVAILABLE)) {
+        throw error;
+      }
+      postConfirmed(call, catalog -> refuse(call, error, known, catalog.get()));
+    }
+  }
+
+  /** The client sends a write again after 57P03. */
+  @SuppressWarnings("ReferenceEquality") // A catalog is the same object until it changes.
+  private void refuse(long call, SqlException error, Catalog known, Catalog confirmed)
+      throws IOException {
+    outbox.send(
+        call,
+        new Response.Failed(
+            known == confirmed
+                ? error
+                : new SqlException(
+                    SqlState.UNAVAILABLE, "a definition has changed meanwhile: ask again")));
+  }
+
+  private void save(long call, Request.Write request, Relation relation)
+      throws IOException, InterruptedException {
     if (!(relation instanceof Relation.Table table)) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE,
@@ -365,12 +427,11 @@ public final class DirectSession {
     return rows.withColumns(columns);
   }
 
-  private Response describe(String name) {
-    checkName(name);
+  private Response describe(String name, Catalog catalog) {
     Relation relation =
-        find(
-            catalog -> catalog.find(name),
-            _ ->
+        catalog
+            .find(name)
+            .orElseThrow(() ->
                 new SqlException(
                     SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
     Violations.checkStored(relation);
@@ -394,22 +455,10 @@ public final class DirectSession {
                         kept.column(), Duration.of(kept.lagMicros(), ChronoUnit.MICROS)))));
   }
 
-  private Relation find(RelationId origin) {
-    Relation relation =
-        find(catalog -> catalog.findByOrigin(origin), catalog -> catalog.whyEnded(origin));
+  private static Relation find(RelationId origin, Catalog catalog) {
+    Relation relation = catalog.findByOrigin(origin).orElseThrow(() -> catalog.whyEnded(origin));
     Violations.checkStored(relation);
     return relation;
-  }
-
-  private Relation find(
-      Function<Catalog, Optional<Relation>> lookUp, Function<Catalog, SqlException> ifAbsent) {
-    Optional<Relation> known = lookUp.apply(database.catalog());
-    if (known.isEmpty() && !database.status().ready()) {
-      throw new SqlException(SqlState.UNAVAILABLE, "the node is recovering");
-    }
-    return known
-        .or(() -> lookUp.apply(Catalogs.confirmed(database)))
-        .orElseThrow(() -> ifAbsent.apply(database.catalog()));
   }
 
   private static void checkName(String name) {

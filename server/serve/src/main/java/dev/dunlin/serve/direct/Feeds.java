@@ -1,5 +1,8 @@
 package dev.dunlin.serve.direct;
 
+import java.util.function.Supplier;
+import java.util.HashSet;
+import java.util.Set;
 import dev.dunlin.client.protocol.Frames;
 import dev.dunlin.client.protocol.Request;
 import dev.dunlin.client.protocol.Response;
@@ -32,6 +35,7 @@ final class Feeds {
   private final Principal principal;
   private final Outbox outbox;
   private final Map<Long, Feed> feeds = new HashMap<>();
+  private final Set<Long> announced = new HashSet<>();
 
   Feeds(Database database, Principal principal, Outbox outbox) {
     this.database = database;
@@ -39,12 +43,20 @@ final class Feeds {
     this.outbox = outbox;
   }
 
-  void start(long call, Relation relation, Request.Subscribe request) {
-    principal.check(Privilege.SELECT, relation);
-    if (feeds.containsKey(call)) {
+  /** Notes a call that will {@link #start} later, unless it is canceled first. */
+  void announce(long call) {
+    if (feeds.containsKey(call) || !announced.add(call)) {
       throw new SqlException(
           SqlState.PROTOCOL_VIOLATION, "call " + call + " is already a subscription");
     }
+  }
+
+  void start(long call, Supplier<Relation> finding, Request.Subscribe request) {
+    if (!announced.remove(call)) {
+      return;
+    }
+    Relation relation = finding.get();
+    principal.check(Privilege.SELECT, relation);
     if (feeds.size() == FEEDS_MAX) {
       throw new SqlException(
           SqlState.LIMIT_EXCEEDED, "a connection may have at most " + FEEDS_MAX + " subscriptions");
@@ -73,6 +85,7 @@ final class Feeds {
   }
 
   void cancel(long call) {
+    announced.remove(call);
     Feed feed = feeds.remove(call);
     if (feed != null) {
       feed.closed = true;

@@ -81,13 +81,11 @@ public final class Logins {
   public Principal unchecked(String name) {
     Principal principal = anonymous();
     principal.takeName(name, database::confirmCatalog);
-    if (principal.whyEnded().isPresent()) {
-      throw mayNotLogIn(name);
-    }
+    principal.checkMayLogIn();
     return principal;
   }
 
-  private static SqlException mayNotLogIn(String name) {
+  static SqlException mayNotLogIn(String name) {
     return new SqlException(
         SqlState.LOGIN_REFUSED, "role \"" + name + "\" is not permitted to log in");
   }

@@ -84,6 +84,27 @@ public final class Principal {
     }
   }
 
+  /**
+   * For a client that has just taken a name. An error on a connection that has opened may not reach
+   * it, so a name that this node knows as dropped is settled now.
+   */
+  public void checkMayLogIn() {
+    if (knowsAllUsers != null && isKnownAsDropped()) {
+      identify();
+    }
+    if (whyEnded().isPresent()) {
+      throw Logins.mayNotLogIn(name);
+    }
+  }
+
+  private boolean isKnownAsDropped() {
+    try {
+      return catalog.get().access().wasDropped(name);
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
   /** Waits for the cluster, if this node cannot tell who the client is. */
   private void identify() {
     lookUpName(false);

@@ -8,7 +8,6 @@ import dev.dunlin.sql.Statement;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -35,11 +34,11 @@ public final class Catalogs {
 
   /** Blocks until the cluster has vouched for this node's catalog, or throws if it cannot. */
   public static Catalog confirmed(Database database) {
-    try {
-      return database.confirmCatalog().join();
-    } catch (CompletionException failure) {
-      throw failure.getCause() instanceof SqlException error ? error : failure;
-    }
+    return outcome(database.confirmCatalog());
+  }
+
+  public static Catalog outcome(CompletableFuture<Catalog> confirming) {
+    return Waiter.outcome(confirming);
   }
 
   /** The node's catalog. One that has none, since it owns no shard, waits for a while. */
