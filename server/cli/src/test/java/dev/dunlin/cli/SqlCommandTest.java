@@ -114,9 +114,23 @@ class SqlCommandTest {
             .setOut(new PrintWriter(closed))
             .setErr(new PrintWriter(Writer.nullWriter()))
             .execute(
-                "sql", "--connect=" + node(), "-c", "TABLE exported", "-c", "DELETE FROM exported");
+                "sql",
+                "--connect=" + node(),
+                "-c",
+                "TABLE exported; DELETE FROM exported",
+                "-c",
+                "DELETE FROM exported");
     assertThat(status).isOne();
     assertThat(sql("-c", "TABLE exported").assertSuccess()).contains("7007");
+  }
+
+  @Test
+  void eachStatementOfACommandIsSavedAsItIsShownUnlessInABlock() {
+    sql("-c", "CREATE TABLE apart (id INT)").assertSuccess();
+    sql("-c", "INSERT INTO apart VALUES (1001); SELECT 1 / 0").assertFailure("22012");
+    sql("-c", "BEGIN; INSERT INTO apart VALUES (2002); SELECT 1 / 0; COMMIT")
+        .assertFailure("22012");
+    assertThat(sql("-c", "TABLE apart").assertSuccess()).contains("1001").doesNotContain("2002");
   }
 
   @Test

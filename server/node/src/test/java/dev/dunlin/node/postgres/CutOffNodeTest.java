@@ -1,27 +1,25 @@
 package dev.dunlin.node.postgres;
 
-import org.assertj.core.api.SoftAssertions;
-import java.util.Optional;
-import java.net.InetAddress;
-import java.net.Socket;
-import java.io.OutputStream;
-import java.io.IOException;
-import dev.dunlin.client.protocol.Response;
-import dev.dunlin.client.protocol.Request;
-import dev.dunlin.client.protocol.Frames;
-import dev.dunlin.core.WriteId;
-import dev.dunlin.core.SqlException;
-import dev.dunlin.core.WireReader;
-import dev.dunlin.core.Type;
-import dev.dunlin.core.BatchBuilder;
-import dev.dunlin.core.BatchCodec;
-import dev.dunlin.core.Bytes;
-import dev.dunlin.core.RelationId;
 import static dev.dunlin.node.postgres.SqlCluster.number;
 import static dev.dunlin.node.postgres.SqlCluster.run;
 import static dev.dunlin.node.postgres.SqlCluster.stateOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.client.protocol.Frames;
+import dev.dunlin.client.protocol.Request;
+import dev.dunlin.client.protocol.Response;
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.BatchCodec;
+import dev.dunlin.core.Bytes;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.Type;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WriteId;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -31,11 +29,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -98,8 +98,8 @@ class CutOffNodeTest {
 
       RelationId table = CLUSTER.nodes().database(0).catalog().find("t").orElseThrow().origin();
       Bytes wider =
-BatchCodec.encode(
-                  new BatchBuilder(List.of(Type.INTEGER, Type.INTEGER), 1).add(1, 1L, 2L).build());
+          BatchCodec.encode(
+              new BatchBuilder(List.of(Type.INTEGER, Type.INTEGER), 1).add(1, 1L, 2L).build());
       asking.put("describe", () -> outcomeOf(new Request.Describe("t")));
       asking.put("a subscription", () -> outcomeOf(new Request.Subscribe(table, true, 0)));
       asking.put(

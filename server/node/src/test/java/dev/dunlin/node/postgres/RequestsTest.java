@@ -332,6 +332,31 @@ class RequestsTest {
         .allMatch(id -> UUID.fromString(id).version() == 4);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "SET write_id = 'listed:1';", "BEGIN;"})
+  void rowsOfValuesAndSeriesAreInsertedInTheirOrder(String start) throws SQLException {
+    run(db, start + "DROP VIEW IF EXISTS none");
+    assertThat(
+            rows(
+                db,
+                """
+                INSERT INTO a SELECT 10 + i % 2, i FROM generate_series(9, 1, -1) i
+                UNION ALL SELECT * FROM (VALUES (5, 2), (5, 1)) v
+                ON CONFLICT DO NOTHING RETURNING id, n
+                """))
+        .containsExactly("11|9", "10|8", "5|2");
+    assertThat(rows(db, "SELECT * FROM generate_series(5, 1, -1) LIMIT 2"))
+        .containsExactly("5", "4");
+  }
+
+  @Test
+  void theDefaultOfReadOnlyIsForTheNextTransaction() throws SQLException {
+    run(db, "BEGIN; SET default_transaction_read_only = on;" + DEBIT + "; COMMIT");
+    assertThat(stateOf(db, "BEGIN; SET default_transaction_read_only = off;" + DEBIT))
+        .isEqualTo("25006");
+    assertThat(balances()).containsExactly("95", "0");
+  }
+
   @Test
   void aWriteFromAQueryOfNoTableSeesWhatWasSavedBeforeIt() throws SQLException {
     for (int round = 0; round < 20; round++) {

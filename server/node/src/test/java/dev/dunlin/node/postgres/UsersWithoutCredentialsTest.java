@@ -1,6 +1,5 @@
 package dev.dunlin.node.postgres;
 
-import java.io.IOException;
 import static dev.dunlin.node.postgres.SqlCluster.error;
 import static dev.dunlin.node.postgres.SqlCluster.rows;
 import static dev.dunlin.node.postgres.SqlCluster.run;
@@ -12,6 +11,7 @@ import dev.dunlin.client.protocol.Frames;
 import dev.dunlin.client.protocol.Request;
 import dev.dunlin.client.protocol.Response;
 import dev.dunlin.core.WireReader;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;

@@ -1,7 +1,5 @@
 package dev.dunlin.serve.direct;
 
-import java.util.concurrent.CompletableFuture;
-import java.io.EOFException;
 import dev.dunlin.client.RelationInfo;
 import dev.dunlin.client.protocol.CellCheck;
 import dev.dunlin.client.protocol.Frames;
@@ -33,6 +31,7 @@ import dev.dunlin.serve.login.Principal;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.room.Seats;
 import dev.dunlin.serve.session.Catalogs;
+import java.io.EOFException;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -41,6 +40,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -271,7 +271,8 @@ public final class DirectSession {
         }
         case Request.Describe describe -> {
           checkName(describe.name());
-          postConfirmed(call, catalog -> outbox.send(call, describe(describe.name(), catalog.get())));
+          postConfirmed(
+              call, catalog -> outbox.send(call, describe(describe.name(), catalog.get())));
         }
         case Request.Write write -> write(call, write);
         case Request.Subscribe subscribe -> subscribe(call, subscribe);
@@ -323,8 +324,7 @@ public final class DirectSession {
       throws IOException, InterruptedException {
     post(call, () -> feeds.announce(call));
     postConfirmed(
-        call,
-        catalog -> feeds.start(call, () -> find(request.relation(), catalog.get()), request));
+        call, catalog -> feeds.start(call, () -> find(request.relation(), catalog.get()), request));
   }
 
   private void spend(int bytes) throws IOException, InterruptedException {

@@ -1,8 +1,5 @@
 package dev.dunlin.serve.direct;
 
-import java.util.function.Supplier;
-import java.util.HashSet;
-import java.util.Set;
 import dev.dunlin.client.protocol.Frames;
 import dev.dunlin.client.protocol.Request;
 import dev.dunlin.client.protocol.Response;
@@ -16,9 +13,12 @@ import dev.dunlin.plan.access.Privilege;
 import dev.dunlin.serve.login.Principal;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -38,6 +38,10 @@ final class Settings {
     return locals.getOrDefault(setting, requireNonNull(values.get(setting)));
   }
 
+  String atTransactionStart(Setting setting) {
+    return requireNonNull(beforeTransaction.get(setting));
+  }
+
   ZoneId zone() {
     if (!zoneName.equals(get(Setting.TIME_ZONE))) {
       zoneName = get(Setting.TIME_ZONE);

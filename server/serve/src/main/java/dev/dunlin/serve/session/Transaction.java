@@ -92,7 +92,7 @@ final class Transaction {
   }
 
   boolean isReadOnly() {
-    return readOnly.orElse(settings.get(Setting.READ_ONLY).equals("on"));
+    return readOnly.orElse(settings.atTransactionStart(Setting.READ_ONLY).equals("on"));
   }
 
   void checkWritable(String command) {

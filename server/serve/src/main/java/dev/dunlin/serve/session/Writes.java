@@ -15,6 +15,7 @@ import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.SortKey;
 import dev.dunlin.plan.TextGrowth;
 import dev.dunlin.plan.Violations;
@@ -167,12 +168,14 @@ record Writes(Session session, Reads reads) {
 
   /**
    * A piece of an INSERT is known by its rows' places, so a named one has them in a fixed order.
+   * Only the rows of shards come in none.
    */
   private Query rowsOf(Statement.Write write) {
     Query query = write.rows().orElseThrow();
     if (write.verb() != Statement.Verb.INSERT
         || session.versions().nextWriteId().isEmpty()
-        || !query.order().isEmpty()) {
+        || !query.order().isEmpty()
+        || Rels.relations(query.rows()).isEmpty()) {
       return query;
     }
     // Ties are broken by the rows' values.

@@ -10,6 +10,7 @@ import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Functions;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.Ordering;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.BindContext;
@@ -114,16 +115,34 @@ final class FromBinder {
         alias);
   }
 
+  /** The rows are sorted, so that a listing reads the same every time. */
   private static Rel values(BindContext.VirtualRelation relation) {
     List<Type> types = Field.types(relation.fields());
-    List<List<Expr>> rows = new ArrayList<>();
-    for (List<@Nullable Object> row : relation.rows()) {
-      rows.add(
-          IntStream.range(0, types.size())
-              .<Expr>mapToObj(place -> new Expr.Literal(types.get(place), row.get(place)))
-              .toList());
+    List<List<Expr>> rows =
+        relation.rows().stream()
+            .sorted((one, other) -> compare(types, one, other))
+            .map(row ->
+                IntStream.range(0, types.size())
+                    .<Expr>mapToObj(place -> new Expr.Literal(types.get(place), row.get(place)))
+                    .toList())
+            .toList();
+    return new Rel.Values(types, rows);
+  }
+
+  private static int compare(
+      List<Type> types,
+      List<? extends @Nullable Object> one,
+      List<? extends @Nullable Object> other) {
+    int order = 0;
+    for (int c = 0; c < types.size() && order == 0; c++) {
+      Object a = one.get(c);
+      Object b = other.get(c);
+      order =
+          a == null || b == null
+              ? Boolean.compare(a == null, b == null)
+              : Ordering.compareObjects(types.get(c), a, b);
     }
-    return new Rel.Values(types, List.copyOf(rows));
+    return order;
   }
 
   private Source table(TableContext node) {
