@@ -38,7 +38,7 @@ The time was not compared with the earlier design's. There are two new commands 
 **It shows over several versions.** One version is one epoch, whose changes every operator holds in memory. So no bound on rows alone can promise one version: 4,096 rows may take 64 GiB. The last release saved a commit of over 16 MiB in parts too, and that much fits on every heap from 256 MB.
 A table that the transaction drops goes with the decision, so for a few versions the rows that were copied from it may show in neither place.
 
-**A delete with no room.** Its keys need disk until it ends, and deletes must go on at the reserve. So a lone one that does not fit goes in pieces, as before. Refusing it would be whole, but would leave only `DROP` to make room.
+**A delete with no room** for its keys [stages its condition](bugs/delete-with-no-room-is-saved-in-part.md) instead.
 
 ## Tests
 

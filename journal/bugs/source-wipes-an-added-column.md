@@ -10,4 +10,4 @@ Found by an independent tester (a model) of the fix for records that leave a col
 
 **Test.** `SourceTest.aLongBatchWipesNoColumnThatIsAddedMeanwhile`.
 
-**Cost and what else was tried.** None. The one wave that is on its way during the `ALTER` has no such guard yet. That did not show in six tries, and needs a check on the shard.
+**Cost and what else was tried.** None. The one wave that is on its way during the `ALTER` is [guarded by the shard](row-in-flight-wipes-an-added-column.md).

@@ -6,6 +6,7 @@ import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.expr.Expr;
 import dev.dunlin.membership.Tenure;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
@@ -102,6 +103,14 @@ public interface Database {
    * @param id that of all its parts, if they have one
    */
   CompletableFuture<Staging> stage(List<RelationId> tables, Optional<WriteId> id, Caller caller);
+
+  /**
+   * The same for a delete of all the rows that match a condition, which takes no disk for their
+   * keys. Its parts must still bring every such key, from a search that begins afterwards. Shards
+   * compute the condition with no meter, so it must be cheap on any row.
+   */
+  CompletableFuture<Staging> stageDelete(
+      RelationId table, Expr condition, Optional<WriteId> id, Caller caller);
 
   /** Gives up what has been staged, unless it is committed. It never fails. */
   CompletableFuture<Void> unstage(Staging staging);

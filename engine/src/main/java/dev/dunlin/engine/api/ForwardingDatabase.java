@@ -6,6 +6,7 @@ import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.expr.Expr;
 import dev.dunlin.membership.Tenure;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
@@ -100,6 +101,12 @@ public abstract class ForwardingDatabase implements Database {
   public CompletableFuture<Staging> stage(
       List<RelationId> tables, Optional<WriteId> id, Caller caller) {
     return inner.stage(tables, id, caller);
+  }
+
+  @Override
+  public CompletableFuture<Staging> stageDelete(
+      RelationId table, Expr condition, Optional<WriteId> id, Caller caller) {
+    return inner.stageDelete(table, condition, id, caller);
   }
 
   @Override

@@ -152,7 +152,9 @@ final class CommittedStages {
     Job(List<Stage> stages) {
       this.stages = stages;
       for (Stage.Kind kind : Stage.Kind.values()) {
-        stages.forEach(stage -> passes.add(new Pass(stage, kind)));
+        stages.stream()
+            .filter(stage -> kind == Stage.Kind.REMOVED || stage.condition().isEmpty())
+            .forEach(stage -> passes.add(new Pass(stage, kind)));
       }
     }
 

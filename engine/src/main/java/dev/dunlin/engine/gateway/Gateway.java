@@ -32,6 +32,7 @@ import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.engine.rules.Rulebook;
 import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.expr.Expr;
 import dev.dunlin.membership.Sentry;
 import dev.dunlin.membership.Tenure;
 import dev.dunlin.overlay.Awaited;
@@ -224,6 +225,15 @@ public final class Gateway implements Database {
     return request(result -> {
       checkRoomForWrite();
       Futures.relay(largeWrites.stage(tables, id, caller), result);
+    });
+  }
+
+  @Override
+  public CompletableFuture<Staging> stageDelete(
+      RelationId table, Expr condition, Optional<WriteId> id, Caller caller) {
+    return request(result -> {
+      checkRoomForWrite();
+      Futures.relay(largeWrites.stageDelete(table, condition, id, caller), result);
     });
   }
 

@@ -10,6 +10,7 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Database.Saved;
 import dev.dunlin.engine.api.Database.Staging;
 import dev.dunlin.engine.shard.Conflicts;
+import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Stage;
@@ -19,6 +20,7 @@ import dev.dunlin.plan.access.User;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
 /**
  * Saves all or none of a write that does not fit in an epoch. Any thread may call.
@@ -95,10 +97,24 @@ final class LargeWrites {
   }
 
   CompletableFuture<Staging> stage(List<RelationId> tables, Optional<WriteId> id, Caller caller) {
+    return stage(tables, Stage::tableFor, id, caller);
+  }
+
+  CompletableFuture<Staging> stageDelete(
+      RelationId table, Expr condition, Optional<WriteId> id, Caller caller) {
+    return stage(
+        List.of(table), (name, target) -> Stage.tableFor(name, target, condition), id, caller);
+  }
+
+  private CompletableFuture<Staging> stage(
+      List<RelationId> tables,
+      BiFunction<StagedName, Relation.Table, Relation.Table> tableFor,
+      Optional<WriteId> id,
+      Caller caller) {
     List<Relation.Table> targets = tables.stream().map(this::find).toList();
     StagedName name = database.stagedNames().take();
     List<CompletableFuture<Stage>> stages =
-        targets.stream().map(target -> create(Stage.tableFor(name, target), caller)).toList();
+        targets.stream().map(target -> create(tableFor.apply(name, target), caller)).toList();
     return CompletableFuture.allOf(stages.toArray(CompletableFuture<?>[]::new))
         .handle((_, failure) -> {
           if (failure == null) {
@@ -155,25 +171,14 @@ final class LargeWrites {
   }
 
   private CompletableFuture<Saved> stageOrTryAgain(SplitWrite split, Caller caller, int tries) {
-    CompletableFuture<Saved> whole =
-        Futures.recovering(
-            staged(split, caller),
-            failure ->
-                tries < TRIES_MAX
-                    && failure instanceof SqlException error
-                    && Conflicts.isConflict(error),
-            desk.queries,
-            () -> writeWhole(split, caller, tries + 1));
-    // Deletes are how room is made, so one that has no room to be staged goes on without.
     return Futures.recovering(
-        whole,
+        staged(split, caller),
         failure ->
-            tries == 1
-                && split.request().mutation().onlyDeletes()
+            tries < TRIES_MAX
                 && failure instanceof SqlException error
-                && error.state().equals(SqlState.DISK_FULL),
+                && Conflicts.isConflict(error),
         desk.queries,
-        () -> requests.write(split.inPieces(), PendingWrite.Terms.NONE, caller));
+        () -> writeWhole(split, caller, tries + 1));
   }
 
   private CompletableFuture<Saved> staged(SplitWrite split, Caller caller) {

@@ -86,6 +86,9 @@ final class PendingWrite {
     }
   }
 
+  /** What a row takes in a stage, beside its key. */
+  private static final long STAGED_KEY_BYTES = 16;
+
   /** A record may delete one row and store another. */
   private static final int RECORD_ROWS_MAX = 2;
 
@@ -204,6 +207,18 @@ final class PendingWrite {
   /** What its rows weigh on their shards, as far as trials have told. */
   long weight() {
     return splits.stream().mapToLong(split -> split.weights().total()).sum();
+  }
+
+  /** The disk that a delete takes in its stage. Call after its trial. */
+  long stagedKeyBytes() {
+    Database.Write request = splits.getFirst().request();
+    if (request.staging().stream()
+        .flatMap(staging -> staging.stages().stream())
+        .allMatch(stage -> stage.condition().isEmpty())) {
+      return STAGED_KEY_BYTES * rowCount() + Math.min(bytes, weight());
+    }
+    // The outcomes of a named search have each row's hash, and the seal copies them.
+    return request.searched().isPresent() ? 2L * Long.BYTES * rowCount() : 0;
   }
 
   /** Call after its trial. A commit has been cut to size already, and one record is the least. */

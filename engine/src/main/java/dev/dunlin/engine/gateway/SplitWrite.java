@@ -102,12 +102,6 @@ record SplitWrite(
         Optional.empty());
   }
 
-  /** The same, but it may be saved in part. */
-  SplitWrite inPieces() {
-    Database.Write loose = request.inPieces();
-    return new SplitWrite(loose, id, hashes, firstRows, report, placesByKey, weights, slowCheck);
-  }
-
   SplitWrite withPlacesByKey() {
     return new SplitWrite(request, id, hashes, firstRows, report, true, weights, slowCheck);
   }

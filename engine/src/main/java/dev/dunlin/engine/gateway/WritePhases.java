@@ -11,6 +11,7 @@ import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.engine.shard.Conflicts;
+import dev.dunlin.plan.Stage;
 import dev.dunlin.plan.Violations;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -45,9 +46,6 @@ final class WritePhases {
   private static final long UNTRIED_ROW_BYTES = 1024;
 
   private static final long UNTRIED_ROW_FACTOR = 8;
-
-  /** What a row takes in a stage, beside its key. */
-  private static final long STAGED_KEY_BYTES = 16;
 
   /** {@code toSave} is what it takes of the budget. */
   private record Sent(
@@ -264,9 +262,8 @@ final class WritePhases {
     if (write.terms.stage().isPresent()
         && write.onlyDeletes
         && write.hasNewPieces
-        && STAGED_KEY_BYTES * write.rowCount() + Math.min(write.bytes, write.weight())
-            > diskBytesMax) {
-      fail(write, WriteErrors.diskFull());
+        && write.stagedKeyBytes() > Math.max(LIGHT_BYTES, diskBytesMax)) {
+      fail(write, Stage.noRoom());
     } else if (!write.wantsWhole || (write.isSettledInPart && !write.hasNewPieces)) {
       begin(write, PendingWrite.Phase.SAVING);
     } else if (write.fitsInEpoch(desk.memory) && write.weight() <= diskBytesMax) {

@@ -1,13 +1,16 @@
 package dev.dunlin.engine.shard;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Column;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Applies a table's rules to mutations of some keys, and changes nothing.
@@ -27,7 +30,7 @@ record Judge(Relation.Table table, KnownRows rows, KnownRows tombstones, Level l
 
   /** What a mutation would do. Throws if it must be rejected. */
   Effects effectsOf(Mutation asSent, long clockMicros) {
-    Mutation mutation = AddedColumns.fit(asSent, table);
+    Mutation mutation = fitted(asSent);
     if (mutation instanceof Mutation.CompareAndSet change) {
       Conflicts.checkAge(change, table, clockMicros);
     } else if (mutation instanceof Mutation.Sourced records) {
@@ -46,6 +49,30 @@ record Judge(Relation.Table table, KnownRows rows, KnownRows tombstones, Level l
       Violations.checkAge(table, effects.puts(), clockMicros);
     }
     return effects;
+  }
+
+  /**
+   * A row that was on its way while a column was added must not wipe what others have set there.
+   */
+  private Mutation fitted(Mutation asSent) {
+    Mutation mutation = AddedColumns.fit(asSent, table);
+    boolean replacesRows = asSent instanceof Mutation.Put || asSent instanceof Mutation.Sourced;
+    if (!replacesRows || asSent.width() == mutation.width() || !level.isAtLeast(Level.V6)) {
+      return mutation;
+    }
+
+    Batch sent = mutation.rows();
+    KnownRows.Found found = rows.lookup(sent);
+    int[] sources = IntStream.range(0, sent.size()).toArray();
+    for (int i = 0; i < found.places().length; i++) {
+      sources[found.places()[i]] = sent.size() + i;
+    }
+    List<Column> columns = new ArrayList<>(sent.columns());
+    for (int c = asSent.width(); c < mutation.width(); c++) {
+      Column both = Column.concat(List.of(sent.column(c), found.stored().column(c)));
+      columns.set(c, both.gather(sources, 0, sources.length));
+    }
+    return mutation.withRows(sent.withColumns(columns));
   }
 
   Judge after(Effects effects) {

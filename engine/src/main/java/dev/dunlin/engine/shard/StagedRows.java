@@ -5,20 +5,16 @@ import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Hashing;
-import dev.dunlin.core.Lists;
-import dev.dunlin.core.LongColumn;
-import dev.dunlin.plan.AddedColumns;
-import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Stage;
-import dev.dunlin.plan.TableOptions;
 import dev.dunlin.segment.Layout;
 import dev.dunlin.segment.RowSet;
 import dev.dunlin.segment.StateTree;
+import dev.dunlin.segment.TimeRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -29,7 +25,7 @@ import java.util.stream.IntStream;
  * committed. After the commit, the staged row goes to its table first. Both go key by key, so each
  * half of a shard does what the whole did.
  */
-final class StagedRows {
+abstract sealed class StagedRows permits ListedRows, MatchedRows {
   /** Past this many keys, a stage holds all the rows that its table has instead. */
   private static final int HELD_KEYS_MAX = 1 << 17;
 
@@ -39,8 +35,8 @@ final class StagedRows {
   /** A commit counts from the close of its epoch, and the catalog shows it only in the next. */
   boolean isCommitted;
 
-  private final Table staged;
-  private final List<Integer> key;
+  final Table staged;
+  final List<Integer> key;
   private final RowSet overtaken;
 
   /**
@@ -82,14 +78,10 @@ final class StagedRows {
         || hasAny(rows);
   }
 
-  boolean hasAny(Batch rows) {
-    return staged.read(rows, 0).rowCount() > 0;
-  }
+  abstract boolean hasAny(Batch rows);
 
-  /** Those of the rows whose keys it has not staged. */
-  Batch without(Batch rows) {
-    return staged.judgeFor(rows).rows().lookup(rows).missingOf(rows);
-  }
+  /** Those of the rows that it leaves for a stage to take, which may be this one. */
+  abstract Batch freeFor(StagedRows wanting, Batch rows);
 
   /** A column that was added to the table since would lose its values. */
   boolean takesRows() {
@@ -97,42 +89,45 @@ final class StagedRows {
   }
 
   /** Keeps what a piece comes to, in place of applying it. */
-  void add(long epoch, Judge judge, Effects effects) {
-    Batch all = DryRun.putsOf(effects, target.definition());
-    Batch written = all.where(row -> all.weights()[row] > 0);
-    KnownRows.Found stored = judge.rows().lookup(written);
-    put(epoch, stored.missingOf(written), Stage.Kind.NEW);
-    put(epoch, written.gather(stored.places(), 0, stored.places().length), Stage.Kind.CHANGED);
-    List<Integer> needed =
-        Lists.concat(key, target.definition().options().revision().stream().boxed().toList());
-    put(
-        epoch,
-        keepingOnly(needed, all.where(row -> all.weights()[row] < 0), target.definition()),
-        Stage.Kind.REMOVED);
-  }
+  abstract void add(long epoch, Judge judge, Effects effects);
 
   /** Takes the keys of these rows out of the stage, before another write is applied to them. */
-  void giveWay(Batch rows, long epoch) {
-    TableRows.Read read = staged.read(rows, Long.MAX_VALUE);
-    if (read.rowCount() == 0) {
-      return;
+  abstract void giveWay(Batch rows, long epoch);
+
+  /** Once it is committed, brings some keys' changes to their table, which has these stages. */
+  abstract void move(Batch keys, long epoch, List<StagedRows> onTarget);
+
+  abstract Table searchedForKeys();
+
+  /** The keys that are left to move, as rows of the stage's table. */
+  abstract Batch keysOn(Arc arc, Stage.Kind kind);
+
+  Batch keysOn(Arc arc, UnaryOperator<Batch> filter) {
+    List<Batch> keys = new ArrayList<>(List.of(Batch.empty(stage.table().types())));
+    searchedForKeys().rows().scan(arc, TimeRange.ALL, rows -> keys.add(keysOf(filter.apply(rows))));
+    return Batch.concat(keys);
+  }
+
+  /** As new rows of the stage's table. */
+  Batch keysOf(Batch rows) {
+    return Batch.inserts(keepingOnly(key, rows, stage.table()).columns(), rows.size());
+  }
+
+  /** Those of the rows whose keys are not in the stage's table. */
+  Batch unlisted(Batch rows) {
+    return staged.judgeFor(rows).rows().lookup(rows).missingOf(rows);
+  }
+
+  void overtake(Batch rows, long epoch) {
+    if (!rows.isEmpty()) {
+      overtaken.add(epoch, rows.withColumns(rows.columns(key)));
     }
-    Batch found = Batch.concat(read.found());
-    staged.apply(epoch, staged.judgeFor(read), new Effects(found.negate(), Optional.empty()));
-    if (!isCommitted) {
-      overtaken.add(epoch, found.withColumns(found.columns(key)));
-      return;
-    }
-    long[] weights =
-        Arrays.stream(((LongColumn) found.column(stage.kindColumn())).values())
-            .map(kind -> kind == Stage.Kind.REMOVED.code ? -1 : 1)
-            .toArray();
-    Batch puts = new Batch(AddedColumns.first(found, stage.kindColumn()).columns(), weights);
-    Judge judge = target.judgeFor(puts);
-    target.apply(
-        epoch,
-        judge,
-        judge.effectsOf(new Mutation.Put(puts), TableOptions.Retention.BEFORE_ALL_MICROS));
+  }
+
+  void forgetOvertaking(Batch rows, long epoch) {
+    List<Batch> found = new ArrayList<>();
+    overtaken.latest().get(rows.columns(key), rows.size(), found::add);
+    found.forEach(keys -> overtaken.add(epoch, keys.negate()));
   }
 
   boolean isOvertaken() {
@@ -146,14 +141,6 @@ final class StagedRows {
     List<Column> cells = new ArrayList<>(Batch.nulls(table.types(), rows.size()));
     columns.forEach(c -> cells.set(c, rows.column(c)));
     return rows.withColumns(cells);
-  }
-
-  private void put(long epoch, Batch rows, Stage.Kind kind) {
-    long[] kinds = new long[rows.size()];
-    Arrays.fill(kinds, kind.code);
-    Batch marked =
-        Batch.inserts(Lists.concat(rows.columns(), List.of(new LongColumn(kinds))), rows.size());
-    staged.apply(epoch, Judge.ofEmpty(stage.table()), new Effects(marked, Optional.empty()));
   }
 
   private long[] hashes(Batch rows) {

@@ -1,8 +1,6 @@
 package dev.dunlin.engine.shard;
 
 import dev.dunlin.core.Arc;
-import dev.dunlin.core.Batch;
-import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.message.Question;
@@ -10,8 +8,8 @@ import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.plan.Stage;
 import dev.dunlin.segment.StateTree;
-import dev.dunlin.segment.TimeRange;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -31,25 +29,11 @@ final class Stages {
   }
 
   /** Answers for a stage's rows on this shard. The tag is where its arc ends. */
-  static Tagged keysOf(Table staged, Question.StagedKeys question) {
-    Stage stage = Stage.of(staged.definition()).orElseThrow();
-    long length = Arc.TURN * question.rowsMax() / Math.max(1, staged.rows().scanCostRows());
+  static Tagged keysOf(StagedRows rows, Question.StagedKeys question) {
+    long costRows = rows.searchedForKeys().rows().scanCostRows();
+    long length = Arc.TURN * question.rowsMax() / Math.max(1, costRows);
     Arc arc = new Arc(question.from(), Math.min(Arc.TURN, question.from() + Math.max(1, length)));
-    List<Batch> keys = new ArrayList<>(List.of(Batch.empty(stage.table().types())));
-    staged
-        .rows()
-        .scan(
-            arc,
-            TimeRange.ALL,
-            rows -> {
-              long[] kinds = ((LongColumn) rows.column(stage.kindColumn())).values();
-              keys.add(
-                  StagedRows.keepingOnly(
-                      stage.table().primaryKey(),
-                      rows.where(row -> kinds[row] == question.kind().code),
-                      stage.table()));
-            });
-    return Tagged.of(arc.to(), Batch.concat(keys));
+    return Tagged.of(arc.to(), rows.keysOn(arc, question.kind()));
   }
 
   void clear() {
@@ -60,17 +44,23 @@ final class Stages {
     List<StagedRows> next = new ArrayList<>();
     for (Stage stage : Stage.allIn(catalog)) {
       if (!catalog.isDropped(stage.target())) {
-        StagedRows rows =
-            find(stage.id())
-                .orElseGet(() ->
-                    new StagedRows(
-                        stage, tables.apply(stage.id()), tables.apply(stage.target()), state));
+        StagedRows rows = find(stage.id()).orElseGet(() -> open(stage, tables, state));
         rows.isCommitted |= stage.isCommitted();
         next.add(rows);
       }
     }
+    // A condition must see each row as it was before any other stage gave way.
+    next.sort(Comparator.comparing(rows -> rows instanceof ListedRows));
     all = next;
     targets = all.stream().map(rows -> rows.stage.target()).collect(Collectors.toUnmodifiableSet());
+  }
+
+  private static StagedRows open(Stage stage, Function<RelationId, Table> tables, StateTree state) {
+    Table staged = tables.apply(stage.id());
+    Table target = tables.apply(stage.target());
+    return stage.condition().isPresent()
+        ? new MatchedRows(stage, staged, target, state)
+        : new ListedRows(stage, staged, target, state);
   }
 
   /** Any thread may call. */

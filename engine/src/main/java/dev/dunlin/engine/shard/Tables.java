@@ -249,7 +249,7 @@ final class Tables {
     Batch all = new KeyByKey(table, write, clockMicros).rowsOn(shard);
     Batch free = all;
     for (StagedRows stage : stages.on(write.table())) {
-      free = stage.without(free);
+      free = stage.freeFor(into, free);
     }
     Outcome outcome =
         new KeyByKey(table, write.with(write.mutation().withRows(free)), clockMicros)
@@ -279,10 +279,9 @@ final class Tables {
     }
   }
 
-  /** Nothing, if the stage has never had a row here. */
+  /** Nothing, if the stage or its table is gone. */
   Optional<Tagged> stagedKeys(Question.StagedKeys question) {
-    return Optional.ofNullable(tables.get(question.stage()))
-        .map(staged -> Stages.keysOf(staged, question));
+    return stages.find(question.stage()).map(rows -> Stages.keysOf(rows, question));
   }
 
   Optional<Tagged> tombstones(Question.Tombstones question) {
@@ -324,7 +323,10 @@ final class Tables {
     KeyByKey piece = new KeyByKey(table, write, clockMicros);
     if (Stage.of(table.definition()).isPresent()) {
       // To delete a row from a committed stage is to move it to its table.
-      stages.find(write.table()).ifPresent(stage -> stage.giveWay(piece.rowsOn(shard), epoch));
+      stages
+          .find(write.table())
+          .ifPresent(
+              stage -> stage.move(piece.rowsOn(shard), epoch, stages.on(stage.stage.target())));
       return piece.untouched(epoch);
     }
     if (!(write.mutation() instanceof Mutation.Sourced sourced)) {

@@ -3,10 +3,13 @@ package dev.dunlin.plan;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -36,6 +39,7 @@ public record Stage(
     }
   }
 
+  private static final String NO_ROOM = "a node's disk has no room for the keys of this delete";
   private static final String COMMITTED = ", committed";
   private static final Pattern ENDING = Pattern.compile(" for table (\\d+)(" + COMMITTED + ")?");
 
@@ -70,6 +74,38 @@ public record Stage(
             .toList(),
         stored.primaryKey(),
         types.stream().<Expr>map(type -> new Expr.Literal(type, null)).toList());
+  }
+
+  /** The same, for a delete of the rows that match a condition over the target's own columns. */
+  public static Relation.Table tableFor(StagedName write, Relation.Table target, Expr condition) {
+    Expr overStored = condition.shifted(RowIds.widthIn(RowIds.stored(target)));
+    return tableFor(write, target)
+        .with(
+            new TableOptions(
+                OptionalInt.empty(),
+                Optional.empty(),
+                List.of(),
+                List.of(new TableOptions.Check("deleted", overStored))));
+  }
+
+  /** For a delete whose keys do not fit on the disks. */
+  public static SqlException noRoom() {
+    return new SqlException(SqlState.DISK_FULL, NO_ROOM)
+        .withDetail(
+            "Nothing was saved. Delete fewer rows at a time, or DROP something. A TRUNCATE, or a DELETE"
+                + " that only compares the row's own columns, needs no such room if it has no name and no RETURNING.");
+  }
+
+  public static boolean isNoRoom(SqlException error) {
+    return error.getMessage().equals(NO_ROOM);
+  }
+
+  /**
+   * If present, it deletes the stored rows that match this, and its table lists only the keys that
+   * it must leave alone.
+   */
+  public Optional<Expr> condition() {
+    return table.options().checks().stream().map(TableOptions.Check::condition).findAny();
   }
 
   public RelationId id() {

@@ -2,11 +2,15 @@ package dev.dunlin.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.Batch;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.expr.Ops;
 import dev.dunlin.sim.world.Cluster;
+import dev.dunlin.sql.Statement;
 import java.util.HexFormat;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -38,6 +42,39 @@ class FullDiskTest {
       assertThat(outcome).isEqualTo(Console.DONE);
     }
     console.scheduler.runFor(30 * SECOND);
+    assertThat(console.countRows(database(), "SELECT k FROM t")).isZero();
+    assertThat(insert("")).isEqualTo(Console.DONE);
+  }
+
+  @Test
+  void aDeleteWhoseKeysDoNotFitIsRefusedWholeAndGoesOnByItsConditionThroughAKill() {
+    fill("(k INT, v TEXT PRIMARY KEY)", "");
+    Statement.Write delete = (Statement.Write) Console.bind(database(), "TRUNCATE t");
+    Batch keys = console.await(database().read(delete.rows().orElseThrow(), 0, false)).rows();
+    Database.Write write =
+        new Database.Write(
+            Optional.empty(),
+            delete.table(),
+            delete.mutation().withRows(keys),
+            false,
+            Optional.empty(),
+            true);
+    assertThat(console.outcome(database().write(write))).isEqualTo(SqlState.DISK_FULL);
+    assertThat(console.countRows(database(), "SELECT k FROM t")).isEqualTo(rowCount);
+
+    Database.Staging staging =
+        console.await(
+            database()
+                .stageDelete(delete.table().id(), Ops.TRUE, Optional.empty(), database().caller()));
+    assertThat(console.await(database().write(write.into(staging))).rowCount()).isEqualTo(rowCount);
+    Database.Commit seal = Database.Commit.of(staging, Optional.empty(), Optional.empty());
+    var _ = database().commit(seal, database().caller());
+    while (console.countRows(database(), "SELECT k FROM t") == rowCount) {
+      console.scheduler.runFor(SECOND / 100);
+    }
+    assertThat(console.countRows(database(), "SELECT k FROM t")).isPositive();
+    restart();
+    console.scheduler.runFor(120 * SECOND);
     assertThat(console.countRows(database(), "SELECT k FROM t")).isZero();
     assertThat(insert("")).isEqualTo(Console.DONE);
   }

@@ -23,6 +23,7 @@ import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Stage;
 import dev.dunlin.plan.StagedName;
+import dev.dunlin.plan.Violations;
 import dev.dunlin.serve.ClientConnection;
 import dev.dunlin.serve.ClientServer;
 import dev.dunlin.serve.monitor.Monitor;
@@ -53,6 +54,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -143,6 +145,63 @@ class LargeWritesTest {
             .isEqualTo("54000");
       }
       assertThat(rows(plain, "SELECT max(n) FROM t")).containsExactly("1");
+    }
+  }
+
+  @Test
+  void aDeleteWithNoRoomForItsKeysRemovesJustTheRowsThatItCounts() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder, 3, new Layout(1, 32, false));
+        Connection plain = cluster.connect(0)) {
+      AtomicReference<String> meanwhile = new AtomicReference<>("");
+      Database full =
+          new ForwardingDatabase(cluster.database(1)) {
+            @Override
+            public CompletableFuture<Saved> write(Write write, Caller caller) {
+              if (write.staging().stream()
+                  .allMatch(staging -> staging.stages().getFirst().condition().isEmpty())) {
+                return CompletableFuture.failedFuture(Stage.noRoom());
+              }
+              return super.write(write, caller);
+            }
+
+            @Override
+            public CompletableFuture<Saved> commit(Commit commit, Caller caller) {
+              assertThatCode(() -> run(plain, meanwhile.getAndSet(""))).doesNotThrowAnyException();
+              return super.commit(commit, caller);
+            }
+          };
+      run(plain, "CREATE TABLE t (id INT PRIMARY KEY, n INT, s TEXT)");
+      run(plain, "CREATE TABLE bag (id INT, n INT, s TEXT)");
+      run(plain, "CREATE TABLE revised (id INT PRIMARY KEY, n INT, s TEXT) WITH (revision = 'n')");
+      try (Connection db = connect(new ClientServer(full, new Memory(2L << 30, () -> false)))) {
+        for (String table : List.of("t", "bag", "revised")) {
+          String count = "SELECT count(*) FROM " + table;
+          run(
+              plain,
+              "INSERT INTO " + table + " SELECT i, i % 4, 'a' FROM generate_series(1, 400) i");
+          for (String rest :
+              List.of("WHERE s LIKE '%a'", "WHERE id IN (SELECT id FROM t)", "RETURNING id")) {
+            assertThat(stateOf(db, "DELETE FROM " + table + " " + rest)).isEqualTo("53100");
+          }
+          assertThat(rows(plain, count)).containsExactly("400");
+
+          meanwhile.set("INSERT INTO " + table + " VALUES (1000, 0, 'a')");
+          String delete = "DELETE FROM " + table + " WHERE n % 2 = 0 AND s = 'a'";
+          run(db, "SET write_id = '" + table + ":1'");
+          assertThat(run(db, delete)).isEqualTo(200);
+          assertThat(rows(plain, count)).containsExactly("201");
+          run(plain, "SET write_id = '" + table + ":1'");
+          assertThat(run(plain, delete)).isEqualTo(200);
+          assertThat(rows(plain, count + " WHERE id = 1000")).containsExactly("1");
+
+          assertThat(run(db, "DELETE FROM " + table + " WHERE id > 10")).isEqualTo(196);
+        }
+        run(plain, "INSERT INTO revised VALUES (2, 1, 'late')");
+        assertThat(rows(plain, "SELECT count(*) FROM revised")).containsExactly("5");
+        run(db, "TRUNCATE t");
+        run(db, "TRUNCATE bag");
+        assertThat(rows(plain, "TABLE t UNION ALL TABLE bag")).isEmpty();
+      }
     }
   }
 
@@ -362,6 +421,7 @@ class LargeWritesTest {
       Relation.Table stage = Stage.tableFor(new StagedName(0, 1), table).withId(new RelationId(99));
       Relation.Table committed = stage.named(stage.name() + ", committed");
       CompletableFuture<Long> moved = new CompletableFuture<>();
+      AtomicBoolean isStuck = new AtomicBoolean();
       Database moving =
           new ForwardingDatabase(database) {
             @Override
@@ -377,6 +437,9 @@ class LargeWritesTest {
 
             @Override
             public CompletableFuture<Long> awaitStaged(RelationId staging) {
+              if (isStuck.get()) {
+                return CompletableFuture.failedFuture(Violations.unknownOutcome("no room"));
+              }
               assertThatCode(() -> run(plain, "INSERT INTO t VALUES (1), (2)"))
                   .doesNotThrowAnyException();
               moved.complete(0L);
@@ -386,6 +449,11 @@ class LargeWritesTest {
       try (Connection db = connect(new ClientServer(moving, new Memory(2L << 30, () -> false)))) {
         run(db, "DELETE FROM u");
         assertThat(moved).isNotDone();
+        isStuck.set(true);
+        assertThat(stateOf(db, "DELETE FROM t")).isEqualTo("57P03");
+        // The write that is stuck could be its own first try.
+        assertThat(stateOf(db, "SET write_id = 'sweeper:1'; DELETE FROM t")).isEqualTo("40003");
+        isStuck.set(false);
         assertThat(run(db, "DELETE FROM t")).isEqualTo(2);
       }
     }

@@ -19,7 +19,6 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.RowIds;
 import dev.dunlin.plan.TextGrowth;
-import dev.dunlin.plan.Violations;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
 import java.util.List;
@@ -57,7 +56,11 @@ final class PagedWrite {
 
   private boolean hasStagedRows;
 
-  PagedWrite(Writes writes, Statement.Write write) {
+  /** Present once a delete has found no room to stage its keys. */
+  private Optional<Expr> condition;
+
+  PagedWrite(Writes writes, Statement.Write write, Optional<Expr> condition) {
+    this.condition = condition;
     this.writes = writes;
     this.write = write;
     id = writes.session().versions().nextWriteId();
@@ -106,19 +109,23 @@ final class PagedWrite {
       if (Conflicts.isConflict(error) && tries < TRIES_MAX) {
         return false;
       }
-      // Deletes are how room is made, so one that has no room to be staged goes on without.
-      if (!error.state().equals(SqlState.DISK_FULL) || !write.mutation().onlyDeletes()) {
+      if (condition.isPresent()) {
         throw error;
       }
-      saveInPieces();
+      condition = Optional.of(DeleteCondition.inPlaceOf(error, write));
+      return false;
     }
     return true;
   }
 
   private void saveStaged() throws IOException {
     Database database = writes.session().database();
+    RelationId table = write.table().id();
     Database.Staging staging =
-        Writes.outcome(database.stage(List.of(write.table().id()), name, database.caller()));
+        Writes.outcome(
+            condition.isPresent()
+                ? database.stageDelete(table, condition.get(), name, database.caller())
+                : database.stage(List.of(table), name, database.caller()));
     try {
       rowCount = 0;
       hasStagedRows = false;
@@ -136,19 +143,6 @@ final class PagedWrite {
       }
     } finally {
       var _ = Writes.outcome(database.unstage(staging));
-    }
-  }
-
-  private void saveInPieces() throws IOException {
-    rowCount = 0;
-    forEachPage((found, _) -> tryOut(found));
-    try {
-      forEachPage(this::save);
-    } catch (SqlException error) {
-      // An earlier try under this name may have saved other pages.
-      throw rowCount == 0 && id.isEmpty()
-          ? error
-          : Violations.unknownOutcome(error.getMessage()).withDetail(error.detail());
     }
   }
 

@@ -9,6 +9,7 @@ import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.Stage;
+import dev.dunlin.plan.Violations;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -47,13 +48,16 @@ record SettledSearch(Session session, Query query) {
     try {
       var _ = session.waiter().await(session.database().awaitStaged(stage.id()));
     } catch (SqlException error) {
-      throw error.state().equals(SqlState.OUTCOME_UNKNOWN)
-          ? new SqlException(
-                  SqlState.UNAVAILABLE,
-                  "an earlier large write has yet to reach a table that this one reads")
-              .withDetail(
-                  "Nothing was saved. That write needs the cluster to be available, and to have room.")
-          : error;
+      if (!error.state().equals(SqlState.OUTCOME_UNKNOWN)) {
+        throw error;
+      }
+      String why = "an earlier large write has yet to reach a table that this one reads";
+      String remedy = "That write needs the cluster to be available, and to have room.";
+      // A named transaction has asked for its earlier tries by now, but a lone write has not.
+      throw session.versions().nextWriteId().isPresent() && !session.deferred().isDeferring()
+          ? Violations.unknownOutcome(why)
+              .withDetail(remedy + " It may be an earlier try under this name.")
+          : new SqlException(SqlState.UNAVAILABLE, why).withDetail("Nothing was saved. " + remedy);
     }
   }
 

@@ -9,6 +9,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.shard.Conflicts;
+import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
@@ -212,6 +213,7 @@ record Writes(Session session, Reads reads) {
    * judge. It then searches again, unless that has used up its name.
    */
   private Database.Saved run(Statement.Write write) throws IOException {
+    Optional<WriteId> name = session.versions().nextWriteId();
     for (int attempt = 0; ; attempt++) {
       boolean isDeferring = session.deferred().isDeferring();
       boolean mayTryAgain =
@@ -225,14 +227,20 @@ record Writes(Session session, Reads reads) {
               && attempt >= SEARCHES_BEFORE_HOLD
               && attempt % 2 == 1;
       try {
-        Optional<Database.Saved> saved = holds ? tryHolding(write) : tryWrite(write);
-        if (saved.isPresent()) {
-          return saved.get();
+        Optional<Expr> condition = Optional.empty();
+        try {
+          Optional<Database.Saved> saved = holds ? tryHolding(write) : tryWrite(write);
+          if (saved.isPresent()) {
+            return saved.get();
+          }
+        } catch (SqlException error) {
+          condition = Optional.of(DeleteCondition.inPlaceOf(error, write));
+          session.versions().restoreWriteId(name);
         }
         mayTryAgain = false;
         return new Database.Saved(
             0,
-            new PagedWrite(this, write).run(),
+            new PagedWrite(this, write, condition).run(),
             new LongColumn(new long[0]),
             Batch.empty(List.of()));
       } catch (SqlException error) {

@@ -215,6 +215,12 @@ class TroubledClusterTest {
     }
 
     @Override
+    public CompletableFuture<Staging> stageDelete(
+        RelationId table, Expr condition, Optional<WriteId> id, Caller caller) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<Void> unstage(Staging staging) {
       throw new UnsupportedOperationException();
     }

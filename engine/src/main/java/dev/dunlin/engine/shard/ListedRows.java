@@ -1,0 +1,107 @@
+package dev.dunlin.engine.shard;
+
+import dev.dunlin.core.Arc;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Lists;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.plan.AddedColumns;
+import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Stage;
+import dev.dunlin.plan.TableOptions;
+import dev.dunlin.segment.StateTree;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/** A stage whose table has a row for each key that its write changes. */
+final class ListedRows extends StagedRows {
+  ListedRows(Stage stage, Table staged, Table target, StateTree state) {
+    super(stage, staged, target, state);
+  }
+
+  @Override
+  boolean hasAny(Batch rows) {
+    return staged.read(rows, 0).rowCount() > 0;
+  }
+
+  @Override
+  Batch freeFor(StagedRows wanting, Batch rows) {
+    return unlisted(rows);
+  }
+
+  @Override
+  void add(long epoch, Judge judge, Effects effects) {
+    Batch all = DryRun.putsOf(effects, target.definition());
+    Batch written = all.where(row -> all.weights()[row] > 0);
+    KnownRows.Found stored = judge.rows().lookup(written);
+    put(epoch, stored.missingOf(written), Stage.Kind.NEW);
+    put(epoch, written.gather(stored.places(), 0, stored.places().length), Stage.Kind.CHANGED);
+    List<Integer> needed =
+        Lists.concat(key, target.definition().options().revision().stream().boxed().toList());
+    put(
+        epoch,
+        keepingOnly(needed, all.where(row -> all.weights()[row] < 0), target.definition()),
+        Stage.Kind.REMOVED);
+  }
+
+  @Override
+  void giveWay(Batch rows, long epoch) {
+    TableRows.Read read = staged.read(rows, Long.MAX_VALUE);
+    if (read.rowCount() == 0) {
+      return;
+    }
+    Batch found = Batch.concat(read.found());
+    staged.apply(epoch, staged.judgeFor(read), new Effects(found.negate(), Optional.empty()));
+    if (!isCommitted) {
+      overtake(found, epoch);
+      return;
+    }
+    long[] weights =
+        Arrays.stream(((LongColumn) found.column(stage.kindColumn())).values())
+            .map(kind -> kind == Stage.Kind.REMOVED.code ? -1 : 1)
+            .toArray();
+    Batch puts = new Batch(AddedColumns.first(found, stage.kindColumn()).columns(), weights);
+    Judge judge = target.judgeFor(puts);
+    target.apply(
+        epoch,
+        judge,
+        judge.effectsOf(new Mutation.Put(puts), TableOptions.Retention.BEFORE_ALL_MICROS));
+  }
+
+  @Override
+  void move(Batch keys, long epoch, List<StagedRows> onTarget) {
+    // A moved row could otherwise come under the condition of another stage.
+    onTarget.stream()
+        .filter(MatchedRows.class::isInstance)
+        .forEach(other -> other.giveWay(listed(keys), epoch));
+    giveWay(keys, epoch);
+  }
+
+  @Override
+  Table searchedForKeys() {
+    return staged;
+  }
+
+  @Override
+  Batch keysOn(Arc arc, Stage.Kind kind) {
+    return keysOn(
+        arc,
+        rows -> {
+          long[] kinds = ((LongColumn) rows.column(stage.kindColumn())).values();
+          return rows.where(row -> kinds[row] == kind.code);
+        });
+  }
+
+  private Batch listed(Batch rows) {
+    int[] places = staged.judgeFor(rows).rows().lookup(rows).places();
+    return rows.gather(places, 0, places.length);
+  }
+
+  private void put(long epoch, Batch rows, Stage.Kind kind) {
+    long[] kinds = new long[rows.size()];
+    Arrays.fill(kinds, kind.code);
+    Batch marked =
+        Batch.inserts(Lists.concat(rows.columns(), List.of(new LongColumn(kinds))), rows.size());
+    staged.apply(epoch, Judge.ofEmpty(stage.table()), new Effects(marked, Optional.empty()));
+  }
+}

@@ -1,0 +1,190 @@
+package dev.dunlin.engine.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.Arc;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.Type;
+import dev.dunlin.core.WriteId;
+import dev.dunlin.dataflow.RandomPlans;
+import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.message.Outcome;
+import dev.dunlin.engine.message.Question;
+import dev.dunlin.engine.rules.CatalogVersion;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
+import dev.dunlin.overlay.Shard;
+import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Stage;
+import dev.dunlin.plan.StagedName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Other writes are logged while a delete is staged by its condition. */
+class MatchedRowsTest {
+  private static final RelationId TABLE = RandomPlans.TABLES.getFirst();
+  private static final long EPOCH = 5;
+  private static final long ATTEMPT = 77;
+  private static final Expr IS_OLD =
+      new Expr.Call(
+          Ops.EQUAL,
+          List.of(new Expr.Input(3, Type.TEXT), new Expr.Literal(Type.TEXT, "old")),
+          Type.BOOLEAN);
+
+  private final Script script = new Script(3);
+  private final Shard shard = script.ring.roster().shards().getFirst();
+  private final SavedTree saved = new SavedTree();
+  private final long[] keys =
+      LongStream.range(0, 100)
+          .filter(one -> script.byShard(row(one, ""), List.of(0)).size(0) > 0)
+          .toArray();
+
+  private final Relation.Table table;
+  private final Stage stage;
+  private CatalogVersion catalog;
+  private Tables tables = new Tables(shard, saved.tree());
+  private long sequence;
+
+  MatchedRowsTest() {
+    script.createTable("t");
+    script.closeEpoch();
+    catalog = script.newLedger().rules().catalog();
+    table = (Relation.Table) catalog.require(TABLE);
+    put(0, "old");
+    put(1, "kept");
+    stage = create(Stage.tableFor(new StagedName(1, 1), table, IS_OLD));
+  }
+
+  @Test
+  void rowsThatComeToMatchAreLeftAloneEvenAfterARestart() {
+    stageDeleteOf(0);
+    put(1, "old");
+    put(2, "old");
+    tables.close(EPOCH, catalog);
+    tables = new Tables(shard, saved.reopenAt(EPOCH));
+    tables.opened(EPOCH, catalog);
+
+    assertThat(seal(stage, EPOCH + 1)).isInstanceOf(Outcome.Prepared.class);
+    finish(stage, EPOCH + 1);
+    assertThat(storedKeys(EPOCH + 1)).containsExactlyInAnyOrder(keys[1], keys[2]);
+  }
+
+  @Test
+  void aWriteOfACountedRowSpoilsTheStage() {
+    stageDeleteOf(0);
+    put(0, "new");
+    assertThat(seal(stage, EPOCH)).isInstanceOf(Outcome.Rejected.class);
+  }
+
+  @Test
+  void aRowThatIsCountedAfterItsLastWriteIsDeleted() {
+    put(0, "old");
+    put(2, "old");
+    stageDeleteOf(0);
+    stageDeleteOf(2);
+    assertThat(seal(stage, EPOCH)).isInstanceOf(Outcome.Prepared.class);
+    finish(stage, EPOCH);
+    assertThat(storedKeys(EPOCH)).containsExactly(keys[1]);
+  }
+
+  @Test
+  void aRowThatIsWrittenAfterTheSealStays() {
+    stageDeleteOf(0);
+    assertThat(seal(stage, EPOCH)).isInstanceOf(Outcome.Prepared.class);
+    tables.apply(piece(TABLE, new Mutation.Insert(row(keys[0], "old"), true)), EPOCH, catalog);
+    finish(stage, EPOCH);
+    assertThat(storedKeys(EPOCH)).containsExactlyInAnyOrder(keys[0], keys[1]);
+  }
+
+  @Test
+  void aRowThatAnotherLargeWriteBringsStays() {
+    stageDeleteOf(0);
+    assertThat(seal(stage, EPOCH)).isInstanceOf(Outcome.Prepared.class);
+    Stage load = create(Stage.tableFor(new StagedName(1, 2), table));
+    Command.Write rows = piece(TABLE, new Mutation.Put(row(keys[2], "old")));
+    tables.apply(new Command.StagedWrite(load.id(), rows), EPOCH, catalog);
+    assertThat(seal(load, EPOCH)).isInstanceOf(Outcome.Prepared.class);
+    finish(load, EPOCH);
+    finish(stage, EPOCH);
+    assertThat(storedKeys(EPOCH)).containsExactlyInAnyOrder(keys[1], keys[2]);
+  }
+
+  private Stage create(Relation.Table hidden) {
+    script.notice(new Command.Define(1000 + ++sequence, new Definition.Create(hidden, false)));
+    script.closeEpoch();
+    catalog = script.newLedger().rules().catalog();
+    return Stage.of(catalog.find(hidden.name()).orElseThrow()).orElseThrow();
+  }
+
+  private void put(int key, String text) {
+    tables.apply(piece(TABLE, new Mutation.Put(row(keys[key], text))), EPOCH, catalog);
+  }
+
+  private void stageDeleteOf(int key) {
+    Command.Write delete = piece(TABLE, new Mutation.Delete(row(keys[key], ""), IS_OLD));
+    assertThat(tables.apply(new Command.StagedWrite(stage.id(), delete), EPOCH, catalog))
+        .isInstanceOf(Outcome.Applied.class);
+  }
+
+  /** Commits it too, if it passes. */
+  private Outcome seal(Stage sealed, long epoch) {
+    WriteId id = new WriteId("p", ++sequence);
+    Command.Seal seal =
+        new Command.Seal(Script.GATEWAY, 9, id, shard.id(), List.of(sealed.id()), List.of(TABLE));
+    List<Outcome> answers = new ArrayList<>();
+    tables.take(
+        new Command.Prepare(9, ATTEMPT, epoch, OptionalLong.empty(), seal),
+        epoch,
+        catalog,
+        Optional.of(answers::add));
+    boolean passes = answers.getFirst() instanceof Outcome.Prepared;
+    tables.commit(passes ? List.of(ATTEMPT) : List.of(), epoch, catalog);
+    return answers.getFirst();
+  }
+
+  private void finish(Stage committed, long epoch) {
+    for (Stage.Kind kind : List.of(Stage.Kind.NEW, Stage.Kind.REMOVED)) {
+      Question.StagedKeys question = new Question.StagedKeys(committed.id(), kind, 0, 1000);
+      Batch left = tables.stagedKeys(question).orElseThrow().rows();
+      tables.apply(piece(committed.id(), new Mutation.Delete(left, Ops.TRUE)), epoch, catalog);
+    }
+  }
+
+  private List<Object> storedKeys(long epoch) {
+    tables.close(epoch, catalog);
+    List<Object> stored = new ArrayList<>();
+    tables.scan(
+        TABLE,
+        epoch,
+        Arc.WHOLE,
+        rows ->
+            IntStream.range(0, rows.size()).forEach(row -> stored.add(rows.column(0).cell(row))));
+    return stored;
+  }
+
+  private static Batch row(long key, String text) {
+    return new BatchBuilder(RandomPlans.TABLE_TYPES, 1).add(1, key, 2L, 3L, text).build();
+  }
+
+  private Command.Write piece(RelationId into, Mutation mutation) {
+    return new Command.Write(
+        Script.GATEWAY,
+        ++sequence,
+        new WriteId("p", sequence),
+        0,
+        Command.Write.END,
+        shard.id(),
+        into,
+        Command.Report.COUNT,
+        mutation);
+  }
+}

@@ -1,0 +1,71 @@
+package dev.dunlin.serve.session;
+
+import dev.dunlin.core.SqlException;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
+import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Stage;
+import dev.dunlin.sql.Statement;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Deletes are how room is made. So one that has no room to stage its keys {@linkplain
+ * Database#stageDelete stages its condition}, if that says all by itself.
+ */
+final class DeleteCondition {
+  /** The calls that take no longer than reading their arguments, whatever the types. */
+  private static final Set<String> CHEAP =
+      Set.of(
+          Ops.AND,
+          Ops.OR,
+          Ops.NOT,
+          Ops.EQUAL,
+          Ops.NOT_EQUAL,
+          Ops.LESS,
+          Ops.LESS_OR_EQUAL,
+          Ops.GREATER,
+          Ops.GREATER_OR_EQUAL,
+          Ops.NOT_DISTINCT,
+          Ops.IS_NULL,
+          Ops.IN,
+          Ops.CANONICAL);
+
+  private DeleteCondition() {}
+
+  /** Throws the error itself, unless a condition can get the write past it. */
+  static Expr inPlaceOf(SqlException error, Statement.Write write) {
+    if (!Stage.isNoRoom(error)
+        || !(write.mutation() instanceof Mutation.Delete)
+        || write.returning().isPresent()) {
+      throw error;
+    }
+    return write
+        .rows()
+        .flatMap(search -> conditionOf(search.rows(), write))
+        .filter(DeleteCondition::isCheap)
+        .orElseThrow(() -> error);
+  }
+
+  /** It comes from the search, since the mutation's own may leave out what rests on the key. */
+  private static Optional<Expr> conditionOf(Rel search, Statement.Write write) {
+    Rel rows = search instanceof Rel.Project keys ? keys.input() : search;
+    Rel source = rows instanceof Rel.Filter filter ? filter.input() : rows;
+    return source instanceof Rel.Scan scan && scan.relation().equals(write.table().id())
+        ? Optional.of(rows instanceof Rel.Filter filter ? filter.condition() : Ops.TRUE)
+        : Optional.empty();
+  }
+
+  private static boolean isCheap(Expr expr) {
+    if (!(expr instanceof Expr.Call call)) {
+      return expr instanceof Expr.Input || expr instanceof Expr.Literal;
+    }
+    boolean hasFixedSize =
+        call.type().heldAsLong()
+            && call.arguments().stream().allMatch(argument -> argument.type().heldAsLong());
+    return (hasFixedSize || CHEAP.contains(call.function()))
+        && call.arguments().stream().allMatch(DeleteCondition::isCheap);
+  }
+}
