@@ -12,11 +12,4 @@ Found by an independent tester (a model) of the operator's tools.
 
 **Cost.** In such a cluster, the first named write of a producer on a node costs a question to all shards, for good. That was not measured. A trace has no date, so a user is also refused a sequence that `admin` has used and that is forgotten.
 
-## After 89464723
-
-Its roster does not say that the cluster came from format 4. `name_across_two_upgrades` shows the debit that then counts twice.
-
-Once the name is forgotten, no fix is possible. If its rows are on its home shard, it leaves just the trace that a write of `admin` under format 5 leaves. Another user's write of that name must be refused in the first case, and saved in the second.
-
-While it is remembered, it has pieces and no registration, which only format 4 left. Asking every upgraded cluster for that was written, and dropped before it ran. A shard learns that it has no such outcome only from a whole turn of its sweep,
-and forgets that at each restart. So all clusters of format 5 would ask all shards before each named write, again after every restart, for a retry that has waited through two upgrades within a day.
+A cluster that 89464723 has upgraded had [the same fault](name-counts-twice-after-two-upgrades.md).

@@ -14,7 +14,7 @@ In a `DATE` column made in Tokyo, it gave a writer in UTC the day before, which 
 | `~a & b` and `~(a & b)`, by format 4 | `~(a & b)` | 1 and -3, for (6, 3) |
 | `date_trunc('day', now())` by an author in Tokyo, and `date_trunc('day', now(), 'Asia/Tokyo')` | the second | the writer's day, and Tokyo's |
 
-Any rewrite that mends the first text breaks the second, which is right today. `old_check_keeps_its_meaning` has both checks, and prints them as stored.
+Any rewrite that mends the first text breaks the second, which is right today. `old_check_keeps_its_meaning` has both checks, and prints them as stored. `old_default_keeps_its_zone` has the default.
 Refusing the rows on which the two readings differ would stop a sound table's writes, and a check cannot be dropped. So they keep the meaning that they have had, which the stored rows meet.
 
 **Fix, of the mixed zones.** The upgrade marks such a default, and all of it then keeps its author's zone. It gives what the earlier release gave.

@@ -10,7 +10,7 @@ Found by a model that tried, on real nodes, each limit that the docs and the jou
 
 **Test.** `UpgradesTest.checkOldNames`. `ReleasedFormatTest` now expects the refusal, where it expected a repeat's first answer.
 
-**Cost and what else was tried.** A true repeat is refused too, so a write that format 4 saved in part is not finished by one. No check can tell the two apart: an outcome of format 4 holds no hash or count of its rows. For a day, each named write costs a question to all shards, which was not measured. A cluster that 89464723 has opened is not asked, since its roster no longer says where it came from.
+**Cost and what else was tried.** A true repeat is refused too, so a write that format 4 saved in part is not finished by one. No check can tell the two apart: an outcome of format 4 holds no hash or count of its rows. For a day, each named write costs a question to all shards, which was not measured. A cluster that 89464723 has opened was [not asked at first](name-counts-twice-after-two-upgrades.md).
 
 ## Why a repeat cannot get its first answer
 

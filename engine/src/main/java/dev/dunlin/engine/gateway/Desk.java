@@ -172,6 +172,11 @@ final class Desk {
     return requireNonNull(rules);
   }
 
+  /** Whether it is known that no earlier release has saved a write. For the hub. */
+  boolean hasNoOldWrites() {
+    return rules != null && rules.endOfOldWrites() == 0;
+  }
+
   void setRules(Rules newest) {
     rules = newest;
     numbering = newest.catalog().numbering();

@@ -3,11 +3,12 @@ package dev.dunlin.engine.gateway;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
-import dev.dunlin.engine.message.Question;
+import dev.dunlin.engine.message.Question.OldUses;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -17,7 +18,8 @@ import java.util.stream.Stream;
  * would so count twice.
  *
  * <p>Only the shards of its rows know of such a name, also once they have forgotten its outcome. So
- * all shards are asked.
+ * all shards are asked. Format 5 did not note that a cluster came from format 4, so they are asked
+ * in every cluster that an earlier release has run.
  */
 final class Format4Names {
   private static final int PRODUCERS_MAX = 10_000;
@@ -35,13 +37,9 @@ final class Format4Names {
 
   /** Has the hub run the first use of a name, or fails its result. Any thread may call. */
   void unlessUsed(WriteId name, CompletableFuture<?> result, Runnable use) {
-    if (desk.place().ring().roster().histories().lastOfFormat4() == 0) {
-      desk.hub.execute(use);
-      return;
-    }
     desk.hub.execute(() -> {
       Long first = newFrom.get(name.producer());
-      if (first != null && first <= name.sequence()) {
+      if (desk.hasNoOldWrites() || (first != null && first <= name.sequence())) {
         use.run();
       } else {
         ask(name, result, use);
@@ -68,8 +66,17 @@ final class Format4Names {
             }));
   }
 
-  private static boolean wasUsed(List<Long> tags) {
-    return !tags.contains(Question.OldUses.REGISTERED) && tags.contains(Question.OldUses.USED);
+  /**
+   * A forgotten plain name counts only if the cluster is known to come from format 4. Otherwise it
+   * is most likely an administrator's, and must not keep another user from her own.
+   */
+  private boolean wasUsed(List<Long> tags) {
+    LongPredicate found = bit -> tags.stream().anyMatch(tag -> (tag & bit) != 0);
+    boolean isOfFormat4 = desk.place().ring().roster().histories().lastOfFormat4() > 0;
+    return !found.test(OldUses.REGISTERED)
+        && (found.test(OldUses.USED)
+            || (found.test(OldUses.PLAIN_REMEMBERED) && !found.test(OldUses.PLAIN_REGISTERED))
+            || (found.test(OldUses.PLAIN_FORGOTTEN) && isOfFormat4));
   }
 
   /** All that is older than the upgrade is forgotten, and had lower sequences than this name. */

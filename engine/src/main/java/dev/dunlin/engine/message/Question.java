@@ -49,16 +49,26 @@ public sealed interface Question {
   /** Each owner's SQL sessions, given as its note is. It may name one whose statement to cancel. */
   record Sessions(OptionalLong toCancel) implements Question {}
 
-  /** Whether any of these names was used before the upgrade. An answer has one tag, or none. */
+  /**
+   * Whether a name was used before the upgrade. It comes first, and then its <em>plain</em> form if
+   * it is a user's own. A shard that knows anything answers with these bits in one tag.
+   */
   record OldUses(List<WriteId> names) implements Question {
-    /** The first was registered or claimed since, so it has been found to be new. */
-    public static final long REGISTERED = 2;
+    /** It is registered or claimed, so its repeats are known. */
+    public static final long REGISTERED = 1;
 
     /** Also if it may be among the forgotten ones, which have no dates. */
-    public static final long USED = 1;
+    public static final long USED = 2;
 
-    /** None of them, but the shard may remember others. */
-    public static final long OTHERS = 0;
+    public static final long PLAIN_REMEMBERED = 4;
+
+    /** By format 5, so the write was an administrator's. */
+    public static final long PLAIN_REGISTERED = 8;
+
+    public static final long PLAIN_FORGOTTEN = 16;
+
+    /** The shard may remember other names from before the upgrade. */
+    public static final long OTHERS = 32;
   }
 
   /**

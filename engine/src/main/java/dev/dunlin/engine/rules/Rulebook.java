@@ -201,7 +201,7 @@ public final class Rulebook {
         }
       }
       recapped = version;
-      upgraded = version;
+      upgraded = catalog.isUnused() ? 0 : version;
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.dunlin.engine.rules;
 
 import dev.dunlin.dataflow.Plan;
+import dev.dunlin.plan.Level;
 import java.util.List;
 
 /**
@@ -8,7 +9,8 @@ import java.util.List;
  *
  * @param building the changes whose views are in the plan, and not in the catalog yet
  * @param recapped the first version after the last recap, or 0
- * @param upgraded the first version of the catalog's level, or 0
+ * @param upgraded the first version of the catalog's level, or 0 if no earlier release has made a
+ *     relation
  */
 public record Rules(
     CatalogVersion catalog,
@@ -16,4 +18,10 @@ public record Rules(
     Watches watches,
     List<ViewChange> building,
     long recapped,
-    long upgraded) {}
+    long upgraded) {
+
+  /** The writes of an earlier release are all in the epochs before this one. */
+  public long endOfOldWrites() {
+    return catalog.level() == Level.NEWEST ? upgraded : Long.MAX_VALUE;
+  }
+}

@@ -84,7 +84,7 @@ final class Answers {
             case Question.Samples _ ->
                 List.of(Tagged.of(0, HotKeys.ofShard(samples.recent(version), rules.plan())));
             case Question.OldUses old ->
-                tables.oldUses(old.names(), rules.upgraded()).stream()
+                tables.oldUses(old.names(), rules.endOfOldWrites()).stream()
                     .mapToObj(tag -> Tagged.of(tag, Batch.empty(List.of())))
                     .toList();
             case Question.StagedKeys keys -> tables.stagedKeys(keys).stream().toList();

@@ -23,7 +23,6 @@ import dev.dunlin.segment.Placement;
 import dev.dunlin.segment.RowSet;
 import dev.dunlin.segment.StateTree;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +32,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -172,20 +172,39 @@ final class Producers {
 
   /** The answer to {@link Question.OldUses}, about the epochs before one. */
   OptionalLong oldUses(List<WriteId> names, long upgraded) {
-    if (piecesOf(names.getFirst()).stream().anyMatch(piece -> piece.from() < 0)) {
-      return OptionalLong.of(Question.OldUses.REGISTERED);
+    WriteId own = names.getFirst();
+    WriteId plain = names.getLast();
+    long found = earliestEpoch() < upgraded ? Question.OldUses.OTHERS : 0;
+    if (piecesOf(own).stream().anyMatch(piece -> piece.from() < 0)) {
+      found |= Question.OldUses.REGISTERED;
     }
-    List<Batch> found = new ArrayList<>();
-    names.forEach(name -> stored.latest().get(keyOf(name), 1, found::add));
-    if (names.stream().anyMatch(forgotten::mayInclude)
-        || found.stream()
-            .flatMapToLong(rows -> Arrays.stream(longs(rows, 0)))
-            .anyMatch(epoch -> epoch < upgraded)) {
-      return OptionalLong.of(Question.OldUses.USED);
+    if (forgotten.mayInclude(own) || !placesBefore(upgraded, own).isEmpty()) {
+      found |= Question.OldUses.USED;
     }
-    return earliestEpoch() < upgraded
-        ? OptionalLong.of(Question.OldUses.OTHERS)
-        : OptionalLong.empty();
+    if (!plain.equals(own)) {
+      for (long place : placesBefore(upgraded, plain)) {
+        found |= place < 0 ? Question.OldUses.PLAIN_REGISTERED : Question.OldUses.PLAIN_REMEMBERED;
+      }
+      if (forgotten.mayInclude(plain)) {
+        // Only format 4 forgot whole epochs, so such a shard has been through it.
+        found |= forgotten.through() > 0 ? Question.OldUses.USED : Question.OldUses.PLAIN_FORGOTTEN;
+      }
+    }
+    return found == 0 ? OptionalLong.empty() : OptionalLong.of(found);
+  }
+
+  private List<Long> placesBefore(long epoch, WriteId id) {
+    List<Long> places = new ArrayList<>();
+    stored
+        .latest()
+        .get(
+            keyOf(id),
+            1,
+            rows ->
+                IntStream.range(0, rows.size())
+                    .filter(row -> longs(rows, 0)[row] < epoch)
+                    .forEach(row -> places.add(longs(rows, 3)[row])));
+    return places;
   }
 
   /** No remembered piece is of an earlier epoch. */

@@ -36,18 +36,26 @@ class ProducersTest {
     closeEpoch();
     long upgraded = epoch;
     List<WriteId> names = List.of(old.scopedTo(1), old);
+    assertThat(oldUses(names, upgraded)).isEqualTo(Question.OldUses.PLAIN_REMEMBERED);
     for (int later = 0; later < 3 * KEPT_EPOCHS; later++) {
-      assertThat(producers.oldUses(names, upgraded)).hasValue(Question.OldUses.USED);
+      assertThat(oldUses(names, upgraded))
+          .isIn(Question.OldUses.PLAIN_REMEMBERED, Question.OldUses.PLAIN_FORGOTTEN);
+      assertThat(oldUses(List.of(old), upgraded)).isEqualTo(Question.OldUses.USED);
       closeEpoch();
     }
     assertTooOld(producers.earlier(old, 0));
+    assertThat(oldUses(names, upgraded)).isEqualTo(Question.OldUses.PLAIN_FORGOTTEN);
     assertThat(producers.oldUses(List.of(new WriteId("till", 6)), upgraded)).isEmpty();
 
     // The repeat of a later write is not refused for a higher sequence that is forgotten.
     WriteId late = new WriteId("till", 4);
     producers.claim(late, 1, epoch);
     closeEpoch();
-    assertThat(producers.oldUses(List.of(late), upgraded)).hasValue(Question.OldUses.REGISTERED);
+    assertThat(oldUses(List.of(late), upgraded) & Question.OldUses.REGISTERED).isNotZero();
+  }
+
+  private long oldUses(List<WriteId> names, long upgraded) {
+    return producers.oldUses(names, upgraded).orElse(0) & ~Question.OldUses.OTHERS;
   }
 
   /**

@@ -133,26 +133,30 @@ final class UpgradesTest {
   private static void checkOldNames(TestCluster cluster, Statement sql, String name)
       throws SQLException {
     sql.execute("SET write_id = 'loader:7'");
-    if (name.endsWith("5")) {
-      sql.execute("INSERT INTO loaded SELECT generate_series(1, 20)");
-    } else {
+    boolean hasFormat4 = name.startsWith("format-4");
+    if (hasFormat4) {
       assertFails(sql, "INSERT INTO loaded SELECT generate_series(101, 120)", "72000");
-      try (Connection feed =
-              DriverManager.getConnection(cluster.jdbcUrl(2).replace("user=test", "user=feed"));
-          Statement own = feed.createStatement()) {
-        String debit = "UPDATE accounts SET balance = balance - 10 WHERE id = 1";
+    } else {
+      sql.execute("INSERT INTO loaded SELECT generate_series(1, 20)");
+    }
+    try (Connection feed =
+            DriverManager.getConnection(cluster.jdbcUrl(2).replace("user=test", "user=feed"));
+        Statement own = feed.createStatement()) {
+      String debit = "UPDATE accounts SET balance = balance - 10 WHERE id = 1";
+      if (hasFormat4) {
         own.execute("SET write_id = 'till:1'");
         assertFails(own, debit, "72000");
         own.execute("BEGIN");
         own.execute("SET write_id = 'till:1'");
         assertFails(own, debit, "72000");
         own.execute("ROLLBACK");
-        for (int attempt = 0; attempt < 2; attempt++) {
-          own.execute("SET write_id = 'till:3'");
-          own.execute(debit);
-        }
-        assertThat(rows(own, "SELECT balance FROM accounts WHERE id = 1")).containsExactly("80");
       }
+      // Format 5 has noted that the second name was an administrator's.
+      for (int attempt = 0; attempt < 2; attempt++) {
+        own.execute("SET write_id = '%s'".formatted(hasFormat4 ? "till:3" : "loader:7"));
+        own.execute(debit);
+      }
+      assertThat(rows(own, "SELECT balance FROM accounts WHERE id = 1")).containsExactly("80");
     }
     assertThat(rows(sql, "SELECT count(*) FROM loaded")).containsExactly("20");
   }
