@@ -22,13 +22,18 @@ The next version is the time in microseconds, which is past all of a lost histor
 
 A skip starts with the epoch after its notice. Starting it where the cluster resumed would be tighter, but a subscriber on a node that stayed up gets those epochs before the notice, and could then not resume.
 After a forced removal, the epochs from the fork up to the notice may have lost inputs. The first try renumbered them, and `FaultCasesTest` failed: the logs keep what they have of those epochs, so a view that began in one, or an acknowledged write,
-got a second version. They now keep their versions, and are marked as in doubt, so that `AFTER` one of them fails. That refuses a subscriber who got such a version after the removal too, since the number cannot tell. The simulator allows that one refusal.
+got a second version. They now keep their versions, and are marked as in doubt, so that `AFTER` one of them fails. [No subscriber is left at one](bugs/after-fails-or-skips-next-to-a-skip.md).
 
 Catalogs and shards count in epochs. The dates in writes' names are versions, so shards map their epochs to compare them.
 
+## What no fix can reach
+
+A write is acknowledged at position p, and the power fails before that epoch has closed everywhere. After the start, p is the first version that holds the write, and `AFTER p` must resume.
+Copies of the running folders, made at that moment, are the same disks, while the cluster went on to put more writes into p. Its subscribers send the same `AFTER p`, and must be refused. So that one version is taken, or two if some logs had closed p.
+The known issue `running_copies_lack_a_write` shows it.
+
 ## What it leaves
 
-- The few epochs between a restart and its notice have the same versions in both histories. If both began with a restart of this release, no client's write is in them, but an expiry could differ.
-- An independent tester (a model) showed two cases in which writes are in them. In one, the earlier release went on from the backup. So the first skip now marks those epochs as in doubt.
-- In the other, the copies were of running nodes. Those are the same disks as after a power cut, where a subscriber that has just been given such a version must be able to resume. So that stays, among the limits of such copies.
+- A start that fails again before its notice is logged has closed an epoch or two, which the next start cannot tell from older ones. That is known only from reading.
+- An independent tester (a model) had the earlier release go on from a backup. So the first skip doubts every epoch that was open at the start.
 - A cluster that is founded anew starts at version 1 again. Skipping there too would give every cluster versions of 16 digits.

@@ -2,15 +2,22 @@
 
 **Found by** an independent tester (a model) of the promises.
 
-**How it showed.** Four of seven nodes were paused. Half a second later the other three, which held one shard, acknowledged a write. It was kept.
+**How it showed.** Four of seven nodes were paused. Half a second later the other three, which held one shard, acknowledged a write. It was kept, but the promise is that a minority acknowledges nothing.
 
-**Cause.** A plain write takes its shard's three replicas, and the barrier of the epoch before its own. That barrier shows that all owners were within reach, but an idle epoch stays open for a second or more.
+**Cause.** A plain write takes its shard's three replicas, and the barrier of the epoch before its own. That barrier shows only that all owners were within reach some time ago.
 
-**Fix.** With six members or more, an epoch that has idled for longer than a busy one lasts is closed first, and the write goes into the next. With fewer, three replicas are a majority.
+**Fix.** With six members or more, the gateway holds a write's answer until a majority has heard from it since the write came. With fewer, three replicas are a majority.
 
-**Test.** `FencingTest.threeOfSevenThatHoldAShardAcknowledgeNothingOnceCutOff`.
+| option | outcome |
+|---|---|
+| Close an idle epoch before a write goes into it | The first fix, now removed. It left a window of one epoch, or of 5 s while results were late |
+| Wait for the barrier of the write's own epoch | Not enough: the other owners may have closed that epoch before the cut |
+| Wait for the barrier of the epoch after it | Built, for grids of several hops. It sends nothing new, but takes one or two epochs |
+| Call all voters, beside the replicas' sync | Built, for grids of one hop, and while the owners are no majority. Among 800 nodes, each would handle thousands of messages in each round |
 
-**Cost.** In such a cluster, a lone write after a lull waits for one more barrier. That was not measured.
+**Tests.** `FencingTest.threeOfSevenThatHoldAShardAcknowledgeNothingOnceCutOff`, on both kinds of grid. Its four cases of 0 and 10 ms failed before.
+The simulator's `MINORITY_ACKNOWLEDGES_NOTHING` allowed 3 s after a cut, and now allows none.
 
-**Left.** A write that comes within one epoch of the cut can still be acknowledged, and so can a later one on a node whose results are late, since its epochs then grow.
-Holding every answer until its own epoch's barrier would end that. It was not built: each write would take an epoch longer, and would wait for the slowest node.
+**Cost.** None up to five members. Up to 32, a call and an answer on each link for each round, and one more kind of message.
+Beyond that an answer comes one or two epochs later, and so later still while results are late. That was not measured on real nodes.
+A write that the minority has logged gets `40003`, and is kept.

@@ -23,6 +23,7 @@ class Cluster(ExitStack):
         self.founders, self.options, self.heap = 3, (), "256m"
         self.processes = {}
         self.own_options = {}
+        self.wrappers = {}
         self.is_ordered = False
 
     def __exit__(self, *failure):
@@ -64,7 +65,7 @@ class Cluster(ExitStack):
             self.is_ordered = True
         java = f"-Xmx{self.heap} -XX:ActiveProcessorCount=2"
         for node in nodes:
-            command = [self.launcher, "node", "--dir", self.data(node), "--cores", "1"]
+            command = [*self.wrappers.get(node, ()), self.launcher, "node", "--dir", self.data(node), "--cores", "1"]
             command += ["--listen", self.address(node), "--join", founders]
             command += [*self.options, *self.own_options.get(node, ())]
             environment = os.environ | {"DUNLIN_JAVA_OPTIONS": java, "DUNLIN_CACHE": "off"}

@@ -74,6 +74,7 @@ public final class Engine {
   private final Residents residents;
   private final Headroom headroom;
   private final DiskReports diskReports;
+  private final RollCall rollCall;
   private final Shadows shadows;
   private final Sentry membership;
   private final List<Early> early = new ArrayList<>();
@@ -138,6 +139,7 @@ public final class Engine {
     shadows = new Shadows(environment, residents, new FromShadows());
     headroom = new Headroom(environment, residents);
     diskReports = new DiskReports(headroom, environment.hub());
+    rollCall = new RollCall(environment.hub(), process, () -> seat);
   }
 
   /** How a node's log line starts when a running shard has met a damaged block. */
@@ -229,7 +231,7 @@ public final class Engine {
   private static long oldestHeard(Envelope envelope, Roster roster) {
     return switch (envelope) {
       // The log knows each shard's term, and a shadow knows its stream.
-      case LOG, SHADOW, DISK_ROOM -> 0;
+      case LOG, SHADOW, DISK_ROOM, ROLL_CALL -> 0;
       case TREE, ROUTED, BROADCAST -> roster.routing();
       // Replicas only tell each other again what they have, and copies go on where they were.
       case CHECKPOINT, MEMBERSHIP -> roster.number();
@@ -262,6 +264,10 @@ public final class Engine {
       shadows.receive(from, in, why -> hangUp(sender, why));
     } else if (envelope == Envelope.DISK_ROOM) {
       diskReports.receive(from, in);
+    } else if (envelope == Envelope.ROLL_CALL) {
+      if (rollCall.receive(requireNonNull(seat), from, in) && run != null) {
+        run.queueTurn();
+      }
     } else if (envelope == Envelope.LOG) {
       log.receive(from, in);
       if (run != null) {
@@ -365,6 +371,7 @@ public final class Engine {
               residents,
               headroom,
               straggling,
+              rollCall,
               gateway.events(),
               this::hangUp);
     }
@@ -401,6 +408,7 @@ public final class Engine {
     standDownIfCutOff();
     pauseForCatchUp();
     shadows.tick();
+    rollCall.tick();
     if (health.takeLateSync() || !residents.haveSlack()) {
       keeper.giveWay();
     }

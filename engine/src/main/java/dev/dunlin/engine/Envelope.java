@@ -18,7 +18,8 @@ enum Envelope {
   ROUTED(5),
   BROADCAST(6),
   SHADOW(7),
-  DISK_ROOM(8);
+  DISK_ROOM(8),
+  ROLL_CALL(9);
 
   private static final List<Envelope> ALL = List.of(values());
   private static final byte[] NO_CHECKSUM = new byte[Integer.BYTES];

@@ -16,7 +16,7 @@ public enum Lane {
   public static Lane of(byte[] message) {
     return switch (Envelope.of(message)) {
       case MEMBERSHIP -> CONTROL;
-      case LOG, TREE, ROUTED, BROADCAST, SHADOW, DISK_ROOM -> DATA;
+      case LOG, TREE, ROUTED, BROADCAST, SHADOW, DISK_ROOM, ROLL_CALL -> DATA;
       case CHECKPOINT -> BULK;
     };
   }

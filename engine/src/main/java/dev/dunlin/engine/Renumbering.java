@@ -45,14 +45,23 @@ final class Renumbering {
             : roster.histories().forks().stream()
                 .filter(fork -> fork.roster() > numbering.roster())
                 .mapToLong(Histories.Fork::commonEpoch)
-                .min()
-                .orElse(Long.MAX_VALUE);
+                .reduce(lastToldEpoch(catalog, epochs), Math::min);
     return new Command.Renumber(
         roster.routing(),
         lastSharedEpoch,
         isFirst && catalog.isUnused()
             ? 0
             : firstVersion(numbering.versionOf(epochs.versionWithAllSaved()), environment));
+  }
+
+  /**
+   * The last epoch that a client may know of if nothing was lost: as a version, or as the position
+   * of a write or of a query version. Whoever names a later one has it from a lost history.
+   */
+  private static long lastToldEpoch(CatalogVersion catalog, Epochs epochs) {
+    return catalog.relations().stream()
+        .mapToLong(relation -> catalog.queryVersions(relation).live().firstVersion())
+        .reduce(Math.max(epochs.resumedAfter(), epochs.lastInputEpoch()), Math::max);
   }
 
   /**

@@ -30,6 +30,7 @@ import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.resident.Headroom;
 import dev.dunlin.engine.resident.Resident;
 import dev.dunlin.engine.resident.Residents;
+import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.log.InputLog;
@@ -40,6 +41,7 @@ import dev.dunlin.tree.Trees;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -63,6 +65,7 @@ final class Run implements Cluster, Residents.Listener {
   private final Gateway.Events gateway;
   private final Headroom headroom;
   private final BiConsumer<String, MalformedException> hangUp;
+  private final RollCall rollCall;
   private final Trees trees;
   private final Epochs epochs;
   private final Requests requests;
@@ -83,9 +86,11 @@ final class Run implements Cluster, Residents.Listener {
       Residents residents,
       Headroom headroom,
       Straggling straggling,
+      RollCall rollCall,
       Gateway.Events gateway,
       BiConsumer<String, MalformedException> hangUp) {
     this.hangUp = hangUp;
+    this.rollCall = rollCall;
     this.environment = environment;
     network = environment.network();
     memory = environment.memory();
@@ -157,7 +162,7 @@ final class Run implements Cluster, Residents.Listener {
         }
         spread(ask, whole);
       }
-      case MEMBERSHIP, LOG, CHECKPOINT, SHADOW, DISK_ROOM ->
+      case MEMBERSHIP, LOG, CHECKPOINT, SHADOW, DISK_ROOM, ROLL_CALL ->
           throw new IllegalArgumentException("not for a run: " + envelope);
     }
   }
@@ -194,6 +199,21 @@ final class Run implements Cluster, Residents.Listener {
   @Override
   public long versionWithAllSaved() {
     return epochs.versionWithAllSaved();
+  }
+
+  /**
+   * On a grid of several hops, calls from every node to every other would swamp the links. Barriers
+   * serve there: an owner closes an epoch only once it has heard that this node closed the last.
+   */
+  @Override
+  public BooleanSupplier reachMajority() {
+    if (grid.hops() <= 1 || !epochs.areOwnersMajority()) {
+      return rollCall.ask();
+    }
+    long epoch = versionWithAllSaved() + 1;
+    want(epoch);
+    Ledger ledger = residents.ledger();
+    return () -> ledger.current() > epoch;
   }
 
   @Override
@@ -433,7 +453,8 @@ final class Run implements Cluster, Residents.Listener {
                   .formatted(shard.number()));
         }
         queueTurn();
-      } else {
+      } else if (!Renumbering.isDue(seat.roster, rules().catalog().numbering())) {
+        // Only the skip says which versions are in doubt. Subscribers then fetch what they missed.
         gateway.fed(route, epoch, delivery.forNode());
       }
     }

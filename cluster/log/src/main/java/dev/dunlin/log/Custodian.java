@@ -37,6 +37,11 @@ final class Custodian implements Role, Reading {
   }
 
   @Override
+  public long lastInputEpoch() {
+    return history.lastInputEpoch();
+  }
+
+  @Override
   public long trimmedThrough() {
     return history.base().epoch();
   }

@@ -92,6 +92,18 @@ final class History {
     return openEpoch;
   }
 
+  /** No later epoch has an input. */
+  long lastInputEpoch() {
+    long epoch = openEpoch;
+    for (long index = last(); index > lineage.baseIndex(); index--) {
+      if (slot(index).kind == Kind.INPUT) {
+        return epoch;
+      }
+      epoch -= slot(index).kind == Kind.CLOSE ? 1 : 0;
+    }
+    return base().epoch();
+  }
+
   Slot slot(long index) {
     return slots.get(Math.toIntExact(index - lineage.baseIndex() - 1));
   }

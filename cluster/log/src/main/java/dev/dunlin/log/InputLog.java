@@ -162,6 +162,11 @@ public final class InputLog {
     return reading(shard).openEpoch();
   }
 
+  /** The last epoch in which it has logged an input, or else {@link #trimmedThrough}. */
+  public long lastInputEpoch(ShardId shard) {
+    return reading(shard).lastInputEpoch();
+  }
+
   /** Nobody may change {@code payload} afterwards. */
   public void append(ShardId shard, byte[] payload) {
     owner(shard).append(Kind.INPUT, payload);

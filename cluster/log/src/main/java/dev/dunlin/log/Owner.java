@@ -111,6 +111,11 @@ final class Owner implements Role, Reading {
   }
 
   @Override
+  public long lastInputEpoch() {
+    return history.lastInputEpoch();
+  }
+
+  @Override
   public long trimmedThrough() {
     return history.base().epoch();
   }

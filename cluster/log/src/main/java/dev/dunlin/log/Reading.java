@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 sealed interface Reading permits Owner, Custodian {
   long openEpoch();
 
+  long lastInputEpoch();
+
   long trimmedThrough();
 
   /** The index of the last record that may be read. */

@@ -8,7 +8,6 @@ import dev.dunlin.engine.resident.Resident;
 import dev.dunlin.engine.resident.Residents;
 import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.log.InputLog;
-import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
 
@@ -35,7 +34,6 @@ public final class Closer {
   private final Reservations reservations = new Reservations();
 
   private int piecesSinceClose;
-  private boolean isBehind;
 
   Closer(
       Ring ring, Residents residents, InputLog log, Pace pace, Headroom headroom, Expiry expiry) {
@@ -50,25 +48,11 @@ public final class Closer {
 
   public void append(ShardId shard, byte[] command) {
     if (Command.isOfPiece(command)) {
-      long open = log.openEpoch(shard);
-      long first = Math.max(reservations.firstFor(shard, open), isStale(open) ? open + 1 : open);
-      appendIn(shard, first, command);
+      appendIn(shard, reservations.firstFor(shard, log.openEpoch(shard)), command);
     } else {
       log.append(shard, Notices.toLog(ring.shard(shard), command));
       pace.wantAtOnce(log.openEpoch(shard));
     }
-  }
-
-  /**
-   * A piece is acknowledged once all shards have closed the epoch before its own, which shows that
-   * they were within reach. In an idle cluster that may be a second ago. So the epoch is closed
-   * first, unless the shard's replicas are a majority by themselves.
-   */
-  private boolean isStale(long openEpoch) {
-    return ring.roster().members().size() >= 2 * Founding.GROUP_SIZE
-        && !isBehind
-        && openEpoch == ledger.current()
-        && pace.hasIdled(openEpoch);
   }
 
   public void appendIn(Message.AppendIn append) {
@@ -123,7 +107,7 @@ public final class Closer {
     long unfinished = current - finished;
     boolean isForExpiry = expiry.isForExpiry(current);
     // Writes wait while an epoch for expiry is open, and a longer one would gather nothing.
-    isBehind = unfinished > UNFINISHED_MAX && !isForExpiry;
+    boolean isBehind = unfinished > UNFINISHED_MAX && !isForExpiry;
     if (unfinished > TRICKLING_MAX) {
       return Long.MAX_VALUE;
     }

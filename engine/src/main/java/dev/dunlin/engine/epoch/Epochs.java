@@ -18,6 +18,7 @@ import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Roster;
+import dev.dunlin.overlay.Shard;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -69,6 +70,7 @@ public final class Epochs {
   private @Nullable Replay replay;
   private OptionalLong commonEpoch = OptionalLong.empty();
   private long memberCount;
+  private boolean areOwnersMajority;
   private long safeCut;
   private long trimmedThrough = -1;
   private long shortages;
@@ -104,8 +106,15 @@ public final class Epochs {
   /** Takes a later roster of the same routing term. */
   public void adopt(Roster roster) {
     memberCount = roster.members().size();
+    areOwnersMajority =
+        2 * roster.shards().stream().map(Shard::owner).distinct().count() > roster.voters().size();
     // A group may have changed. The checkpoints say again what each has.
     storedCuts.clear();
+  }
+
+  /** Whether a barrier comes from a majority of the voters. Newcomers own no shard at first. */
+  public boolean areOwnersMajority() {
+    return areOwnersMajority;
   }
 
   public Closer closer() {
@@ -139,6 +148,11 @@ public final class Epochs {
   /** The last epoch that every log had closed when this term began. Call once it is live. */
   public long resumedAfter() {
     return requireNonNull(start).commonEpoch();
+  }
+
+  /** The last epoch in which any log had an input when this term began. Call once it is live. */
+  public long lastInputEpoch() {
+    return requireNonNull(start).lastInputEpoch();
   }
 
   /** Where a pending history forks, once that is known. Nothing runs until a roster records it. */

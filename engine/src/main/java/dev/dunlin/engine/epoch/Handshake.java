@@ -75,7 +75,8 @@ final class Handshake {
               resident.finished(),
               ledger.current(),
               openEpoch(id),
-              lastCut));
+              lastCut,
+              log.lastInputEpoch(id)));
     }
   }
 }

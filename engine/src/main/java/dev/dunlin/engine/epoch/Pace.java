@@ -145,11 +145,6 @@ public final class Pace {
     return closedAtMillis + (isBehind ? Math.max(millis, stretched) : millis);
   }
 
-  /** Whether nobody has wanted the open epoch for longer than a busy one lasts. */
-  boolean hasIdled(long epoch) {
-    return epoch > wanted && clock.nowMillis() - closedAtMillis > longestMillis;
-  }
-
   long closedAtMillis() {
     return closedAtMillis;
   }

@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
  * @param firstLive the first epoch that no shard had closed
  * @param lastClosed the last epoch that every shard is known to have closed
  * @param commonEpoch the last epoch that every shard's log, as it is now, has closed
+ * @param lastInputEpoch the last epoch in which any log has an input
  * @param outdated the ring indexes of shards whose logs have lost epochs that they once closed. No
  *     two shards are ever more than one epoch apart, so this shows disks that were rolled back
  * @param vetoers for each epoch that some log has open, the ring index of the first such shard
@@ -37,9 +38,10 @@ record ResumePoint(
     long firstLive,
     long lastClosed,
     long commonEpoch,
+    long lastInputEpoch,
     List<Integer> outdated,
     Set<Integer> vetoers) {
-  private static final List<Type> TYPES = Collections.nCopies(6, Type.BIGINT);
+  private static final List<Type> TYPES = Collections.nCopies(7, Type.BIGINT);
 
   /** A node may still lack the feeds of so many epochs that every running shard has finished. */
   private static final long FEED_LAG_EPOCHS = 2;
@@ -65,14 +67,28 @@ record ResumePoint(
    *     barrier, so every shard had closed it
    */
   static List<Section> report(
-      int ringIndex, long safeCut, long finished, long current, long openEpoch, long lastCut) {
+      int ringIndex,
+      long safeCut,
+      long finished,
+      long current,
+      long openEpoch,
+      long lastCut,
+      long lastInputEpoch) {
     return List.of(
         new Section(
             0,
             new Section.EveryNode(),
             Section.NO_FOLD,
             new BatchBuilder(TYPES, 1)
-                .add(1, (long) ringIndex, safeCut, finished, current, openEpoch, lastCut)
+                .add(
+                    1,
+                    (long) ringIndex,
+                    safeCut,
+                    finished,
+                    current,
+                    openEpoch,
+                    lastCut,
+                    lastInputEpoch)
                 .build()));
   }
 
@@ -113,6 +129,7 @@ record ResumePoint(
         firstLive,
         lastClosed,
         commonEpoch,
+        Arrays.stream(longs(rows, 6)).max().orElseThrow(),
         outdated,
         Set.copyOf(vetoers.values()));
   }

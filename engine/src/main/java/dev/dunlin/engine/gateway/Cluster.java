@@ -6,6 +6,7 @@ import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.rules.Rules;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** A live cluster, as a gateway uses it. Called on the hub. */
 public interface Cluster {
@@ -22,6 +23,9 @@ public interface Cluster {
 
   /** A version that holds every write acknowledged so far, on any node. */
   long versionWithAllSaved();
+
+  /** Gives a test of whether a majority of the voters has heard from this node since this call. */
+  BooleanSupplier reachMajority();
 
   /** Asks that this version be made soon. */
   void want(long version);

@@ -69,6 +69,7 @@ public final class Gateway implements Database {
   private final Desk desk;
   private final Gathers gathers;
   private final Writes writes;
+  private final Acknowledgments acknowledgments;
   private final Reads reads;
   private final ErrorCensus errorCensus;
   private final Lookout lookout;
@@ -103,6 +104,7 @@ public final class Gateway implements Database {
     desk = new Desk(environment);
     gathers = new Gathers(desk);
     writes = new Writes(desk);
+    acknowledgments = new Acknowledgments(desk);
     reads = new Reads(desk, gathers);
     errorCensus = new ErrorCensus(desk, reads);
     lookout = new Lookout(desk, gathers);
@@ -205,7 +207,7 @@ public final class Gateway implements Database {
       if (write.staging().isEmpty()) {
         checkRoomForWrite();
       }
-      Futures.relay(largeWrites.write(write, caller), result);
+      acknowledgments.relay(largeWrites.write(write, caller), result);
     });
   }
 
@@ -215,7 +217,7 @@ public final class Gateway implements Database {
       if (commit.staging().isEmpty()) {
         checkRoomForWrite();
       }
-      Futures.relay(largeWrites.commit(commit, caller), result);
+      acknowledgments.relay(largeWrites.commit(commit, caller), result);
     });
   }
 
@@ -313,15 +315,17 @@ public final class Gateway implements Database {
   public Subscription subscribe(
       Relation relation, OptionalLong after, boolean snapshot, long versionMin) {
     Subscriber first = follow(relation, after, snapshot, versionMin);
-    return relation instanceof Relation.View view
-        ? new ViewSubscription(
-            view,
-            after,
-            first,
-            (same, version) -> follow(same, OptionalLong.of(version), false, 0),
-            desk,
-            gathers)
-        : first.outlet;
+    Subscription versions =
+        relation instanceof Relation.View view
+            ? new ViewSubscription(
+                view,
+                after,
+                first,
+                (same, version) -> follow(same, OptionalLong.of(version), false, 0),
+                desk,
+                gathers)
+            : first.outlet;
+    return new ResumableSubscription(versions, after, desk);
   }
 
   private Subscriber follow(
@@ -569,9 +573,10 @@ public final class Gateway implements Database {
       }
     }
 
-    /** The ledger may have taken more barriers, which settle commits. */
+    /** The ledger may have taken more barriers, which settle commits and let answers go. */
     public void decided(Ledger ledger) {
       writes.decided(ledger);
+      acknowledgments.advance();
     }
 
     /** A feed's changes of one epoch have come from every shard. */
@@ -601,6 +606,7 @@ public final class Gateway implements Database {
               && (cluster.isShortOf(Shortage.DISK) || cluster.isShortOf(Shortage.STATE));
       var _ = reviewTenure();
       writes.tick();
+      acknowledgments.advance();
       reads.advance();
       gathers.tick();
       errorCensus.advance();

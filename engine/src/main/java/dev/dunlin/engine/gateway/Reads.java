@@ -236,9 +236,11 @@ final class Reads {
       version = cluster.finishedFor(Rels.relations(read.query.rows()));
     }
     boolean stale = version < read.versionWanted;
+    // Its reader could not subscribe after such a version.
+    boolean isInDoubt = catalog.numbering().isInDoubt(catalog.numbering().versionOf(version));
     if (version < read.versionMin
         || !gathers.hasRoom()
-        || (stale && goesOnWaiting(read, cluster))) {
+        || (stale ? goesOnWaiting(read, cluster) : isInDoubt)) {
       return false;
     }
     return tryAskAt(read, version, stale, cluster.rules());

@@ -108,7 +108,8 @@ class ResumingTest {
                         reports[index].finished(),
                         reports[index].current(),
                         reports[index].openEpoch(),
-                        reports[index].lastCut())
+                        reports[index].lastCut(),
+                        /* lastInputEpoch= */ 0)
                     .getFirst())
             .toList();
     return ResumePoint.of(

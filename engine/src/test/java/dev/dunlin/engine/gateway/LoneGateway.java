@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -131,6 +132,11 @@ final class LoneGateway implements Cluster, Loop {
   @Override
   public Rules rules() {
     return rules;
+  }
+
+  @Override
+  public BooleanSupplier reachMajority() {
+    return () -> true;
   }
 
   @Override

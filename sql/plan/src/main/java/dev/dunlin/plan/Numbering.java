@@ -47,14 +47,19 @@ public record Numbering(long roster, List<Span> spans) {
         end, spans.get(place).firstEpoch() + (version - spans.get(place).firstVersion()));
   }
 
-  /** Empty if the version may be of a lost history. The epoch may be yet to come. */
+  /** Empty if versions skip this one. The epoch may be yet to come. */
   public OptionalLong epochOf(long version) {
     long epoch = firstEpochFrom(version);
-    boolean isInDoubt =
-        spans.stream().anyMatch(span -> span.firstInDoubt() <= epoch && epoch < span.firstEpoch());
-    return versionOf(epoch) == version && !isInDoubt
-        ? OptionalLong.of(epoch)
-        : OptionalLong.empty();
+    return versionOf(epoch) == version ? OptionalLong.of(epoch) : OptionalLong.empty();
+  }
+
+  /** Whether a lost history may have given this version to clients too, with other rows. */
+  public boolean isInDoubt(long version) {
+    OptionalLong epoch = epochOf(version);
+    return epoch.isPresent()
+        && spans.stream()
+            .anyMatch(span ->
+                span.firstInDoubt() <= epoch.getAsLong() && epoch.getAsLong() < span.firstEpoch());
   }
 
   /**

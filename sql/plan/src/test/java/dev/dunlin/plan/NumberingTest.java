@@ -31,9 +31,7 @@ class NumberingTest {
     Numbering forked = TWICE.skipping(12, 8, 300, 6);
     assertThat(LongStream.range(5, 9).map(forked::versionOf))
         .containsExactly(200L, 201L, 202L, 300L);
-    assertThat(forked.epochOf(200)).hasValue(5);
-    assertThat(forked.epochOf(201)).isEmpty();
-    assertThat(forked.epochOf(202)).isEmpty();
-    assertThat(forked.epochOf(300)).hasValue(8);
+    assertThat(LongStream.of(200, 201, 202, 203, 300).filter(forked::isInDoubt))
+        .containsExactly(201L, 202L);
   }
 }

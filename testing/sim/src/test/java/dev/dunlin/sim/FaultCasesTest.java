@@ -233,9 +233,6 @@ class FaultCasesTest {
               .subList(0, 2)
               .forEach(machine -> stage.cluster.retire(machine, Cluster.Ending.POWER_OFF));
           stage.cluster.stop(survivor, Cluster.Ending.KILL);
-          stage.cluster.rosters().newest().members().stream()
-              .filter(member -> !member.address().equals(survivor.address()))
-              .forEach(member -> stage.cluster.noteGivenUp(member.id()));
           Membership.salvage(survivor.roster(), List.of(survivor.address()), false);
           // The command is a process of its own, which now ends.
           stage.cluster.stop(survivor, Cluster.Ending.KILL);
@@ -310,9 +307,6 @@ class FaultCasesTest {
   }
 
   private static void remove(Stage stage, NodeId node, boolean force) {
-    if (force) {
-      stage.cluster.noteGivenUp(node);
-    }
     stage.cluster.processes().forEach(process -> process.database().remove(node, force));
   }
 
@@ -408,7 +402,7 @@ class FaultCasesTest {
   }
 
   private static Network.Split split(Stage stage, List<Machine> side) {
-    Network.Split split = new Network.Split(Set.copyOf(side), stage.scheduler.nowMicros());
+    Network.Split split = new Network.Split(Set.copyOf(side));
     stage.cluster.network().block(split);
     return split;
   }

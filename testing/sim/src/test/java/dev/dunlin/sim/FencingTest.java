@@ -6,6 +6,7 @@ import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.sim.world.Cluster;
+import dev.dunlin.sim.world.Delay;
 import dev.dunlin.sim.world.Layout;
 import dev.dunlin.sim.world.Machine;
 import dev.dunlin.sim.world.Network;
@@ -17,7 +18,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A node usually learns within a round trip that it is out, so seeds seldom lean on the fence. */
 class FencingTest {
@@ -51,10 +52,15 @@ class FencingTest {
     }
   }
 
+  /** A narrow grid has several hops. */
   @ParameterizedTest
-  @ValueSource(ints = {150, 300, 500, 700})
-  void threeOfSevenThatHoldAShardAcknowledgeNothingOnceCutOff(int afterMillis) {
-    Console console = Console.quick(7, Settings.DEFAULT, 1L << 30);
+  @CsvSource({"32, 0", "32, 10", "32, 150", "32, 700", "2, 0", "2, 10", "2, 150", "2, 700"})
+  void threeOfSevenThatHoldAShardAcknowledgeNothingOnceCutOff(int gridWidth, int afterMillis) {
+    Delay quick = new Delay(500, 1000, 10_000);
+    Console console =
+        new Console(
+            new Layout(7, gridWidth, 2, 2, false, Settings.DEFAULT, quick, quick, quick, 100),
+            new SplittableRandom(1));
     Cluster cluster = console.cluster;
     Roster roster = cluster.rosters().newest();
     List<Machine> minority =
@@ -63,9 +69,9 @@ class FencingTest {
     console.define(database, "CREATE TABLE t (k INT PRIMARY KEY)");
     console.scheduler.runFor(10_000_000);
     console.write(database, 1, "INSERT INTO t VALUES (0)");
-    console.scheduler.runFor(100_000);
+    assertThat(console.countRows(database, "SELECT * FROM t")).isOne();
 
-    cluster.network().block(new Network.Split(Set.copyOf(minority), console.scheduler.nowMicros()));
+    cluster.network().block(new Network.Split(Set.copyOf(minority)));
     console.scheduler.runFor(afterMillis * 1_000L);
     List<CompletableFuture<Database.Saved>> answers = new ArrayList<>();
     for (int key = 1; key <= WRITES; key++) {

@@ -50,10 +50,7 @@ class HotKeyListingTest {
 
   @Test
   void aNodeThatIsCutOffSaysSo() {
-    console
-        .cluster
-        .network()
-        .block(new Network.Split(Set.of(other), console.scheduler.nowMicros()));
+    console.cluster.network().block(new Network.Split(Set.of(other)));
     Database alone = other.process().orElseThrow().database();
     CompletableFuture<List<HotKey>> early = alone.hotKeys();
     console.awaitUntil(() -> !alone.status().ready());

@@ -44,10 +44,7 @@ class StaleReadsTest {
     for (int nodes : new int[] {3, 5}) {
       Console console = loaded(nodes);
       Machine alone = console.cluster.machines().getLast();
-      console
-          .cluster
-          .network()
-          .block(new Network.Split(Set.of(alone), console.scheduler.nowMicros()));
+      console.cluster.network().block(new Network.Split(Set.of(alone)));
       assertFailsPromptly(console, alone, 0);
       Database.Answer answer =
           readPromptly(console, console.cluster.machines().getFirst(), 0).join();

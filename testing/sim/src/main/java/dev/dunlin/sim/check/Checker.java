@@ -37,9 +37,6 @@ public final class Checker {
   private static final int COPIES = 3;
   private static final int ROWS_SHOWN_MAX = 5;
 
-  /** How long a node may take to notice that it is cut off. */
-  private static final long NOTICE_MICROS = 3_000_000;
-
   private final Model model = new Model();
   private final QueryChanges queries = new QueryChanges(model, this);
   private final Cluster cluster;
@@ -60,26 +57,30 @@ public final class Checker {
     cluster.rosters().watch(new Continuity(cluster, this::tally)::adopted);
   }
 
-  /** The partition, if any, in which this node has had time to see that it is in the minority. */
+  /** The partition, if any, in which this node is in the minority. */
   public Optional<Network.Split> minorityOf(NodeProcess process) {
-    long noticed = cluster.scheduler().nowMicros() - NOTICE_MICROS;
-    List<Member> members = process.roster().members();
     return cluster.network().splits().stream()
-        .filter(split -> Math.max(split.sinceMicros(), process.awakeSinceMicros()) <= noticed)
-        .filter(split ->
-            2
-                    * members.stream()
-                        .filter(member ->
-                            split.test(process.machine(), cluster.machine(member.address())))
-                        .count()
-                >= members.size())
+        .filter(split -> isInMinority(process, split))
         .findFirst();
   }
 
-  /** A write that reached its node in this partition has been acknowledged. */
-  public void savedAfter(Network.Split split, String what) {
+  /**
+   * A write that reached its node in this partition has been acknowledged. The node may have heard
+   * only since of a roster by which its side is the majority.
+   */
+  public void savedAfter(NodeProcess process, Network.Split split, String what) {
     Invariant.MINORITY_ACKNOWLEDGES_NOTHING.require(
-        !cluster.network().splits().contains(split), () -> what + " was acknowledged");
+        !cluster.network().splits().contains(split) || !isInMinority(process, split),
+        () -> what + " was acknowledged");
+  }
+
+  private boolean isInMinority(NodeProcess process, Network.Split split) {
+    List<Member> members = process.roster().members();
+    return 2
+            * members.stream()
+                .filter(member -> split.test(process.machine(), cluster.machine(member.address())))
+                .count()
+        >= members.size();
   }
 
   private void adopted(Machine machine, Roster roster) {
@@ -125,31 +126,6 @@ public final class Checker {
       numbering = known.roster() > numbering.roster() ? known : numbering;
     }
     return numbering;
-  }
-
-  /**
-   * Whether a version lies between the fork at which an operator gave up a holder, and the first
-   * skip after it. It does not ask which epochs the nodes doubt, since that is under test.
-   */
-  public boolean isInDoubt(long version) {
-    Numbering known = numbering();
-    long epoch = known.firstEpochFrom(version);
-    return known.versionOf(epoch) == version
-        && cluster.rosters().newest().histories().forks().stream()
-            .filter(fork -> fork.commonEpoch() < epoch && givesUpAHolder(fork.roster()))
-            .flatMap(fork ->
-                known.spans().stream()
-                    .filter(skip -> skip.firstEpoch() > fork.commonEpoch())
-                    .limit(1))
-            .anyMatch(skip -> epoch < skip.firstEpoch());
-  }
-
-  private boolean givesUpAHolder(long rosterNumber) {
-    Roster before = requireNonNull(rosters.lowerEntry(rosterNumber)).getValue();
-    Roster after = requireNonNull(rosters.ceilingEntry(rosterNumber)).getValue();
-    return before.shards().stream()
-        .flatMap(shard -> shard.holders().stream())
-        .anyMatch(holder -> cluster.isGivenUp(holder) && after.member(holder).isEmpty());
   }
 
   /** The machines that had synced the last row to be acknowledged. */

@@ -64,7 +64,7 @@ public enum Invariant {
   ERRORS_HAVE_A_REASON,
   /** No two different rosters have one number. */
   ONE_ROSTER_FOR_EACH_NUMBER,
-  /** A node that has been cut off from the majority for some seconds acknowledges no new write. */
+  /** A node that is cut off from the majority acknowledges no write that came after the cut. */
   MINORITY_ACKNOWLEDGES_NOTHING,
   /** A cluster of five or more serves again without a node that has failed, and stays so. */
   ONE_FAILURE_IS_RIDDEN_OUT,

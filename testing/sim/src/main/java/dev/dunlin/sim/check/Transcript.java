@@ -26,7 +26,12 @@ public final class Transcript {
   private final Catalog catalog;
   private final boolean hasSnapshot;
   private final List<Version> versions = new ArrayList<>();
+
+  /** Versions in doubt, which count only once a later one is complete. */
+  private final List<Version> unfinished = new ArrayList<>();
+
   private List<Change> partial = new ArrayList<>();
+  private long partialVersion;
   private int partialQueryVersion;
 
   Transcript(Checker checker, Relation relation, Catalog catalog, boolean hasSnapshot) {
@@ -42,13 +47,21 @@ public final class Transcript {
   }
 
   public void add(Changes changes) {
-    long last = lastVersion().orElse(-1);
+    if (!partial.isEmpty() && changes.version() != partialVersion) {
+      Invariant.SUBSCRIPTIONS_RESUME.require(
+          checker.numbering().isInDoubt(partialVersion),
+          () -> "%s gave no end to version %s".formatted(relation.name(), partialVersion));
+      checker.tally("versions in doubt that had changes");
+      endVersion();
+    }
+    long last = unfinished.isEmpty() ? lastVersion().orElse(-1) : unfinished.getLast().number();
     Invariant.VERSIONS_ONLY_GO_UP.require(
         changes.version() > last,
         () -> "%s went from version %s to %s".formatted(relation.name(), last, changes.version()));
     Invariant.OUTPUTS_NAME_THEIR_QUERY_VERSION.require(
         partial.isEmpty() || changes.queryVersion() == partialQueryVersion,
         () -> "%s has two query versions at %s".formatted(relation.name(), changes.version()));
+    partialVersion = changes.version();
     partialQueryVersion = changes.queryVersion();
     checker.saw(changes.version());
     List<Row> rows = Row.allOf(changes.rows(), relation.types());
@@ -56,13 +69,20 @@ public final class Transcript {
       partial.add(new Change(changes.ops().get(row), rows.get(row)));
     }
     if (changes.complete()) {
-      versions.add(new Version(changes.version(), changes.queryVersion(), partial));
-      partial = new ArrayList<>();
+      endVersion();
+      versions.addAll(unfinished);
+      unfinished.clear();
     }
+  }
+
+  private void endVersion() {
+    unfinished.add(new Version(partialVersion, partialQueryVersion, partial));
+    partial = new ArrayList<>();
   }
 
   /** The connection is gone, and with it a version that came only in part. */
   public void interrupt() {
+    unfinished.clear();
     partial.clear();
   }
 

@@ -15,8 +15,8 @@ final class Follower {
   private final Relation relation;
   private final Catalog catalog;
   private final long pauseMicros;
-  private boolean snapshot;
-  private Transcript transcript;
+  private final boolean snapshot;
+  private final Transcript transcript;
   private boolean hasEnded;
 
   Follower(Users users, Relation relation, Catalog catalog) {
@@ -90,14 +90,6 @@ final class Follower {
             users.checker.queries().columnsChanged(relation, catalog, error);
             hasEnded = true;
           });
-      return;
-    }
-    if (error.state().equals(SqlState.VERSION_TOO_OLD)
-        && transcript.lastVersion().stream().anyMatch(users.checker::isInDoubt)) {
-      users.checker.tally("subscriptions begun anew after a holder was given up");
-      snapshot = true;
-      transcript = users.checker.follow(relation, catalog, snapshot);
-      resume();
       return;
     }
     Invariant.SUBSCRIPTIONS_RESUME.require(

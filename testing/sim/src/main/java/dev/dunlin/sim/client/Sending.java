@@ -116,7 +116,7 @@ final class Sending {
         visit.database().write(write),
         answer -> {
           answered.run();
-          minority.ifPresent(split -> users.checker.savedAfter(split, toString()));
+          minority.ifPresent(split -> users.checker.savedAfter(visit.process(), split, toString()));
           saved(answer);
         },
         error -> {

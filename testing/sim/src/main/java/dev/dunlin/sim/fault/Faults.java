@@ -272,7 +272,7 @@ public final class Faults {
   }
 
   private Network.Block split(List<Machine> side) {
-    return new Network.Split(Set.copyOf(side), scheduler.nowMicros());
+    return new Network.Split(Set.copyOf(side));
   }
 
   private Network.Block partial(List<Machine> all, int some) {

@@ -46,12 +46,7 @@ final class Operator {
     leaving.add(node);
     cluster
         .scheduler()
-        .after(
-            micros,
-            () -> {
-              cluster.noteGivenUp(node);
-              keepAsking(node, database -> database.remove(node, true));
-            });
+        .after(micros, () -> keepAsking(node, database -> database.remove(node, true)));
   }
 
   private void keepAsking(NodeId node, Consumer<Database> request) {

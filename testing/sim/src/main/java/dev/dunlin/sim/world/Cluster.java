@@ -13,12 +13,10 @@ import dev.dunlin.segment.StateTree;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -46,7 +44,6 @@ public final class Cluster {
   private final Rosters rosters;
   private final Network network;
   private final Map<String, Machine> everMade = new LinkedHashMap<>();
-  private final Set<NodeId> givenUp = new HashSet<>();
   private List<Machine> machines = List.of();
   private long cacheBytesMax = Long.MAX_VALUE;
   private Consumer<Machine> watcher = _ -> {};
@@ -92,15 +89,6 @@ public final class Cluster {
 
   public Layout layout() {
     return layout;
-  }
-
-  /** Notes that an operator removes this node by force, or leaves it out of a salvage. */
-  public void noteGivenUp(NodeId node) {
-    givenUp.add(node);
-  }
-
-  public boolean isGivenUp(NodeId node) {
-    return givenUp.contains(node);
   }
 
   public Rosters rosters() {

@@ -35,8 +35,8 @@ public final class Network {
   /** Holds up some of the messages to and from a machine. */
   public record Loss(Machine machine, Predicate<byte[]> isLost) {}
 
-  /** A full partition: the machines on one side of it, and since when. */
-  public record Split(Set<Machine> side, long sinceMicros) implements Block {
+  /** A full partition: the machines on one side of it. */
+  public record Split(Set<Machine> side) implements Block {
     @Override
     public boolean test(Machine from, Machine to) {
       return side.contains(from) != side.contains(to);

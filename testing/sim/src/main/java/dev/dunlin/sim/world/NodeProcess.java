@@ -112,7 +112,6 @@ public final class NodeProcess {
   private final Set<Runnable> connections = new LinkedHashSet<>();
 
   private long clockOffsetMillis;
-  private long disturbedMicros;
   private long rosterNumber;
   private long linkBacklogBytes;
   private long workerLagMicros;
@@ -219,7 +218,6 @@ public final class NodeProcess {
   }
 
   public void resume() {
-    disturbedMicros = scheduler.nowMicros();
     threads.open();
   }
 
@@ -296,13 +294,6 @@ public final class NodeProcess {
 
   public void moveClock(long millis) {
     clockOffsetMillis += millis;
-    disturbedMicros =
-        Math.max(disturbedMicros, scheduler.nowMicros()) + Math.max(0, -millis * 1000);
-  }
-
-  /** Since when it has run without a pause, on a clock that shows each time once. */
-  public long awakeSinceMicros() {
-    return threads.isOpen() ? disturbedMicros : scheduler.nowMicros();
   }
 
   /** A future of this process as its client sees it: if the process dies first, it fails. */

@@ -1,0 +1,82 @@
+package dev.dunlin.engine.gateway;
+
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.overlay.Founding;
+import dev.dunlin.plan.Violations;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the minority side of a partition from acknowledging input. A shard's three replicas can
+ * save a write by themselves, so its answer also waits until this node has reached a majority since
+ * the write came. The two go on side by side.
+ */
+final class Acknowledgments {
+  private static final class Held {
+    final CompletableFuture<Database.Saved> saving;
+    final CompletableFuture<Database.Saved> answer;
+    final long sinceMillis;
+    @Nullable BooleanSupplier hasReachedMajority;
+
+    Held(
+        CompletableFuture<Database.Saved> saving,
+        CompletableFuture<Database.Saved> answer,
+        long sinceMillis) {
+      this.saving = saving;
+      this.answer = answer;
+      this.sinceMillis = sinceMillis;
+    }
+  }
+
+  private final Desk desk;
+  private final List<Held> held = new ArrayList<>();
+
+  Acknowledgments(Desk desk) {
+    this.desk = desk;
+  }
+
+  /** Gives the answer of a write that has just come. Any thread may call. */
+  void relay(CompletableFuture<Database.Saved> saving, CompletableFuture<Database.Saved> answer) {
+    if (desk.place().ring().roster().members().size() < 2 * Founding.GROUP_SIZE) {
+      // The replicas are a majority.
+      Futures.relay(saving, answer);
+      return;
+    }
+    var _ =
+        saving.whenComplete((_, failure) -> {
+          if (failure != null) {
+            answer.completeExceptionally(Futures.errorOf(failure));
+          }
+        });
+    desk.hub.execute(() -> {
+      Held write = new Held(saving, answer, desk.nowMillis());
+      if (!leaves(write)) {
+        held.add(write);
+      }
+    });
+  }
+
+  /** Lets the answers go that need not wait any longer. For the hub. */
+  void advance() {
+    held.removeIf(this::leaves);
+  }
+
+  private boolean leaves(Held write) {
+    Cluster cluster = desk.cluster();
+    if (write.hasReachedMajority == null && cluster != null) {
+      write.hasReachedMajority = cluster.reachMajority();
+    }
+    if (write.hasReachedMajority != null && write.hasReachedMajority.getAsBoolean()) {
+      Futures.relay(write.saving, write.answer);
+      return true;
+    }
+    if (write.saving.isDone() && Writes.hasWaitedTooLong(desk, write.sinceMillis)) {
+      write.answer.completeExceptionally(
+          Violations.unknownOutcome("this node could not reach a majority of the members"));
+    }
+    return write.answer.isDone();
+  }
+}
