@@ -14,7 +14,7 @@ A join with itself is [built again](../floods-and-rebuilds.md) like any other.
 
 **Cost.** Each such subscriber scans the view twice, and needs disk for both results.
 
-**Still open.** A subscriber of an aggregate that is split or behind a threshold must start from a snapshot, since that operator is not frozen.
+**Left open at first.** [An aggregate that is split or behind a threshold](shared-or-wide-replace-ends-subscriptions.md).
 
 **What failed.** The shards' own difference, as for a replace, was ruled out: it is held in memory. The first version never crossed on real nodes. It wanted the subscriber to be exactly
 at the view's last version, but versions with no changes are passed over.

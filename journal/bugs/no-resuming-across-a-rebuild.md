@@ -15,5 +15,4 @@ A subscriber that meets a halt in a fetch waits for the logged reason.
 
 **Cost.** Up to four past results of a subscribed view stay on disk for as long as its changes. Meanwhile its changes are kept with their old rows. There is one more order for builds.
 
-**Still open.** A replace whose old view shares its last operator, and a flood of a view that is moving or behind a threshold. Neither operator can be frozen.
-An independent tester (a model) of this fix found one more: a view of few, wide rows keeps no last rows, since the planner goes by counts and the shards by bytes. Keeping them for every replaced view should fix it, and has not been tried.
+**Left open at first.** [Shared, moving and small views](shared-or-wide-replace-ends-subscriptions.md).

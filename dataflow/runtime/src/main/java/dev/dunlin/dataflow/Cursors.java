@@ -27,6 +27,7 @@ final class Cursors {
   private final SortedSet<Integer> tapped = new TreeSet<>();
   private int firstUnplanned;
   private boolean tapsNothing;
+  private boolean tapsAll;
 
   void write(WireWriter out) {
     out.writeList(new TreeSet<>(largeTables), RelationId::write)
@@ -66,7 +67,7 @@ final class Cursors {
     if (tapsNothing || source.isArrangement()) {
       return false;
     }
-    boolean isLarge = isLarge(source);
+    boolean isLarge = tapsAll || isLarge(source);
     boolean mayHaveRows = !isUnplanned(source.number()) || source.step() instanceof Step.Table;
     return mayHaveRows
         ? isLarge || target.lineage().amplified()
@@ -86,6 +87,13 @@ final class Cursors {
     tapsNothing = true;
     change.run();
     tapsNothing = false;
+  }
+
+  /** Makes a change whose rows all go in slices, however small its tables count. */
+  void withTaps(Runnable change) {
+    tapsAll = true;
+    change.run();
+    tapsAll = false;
   }
 
   Tap newTap(Feed feed, boolean retiring) {

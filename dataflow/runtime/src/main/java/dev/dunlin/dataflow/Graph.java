@@ -352,17 +352,6 @@ final class Graph implements Normaliser.Operators {
     return join;
   }
 
-  /** Whether an operator has all its input by plain feeds, and so can be frozen with its rows. */
-  boolean isAtRest(int number) {
-    Node node = nodes.get(number);
-    Operator operator = node.operator();
-    return !isTapped(operator)
-        && !operator.isSplit()
-        && !operator.isThreshold()
-        && !node.isHelper()
-        && ThresholdMove.thresholdOf(operator, nodes).isEmpty();
-  }
-
   /** Cuts an operator off from its sources and from sharing. It feeds no other. */
   void freeze(int number) {
     Node node = nodes.get(number);

@@ -11,6 +11,14 @@ import java.util.function.Function;
 /** One version of the shared plan. Immutable, so all of a node's threads read it. */
 public interface Plan {
   /**
+   * The view that holds another's rows in an operator of its own, so that they can be frozen when
+   * that one is replaced. No catalog has its id.
+   */
+  static RelationId copyOf(RelationId view) {
+    return new RelationId(Integer.MAX_VALUE - view.number());
+  }
+
+  /**
    * The stage that gives a view's changes: a number from 0, which many views share, and which stays
    * the same until the view is suspended.
    */

@@ -53,10 +53,22 @@ public interface Planner {
   /** Removes a view that no other view reads. */
   void remove(RelationId view);
 
+  boolean has(RelationId view);
+
+  /** Whether a live view's last operator has to go on once it and some other views have gone. */
+  boolean sharesRows(RelationId view, List<RelationId> views);
+
+  /** Adds the view {@link Plan#copyOf} a live one, unless that is there. */
+  void copyRows(RelationId view);
+
+  /** Removes that, if it is there. */
+  void removeCopy(RelationId view);
+
   /**
    * Removes some views that have given way to later query versions, each listed after those that it
-   * reads. But one that may be large, and that has its last operator to itself, stays as a
-   * suspended view with the rows of the version before, until it is {@linkplain #remove removed}.
+   * reads. But one that does not {@linkplain #sharesRows share its rows}, or else its copy, stays
+   * as a suspended view with the rows of the version before, until it is {@linkplain #remove
+   * removed}. Their copies must be built or suspended.
    *
    * @param mayStay those of them that have the same columns as their successors
    */

@@ -15,6 +15,8 @@ import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -151,23 +153,78 @@ public final class SharedPlanner implements Planner {
   }
 
   @Override
+  public boolean sharesRows(RelationId view, List<RelationId> views) {
+    if (suspension(view).isPresent()) {
+      return false;
+    }
+    List<Integer> ownTails = views.stream().map(this::tailOf).toList();
+    return Node.downstream(graph.nodes(), List.of(tailOf(view))).stream()
+        .anyMatch(number ->
+            graph.nodes().get(number).viewCount() > Collections.frequency(ownTails, number));
+  }
+
+  @Override
+  public void copyRows(RelationId view) {
+    RelationId copy = Plan.copyOf(view);
+    if (has(copy)) {
+      return;
+    }
+    Arm rows = graph.views().get(view.number()).tail();
+    List<Expr> columns = Ops.identity(Ops.types(rows.columns()));
+    // With a column that no other view has, it shares its operator with none.
+    List<Expr> mark = List.of(new Expr.Literal(Type.BIGINT, (long) copy.number()));
+    Step.Keep step = new Step.Keep(List.of(rows.project(Step.concat(columns, mark))));
+    inputs.put(copy, List.of(view));
+    graph.usePlanVersion(graph.nodes().get(rows.source()).operator().planVersion());
+    // Even a table of few rows may have too many bytes for one epoch.
+    graph
+        .cursors()
+        .withTaps(() -> {
+          Arm tail = graph.share(step).project(columns);
+          graph.addView(new ViewPlan(copy, List.of(tail), tail, Optional.empty()));
+        });
+    graph.beginTrial(copy);
+    plan = null;
+  }
+
+  @Override
+  public void removeCopy(RelationId view) {
+    if (has(Plan.copyOf(view))) {
+      remove(Plan.copyOf(view));
+    }
+  }
+
+  @Override
+  public boolean has(RelationId view) {
+    return graph.views().find(view.number()) != null;
+  }
+
+  @Override
   public void retire(List<RelationId> views, Set<RelationId> mayStay, long version) {
     List<RelationId> left = new ArrayList<>();
     for (RelationId id : views.reversed()) {
-      if (mayStay.contains(id) && hasRowsToKeep(id)) {
+      RelationId copy = Plan.copyOf(id);
+      if (has(copy) && suspension(copy).isEmpty() && suspension(id).isEmpty()) {
+        left.add(copy);
+        remove(id);
+        continue;
+      }
+      removeCopy(id);
+      if (mayStay.contains(id)
+          && suspension(id).map(why -> why.isPassing() && why.keepsRows()).orElse(true)) {
         left.add(id);
       } else {
         remove(id);
       }
     }
     // Readers come first, so an operator has lost their feeds by its turn.
+    left.sort(Comparator.comparingInt(this::tailOf).reversed());
     for (RelationId id : List.copyOf(left)) {
       int number = tailOf(id);
       Node node = graph.nodes().get(number);
       if (node.operator().isFrozen()) {
         keepLastRows(id, version);
       } else if (!node.hasFeeds()
-          && graph.isAtRest(number)
           && node.viewCount() == left.stream().filter(other -> tailOf(other) == number).count()) {
         keepLastRows(id, version);
         graph.freeze(number);
@@ -177,14 +234,6 @@ public final class SharedPlanner implements Planner {
       }
     }
     plan = null;
-  }
-
-  /** The shards work out the difference to a small view themselves, if it lacks no version. */
-  private boolean hasRowsToKeep(RelationId view) {
-    Operator tail = graph.nodes().get(tailOf(view)).operator();
-    return suspension(view)
-        .map(why -> why.isPassing() && why.keepsRows())
-        .orElseGet(() -> tail.lineage().amplified() || graph.cursors().isLarge(tail));
   }
 
   private void keepLastRows(RelationId view, long version) {
@@ -266,14 +315,12 @@ public final class SharedPlanner implements Planner {
       return;
     }
     NavigableSet<Integer> reached = Node.downstream(graph.nodes(), List.of(operator));
-    suspendAll(
-        view -> reached.contains(view.tail().source()),
-        suspension.isPassing() && !reached.stream().allMatch(graph::isAtRest)
-            ? suspension.withoutRows()
-            : suspension);
-    // What is left of them is what the views keep. Readers go before their sources.
+    suspendAll(view -> reached.contains(view.tail().source()), suspension);
+    // What is left of them is what the views keep. Readers go before their sources, and a threshold
+    // or a helper goes with the last aggregate that it feeds.
     for (int number : reached.reversed()) {
-      if (graph.nodes().find(number) != null) {
+      Node left = graph.nodes().find(number);
+      if (left != null && left.viewCount() > 0) {
         graph.freeze(number);
       }
     }

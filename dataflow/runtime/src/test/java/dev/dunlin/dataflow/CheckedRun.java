@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -47,6 +48,11 @@ final class CheckedRun implements FakeCluster.Observer {
   private final Set<Check> unchecked = new HashSet<>();
   private final Map<Check, List<Batch>> seen = new HashMap<>();
   private final Set<RelationId> built = new HashSet<>();
+
+  /** The last version of each view that has been retired. */
+  private final Map<RelationId, Long> retired = new TreeMap<>();
+
+  private final Set<RelationId> retiring = new TreeSet<>();
   private boolean slow;
   private boolean finishing;
   private long oldest;
@@ -98,7 +104,41 @@ final class CheckedRun implements FakeCluster.Observer {
 
   void remove(RelationId view) {
     views.remove(view);
+    retiring.remove(view);
+    tell(each -> each.removeCopy(view));
     tell(each -> each.remove(view));
+  }
+
+  /** Ends a built view as a replace does, as soon as its last rows can be kept. */
+  void retire(RelationId view) {
+    retiring.add(view);
+  }
+
+  /** Compares the last rows of the retired views, frees them, and says how many there were. */
+  long compareLastRows() {
+    long before = finish();
+    retired.forEach((view, version) -> {
+      RelationId keeper = planner.has(view) ? view : Plan.copyOf(view);
+      compare("last rows", view, version, cluster.lastRows(keeper, version));
+      tell(each -> each.remove(keeper));
+    });
+    retired.clear();
+    return rowsCompared - before;
+  }
+
+  private void retireIfReady(RelationId view) {
+    if (planner.has(Plan.copyOf(view))) {
+      if (plan().fills().filling().contains(plan().tailOf(Plan.copyOf(view)))) {
+        return;
+      }
+    } else if (planner.sharesRows(view, List.of(view))) {
+      tell(each -> each.copyRows(view));
+      return;
+    }
+    views.remove(view);
+    retiring.remove(view);
+    retired.put(view, versions.size() - 1L);
+    tell(each -> each.retire(List.of(view), Set.of(view), versions.size()));
   }
 
   /** The numbers of the plan's operators of one kind. */
@@ -133,6 +173,7 @@ final class CheckedRun implements FakeCluster.Observer {
 
   /** Opens an epoch, and lets the cluster get some way with the open ones. */
   void epoch() {
+    List.copyOf(retiring).forEach(this::retireIfReady);
     for (Scan scan : plan().scans()) {
       if (!slow || finishing) {
         tell(each -> each.moveCursor(scan.operator(), scan.end()));

@@ -143,6 +143,18 @@ final class FakeCluster {
     return Optional.of(parts);
   }
 
+  /** All shards' rows of a view that has been replaced, and has kept them. */
+  List<Batch> lastRows(RelationId view, long version) {
+    List<Batch> rows = new ArrayList<>();
+    for (FakeShard shard : shards) {
+      SlicedScan scan = shard.flow.scanInSlices(view, version);
+      while (!scan.isDone()) {
+        scan.advance(rows::add);
+      }
+    }
+    return rows;
+  }
+
   List<Survey> surveys() {
     return shards.stream().map(shard -> shard.flow.survey(true)).toList();
   }

@@ -29,6 +29,37 @@ class RandomViewsTest {
     assertThat(rowsCompared).isGreaterThan(1_000L * SEEDS);
   }
 
+  @Test
+  void replacedViewsKeepTheirLastRowsThoughTheyShareOrMove() {
+    long rowsCompared = 0;
+    for (long seed = 0; seed < SEEDS; seed++) {
+      Random random = new Random(seed);
+      RandomPlans plans = new RandomPlans(random);
+      CheckedRun run = new CheckedRun(seed, 1 + random.nextInt(4));
+      run.buildSlowly(RandomPlans.TABLES.get((int) seed % RandomPlans.TABLES.size()));
+      for (int number = 10; number < 18; number += 2) {
+        Rel query = plans.plan(random.nextInt(4), List.of());
+        run.add(view(number, query));
+        run.add(view(number + 1, query));
+      }
+      for (int epoch = 0; epoch < FakeCluster.CUT_EPOCHS + 10; epoch++) {
+        run.operators(Step.class).stream().filter(_ -> random.nextInt(8) == 0).forEach(run::spread);
+        run.views().stream()
+            .map(Relation::id)
+            .filter(view -> run.isBuilt(view) && random.nextInt(20) == 0)
+            .forEach(run::retire);
+        RandomPlans.TABLES.forEach(
+            table -> run.change(table, plans.revise(table, random.nextInt(8), 10)));
+        run.epoch();
+      }
+      rowsCompared += run.compareLastRows();
+      run.views().forEach(view -> run.remove(view.id()));
+      assertThat(run.plan().nodes().values()).as("seed " + seed).isEmpty();
+      assertThat(run.plan().inletsByLane().values()).as("seed " + seed).isEmpty();
+    }
+    assertThat(rowsCompared).isGreaterThan(10L * SEEDS);
+  }
+
   /** Large batches and many filters take the paths that chunk, fold early and use the indexes. */
   @Test
   void manyFiltersOverLargeBatchesEqualARecomputation() {

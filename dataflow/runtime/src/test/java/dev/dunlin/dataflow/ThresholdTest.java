@@ -73,6 +73,30 @@ class ThresholdTest {
   }
 
   @Test
+  void aReplacedViewKeepsItsLastRowsWhereverItsAggregateIs() {
+    long rowsCompared = 0;
+    for (long seed = 0; seed < SEEDS; seed++) {
+      Shop shop = new Shop(seed, 1 + (int) seed % 3);
+      shop.run.buildSlowly(shop.table);
+      for (int view = 0; view < 20; view++) {
+        shop.addRandomView();
+      }
+      for (int epoch = 0; epoch < 60; epoch++) {
+        RelationId view = shop.pick(shop.run.views()).id();
+        if (epoch % 4 == 0 && shop.run.isBuilt(view)) {
+          shop.run.retire(view);
+        }
+        shop.churn(epoch);
+      }
+      rowsCompared += shop.run.compareLastRows();
+      shop.run.views().forEach(view -> shop.run.remove(view.id()));
+      assertThat(shop.run.plan().nodes().isEmpty()).isTrue();
+      assertThat(shop.run.plan().stages()).hasSize(1);
+    }
+    assertThat(rowsCompared).isGreaterThan(10L * SEEDS);
+  }
+
+  @Test
   void keysThatSeldomRepeatGetAThresholdAndAHotKeyEndsIt() {
     Shop shop = new Shop(1, 2);
     List<RelationId> views = new ArrayList<>();
@@ -303,7 +327,7 @@ class ThresholdTest {
       return random.nextInt(25) == 0 ? null : value;
     }
 
-    private <T> T pick(List<T> choices) {
+    <T> T pick(List<T> choices) {
       return choices.get(random.nextInt(choices.size()));
     }
   }

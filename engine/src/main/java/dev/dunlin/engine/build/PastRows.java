@@ -5,7 +5,10 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.engine.message.BuildOrder;
 import dev.dunlin.engine.rules.LastRows;
 import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.engine.rules.ViewChange;
+import dev.dunlin.plan.Relation;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,11 +18,15 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Frees the {@link LastRows} of past query versions once no subscriber can want them, or a disk is
- * short of room. That takes an order, since a switch must not depend on who subscribes.
+ * Tells each replace whose {@link LastRows} are wanted, and frees those of past query versions once
+ * no subscriber can want them, or a disk is short of room. Both take an order, since a switch must
+ * not depend on who subscribes.
  */
 final class PastRows {
   private static final long ORDERED = Long.MAX_VALUE;
+
+  /** An order counts only in its own epoch, in which a later build may hold the replace up. */
+  private static final long REPEAT_MILLIS = 500;
 
   private final Loop clock;
   private final long keepMillis;
@@ -28,6 +35,10 @@ final class PastRows {
   /** When each is to go. The time starts again with each routing term. */
   private final Map<RelationId, Long> dueMillis = new TreeMap<>();
 
+  /** When each replace that waits is next told, by its first view. */
+  private final Map<RelationId, Long> tellAtMillis = new HashMap<>();
+
+  private List<ViewChange> waiting = List.of();
   private @Nullable Rules reviewed;
 
   PastRows(Loop clock, Duration keep, Consumer<BuildOrder> log) {
@@ -41,7 +52,10 @@ final class PastRows {
     if (rules != reviewed) {
       reviewed = rules;
       review(rules);
+      waiting = rules.building().stream().filter(change -> change.isBuilt(rules.plan())).toList();
+      tellAtMillis.keySet().retainAll(waiting.stream().map(PastRows::firstOf).toList());
     }
+    waiting.forEach(change -> tell(change, rules));
     if (dueMillis.isEmpty()) {
       return;
     }
@@ -54,6 +68,22 @@ final class PastRows {
       due.forEach(view -> dueMillis.put(view, ORDERED));
       log.accept(new BuildOrder.ForgetRows(due));
     }
+  }
+
+  private void tell(ViewChange change, Rules rules) {
+    if (clock.nowMillis() >= tellAtMillis.getOrDefault(firstOf(change), Long.MIN_VALUE)) {
+      tellAtMillis.put(firstOf(change), clock.nowMillis() + REPEAT_MILLIS);
+      List<RelationId> wanted =
+          change.replaced().stream()
+              .map(Relation::id)
+              .filter(rules.watches().views()::contains)
+              .toList();
+      log.accept(new BuildOrder.KeepRows(firstOf(change), wanted));
+    }
+  }
+
+  private static RelationId firstOf(ViewChange change) {
+    return change.views().getFirst().id();
   }
 
   private void review(Rules rules) {

@@ -30,6 +30,7 @@ public sealed interface BuildOrder {
   byte RETRY = 34;
   byte GIVE_UP = 35;
   byte FORGET_ROWS = 36;
+  byte KEEP_ROWS = 37;
 
   /** A table has too many rows for a new view to take in one epoch. */
   record Large(RelationId table) implements BuildOrder {}
@@ -86,6 +87,12 @@ public sealed interface BuildOrder {
 
   /** Ends such a build. The views that hold it up are suspended for this cause instead. */
   record GiveUp(RelationId view, Cause cause) implements BuildOrder {}
+
+  /**
+   * Says which of the views that a build replaces need their last rows, by the first of its own. A
+   * replace waits for this if one of them shares its last operator.
+   */
+  record KeepRows(RelationId build, List<RelationId> views) implements BuildOrder {}
 
   /** Frees the last rows of some past query versions. */
   record ForgetRows(List<RelationId> views) implements BuildOrder {}
@@ -154,6 +161,10 @@ public sealed interface BuildOrder {
       case Rebuild rebuild -> out.writeByte(REBUILD).writeList(rebuild.views(), RelationId::write);
       case ForgetRows forget ->
           out.writeByte(FORGET_ROWS).writeList(forget.views(), RelationId::write);
+      case KeepRows keep ->
+          out.writeByte(KEEP_ROWS)
+              .writeInt(keep.build().number())
+              .writeList(keep.views(), RelationId::write);
       case Retry retry -> out.writeByte(RETRY).writeInt(retry.view().number());
       case GiveUp end ->
           out.writeByte(GIVE_UP).writeInt(end.view().number()).writeEnum(end.cause());
@@ -182,6 +193,7 @@ public sealed interface BuildOrder {
       case STARVE -> new Starve();
       case REBUILD -> new Rebuild(in.readList(RelationId::read));
       case FORGET_ROWS -> new ForgetRows(in.readList(RelationId::read));
+      case KEEP_ROWS -> new KeepRows(RelationId.read(in), in.readList(RelationId::read));
       case RETRY -> new Retry(new RelationId(in.readInt()));
       case GIVE_UP -> new GiveUp(new RelationId(in.readInt()), in.readEnum(Cause.class));
       case SUSPEND_VIEW -> new SuspendView(new RelationId(in.readInt()), in.readEnum(Cause.class));

@@ -1,6 +1,7 @@
 package dev.dunlin.engine.rules;
 
 import dev.dunlin.core.RelationId;
+import dev.dunlin.dataflow.Plan;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
@@ -10,7 +11,7 @@ import java.util.List;
  * The rows that a query version had at its end, which the shards still keep. A subscriber that has
  * just those gets its difference to the next query version from them, however large that is.
  *
- * @param view the id of that query version
+ * @param view the id of that query version, or of {@linkplain Plan#copyOf its copy}
  * @param version the last that it has
  * @param until where the next query version took over, or the highest long while none has
  */
@@ -26,13 +27,16 @@ public record LastRows(RelationId view, long version, long until) {
     for (int place = Math.max(0, count - 1 - PAST_MAX); place < count; place++) {
       QueryVersions.Entry entry = versions.entries().get(place);
       long until = versions.end(place);
+      RelationId copy = Plan.copyOf(entry.id());
+      boolean isCopied = until != Long.MAX_VALUE && rules.plan().suspension(copy).isPresent();
+      RelationId keeper = isCopied ? copy : entry.id();
       rules
           .plan()
-          .suspension(entry.id())
+          .suspension(keeper)
           .filter(why -> why.keepsRows() && entry.origin().equals(live.origin()))
           .filter(why -> why.lastVersion() >= entry.firstVersion())
           .filter(why -> why.isPassing() || until != Long.MAX_VALUE)
-          .ifPresent(why -> kept.add(new LastRows(entry.id(), why.lastVersion(), until)));
+          .ifPresent(why -> kept.add(new LastRows(keeper, why.lastVersion(), until)));
     }
     return kept;
   }

@@ -1,6 +1,7 @@
 package dev.dunlin.engine.rules;
 
 import dev.dunlin.core.RelationId;
+import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Planner;
 import dev.dunlin.operators.Faults;
 import dev.dunlin.plan.Readers;
@@ -96,6 +97,12 @@ public record ViewChange(List<Relation.View> views, List<Relation.View> replaced
 
   public boolean replaces(RelationId view) {
     return ids(replaced).contains(view);
+  }
+
+  /** Whether all its views have their rows. */
+  public boolean isBuilt(Plan plan) {
+    return views.stream()
+        .allMatch(view -> plan.suspension(view.id()).isEmpty() && plan.isBuilt(view.id()));
   }
 
   /** The replaced views whose subscribers go on to the new ones. */

@@ -39,6 +39,7 @@ import java.util.stream.Stream;
 final class ViewChanges {
   private final Planner planner;
   private final Rulebook.Listener listener;
+  private final RowCopies copies;
   private final SequencedMap<Long, ViewChange> byTicket = new LinkedHashMap<>();
   private final List<BuildOrder.Move> moves = new ArrayList<>();
 
@@ -51,6 +52,7 @@ final class ViewChanges {
   ViewChanges(Planner planner, Rulebook.Listener listener) {
     this.planner = planner;
     this.listener = listener;
+    copies = new RowCopies(planner);
   }
 
   static SqlException canceled() {
@@ -131,6 +133,8 @@ final class ViewChanges {
               one.view(), new Suspension(one.cause().reason, version - 1, version, false));
       case BuildOrder.Rebuild _, BuildOrder.Rebind _, BuildOrder.Retry _, BuildOrder.GiveUp _ ->
           repairs.add(order);
+      case BuildOrder.KeepRows(RelationId build, List<RelationId> views) ->
+          copies.want(build, views);
       case BuildOrder.ForgetRows(List<RelationId> views) ->
           views.stream()
               .filter(view -> planner.suspension(view).isPresent())
@@ -177,7 +181,9 @@ final class ViewChanges {
       }
     }
     repairs.clear();
+    byTicket.values().forEach(copies::obey);
     next = settle(next, version);
+    copies.endEpoch();
     if (isRebuildDue) {
       isRebuildDue = false;
       next = settle(rebuildAsInFormat5(next, version), version);
@@ -373,7 +379,8 @@ final class ViewChanges {
         listener.rejected(
             ticket,
             ranAway(change, ranAway.get(), "The view is suspended. Replace it or drop it."));
-      } else if (change.views().stream().allMatch(view -> plan.isBuilt(view.id()))) {
+      } else if (change.isBuilt(plan)
+          && (!catalog.level().isAtLeast(Level.V6) || copies.areReady(change, plan))) {
         next = switchOn(ticket, next, version);
         listener.defined(ticket, version, true);
       }
@@ -448,10 +455,9 @@ final class ViewChanges {
   }
 
   private void abandon(long ticket, SqlException reason) {
-    requireNonNull(byTicket.remove(ticket))
-        .views()
-        .reversed()
-        .forEach(view -> planner.remove(view.id()));
+    ViewChange change = requireNonNull(byTicket.remove(ticket));
+    change.replaced().forEach(view -> planner.removeCopy(view.id()));
+    change.views().reversed().forEach(view -> planner.remove(view.id()));
     listener.rejected(ticket, reason);
   }
 }

@@ -1,15 +1,16 @@
 package dev.dunlin.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
-import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.sim.world.Cluster;
+import dev.dunlin.sim.world.Machine;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 /** A view whose two results together are more than one node's small heap may take. */
 class LargeReplaceTest {
   private static final int ROWS = 200_000;
+  private static final int WIDE_ROWS = 6_000;
   private static final int WRITE_ROWS = 5_000;
   private static final String REPLACE = "CREATE OR REPLACE MATERIALIZED VIEW v AS ";
 
@@ -30,10 +32,7 @@ class LargeReplaceTest {
   void aSubscriberResumesAcrossASmallDifferenceAndOneThatFitsInNoHeap() {
     fillUnder("SELECT k, a, b FROM t");
     Relation view = database.catalog().find("v").orElseThrow();
-    long before;
-    try (Subscription first = database.subscribe(view, OptionalLong.empty(), false, 0)) {
-      before = console.await(first.next()).version();
-    }
+    long before = startAndLeave(view);
 
     console.define(database, REPLACE + "SELECT k, a, b FROM t WHERE k >= 3");
     Subscription resumed = database.subscribe(view, OptionalLong.of(before), false, 0);
@@ -61,25 +60,67 @@ class LargeReplaceTest {
     assertThat(console.countRows(database, "SELECT k FROM v WHERE a = -7")).isOne();
   }
 
-  /** The new query takes over the aggregate, so no last rows are kept to work it out from. */
   @Test
-  void aDifferenceThatIsTooLargeToSendEndsTheSubscriptionWithNoPartOfIt() {
+  void aViewThatLeavesItsAggregateToTheNextGivesTheDifferenceThroughARestart() {
     fillUnder("SELECT a, sum(b) AS b, sum(k) AS k FROM t GROUP BY a");
     Relation view = database.catalog().find("v").orElseThrow();
-    Subscription subscription = database.subscribe(view, OptionalLong.empty(), false, 0);
-    console.await(subscription.next());
+    long before = startAndLeave(view);
 
-    console.define(database, REPLACE + "SELECT a, -sum(b) AS b, sum(k) AS k FROM t GROUP BY a");
-    assertThatThrownBy(
-            () -> {
-              while (true) {
-                assertThat(console.await(subscription.next()).queryVersion()).isEqualTo(1);
-              }
-            })
-        .cause()
-        .hasFieldOrPropertyWithValue("state", SqlState.VERSION_TOO_OLD)
-        .hasMessageContaining("too large");
-    assertThat(console.countRows(database, "SELECT a FROM v WHERE b = -7")).isOne();
+    console.define(database, REPLACE + "SELECT a, -sum(b) - 1 AS b, sum(k) AS k FROM t GROUP BY a");
+    console.write(database, ROWS, "DELETE FROM t WHERE k = 5");
+    List<Machine> machines = console.cluster.machines();
+    machines.forEach(machine -> console.cluster.stop(machine, Cluster.Ending.POWER_OFF));
+    machines.forEach(console.cluster::start);
+    console.awaitUntil(console.cluster::isHealthy);
+
+    Subscription resumed =
+        console
+            .cluster
+            .processes()
+            .getLast()
+            .database()
+            .subscribe(view, OptionalLong.of(before), false, 0);
+    assertThat(nextChanges(resumed)).isEqualTo(Map.of(ChangeOp.REPLACE, ROWS));
+    assertThat(nextChanges(resumed)).isEqualTo(Map.of(ChangeOp.DELETE, 1));
+  }
+
+  @Test
+  void aViewOfFewWideRowsGivesTheDifference() {
+    console.define(database, "CREATE TABLE t (k INT PRIMARY KEY, note TEXT)");
+    console.define(database, REPLACE + "SELECT k, note, k + 1 AS n FROM t");
+    for (int first = 0; first < WIDE_ROWS; first += 100) {
+      console.write(
+          database,
+          first,
+          IntStream.range(first, first + 100)
+              .mapToObj(key -> "(%1$d, '%1$02000d')".formatted(key))
+              .collect(Collectors.joining(", ", "INSERT INTO t VALUES ", "")));
+      console.scheduler.runFor(1_000_000);
+    }
+    Relation view = database.catalog().find("v").orElseThrow();
+    long before = startAndLeave(view);
+
+    console.define(database, REPLACE + "SELECT k, note, k + 2 AS n FROM t");
+
+    assertThat(nextChanges(database.subscribe(view, OptionalLong.of(before), false, 0)))
+        .isEqualTo(Map.of(ChangeOp.REPLACE, WIDE_ROWS));
+  }
+
+  private long startAndLeave(Relation view) {
+    try (Subscription first = database.subscribe(view, OptionalLong.empty(), false, 0)) {
+      return console.await(first.next()).version();
+    }
+  }
+
+  /** How many of each kind the next version has that has any. */
+  private Map<ChangeOp, Integer> nextChanges(Subscription subscription) {
+    Map<ChangeOp, Integer> counts = new TreeMap<>();
+    Changes part;
+    do {
+      part = console.await(subscription.next());
+      part.ops().forEach(op -> counts.merge(op, 1, Integer::sum));
+    } while (counts.isEmpty() || !part.complete());
+    return counts;
   }
 
   private void fillUnder(String query) {

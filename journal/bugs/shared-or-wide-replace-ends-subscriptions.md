@@ -1,0 +1,20 @@
+# A replace of a shared or wide view, or a flood of a moving one, ends its subscriptions
+
+**Found by** the author of the [first fix](no-resuming-across-a-rebuild.md), and the wide rows by an independent tester (a model) of that fix.
+
+**How it showed.** A replace changed every row of 300,000 groups and kept their aggregate, or every one of 20,000 rows of 1.6 kB. The subscriber got `72000`.
+After a flood it got `55000`, if the view's aggregate was split, moving or behind a threshold, or if another view was being built over it.
+
+**Cause.** No [last rows](../last-rows.md) were kept in three cases. The planner took a view for small by its count of rows, where the shards give up by bytes. It froze only operators that were at rest.
+And it cannot freeze one that other views still read.
+
+**Fix.** Every replaced view keeps its last rows. An operator that moves has all its rows at each version, so it is frozen like any other. A subscribed view that shares its last operator is first built into a copy, which is frozen in its place.
+
+**Tests.** `LargeReplaceTest.aViewOfFewWideRowsGivesTheDifference` and `aViewThatLeavesItsAggregateToTheNextGivesTheDifferenceThroughARestart`, and `FloodedLayoutsTest`.
+`RandomViewsTest` and `ThresholdTest` retire views at random moments, and compare their last rows with a recomputation.
+The test of a shared aggregate takes the place of one that required the `72000`.
+
+**Cost.** A replace whose view shares its last operator waits a few epochs for an order, which is new in format 6. With subscribers it also waits for the copy, which takes disk for as long as the changes are kept.
+After a replace, the changes of a small subscribed view are now kept with their old rows too. None of that was measured.
+
+**Left.** A replace goes on without a copy that is halted, and makes none for a first subscriber that comes between the order and the switch.
