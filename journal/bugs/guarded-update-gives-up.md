@@ -6,10 +6,11 @@
 
 **Cause.** A search takes an epoch, and the row always changed within that.
 
-**Fix.** From the fourth try on, every other try first holds the rows through a [stage](../staged-writes.md), and then searches. Pages are staged, and so can start over.
+**Fix.** From the fourth try on, every other try first holds the rows through a [stage](../staged-writes.md), and then searches. It is then saved as any other write, in one version, and its trial passes its own hold. Pages are held from their second try on.
+Under a name, a conflict of a search is not logged, since the shards would give that refusal to each later try too. So such a statement no longer runs as a transaction, and gets `40003` if it gives up.
 
-**Tests.** `GuardedWritesTest.aSubqueryOfABusyColumnGetsThrough` and `LargeWritesTest.pagesWhoseSubqueryIsOutdatedAreReadAgain`.
+At first the held write went through its stage. That [showed several rows in part](held-update-shows-in-part.md), and [told a late version](held-update-tells-a-late-version.md). Moving a small stage in one epoch would have mended only the first.
 
-**Cost.** Such a try takes three definitions, and the rows' other writers wait for it. Not measured.
+**Tests.** `GuardedWritesTest.aSubqueryOfABusyColumnGetsThrough`, `severalRowsWithASubqueryOfABusyColumnChangeInOneVersion` and `LargeWritesTest.pagesWhoseSubqueryIsOutdatedAreReadAgain`.
 
-**Open.** Under a name it runs as a transaction, since a shard would remember its first conflict, and that holds nothing. Pages are not held before their search either, nor are [several rows](held-update-shows-in-part.md).
+**Cost.** Such a try takes two definitions, and the rows' other writers wait for it. Not measured.

@@ -6,8 +6,8 @@ Found by an independent tester (a model) of the fix that holds rows.
 
 **Cause.** From its fourth try on it went through a stage, whose rows take their places shard by shard.
 
-**Fix.** Only a statement that finds one row holds it. The others search again, and may fail with `40001`, which saves nothing.
+**Fix.** The stage only holds the keys, and the statement is saved in one epoch.
 
 **Test.** `GuardedWritesTest.severalRowsWithASubqueryOfABusyColumnChangeInOneVersion`.
 
-**Cost and what else was tried.** That refusal is back for several rows. Moving a small stage in one epoch would end it, and was not tried.
+**Cost and what else was tried.** None. The first fix held only single rows, and so brought [`40001`](guarded-update-gives-up.md) back for several.

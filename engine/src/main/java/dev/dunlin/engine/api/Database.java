@@ -230,7 +230,9 @@ public interface Database {
    *     logs it, even with no rows, and so knows a repeat
    * @param inOneEpoch whether all its rows are to be saved or none. They then have one position. If
    *     they are over {@link Memory#wholeWriteBytesMax}, some show in earlier versions
-   * @param staging present if it is a part of a larger write, and saves nothing by itself
+   * @param staging the larger write of which it is a part, so that it saves nothing by itself. With
+   *     {@code inOneEpoch}, the staging holds its keys, and takes its rows only if they are too
+   *     many
    * @param unreturned the columns that nobody reads in the returned rows. They may be NULL there
    */
   record Write(
@@ -260,6 +262,12 @@ public interface Database {
     public Write into(Staging whole) {
       return new Write(
           id, table, mutation, returning, searched, false, Optional.of(whole), unreturned);
+    }
+
+    /** It is saved by itself, and passes the hold that a trial of this staging has on its keys. */
+    public Write heldBy(Staging holder) {
+      return new Write(
+          id, table, mutation, returning, searched, true, Optional.of(holder), unreturned);
     }
 
     public Write inPieces() {

@@ -55,7 +55,8 @@ final class LargeWrites {
     }
     SplitWrite split = requests.split(write);
     if (write.staging().isPresent()) {
-      return add(split, write.staging().get(), caller);
+      Staging staging = write.staging().get();
+      return write.inOneEpoch() ? writeHeld(split, staging, caller) : add(split, staging, caller);
     }
     return write.inOneEpoch()
         ? writeWhole(split, caller, 1)
@@ -159,6 +160,14 @@ final class LargeWrites {
   private CompletableFuture<Saved> add(SplitWrite split, Staging staging, Caller caller) {
     return requests.write(
         split, PendingWrite.Terms.into(staging.stageOf(split.request().table().id())), caller);
+  }
+
+  private CompletableFuture<Saved> writeHeld(SplitWrite split, Staging holder, Caller caller) {
+    return Futures.recovering(
+        requests.write(split, PendingWrite.Terms.heldBy(holder.id()), caller),
+        error -> error instanceof PendingWrite.TooLarge,
+        desk.queries,
+        () -> add(split, holder, caller).thenCompose(rows -> sealIfStaged(rows, holder, caller)));
   }
 
   /** Only its trial tells how large a statement is. That holds no key, and waits for those held. */

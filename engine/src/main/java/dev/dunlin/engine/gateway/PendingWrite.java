@@ -55,6 +55,7 @@ final class PendingWrite {
    * What a request has beside its writes.
    *
    * @param stage where its rows go in place of their table
+   * @param holder the stage that holds its keys from its trial on
    * @param continues whether it is a step of a large write. That waits for room, and is not shed
    */
   record Terms(
@@ -62,18 +63,24 @@ final class PendingWrite {
       Optional<Defining> definition,
       boolean isTrial,
       Optional<RelationId> stage,
+      Optional<RelationId> holder,
       Optional<Sealing> sealing,
       boolean continues) {
-    static final Terms NONE = ofWrite(Optional.empty(), false);
-    static final Terms FINISHING = ofWrite(Optional.empty(), true);
+    static final Terms NONE = ofWrite(Optional.empty(), Optional.empty(), false);
+    static final Terms FINISHING = ofWrite(Optional.empty(), Optional.empty(), true);
 
     static Terms into(RelationId stage) {
-      return ofWrite(Optional.of(stage), true);
+      return ofWrite(Optional.of(stage), Optional.of(stage), true);
     }
 
-    private static Terms ofWrite(Optional<RelationId> stage, boolean continues) {
+    static Terms heldBy(RelationId stage) {
+      return ofWrite(Optional.empty(), Optional.of(stage), false);
+    }
+
+    private static Terms ofWrite(
+        Optional<RelationId> stage, Optional<RelationId> holder, boolean continues) {
       return new Terms(
-          Optional.empty(), Optional.empty(), false, stage, Optional.empty(), continues);
+          Optional.empty(), Optional.empty(), false, stage, holder, Optional.empty(), continues);
     }
   }
 
@@ -192,7 +199,7 @@ final class PendingWrite {
                 && splits.stream().allMatch(split -> split.request().inOneEpoch()));
     needsTrial =
         terms.isTrial()
-            || terms.stage().isPresent()
+            || terms.holder().isPresent()
             || splits.stream().anyMatch(split -> split.slowCheck().isPresent())
             || wantsWhole
             || splits.stream().anyMatch(split -> split.needsTrial(desk.clockMicros));
@@ -240,6 +247,17 @@ final class PendingWrite {
   private boolean hasSeveralPieces() {
     return rowCount() > 1
         || splits.stream().anyMatch(split -> split.request().searched().isPresent());
+  }
+
+  /** Whether its session answers a conflict by searching again, under the same name. */
+  boolean searchesAgain() {
+    return splits.stream()
+            .map(SplitWrite::request)
+            .anyMatch(write ->
+                write.searched().isPresent()
+                    && (write.mutation() instanceof Mutation.Update
+                        || write.mutation() instanceof Mutation.Delete))
+        && !isInDoubt();
   }
 
   boolean isCommit() {

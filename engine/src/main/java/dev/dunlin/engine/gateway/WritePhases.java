@@ -223,6 +223,9 @@ final class WritePhases {
       // No copy of it matters now, and one that some shards saved must not keep it unknown for
       // ever.
       fail(write, error);
+    } else if (Conflicts.isConflict(error) && write.searchesAgain()) {
+      // A logged refusal would be the answer to its next try too.
+      fail(write, error);
     } else {
       // A trial leaves no trace, and an earlier copy of the write may have passed its own. So the
       // client is told no only once every shard has logged that no copy will be applied.
@@ -304,7 +307,7 @@ final class WritePhases {
               ticket,
               piece.command(),
               isOnTrial ? Message.Try.Aim.JUDGE : Message.Try.Aim.WEIGH,
-              write.terms.stage()));
+              write.terms.holder()));
       return;
     }
     Message.Append append =

@@ -99,6 +99,7 @@ final class WriteRequests {
             commit.naming(),
             defining,
             commit.isTrial(),
+            Optional.empty(),
             commit.staging().filter(_ -> commit.isTrial()).map(Database.Staging::id),
             sealing,
             sealing.isPresent());

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -80,15 +81,36 @@ class GuardedWritesTest {
       try {
         for (int count = 0; count < 3; count++) {
           assertThat(rows(db, debit)).containsExactly("1");
+          for (int tries = 0; tries < 2; tries++) {
+            run(db, "SET write_id = 'till:" + count + "'");
+            assertThat(rows(db, debit)).containsExactly("1");
+          }
         }
       } finally {
         isOver.set(true);
       }
-      int balance = 100 - 3;
+      int balance = 100 - 6;
       for (Future<Integer> count : credits) {
         balance += count.get();
       }
       assertThat(rows(db, "SELECT n FROM t")).containsExactly(Integer.toString(balance));
+    }
+  }
+
+  @Test
+  void aHeldRowIsToldTheFirstVersionThatHasIt() throws Exception {
+    try (Connection db = CLUSTER.connect(0)) {
+      createTables(db, "PRIMARY KEY");
+      Database database = CLUSTER.nodes().database(0);
+      Database.Write write =
+          searched("UPDATE t SET n = n - 1 WHERE n > (SELECT min(fee) FROM fees)");
+      Database.Staging holder =
+          database.stage(List.of(write.table().id()), Optional.empty(), database.caller()).join();
+      Database.Saved held = database.write(write.heldBy(holder)).join();
+      assertThat(rows(db, "SELECT n FROM t")).containsExactly("99");
+      CompletableFuture<Database.Saved> next = database.write(write);
+      database.unstage(holder).join();
+      assertThat(held.version()).isPositive().isLessThanOrEqualTo(next.join().version());
     }
   }
 
@@ -120,15 +142,10 @@ class GuardedWritesTest {
             }));
       }
       try {
-        for (int count = 0; count < 60; count++) {
-          try {
-            run(
-                db,
-                "UPDATE even SET n = n + 1 WHERE 0 < (SELECT count(*) FROM fees WHERE fee < hits)");
-          } catch (SQLException refused) {
-            assertThat(refused.getSQLState()).isEqualTo("40001");
-            break;
-          }
+        String raise =
+            "UPDATE even SET n = n + 1 WHERE 0 < (SELECT count(*) FROM fees WHERE fee < hits)";
+        for (int count = 0; count < 10; count++) {
+          assertThat(run(db, raise)).isEqualTo(20);
         }
       } finally {
         isOver.set(true);

@@ -234,6 +234,35 @@ class LargeWritesTest {
   }
 
   @Test
+  void aLargeUpdateWithASubqueryOfABusyColumnGetsThrough() throws Exception {
+    AtomicBoolean isOver = new AtomicBoolean();
+    try (TestCluster cluster = TestCluster.start(folder, 3, new Layout(1, 32, false));
+        Connection plain = cluster.connect(0);
+        Connection limited = withSmallReads(cluster.database(1));
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      run(plain, "CREATE TABLE t (id INT PRIMARY KEY, n INT, hits INT)");
+      run(plain, "CREATE TABLE fees AS SELECT 0 AS fee");
+      int rowCount = ROWS / 2 + 1;
+      run(plain, "INSERT INTO t SELECT i, 0, 1 FROM generate_series(1, %d) i".formatted(rowCount));
+      Future<?> hits =
+          threads.submit(() -> {
+            while (!isOver.get()) {
+              run(plain, "UPDATE t SET hits = hits + 1 WHERE id = 1");
+            }
+            return null;
+          });
+      try {
+        String raise =
+            "UPDATE t SET n = 1 WHERE 0 < (SELECT count(*) FROM fees WHERE fee = hits / 1000000)";
+        assertThat(run(limited, raise)).isEqualTo(rowCount);
+      } finally {
+        isOver.set(true);
+      }
+      hits.get();
+    }
+  }
+
+  @Test
   void aTransactionBeyondMemoryWaitsOnDiskAndIsSavedInParts() throws Exception {
     MemoryScratch disk = new MemoryScratch(() -> false);
     Memory memory = new Memory(256 << 20, () -> false);
@@ -455,6 +484,46 @@ class LargeWritesTest {
         assertThat(stateOf(db, "SET write_id = 'sweeper:1'; DELETE FROM t")).isEqualTo("40003");
         isStuck.set(false);
         assertThat(run(db, "DELETE FROM t")).isEqualTo(2);
+      }
+    }
+  }
+
+  @Test
+  void aTransactionWaitsForThoseOfItsKeysThatACommittedWriteHasYetToMove() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder, 3, new Layout(1, 32, false));
+        Connection plain = cluster.connect(0)) {
+      run(plain, "CREATE TABLE t (id INT PRIMARY KEY)");
+      Database database = cluster.database(1);
+      Relation.Table table = (Relation.Table) database.catalog().find("t").orElseThrow();
+      // Only the session sees this stage, and its rows reach the table when a trial waits for them.
+      Relation.Table stage = Stage.tableFor(new StagedName(0, 1), table).withId(new RelationId(99));
+      Relation.Table committed = stage.named(stage.name() + ", committed");
+      Database moving =
+          new ForwardingDatabase(database) {
+            @Override
+            public Catalog catalog() {
+              return new MappedCatalog(super.catalog(), Optional::of) {
+                @Override
+                public List<Relation> relations() {
+                  return Lists.concat(super.relations(), List.of(committed));
+                }
+              };
+            }
+
+            @Override
+            public CompletableFuture<Saved> commit(Commit commit, Caller caller) {
+              if (commit.isTrial()) {
+                assertThatCode(() -> run(plain, "INSERT INTO t VALUES (1), (2), (3)"))
+                    .doesNotThrowAnyException();
+              }
+              return super.commit(commit, caller);
+            }
+          };
+      try (Connection db = connect(new ClientServer(moving, new Memory(2L << 30, () -> false)))) {
+        run(db, "BEGIN");
+        assertThat(run(db, "DELETE FROM t WHERE id IN (1, 2)")).isEqualTo(2);
+        run(db, "COMMIT");
+        assertThat(rows(plain, "TABLE t")).containsExactly("3");
       }
     }
   }

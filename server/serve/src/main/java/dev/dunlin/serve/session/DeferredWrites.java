@@ -8,8 +8,6 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.StagedNames;
-import dev.dunlin.expr.Expr;
-import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Mutation;
@@ -171,25 +169,13 @@ final class DeferredWrites {
       if (hasName && !isNamed()) {
         commit();
       }
-      // The shards remember that they refused a lone write, and so would refuse each repeat too.
-      decide(
-          session.isLast(statement)
-              && !(hasName && mayConflict(statement))
-              && !needsTransaction(statement));
+      decide(session.isLast(statement) && !needsTransaction(statement));
     }
   }
 
   private boolean needsTransaction(Statement statement) {
     return statement instanceof Statement.Write write
         && SessionMeter.running(session, () -> ReturningGuard.cannotJudge(write));
-  }
-
-  private static boolean mayConflict(Statement statement) {
-    return statement instanceof Statement.Write write
-        && write.mutation().expressions().stream()
-            .flatMap(expression -> Ops.conjuncts(expression).stream())
-            .anyMatch(
-                part -> part instanceof Expr.Call call && call.function().equals(Ops.UNCHANGED));
   }
 
   private static boolean asksForVersion(Statement statement) {
@@ -415,9 +401,13 @@ final class DeferredWrites {
 
   private final class ClusterReader implements SavedRows.Reader {
     @Override
-    public Batch read(Query query, boolean fresh) {
+    public Batch read(Query query, Relation.Table table, Batch keys, boolean fresh) {
       try {
-        return new Reads(session).readForTransaction(query, fresh);
+        return new SettledSearch(session, query)
+            .lookUp(
+                table,
+                keys,
+                mustBeFresh -> new Reads(session).readForTransaction(query, fresh || mustBeFresh));
       } catch (IOException gone) {
         throw ended(gone);
       }

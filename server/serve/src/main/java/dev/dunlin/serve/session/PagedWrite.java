@@ -102,9 +102,9 @@ final class PagedWrite {
     try {
       if (tries > 1) {
         // A trial holds no key, so it can wait for any other large write.
-        forEachPage((found, _) -> tryOut(found));
+        probePages(Optional.empty());
       }
-      saveStaged();
+      saveStaged(tries > 1);
     } catch (SqlException error) {
       if (Conflicts.isConflict(error) && tries < TRIES_MAX) {
         return false;
@@ -118,7 +118,7 @@ final class PagedWrite {
     return true;
   }
 
-  private void saveStaged() throws IOException {
+  private void saveStaged(boolean holdsFirst) throws IOException {
     Database database = writes.session().database();
     RelationId table = write.table().id();
     Database.Staging staging =
@@ -127,6 +127,9 @@ final class PagedWrite {
                 ? database.stageDelete(table, condition.get(), name, database.caller())
                 : database.stage(List.of(table), name, database.caller()));
     try {
+      if (holdsFirst) {
+        probePages(Optional.of(staging));
+      }
       rowCount = 0;
       hasStagedRows = false;
       forEachPage((found, stretch) -> {
@@ -150,13 +153,11 @@ final class PagedWrite {
     return new Database.Write(name, write.table(), TextGrowth.limit(found), false, searched, false);
   }
 
-  private void tryOut(Mutation found) {
+  private void probePages(Optional<Database.Staging> holder) throws IOException {
     Database database = writes.session().database();
-    Database.Write page = page(found, Optional.empty());
-    var _ =
-        Writes.outcome(
-            database.commit(
-                new Database.Commit(List.of(page), Optional.empty(), true), database.caller()));
+    forEachPage((found, _) -> {
+      var _ = Writes.outcome(HeldRows.probe(database, write.table(), found.rows(), holder));
+    });
   }
 
   private void save(Mutation found, Database.Stretch stretch) {

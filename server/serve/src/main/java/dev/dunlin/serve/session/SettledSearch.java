@@ -4,6 +4,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
@@ -13,6 +14,7 @@ import dev.dunlin.plan.Violations;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -25,6 +27,27 @@ record SettledSearch(Session session, Query query) {
 
   interface Read {
     Batch run() throws IOException;
+  }
+
+  interface LookUp {
+    Batch run(boolean mustBeFresh) throws IOException;
+  }
+
+  /** For a query of some keys, which need not wait for the other rows of a large write. */
+  Batch lookUp(Relation.Table table, Batch keys, LookUp read) throws IOException {
+    Database database = session.database();
+    for (int reads = 1; ; reads++) {
+      List<Stage> before = stages();
+      boolean waits = before.stream().anyMatch(Stage::isCommitted);
+      if (waits) {
+        var _ = session.waiter().await(HeldRows.probe(database, table, keys, Optional.empty()));
+      }
+      Batch rows = read.run(waits || reads > 1);
+      if (reads == READS_MAX
+          || stages().stream().filter(Stage::isCommitted).allMatch(before::contains)) {
+        return rows;
+      }
+    }
   }
 
   Batch run(Read read) throws IOException {

@@ -210,16 +210,16 @@ record Writes(Session session, Reads reads) {
 
   /**
    * A write that rests on a search fails if a row has changed since, in a way that its owner cannot
-   * judge. It then searches again, unless that has used up its name.
+   * judge. It then searches again, unless it is a named INSERT: that name is tied to its rows.
    */
   private Database.Saved run(Statement.Write write) throws IOException {
     Optional<WriteId> name = session.versions().nextWriteId();
     for (int attempt = 0; ; attempt++) {
       boolean isDeferring = session.deferred().isDeferring();
-      boolean mayTryAgain =
-          attempt < SEARCHES_MAX - 1
-              && write.rows().isPresent()
-              && (isDeferring || session.versions().nextWriteId().isEmpty());
+      boolean isNamedAlone = !isDeferring && name.isPresent();
+      boolean searchesAgain =
+          write.rows().isPresent() && !(isNamedAlone && write.verb() == Statement.Verb.INSERT);
+      boolean mayTryAgain = searchesAgain && attempt < SEARCHES_MAX - 1;
       // Only a try that holds nothing can wait for another statement's hold.
       boolean holds =
           !isDeferring
@@ -244,38 +244,36 @@ record Writes(Session session, Reads reads) {
             new LongColumn(new long[0]),
             Batch.empty(List.of()));
       } catch (SqlException error) {
-        if (!mayTryAgain
-            || !Conflicts.isConflict(error)
-            || !error.state().equals(SqlState.OUTDATED_PLAN)) {
+        if (!Conflicts.isConflict(error) || !error.state().equals(SqlState.OUTDATED_PLAN)) {
           throw error;
         }
+        if (!mayTryAgain) {
+          // No refusal is logged, so another try under its name may still be saved.
+          throw isNamedAlone && searchesAgain
+              ? Violations.unknownOutcome("its rows kept changing, and this try was not saved")
+              : error;
+        }
+        session.versions().restoreWriteId(name);
       }
       Catalogs.awaitChange(session, attempt);
     }
   }
 
-  /**
-   * Held rows take their places shard by shard, so only one can be held and show in one version.
-   */
   private Optional<Database.Saved> tryHolding(Statement.Write write) throws IOException {
     Batch wanted = search(write).rows();
-    if (wanted.size() == 1) {
-      try (HeldRows held = new HeldRows(session.database(), write.table())) {
-        held.hold(wanted);
-        Mutation found = search(write);
-        if (found.rows().size() <= 1) {
-          return Optional.of(
-              save(
-                  Optional.empty(),
-                  write.table(),
-                  guarded(write, found),
-                  Returned.of(write),
-                  Optional.of(Database.Stretch.WHOLE),
-                  held::save));
-        }
-      }
+    Optional<WriteId> name = session.versions().nextWriteId().map(session.principal()::scoped);
+    try (HeldRows held = new HeldRows(session.database(), write.table(), name)) {
+      held.hold(wanted);
+      Mutation found = guarded(write, search(write));
+      return Optional.of(
+          save(
+              session.versions().takeWriteId(),
+              write.table(),
+              found,
+              Returned.of(write),
+              Optional.of(Database.Stretch.WHOLE),
+              held::save));
     }
-    return tryWrite(write);
   }
 
   private Mutation search(Statement.Write write) throws IOException {

@@ -22,9 +22,10 @@ public final class SavedRows {
   public interface Reader {
     /**
      * Runs a query with no overlay. Unless {@code fresh}, it may read any version from the last
-     * that the session has seen.
+     * that the session has seen. It looks up the keys of some rows of a table, in their stored
+     * form.
      */
-    Batch read(Query query, boolean fresh);
+    Batch read(Query query, Relation.Table table, Batch keys, boolean fresh);
 
     /** As {@link dev.dunlin.engine.api.Database#tombstones}. */
     List<Batch> tombstones(RelationId table, Batch keys);
@@ -60,15 +61,15 @@ public final class SavedRows {
     Rel.Scan scan = table.key().isPresent() ? table.scan() : RowIds.scan(table);
     List<Expr> columns = new ArrayList<>(Ops.identity(scan.types()));
     Collections.rotate(columns, RowIds.widthIn(stored));
-    Batch keys = rows.withColumns(rows.columns(stored.primaryKey()));
     List<Batch> found = new ArrayList<>(List.of(Batch.empty(stored.types())));
-    for (int from = 0; from < keys.size(); from += KEYS_PER_READ) {
-      Batch some = keys.slice(from, Math.min(keys.size(), from + KEYS_PER_READ));
-      Rel lookup = new Rel.Filter(scan, KeyLists.among(RowIds.keyOf(table, scan), some));
+    for (int from = 0; from < rows.size(); from += KEYS_PER_READ) {
+      Batch some = rows.slice(from, Math.min(rows.size(), from + KEYS_PER_READ));
+      Batch keys = some.withColumns(some.columns(stored.primaryKey()));
+      Rel lookup = new Rel.Filter(scan, KeyLists.among(RowIds.keyOf(table, scan), keys));
       Query query =
           new Query(
               new Rel.Project(lookup, columns), stored.fields(), List.of(), 0, Long.MAX_VALUE);
-      found.add(reader.read(query, !hasRead));
+      found.add(reader.read(query, table, some, !hasRead));
       hasRead = true;
     }
     return Batch.concat(found);
