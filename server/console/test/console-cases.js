@@ -238,6 +238,10 @@ visit("a write that was undone is not shown as done, nor a SET that does not las
   assert.deepEqual(await sql("SELECT id FROM undone ORDER BY id"), [[3], [4]]);
   await run(page, "INSERT INTO undone VALUES (5), (6); SHOW last_version; ROLLBACK");
   await page.getByText("INSERT 0 2: may or may not be saved").waitFor();
+  await run(page, "INSERT INTO undone VALUES (7), (8), (9) RETURNING _version; BEGIN; SELECT 1 / 0; COMMIT");
+  await page.getByText("INSERT 0 3: may or may not be saved").waitFor();
+  await run(page, "CREATE TABLE unmade AS SELECT 1; SELECT 1 / 0");
+  await page.getByText("SELECT 1: undone").waitFor();
 });
 
 visit("a write that the browser sends twice counts once", "sql", async (page) => {

@@ -145,7 +145,10 @@ function caveat({ results = [], warnings = [], error }, place) {
   if (!error && rest.every((command) => /^(?:SET|RESET)\b/.test(command))) {
     return "it does not last. Run it together with the statements that it is for";
   }
-  if (!/^(?:INSERT|UPDATE|DELETE|TRUNCATE|COPY|DROP TABLE)\b/.test(rest[0])) return null;
+  // CREATE TABLE AS has the tag of a query, and no columns.
+  const fillsTable = rest[0].startsWith("SELECT") && !results[place].columns;
+  const mayWait = /^(?:INSERT|UPDATE|DELETE|TRUNCATE|COPY|(?:CREATE|ALTER|DROP) TABLE)\b/.test(rest[0]);
+  if (!mayWait && !fillsTable) return null;
   const end = rest.findIndex((command) => command === "COMMIT" || command === "ROLLBACK");
   if (rest[end] === "COMMIT" || (!error && end < 0)) return null;
   // ROLLBACK TO has the same tag as ROLLBACK.

@@ -65,7 +65,12 @@ final class Delivery {
    * Saves all rows that the cluster will take. It refuses a whole write for one bad row, so such a
    * write is sent again in halves. They go in order and within its turn, so no row passes another.
    */
-  void runEach(int[] rows, Bytes encoded, Function<int[], Bytes> encode, RowOutcomes outcomes) {
+  void runEach(
+      int[] rows,
+      long[] weights,
+      Bytes encoded,
+      Function<int[], Bytes> encode,
+      RowOutcomes outcomes) {
     try {
       awaitTurn();
     } catch (SqlException notSent) {
@@ -83,13 +88,17 @@ final class Delivery {
         try {
           outcomes.saved(some, save(request, 1, Delivery::refusesEveryAttempt).version());
         } catch (SqlException error) {
-          if (!mayBeOfOneRow(error)) {
+          boolean isDenied = error.state().equals(SqlState.PERMISSION_DENIED);
+          if (!isDenied && !mayBeOfOneRow(error)) {
             outcomes.failed(some, error);
             SqlException why = maybeSaved ? notSent() : error;
             left.forEach(rest -> outcomes.failed(rest, why));
             return;
           }
-          if (some.length == 1) {
+          // A privilege covers all upserts, or all deletes.
+          if (some.length == 1
+              || (isDenied
+                  && Arrays.stream(some).allMatch(row -> weights[row] == weights[some[0]]))) {
             outcomes.failed(some, error);
           } else {
             left.push(Arrays.copyOfRange(some, some.length / 2, some.length));

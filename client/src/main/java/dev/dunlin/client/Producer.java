@@ -102,6 +102,7 @@ final class Producer {
                                     delivery(table, part)
                                         .runEach(
                                             part.rows(),
+                                            rows.weights(),
                                             part.encoded(),
                                             some -> encode(rows, some),
                                             outcomes),

@@ -16,6 +16,12 @@ public interface Subscription extends AutoCloseable {
    */
   default void reportProgressEvery(long millis) {}
 
+  /**
+   * A row in error then shows none of its cells, and so stands alone. Call it before the first
+   * {@link #next}.
+   */
+  void hideFailedRows();
+
   @Override
   void close();
 }

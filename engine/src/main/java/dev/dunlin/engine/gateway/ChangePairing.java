@@ -1,11 +1,13 @@
 package dev.dunlin.engine.gateway;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.Folding;
 import dev.dunlin.core.Grouping;
 import dev.dunlin.core.Marks;
+import dev.dunlin.core.Type;
 import dev.dunlin.engine.message.Replaces;
 import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
@@ -13,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Turns one version's weighted rows into what a subscriber is told: the pair for a key becomes one
@@ -43,13 +46,15 @@ final class ChangePairing {
       int queryVersion,
       List<Batch> parts,
       ChangeOp removal,
-      boolean endsVersion) {
+      boolean endsVersion,
+      boolean hidesFailedRows) {
     this.endsVersion = endsVersion;
     this.queryVersion = queryVersion;
     this.version = version;
     Batch all = parts.isEmpty() ? Batch.empty(relation.types()) : Batch.concat(parts);
     Batch replaces = all.where(row -> all.weights()[row] == Replaces.WEIGHT);
-    Batch others = Folding.consolidate(all.where(row -> all.weights()[row] != Replaces.WEIGHT));
+    Batch net = Folding.consolidate(all.where(row -> all.weights()[row] != Replaces.WEIGHT));
+    Batch others = hidesFailedRows ? blanked(net, relation.types()) : net;
     picked = new int[others.size() + replaces.size()];
     pair(others, relation.key(), removal);
     for (int row = others.size(); row < picked.length; row++) {
@@ -89,6 +94,24 @@ final class ChangePairing {
 
   boolean isDone() {
     return done == ops.size();
+  }
+
+  /** Every cell of a row in error becomes that error. */
+  private static Batch blanked(Batch rows, List<Type> types) {
+    if (IntStream.range(0, rows.size()).noneMatch(row -> Marks.isError(rows.worstMark(row)))) {
+      return rows;
+    }
+    BatchBuilder blanked = new BatchBuilder(types, rows.size());
+    for (int row = 0; row < rows.size(); row++) {
+      byte mark = rows.worstMark(row);
+      if (Marks.isError(mark)) {
+        IntStream.range(0, types.size()).forEach(c -> blanked.column(c).addMark(mark));
+        blanked.endRow(rows.weights()[row]);
+      } else {
+        blanked.addFrom(rows, row, rows.weights()[row]);
+      }
+    }
+    return blanked.build();
   }
 
   private void pair(Batch rows, Optional<List<Integer>> key, ChangeOp removal) {

@@ -67,6 +67,7 @@ final class Outlet implements Subscription {
 
   private long bytes;
   private long progressGapMillis;
+  private volatile boolean hidesFailedRows;
   private long wokenAtMillis = Long.MIN_VALUE / 2;
 
   /** What was fetched from the shards, for the versions up to {@link #fetchedThrough}. */
@@ -86,6 +87,11 @@ final class Outlet implements Subscription {
     reader = next;
     serve();
     return next;
+  }
+
+  @Override
+  public void hideFailedRows() {
+    hidesFailedRows = true;
   }
 
   @Override
@@ -328,7 +334,8 @@ final class Outlet implements Subscription {
             version.queryVersion(),
             fitted,
             version.removal(),
-            endsVersion));
+            endsVersion,
+            hidesFailedRows));
   }
 
   private synchronized void haltAtSwitch(Version version, SqlException reason) {

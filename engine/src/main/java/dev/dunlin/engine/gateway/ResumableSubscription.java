@@ -33,6 +33,11 @@ final class ResumableSubscription implements Subscription {
   }
 
   @Override
+  public void hideFailedRows() {
+    versions.hideFailedRows();
+  }
+
+  @Override
   public void reportProgressEvery(long millis) {
     versions.reportProgressEvery(millis);
   }

@@ -51,6 +51,7 @@ final class ViewSubscription implements Subscription {
   private volatile long given;
 
   private volatile long progressGapMillis;
+  private volatile boolean hidesFailedRows;
   private volatile boolean isClosed;
   private volatile @Nullable Crossing crossing;
 
@@ -88,6 +89,12 @@ final class ViewSubscription implements Subscription {
       desk.compute(next, () -> nextOfDifference(done));
     }
     return next;
+  }
+
+  @Override
+  public void hideFailedRows() {
+    hidesFailedRows = true;
+    subscriber.outlet.hideFailedRows();
   }
 
   @Override
@@ -202,6 +209,9 @@ final class ViewSubscription implements Subscription {
     given = version;
     Subscriber next = resumer.follow(view, version);
     next.awaitsRebuild = true;
+    if (hidesFailedRows) {
+      next.outlet.hideFailedRows();
+    }
     subscriber = next;
     next.outlet.reportProgressEvery(progressGapMillis);
     if (isClosed) {
@@ -220,7 +230,8 @@ final class ViewSubscription implements Subscription {
               done.target.number(),
               List.of(done.difference.read(nextBucket++)),
               ChangeOp.DELETE,
-              isLast);
+              isLast,
+              hidesFailedRows);
       if (isLast) {
         break;
       }

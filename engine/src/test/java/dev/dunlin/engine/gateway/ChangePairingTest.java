@@ -75,7 +75,7 @@ class ChangePairingTest {
     Batch other = new BatchBuilder(types, 1).add(1, 6L, 61L).build();
 
     Changes told =
-        new ChangePairing(keyed, 1, 1, List.of(marked, other), ChangeOp.DELETE, true).next();
+        new ChangePairing(keyed, 1, 1, List.of(marked, other), ChangeOp.DELETE, true, false).next();
 
     assertThat(marked.size()).isEqualTo(own.size() - 3);
     assertThat(
@@ -90,6 +90,6 @@ class ChangePairingTest {
   }
 
   private static ChangePairing pairing(BatchBuilder rows) {
-    return new ChangePairing(KEYLESS, 1, 1, List.of(rows.build()), ChangeOp.DELETE, true);
+    return new ChangePairing(KEYLESS, 1, 1, List.of(rows.build()), ChangeOp.DELETE, true, false);
   }
 }

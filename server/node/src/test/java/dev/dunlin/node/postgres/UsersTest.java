@@ -12,9 +12,11 @@ import dev.dunlin.client.DunlinClient;
 import dev.dunlin.client.Handshake;
 import dev.dunlin.client.Login;
 import dev.dunlin.client.Subscriber;
+import dev.dunlin.client.TableWriter;
 import dev.dunlin.client.protocol.Frames;
 import dev.dunlin.client.protocol.Request;
 import dev.dunlin.client.protocol.Response;
+import dev.dunlin.core.Batch;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -33,8 +35,11 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -181,6 +186,93 @@ class UsersTest {
     assertThat(rows(ann, errors)).containsExactly("1");
     run(admin, "REVOKE SELECT ON secret FROM ann");
     assertThat(rows(ann, errors)).containsExactly("0");
+  }
+
+  @Test
+  void aRowWhoseConditionFailsIsShownOnlyToWhoMayReadItsTable() throws Exception {
+    run(admin, "CREATE TABLE revised (email TEXT PRIMARY KEY, tenant TEXT)");
+    run(admin, "INSERT INTO revised VALUES ('own', '5'), ('hidden', 'six')");
+    run(admin, "CREATE MATERIALIZED VIEW kept AS SELECT * FROM revised WHERE tenant::int = 5");
+    run(
+        admin,
+        "CREATE VIEW grouped AS SELECT email, count(*) FROM revised WHERE tenant::int = 5 GROUP BY 1");
+    run(admin, "GRANT SELECT ON kept, grouped TO ann, bob; GRANT ALL ON pay TO ann");
+    run(admin, "GRANT SELECT ON revised TO bob");
+    for (String sql :
+        List.of(
+            "TABLE kept",
+            "TABLE grouped",
+            "INSERT INTO pay SELECT length(email), length(tenant) FROM kept")) {
+      assertThatThrownBy(() -> run(ann, sql))
+          .hasMessageContaining("A row is in error")
+          .hasMessageNotContaining("hidden");
+    }
+    assertThatThrownBy(() -> run(bob, "TABLE kept")).hasMessageContaining("hidden");
+
+    for (Connection user : List.of(ann, bob)) {
+      run(user, "DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE kept");
+    }
+    assertThat(nextChanges(ann)).containsExactlyInAnyOrder("insert|own|5", "error|null|null");
+    assertThat(nextChanges(bob)).contains("error|hidden|null");
+    try (DunlinClient client = client("ann")) {
+      Batch snapshot = client.subscribe("kept").next().rows();
+      assertThat(IntStream.range(0, snapshot.size()).mapToObj(snapshot.column(0)::cell))
+          .containsExactlyInAnyOrder("own", null);
+    }
+    run(admin, "REVOKE SELECT ON revised FROM bob");
+    run(admin, "UPDATE revised SET tenant = CASE email WHEN 'own' THEN 'five' ELSE '6' END");
+    assertThat(nextChanges(ann))
+        .containsExactlyInAnyOrder("delete|own|5", "clear|null|null", "error|null|null");
+    assertThatThrownBy(() -> nextChanges(bob)).hasMessageContaining("permission denied");
+  }
+
+  /** Those of the next version that has any, without their versions. */
+  private static List<String> nextChanges(Connection user) throws SQLException {
+    List<String> changes = new ArrayList<>();
+    while (true) {
+      String change = rows(user, "FETCH 1 FROM c").getFirst().split("\\|", 3)[2];
+      if (!change.startsWith("progress")) {
+        changes.add(change);
+      } else if (!changes.isEmpty()) {
+        return changes;
+      }
+    }
+  }
+
+  @Test
+  void sessionsEndAtAShortBarAndIdleOnesAtANewPassword() throws Exception {
+    run(admin, "ALTER USER ann NOLOGIN; ALTER USER ann LOGIN; ALTER USER bob PASSWORD 'other'");
+    while (!rows(admin, "SELECT 1 FROM pg_stat_activity WHERE usename IN ('ann', 'bob')")
+        .isEmpty()) {
+      Thread.sleep(100);
+    }
+    try (Connection again = CLUSTER.connect(1, login("ann"))) {
+      assertThat(rows(again, "SELECT current_user")).containsExactly("ann");
+    }
+  }
+
+  @Test
+  void aSubscriptionEndsAtARevokeOfEverythingThatItHasSleptThrough() throws SQLException {
+    run(admin, "GRANT pg_read_all_data TO ann");
+    run(ann, "DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE secret; FETCH 1 FROM c");
+    run(admin, "REVOKE pg_read_all_data FROM ann; GRANT pg_read_all_data TO ann");
+    assertThat(stateOf(ann, "FETCH 1 FROM c")).isEqualTo(DENIED);
+  }
+
+  @Test
+  void aDeleteThatIsDeniedFailsNoUpsertBesideIt() throws SQLException {
+    run(admin, "GRANT INSERT, UPDATE ON pay TO ann");
+    List<CompletableFuture<?>> writes;
+    try (DunlinClient client =
+        DunlinClient.connect(
+            CLUSTER.nodes().addresses(),
+            ClientOptions.DEFAULT.withLogin(login("ann")).withLinger(Duration.ofMinutes(1)))) {
+      TableWriter pay = client.table("pay");
+      writes = List.of(pay.upsert(2, 20), pay.delete(1), pay.upsert(3, 30), pay.upsert(4, 40));
+    }
+    assertThat(writes.stream().map(CompletableFuture::isCompletedExceptionally))
+        .containsExactly(false, true, false, false);
+    assertThat(rows(admin, "SELECT id FROM pay ORDER BY 1")).containsExactly("1", "2", "3", "4");
   }
 
   @Test

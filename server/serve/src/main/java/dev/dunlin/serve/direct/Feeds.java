@@ -10,6 +10,7 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.Privilege;
+import dev.dunlin.serve.login.FailedRows;
 import dev.dunlin.serve.login.Principal;
 import java.io.IOException;
 import java.util.HashMap;
@@ -67,11 +68,14 @@ final class Feeds {
     if (!request.snapshot()) {
       principal.checkMayResume(relation, request.version());
     }
+    FailedRows failedRows = new FailedRows(principal, relation);
     Subscription subscription =
         request.snapshot()
             ? database.subscribe(relation, OptionalLong.empty(), true, request.version())
             : database.subscribe(relation, OptionalLong.of(request.version()), false, 0);
-    Feed feed = new Feed(call, subscription, principal.guard(List.of(relation)));
+    Feed feed =
+        new Feed(
+            call, failedRows.applyTo(subscription), principal.guard(List.of(relation)), failedRows);
     feeds.put(call, feed);
     feed.advance();
   }
@@ -101,13 +105,15 @@ final class Feeds {
     private final long call;
     private final Subscription subscription;
     private final Runnable guard;
+    private final FailedRows failedRows;
     private long creditBytes = Frames.WINDOW_BYTES;
     private boolean busy;
     private boolean closed;
     private @Nullable Changes unsent;
     private int rowsSent;
 
-    Feed(long call, Subscription subscription, Runnable guard) {
+    Feed(long call, Subscription subscription, Runnable guard, FailedRows failedRows) {
+      this.failedRows = failedRows;
       this.guard = guard;
       this.call = call;
       this.subscription = subscription;
@@ -142,6 +148,7 @@ final class Feeds {
       }
       try {
         guard.run();
+        failedRows.check(changes);
       } catch (SqlException denied) {
         fail(denied);
         return;

@@ -1,6 +1,7 @@
 package dev.dunlin.serve.login;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
@@ -51,11 +52,18 @@ public final class Principal {
   /** Of the password that it logged in with. */
   private volatile String verifier;
 
+  /** Of a password that its own session is setting. That may govern before the answer is here. */
+  private volatile Optional<String> nextVerifier = Optional.empty();
+
+  /** As it was at the login. It differs once the user has been shut out, even for a moment. */
+  private volatile long logsInFrom;
+
   Principal(String name, User user, Supplier<Catalog> catalog) {
     this.name = name;
     this.catalog = catalog;
     id = user.id();
     verifier = user.verifier();
+    logsInFrom = user.dates().logsInFrom();
   }
 
   /** For a cluster without credentials. It is an administrator, unless it takes a user's name. */
@@ -130,6 +138,7 @@ public final class Principal {
     Optional<User> user = access.user(name);
     if (user.isPresent()) {
       verifier = user.get().verifier();
+      logsInFrom = user.get().dates().logsInFrom();
       id = user.get().id();
     } else if (isFinal && access.wasDropped(name)) {
       id = DROPPED_ID;
@@ -184,16 +193,6 @@ public final class Principal {
   public boolean administers() {
     try {
       return user().has(Power.SUPERUSER);
-    } catch (SqlException _) {
-      return false;
-    }
-  }
-
-  /** Whether its user is known to have been dropped, or may no longer log in. */
-  public boolean isBarred() {
-    try {
-      return !isAdmin()
-          && catalog.get().access().user(id).filter(user -> user.has(Power.LOGIN)).isEmpty();
     } catch (SqlException _) {
       return false;
     }
@@ -267,6 +266,11 @@ public final class Principal {
     }
   }
 
+  public boolean readsTablesOf(List<RelationId> relations) {
+    identify();
+    return isAdmin() || permissions().readsTablesOf(relations);
+  }
+
   /** A check to run before each part of these relations' rows is sent, by one thread. */
   public Runnable guard(List<Relation> read) {
     return isAdmin() ? () -> {} : new Guard(read);
@@ -278,6 +282,13 @@ public final class Principal {
     return isAdmin() && !given.producer().startsWith(WriteId.SCOPE_MARK)
         ? given
         : given.scopedTo(id());
+  }
+
+  /** Call before a change is sent, and {@link #noteChange} once it is made. */
+  public void expectChange(AccessChange change) {
+    if (change instanceof AccessChange.SetUser set && set.name().equals(name)) {
+      nextVerifier = set.verifier();
+    }
   }
 
   /** A session that changes its own user's password goes on. */
@@ -292,11 +303,17 @@ public final class Principal {
     return id == User.ADMIN.id();
   }
 
+  private boolean isAsAtLogin(User user) {
+    return user.has(Power.LOGIN)
+        && user.dates().logsInFrom() == logsInFrom
+        && (user.verifier().equals(verifier) || nextVerifier.equals(Optional.of(user.verifier())));
+  }
+
   private User user(Catalog now) {
     lookUpName(false);
     return now.access()
         .user(id)
-        .filter(user -> isAdmin() || (user.has(Power.LOGIN) && user.verifier().equals(verifier)))
+        .filter(user -> isAdmin() || isAsAtLogin(user))
         .orElseThrow(() ->
             new SqlException(
                 ENDED,

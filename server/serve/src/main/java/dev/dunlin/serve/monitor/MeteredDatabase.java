@@ -75,6 +75,11 @@ final class MeteredDatabase extends ForwardingDatabase {
     }
 
     @Override
+    public void hideFailedRows() {
+      subscription.hideFailedRows();
+    }
+
+    @Override
     public void reportProgressEvery(long millis) {
       subscription.reportProgressEvery(millis);
     }

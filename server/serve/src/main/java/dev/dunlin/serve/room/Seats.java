@@ -58,7 +58,7 @@ public final class Seats {
   /** An idle client sends nothing that would have its login checked. */
   private static void watch(Principal principal, ClientConnection connection) {
     try {
-      while (!principal.isBarred()) {
+      while (principal.whyEnded().isEmpty()) {
         Thread.sleep(LOOK);
       }
       connection.endInput();

@@ -6,6 +6,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.operators.SplitQuery;
 import dev.dunlin.plan.Query;
+import dev.dunlin.plan.Rels;
 import dev.dunlin.serve.cause.CauseSearch;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -23,6 +24,15 @@ final class ErrorDetails {
   private ErrorDetails(Session session) {
     this.session = session;
     millisMax = Setting.millis(session.settings().get(Setting.ERROR_SEARCH_TIMEOUT));
+  }
+
+  /** The row in error may be one that a view is there to hide, if its condition has failed. */
+  static SqlException told(Session session, Query query, SqlException error) {
+    return SplitQuery.isOfRow(error)
+            && !session.principal().readsTablesOf(Rels.relations(query.rows()))
+        ? error.withDetail(
+            "A row is in error. Only a user who may read the tables behind it is told which.")
+        : error;
   }
 
   static SqlException add(Session session, Query query, SqlException error) throws IOException {

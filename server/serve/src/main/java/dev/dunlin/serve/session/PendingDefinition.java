@@ -6,6 +6,7 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.access.AccessChange;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -25,6 +26,9 @@ final class PendingDefinition {
   PendingDefinition(Session session, Definition definition) {
     this.session = session;
     this.definition = definition;
+    if (definition instanceof Definition.ChangeAccess(AccessChange change)) {
+      session.principal().expectChange(change);
+    }
     result = session.database().define(definition, session.principal().id());
   }
 

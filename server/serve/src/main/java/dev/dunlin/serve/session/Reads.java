@@ -69,7 +69,8 @@ record Reads(Session session) {
     Query query = session.deferred().overlaid(asked);
     Database.Answer answer;
     try {
-      answer = await(session.database().readAnySize(query, session.versions().floor(), latest));
+      answer =
+          await(query, session.database().readAnySize(query, session.versions().floor(), latest));
     } catch (SqlException error) {
       throw ErrorDetails.add(session, query, error);
     }
@@ -174,10 +175,11 @@ record Reads(Session session) {
   }
 
   private Database.Answer read(Query query, boolean latest) throws IOException {
-    return await(session.database().read(query, session.versions().floor(), latest));
+    return await(query, session.database().read(query, session.versions().floor(), latest));
   }
 
-  private Database.Answer await(CompletableFuture<Database.Answer> reading) throws IOException {
+  private Database.Answer await(Query query, CompletableFuture<Database.Answer> reading)
+      throws IOException {
     boolean isTaken = false;
     try {
       Database.Answer answer;
@@ -186,7 +188,7 @@ record Reads(Session session) {
       } catch (SqlException error) {
         // An error can quote a row.
         session.readGuard().run();
-        throw error;
+        throw ErrorDetails.told(session, query, error);
       }
       // A node that was cut off hears of a revoke only as it comes back to read.
       session.readGuard().run();

@@ -212,6 +212,10 @@ public final class Session implements AutoCloseable {
 
     portals.forEach(Portal::endIfInFetch);
     if (transaction.inBlock()) {
+      if (!hasBackend()) {
+        // No ROLLBACK can follow, which would say so.
+        warnOfSaved(error);
+      }
       transaction.fail();
       portals.removeIf(portal -> !portal.endTransaction(false));
     } else {
@@ -223,11 +227,7 @@ public final class Session implements AutoCloseable {
                     "That error has SQLSTATE %s. The statements before an earlier definition are saved, since it needed them to be."
                         .formatted(error.state()));
       }
-      if (transaction.hasWritten() && !error.state().equals(SqlState.OUTCOME_UNKNOWN)) {
-        warn(
-            new SqlException(
-                WARNING, "some statements before this error are saved, and not undone"));
-      }
+      warnOfSaved(error);
       // The name was for a write that has not happened, and must not pass to another. But a driver
       // sends a statement again by itself, with no SET, if it only has to be prepared anew.
       Optional<WriteId> name = versions.nextWriteId();
@@ -235,6 +235,14 @@ public final class Session implements AutoCloseable {
       versions.restoreWriteId(Prepared.mustBePreparedAgain(error) ? name : Optional.empty());
     }
     replies.error(error);
+  }
+
+  /** No setting hides it, since the error alone would say that nothing is saved. */
+  private void warnOfSaved(SqlException error) {
+    if (transaction.hasWritten() && !error.state().equals(SqlState.OUTCOME_UNKNOWN)) {
+      replies.warning(
+          new SqlException(WARNING, "some statements before this error are saved, and not undone"));
+    }
   }
 
   /** Stops the statement that is running, if there is one. */

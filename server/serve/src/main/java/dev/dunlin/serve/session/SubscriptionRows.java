@@ -10,6 +10,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.serve.login.FailedRows;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -31,6 +32,7 @@ final class SubscriptionRows implements Rows {
   private final Session session;
   private final Relation relation;
   private final Subscription subscription;
+  private final FailedRows failedRows;
   private final Batch noRows;
   private final Deque<Changes> unsent = new ArrayDeque<>();
   private @Nullable CompletableFuture<Changes> coming;
@@ -60,11 +62,13 @@ final class SubscriptionRows implements Rows {
     noRows = Batch.empty(relation.types());
     resumeAfter = statement.after();
     resumeAfter.ifPresent(version -> session.principal().checkMayResume(relation, version));
+    failedRows = new FailedRows(session.principal(), relation);
     subscription =
-        session
-            .database()
-            .subscribe(
-                relation, statement.after(), statement.snapshot(), session.versions().floor());
+        failedRows.applyTo(
+            session
+                .database()
+                .subscribe(
+                    relation, statement.after(), statement.snapshot(), session.versions().floor()));
     subscription.reportProgressEvery(TimeUnit.NANOSECONDS.toMillis(IDLE_PROGRESS_NANOS) / 4);
     if (statement.after().isEmpty() && !statement.snapshot()) {
       awaitStart();
@@ -101,6 +105,7 @@ final class SubscriptionRows implements Rows {
       throw withResumption(error);
     }
     Changes first = unsent.element();
+    failedRows.check(first);
     session.versions().saw(first.version());
     return first.rows().isEmpty() ? takeProgress() : takeChanges(first, countMax);
   }

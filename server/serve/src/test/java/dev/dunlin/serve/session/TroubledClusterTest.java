@@ -269,6 +269,11 @@ class TroubledClusterTest {
     }
 
     @Override
+    public void hideFailedRows() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<Changes> next() {
       return new CompletableFuture<>();
     }

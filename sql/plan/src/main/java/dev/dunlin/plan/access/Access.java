@@ -118,13 +118,15 @@ public final class Access {
     return List.copyOf(relations.keySet());
   }
 
-  /** With the position of a change, for each reader that it has added. */
+  /** With the position of a change, for each reader and power that it has added. */
   Access dated(Access before, long version) {
     SortedMap<String, Rights> next = new TreeMap<>(relations);
     next.replaceAll((name, rights) ->
         rights.equals(before.rights(name)) ? rights : rights.dated(before.rights(name), version));
     next.values().removeIf(Rights.NONE::equals);
-    return new Access(users, next, lastId, droppedNames);
+    SortedMap<Long, User> datedUsers = new TreeMap<>(users);
+    datedUsers.replaceAll((id, user) -> user.dated(before.user(id).orElse(user), version));
+    return new Access(datedUsers, next, lastId, droppedNames);
   }
 
   /** With this position for all who may read some relations. */
@@ -173,14 +175,17 @@ public final class Access {
   }
 
   /**
-   * A negative last id says that the readers' positions and the dropped names follow, which format
-   * 5 did not have.
+   * A negative last id says that the readers' positions, the dropped names and the users' dates
+   * follow, which format 5 did not have.
    */
   public void write(WireWriter out) {
     SortedMap<String, SortedMap<Long, Long>> dates = new TreeMap<>();
     relations.forEach((name, rights) -> dates.put(name, rights.readsFrom()));
     dates.values().removeIf(Map::isEmpty);
-    boolean isAsInFormat5 = dates.isEmpty() && droppedNames.isEmpty();
+    boolean isAsInFormat5 =
+        dates.isEmpty()
+            && droppedNames.isEmpty()
+            && users.values().stream().map(User::dates).allMatch(User.Dates.NONE::equals);
     out.writeMap(users, Access::writeId, User::write)
         .writeMap(
             relations,
@@ -195,6 +200,9 @@ public final class Access {
           (name, to) -> to.writeString(name),
           (byUser, to) -> to.writeMap(byUser, Access::writeId, Access::writeId));
       out.writeList(droppedNames, (name, to) -> to.writeString(name));
+      for (User user : users.values()) {
+        out.writeLong(user.dates().logsInFrom()).writeLong(user.dates().readsAllFrom());
+      }
     }
   }
 
@@ -203,6 +211,7 @@ public final class Access {
     SortedMap<String, Rights> relations =
         new TreeMap<>(in.readMap(WireReader::readString, Access::readRights));
     long lastId = in.readLong();
+    SortedSet<String> droppedNames = new TreeSet<>();
     if (lastId < 0) {
       in.readMap(
               WireReader::readString,
@@ -215,12 +224,10 @@ public final class Access {
                           rights.owner(),
                           rights.grants(),
                           Collections.unmodifiableSortedMap(new TreeMap<>(dates)))));
+      droppedNames.addAll(in.readList(WireReader::readString));
+      users.replaceAll((_, user) -> user.with(new User.Dates(in.readLong(), in.readLong())));
     }
-    return new Access(
-        users,
-        relations,
-        lastId < 0 ? ~lastId : lastId,
-        lastId < 0 ? new TreeSet<>(in.readList(WireReader::readString)) : new TreeSet<>());
+    return new Access(users, relations, lastId < 0 ? ~lastId : lastId, droppedNames);
   }
 
   private static void writeId(Long id, WireWriter out) {

@@ -1,9 +1,11 @@
 package dev.dunlin.plan.access;
 
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.Violations;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -84,17 +86,23 @@ public final class Permissions {
 
   /** The position of the newest grant by which it may read a relation, or -1 if it has none. */
   public long lastGrantOn(Relation relation) {
-    return grantDates(relation).max().orElse(-1);
+    return readingDates(relation).max().orElse(-1);
   }
 
   /**
    * Throws if every grant that it had by that position has been revoked since, even for a while.
    */
   public void checkReadsSince(Relation relation, long position) {
-    if (!user.has(Power.READ_ALL) && grantDates(relation).noneMatch(date -> date <= position)) {
+    if (readingDates(relation).noneMatch(date -> date <= position)) {
       throw deniedFor(relation)
           .withDetail("The right to read it was revoked meanwhile. Ask again.");
     }
+  }
+
+  private LongStream readingDates(Relation relation) {
+    return LongStream.concat(
+        grantDates(relation),
+        user.has(Power.READ_ALL) ? LongStream.of(user.dates().readsAllFrom()) : LongStream.empty());
   }
 
   private LongStream grantDates(Relation relation) {
@@ -157,6 +165,25 @@ public final class Permissions {
     } catch (SqlException _) {
       return false;
     }
+  }
+
+  /** Whether it may read every table that these relations are computed from. */
+  public boolean readsTablesOf(List<RelationId> relations) {
+    if (user.has(Power.READ_ALL)) {
+      return true;
+    }
+    Set<RelationId> seen = new HashSet<>(relations);
+    Deque<RelationId> waiting = new ArrayDeque<>(seen);
+    while (!waiting.isEmpty()) {
+      RelationId id = waiting.remove();
+      Relation relation = catalog.find(id).or(() -> catalog.findByOrigin(id)).orElse(null);
+      if (relation instanceof Relation.View view) {
+        Rels.relations(view.query()).stream().filter(seen::add).forEach(waiting::add);
+      } else if (relation == null || !holds(Privilege.SELECT, relation)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean owns(String relation) {

@@ -13,7 +13,19 @@ import java.util.Set;
  * @param id never used again, so a new user of an old name inherits nothing
  * @param verifier of its password, as PostgreSQL stores one, or empty if it has none
  */
-public record User(long id, String name, String verifier, Set<Power> powers) {
+public record User(long id, String name, String verifier, Set<Power> powers, Dates dates) {
+  /**
+   * The positions at which it was last given these powers, or 0 if it has had them from its start
+   * or from before format 6. They show a revoke that a new grant has followed.
+   */
+  public record Dates(long logsInFrom, long readsAllFrom) {
+    static final Dates NONE = new Dates(0, 0);
+  }
+
+  public User(long id, String name, String verifier, Set<Power> powers) {
+    this(id, name, verifier, powers, Dates.NONE);
+  }
+
   /**
    * It is in the nodes' credentials and not in the log. Without credentials, every client is it.
    */
@@ -27,7 +39,19 @@ public record User(long id, String name, String verifier, Set<Power> powers) {
 
   User changed(Optional<String> newVerifier, Set<Power> added, Set<Power> removed) {
     return new User(
-        id, name, newVerifier.orElse(verifier), EnumSets.changed(powers, added, removed));
+        id, name, newVerifier.orElse(verifier), EnumSets.changed(powers, added, removed), dates);
+  }
+
+  User with(Dates other) {
+    return new User(id, name, verifier, powers, other);
+  }
+
+  /** With this position for the powers that it did not have before. */
+  User dated(User before, long version) {
+    return with(
+        new Dates(
+            has(Power.LOGIN) && !before.has(Power.LOGIN) ? version : dates.logsInFrom(),
+            has(Power.READ_ALL) && !before.has(Power.READ_ALL) ? version : dates.readsAllFrom()));
   }
 
   void write(WireWriter out) {
