@@ -40,3 +40,20 @@ The same, against `c56d0f27`, with the seed 8417. Again all six runs sustained t
 The median of events for each CPU-second fell by 7%, and each run is below each of the old build's. The longest waits grew too.
 
 All these runs are shorter than the 120 s of a recorded figure, and have no transaction, no user but the administrator and no fault. Those have costs of their own: see `bugs/`.
+
+## Five kills in a row
+
+The same machine, against `16ed4831`. The host was busy, and the nodes waited for its cores for 73 to 2,879 s in a run. The rate that this cluster sustains was not searched for. It is over 180,000.
+
+```sh
+./dunlin bench --set full --scenario faults --faults kill --repeats 5 --cards 1000000 --history 1000000 --rate 150000 --ramp 10s --warm-up 15s --seed 9533
+```
+
+A limit of 450 s that was set around the command cut three of the six runs short, so their answers were not checked: two of `89464723` and one of `16ed4831`. Each had a lag under 0.2 s by then, and one of `89464723` had 606 refusals.
+The other three had right answers, and no refusal.
+
+| worst of five kills, in ms | `89464723` | `16ed4831` |
+|---|---|---|
+| acknowledged | 664 | 454, 449 |
+| fresh | 3,075 | 0, 2,921 |
+| p99 | 2,600 | 1,180, 2,501 |

@@ -15,3 +15,7 @@ Found by an independent tester (a model) of the connectors.
 The first version caused a worse bug, which an independent tester (a model) of this fix found. With `FULL` in the example, each delete of a key with a 0 in it was compared, and rejected if the table had an added column or followed only columns that were 0. So were changes of key in large transactions. Now fillers, added columns and stored NULLs tell nothing, and a delete with nothing to tell by holds, unless all of its key is fillers. `DebeziumTest.aDeleteOfAKeyWithAZeroHoldsThoughTheOldRowTellsLittle` shows it. That tester also lost rows under a deferrable key: past 4 MiB of created keys, and when the newer twin leaves or the older is updated. The last two need both twins stored, which a table with a key cannot do.
 
 What else is left cannot be told from the events. If the two rows under one key differ only in zeros, defaults or NULLs, the events are those of a row that moves twice, or of one that is created and deleted. Only the row before the create tells, and a resend makes that evidence false. The same holds for an index's identity that stays, when the index's values are all fillers or the primary key changes.
+
+A later independent tester (a model) showed that both halves were still wrong. Under `FULL`, the delete of a key with a 0 or a default was a reject whenever the stored row differed: after an earlier reject, a renamed label, a retyped column or a change by hand. And twins that differed by a NULL or in an added column were lost.
+The events can tell more than was thought. PostgreSQL takes an index for an identity only if all its columns are `NOT NULL`, so one value in a column that the schema calls optional proves that the whole old row was sent. Its key is then true, and its NULLs and zeros are too.
+A row that the same transaction has created is now compared in every column. `WavesTest.aWholeOldRowProvesItsKeyThoughThatIsZero` and `aTwinThatDiffersOnlyByANullStays` failed without that. A row with no such value, whose key has a filler and whose stored row differs, is still a reject.

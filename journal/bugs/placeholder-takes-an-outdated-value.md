@@ -13,3 +13,5 @@ Found by an independent tester (a model) of the drivers and connectors, for reje
 **Cost and what else was tried.** A scan of the rejects for each 256 keys with placeholders, not measured, and a column in the table of progress. A key stays barred until its rejects are deleted, even if a later record has set the value. Rejecting placeholders after a gap would not do: the next one would find the same old value. At first any reject of a key barred a change of that key, which lost the row. A tester of the fix found that, and `WavesTest.aRejectBarsAChangeOfKeyOnlyIfItHadAValueThatIsNotSent` shows it.
 
 Gaps count for nothing while a source reads what the topic had at its start, or where producers use transactions, whose ends leave gaps too. Kafka's consumer does not say which kind a gap is.
+
+That repair was wrong when the create came in a later batch than its delete: no column was known to be left out, so the outdated row was copied. Another independent tester (a model) found it. Each column that can be large now counts until the create is known. `WavesTest.aChangeOfKeyWhoseCreateComesLaterTakesNoOutdatedValue` failed without that.

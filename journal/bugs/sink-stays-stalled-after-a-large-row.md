@@ -10,4 +10,4 @@ Found by an independent tester (a model) of the drivers and connectors.
 
 **Test.** `SinkTest.aSinkGoesOnOnceItsOversizedRowHasGone`, for the topic's limit and the producer's.
 
-**Cost and what else was tried.** Consumers miss the versions in between. A snapshot at every try would fill the topic with aborted records. The first version kept the latest record that had that failure. A tester of the fix showed that the producer gives it to innocent records too, so it is the largest now.
+**Cost and what else was tried.** Consumers miss the versions in between. A snapshot at every try would fill the topic with aborted records. The first version kept the latest record that had that failure. A tester of the fix showed that the producer gives it to innocent records too, so the next took the largest. Another tester showed that a longer row may fit once it is compressed. It is now the first refusal of each try, since the producer fails the others only after that. The test has such rows, and failed with the largest.

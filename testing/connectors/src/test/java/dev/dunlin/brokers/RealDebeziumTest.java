@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -74,11 +75,7 @@ class RealDebeziumTest {
         for (String table : TABLES) {
           rig.sql(
               "CREATE SOURCE %s INTO %s WITH (%s, format = 'debezium'%s)"
-                  .formatted(
-                      table,
-                      table,
-                      rig.options(topic(table)),
-                      table.equals("reborn") ? ", timestamp_column = 'at'" : ""));
+                  .formatted(table, table, rig.options(topic(table)), stampOf(table)));
         }
         Rig.rows(postgres, "INSERT INTO nulls (id) VALUES (9)");
         awaitWhileAlive(connect, this::hasStreamed);
@@ -133,22 +130,35 @@ class RealDebeziumTest {
           INSERT INTO whole SELECT id, id, 0, string_agg(md5(id || '-' || g), ''), array_agg(random())
             FROM generate_series(0, 3) id, generate_series(1, 2000) g GROUP BY id\
           """);
+      Rig.rows(postgres, script("tables.sql"));
+      rig.sql(script("dunlin.sql").replace("CREATE TABLE ", "CREATE TABLE whole_"));
       rig.sql(
           "CREATE TABLE whole (id INT PRIMARY KEY, code TEXT, n INT, words TEXT, floats JSONB)");
       Callable<Boolean> agrees =
           () ->
               rig.sql(rows.formatted("jsonb_array_length(floats)"))
-                  .equals(Rig.rows(postgres, rows.formatted("cardinality(floats)")));
+                      .equals(Rig.rows(postgres, rows.formatted("cardinality(floats)")))
+                  && differingTables(rig, postgres, "whole_").isEmpty();
       try (Jvm connect = KafkaConnect.start(folder, rig, example, 200, login)) {
         String topic = "whole.public.whole";
         awaitWhileAlive(connect, () -> rig.admin.listTopics().names().get().contains(topic));
         rig.sql(
             "CREATE SOURCE whole INTO whole WITH (%s, format = 'debezium')"
                 .formatted(rig.options(topic)));
+        for (String table : COMPARED.keySet()) {
+          String its = "whole.public." + table;
+          awaitWhileAlive(connect, () -> rig.admin.listTopics().names().get().contains(its));
+          rig.sql(
+              "CREATE SOURCE whole_%1$s INTO whole_%1$s WITH (%2$s, format = 'debezium'%3$s)"
+                  .formatted(table, rig.options(its), stampOf(table)));
+        }
         Rig.rows(postgres, "INSERT INTO whole (id, code) VALUES (9, 'streamed')");
         awaitWhileAlive(connect, this::hasStreamed);
       }
       Rig.rows(postgres, "DELETE FROM whole WHERE id = 1; UPDATE whole SET id = 20 WHERE id = 2");
+      for (String transaction : script("changes.sql").lines().skip(1).toList()) {
+        Rig.rows(postgres, transaction);
+      }
       for (int n = 1; n <= 2; n++) {
         Rig.rows(postgres, "UPDATE whole SET n = " + n);
         try (Jvm connect = KafkaConnect.start(folder, rig, example, NEVER_MILLIS, login)) {
@@ -157,6 +167,23 @@ class RealDebeziumTest {
       }
       assertThat(rig.sql("SELECT reason FROM whole_rejects")).isEmpty();
     }
+  }
+
+  private static String stampOf(String table) {
+    return table.equals("reborn") ? ", timestamp_column = 'at'" : "";
+  }
+
+  private static List<String> differingTables(Rig rig, Connection postgres, String prefix)
+      throws Exception {
+    List<String> differing = new ArrayList<>();
+    for (String table : COMPARED.keySet()) {
+      String query = "SELECT " + COMPARED.get(table) + " FROM %s ORDER BY 1";
+      if (!rig.sql(query.formatted(prefix + table))
+          .equals(Rig.rows(postgres, query.formatted(table)))) {
+        differing.add(table);
+      }
+    }
+    return differing;
   }
 
   /** Only an offset from after the snapshot has a last commit, or a processed position. */
@@ -211,10 +238,7 @@ class RealDebeziumTest {
   }
 
   private static void check(Rig rig, Connection postgres) throws Exception {
-    for (Map.Entry<String, String> table : COMPARED.entrySet()) {
-      String query = "SELECT %s FROM %s ORDER BY 1".formatted(table.getValue(), table.getKey());
-      assertThat(rig.sql(query)).as(query).isEqualTo(Rig.rows(postgres, query));
-    }
+    assertThat(differingTables(rig, postgres, "")).isEmpty();
     assertThat(rig.sql("SELECT count(*) FROM reborn WHERE state = 'new'")).containsExactly("100");
     assertThat(rig.sql("SELECT * FROM toasted ORDER BY id"))
         .isEqualTo(

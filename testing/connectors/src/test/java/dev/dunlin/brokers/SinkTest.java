@@ -140,7 +140,10 @@ class SinkTest {
     try (SinkReader reader = new SinkReader(rig, "bulky", "read_committed")) {
       for (String note : List.of(NOISE, "'" + "x".repeat(9_000_000) + "'")) {
         Rig.await(() -> reader.rows().size(), rig.sql("SELECT * FROM bulky").size());
-        rig.sql("INSERT INTO bulky VALUES (2, %s)".formatted(note));
+        // The others are longer than the noise, but fit once they are compressed.
+        rig.sql(
+            "INSERT INTO bulky VALUES (2, %s); INSERT INTO bulky SELECT g + %d, repeat('ab', 200000) FROM generate_series(50, 60) g"
+                .formatted(note, 100 * note.length()));
         for (int id = 3; id < 40; id++) {
           rig.sql("INSERT INTO bulky VALUES (%d, 'innocent')".formatted(id + 100 * note.length()));
         }

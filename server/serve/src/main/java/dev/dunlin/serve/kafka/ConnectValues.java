@@ -17,6 +17,8 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
@@ -85,6 +87,15 @@ final class ConnectValues {
       }
     }
     return byName;
+  }
+
+  /** The fields that may be NULL in the database, by the schema of a change event. */
+  static Set<String> nullable(JsonNode schema) {
+    return rowFields(schema)
+        .valueStream()
+        .filter(field -> field.path("optional").asBoolean(false))
+        .map(field -> field.path("field").asString(""))
+        .collect(Collectors.toSet());
   }
 
   private static <T> void putByName(Map<String, T> byName, JsonNode field, T value) {

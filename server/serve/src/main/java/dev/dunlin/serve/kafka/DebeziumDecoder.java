@@ -1,7 +1,5 @@
 package dev.dunlin.serve.kafka;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Relation;
@@ -185,25 +183,41 @@ final class DebeziumDecoder {
 
   private @Nullable Expected expected(
       JsonRow.Spelling spelling, ConsumerRecord<byte[], byte[]> record) {
-    boolean isAllFillers =
-        table.primaryKey().stream().allMatch(c -> isFiller(event.before, c, valueEnvelope));
-    if (isKeyInDoubt(record)) {
-      Map<Integer, Object> cells = tellingCells(spelling);
-      if (isAllFillers && cells.isEmpty()) {
-        throw ReplicaIdentity.keyNotSent();
-      }
-      return new Expected(cells, true);
-    }
-    // An index's values may look like fillers too. A true delete of this key finds its row.
-    if (isAllFillers) {
-      return new Expected(Map.of(), true);
-    }
     boolean changesKey = record.headers().lastHeader(NEW_KEY) != null;
-    if (record.key() == null || !deferredKeys(record).mayHaveTwin(record.key(), changesKey)) {
+    DeferredKeys keys = deferredKeys(record);
+    boolean isCreated = record.key() != null && keys.hasCreated(record.key());
+    if (!changesKey && !isCreated && !hasFiller(event.before, valueEnvelope)) {
       return null;
     }
-    Map<Integer, Object> cells = tellingCells(spelling);
-    return cells.isEmpty() ? null : new Expected(cells, false);
+    if (sentFields(record).stream().anyMatch(valueEnvelope.nullable()::contains)) {
+      keys.noteWholeRow();
+    }
+    if (!keys.hasWholeRows()) {
+      boolean isAllFillers =
+          table.primaryKey().stream().allMatch(c -> isFiller(event.before, c, valueEnvelope));
+      if (isKeyInDoubt(record)) {
+        Map<Integer, @Nullable Object> cells = oldCells(spelling, firstAddedColumn(), false);
+        if (isAllFillers && cells.isEmpty()) {
+          throw ReplicaIdentity.keyNotSent();
+        }
+        return new Expected(cells, Expected.Reason.KEY_IN_DOUBT);
+      }
+      // An index's values may look like fillers too. A true delete of this key finds its row.
+      if (isAllFillers) {
+        return new Expected(Map.of(), Expected.Reason.KEY_IN_DOUBT);
+      }
+    }
+    // No event says what a column that was added has in the rows that were there before.
+    Map<Integer, @Nullable Object> cells =
+        isCreated
+            ? oldCells(spelling, table.fields().size(), keys.hasWholeRows())
+            : changesKey && keys.isIncomplete()
+                ? oldCells(spelling, firstAddedColumn(), false)
+                : Map.of();
+    return cells.isEmpty()
+        ? null
+        : new Expected(
+            cells, isCreated ? Expected.Reason.JUST_CREATED : Expected.Reason.MAYBE_CREATED);
   }
 
   /** A header has no schema, unless Connect is told so. Its values are then as the key's are. */
@@ -230,26 +244,32 @@ final class DebeziumDecoder {
     if (!hasFiller(event.before, valueEnvelope)) {
       return false;
     }
-    JsonNode value = JsonMapper.shared().readTree(record.value());
-    JsonNode before = (value.has("payload") ? value.path("payload") : value).path("before");
     List<String> keyNames =
         table.primaryKey().stream().map(c -> table.fields().get(c).name()).toList();
-    return ReplicaIdentity.sentFields(before, valueEnvelope.defaults()).stream()
-        .anyMatch(name -> keyNames.stream().noneMatch(name::equalsIgnoreCase));
+    List<String> sent = sentFields(record);
+    return sent.stream().noneMatch(valueEnvelope.nullable()::contains)
+        && sent.stream().anyMatch(name -> keyNames.stream().noneMatch(name::equalsIgnoreCase));
+  }
+
+  private List<String> sentFields(ConsumerRecord<byte[], byte[]> record) {
+    JsonNode value = JsonMapper.shared().readTree(record.value());
+    JsonNode before = (value.has("payload") ? value.path("payload") : value).path("before");
+    return ReplicaIdentity.sentFields(before, valueEnvelope.defaults());
   }
 
   /**
-   * The old row's cells that can tell it from another. A filler proves nothing, and no event says
-   * what a column that was added has in the rows that were there.
+   * The old row's cells in its first columns that can tell it from another. What looks like a
+   * filler does so only in a whole row.
    */
-  private Map<Integer, Object> tellingCells(JsonRow.Spelling spelling) {
-    Map<Integer, Object> cells = new HashMap<>();
+  private Map<Integer, @Nullable Object> oldCells(
+      JsonRow.Spelling spelling, int columnCount, boolean isWhole) {
+    Map<Integer, @Nullable Object> cells = new HashMap<>();
     try {
-      IntStream.range(0, firstAddedColumn())
+      IntStream.range(0, columnCount)
           .filter(c -> !table.primaryKey().contains(c) && !rows.isStamped(c))
-          .filter(c -> !isFiller(event.before, c, valueEnvelope))
+          .filter(c -> isWhole ? event.before.has(c) : !isFiller(event.before, c, valueEnvelope))
           .filter(c -> !Placeholder.is(event.before.given(c)))
-          .forEach(c -> cells.put(c, requireNonNull(event.before.cell(c, spelling))));
+          .forEach(c -> cells.put(c, event.before.cell(c, spelling)));
       return cells;
     } catch (SqlException _) {
       // The change that gave the row this value was rejected, so the stored row is an older one.

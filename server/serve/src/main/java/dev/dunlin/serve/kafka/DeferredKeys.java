@@ -18,17 +18,21 @@ final class DeferredKeys {
   /** The transaction may have created keys that are not listed. */
   private boolean isIncomplete;
 
+  /** The transaction's deletes are known to have every column of the old row. */
+  private boolean hasWholeRows;
+
   DeferredKeys(long bytesMax) {
     this.bytesMax = bytesMax;
   }
 
   /** The next event is of this transaction, or of none that is known if the id is empty. */
   void enter(String id) {
-    if (!id.equals(transaction)) {
+    if (id.isEmpty() || !id.equals(transaction)) {
       transaction = id;
       created.clear();
       bytes = 0;
       isIncomplete = false;
+      hasWholeRows = false;
     }
   }
 
@@ -45,11 +49,23 @@ final class DeferredKeys {
     }
   }
 
+  void noteWholeRow() {
+    hasWholeRows = true;
+  }
+
+  boolean hasWholeRows() {
+    return hasWholeRows;
+  }
+
   /**
    * Stored rows also differ from the database's for other reasons, such as a column that was added.
    * So a plain delete is doubted only if its key is known to be new.
    */
-  boolean mayHaveTwin(byte[] key, boolean changesKey) {
-    return created.contains(new Bytes(key)) || (isIncomplete && changesKey);
+  boolean hasCreated(byte[] key) {
+    return created.contains(new Bytes(key));
+  }
+
+  boolean isIncomplete() {
+    return isIncomplete;
   }
 }

@@ -4,6 +4,7 @@ import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.serve.json.JsonRow;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -27,6 +28,7 @@ final class Envelope {
 
   private JsonRow.Spelling withSchema;
   private Map<String, String> defaults = Map.of();
+  private Set<String> nullable = Set.of();
 
   Envelope(Connector source) {
     withoutSchema = ConnectValues.withoutSchema(source);
@@ -55,6 +57,11 @@ final class Envelope {
     return defaults;
   }
 
+  /** The fields that may be NULL in the database, by the last schema. */
+  Set<String> nullable() {
+    return nullable;
+  }
+
   private boolean hasKnownHead(byte[] bytes) {
     return head.length > 0
         && bytes.length > head.length
@@ -75,6 +82,7 @@ final class Envelope {
       }
       withSchema = schema.isObject() ? ConnectValues.withSchema(schema) : withoutSchema;
       defaults = ConnectValues.defaults(schema);
+      nullable = ConnectValues.nullable(schema);
       head = Arrays.copyOf(bytes, (int) parser.currentTokenLocation().getByteOffset());
       return true;
     } catch (JacksonException failure) {

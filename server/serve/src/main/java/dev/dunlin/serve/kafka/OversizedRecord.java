@@ -7,28 +7,32 @@ import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.producer.Callback;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 
 /**
  * A record of a sink that Kafka has refused as too large. The sink cannot resume past it, but once
  * its row has changed, a snapshot is worth a try. The producer gives that failure to the other
- * records of its transaction too, so this goes by the largest.
+ * records of its transaction too, but only afterwards.
  */
 final class OversizedRecord {
   private long version;
   private byte[] key = {};
-  private long bytes;
+
+  /** Whether the present try has met no refusal yet. */
+  private boolean isFirst = true;
 
   /** Earlier records no longer count, since a snapshot passes over them. */
   private long snapshotFrom;
 
-  Callback onRefusal(long ofVersion, ProducerRecord<byte[], byte[]> record, Callback next) {
-    byte[] ofKey = record.key();
-    long size = ofKey.length + (record.value() == null ? 0L : record.value().length);
+  /** The last try's producer is closed. */
+  synchronized void beginTry() {
+    isFirst = true;
+  }
+
+  Callback onRefusal(long ofVersion, byte[] ofKey, Callback next) {
     return (where, failure) -> {
       if (failure instanceof RecordTooLargeException) {
-        note(ofVersion, ofKey, size);
+        note(ofVersion, ofKey);
       }
       next.onCompletion(where, failure);
     };
@@ -41,7 +45,6 @@ final class OversizedRecord {
     synchronized (this) {
       after = version;
       wanted = key;
-      bytes = version <= written ? 0 : bytes;
     }
     if (after <= written) {
       return false;
@@ -62,17 +65,16 @@ final class OversizedRecord {
     if (isFound.get()) {
       synchronized (this) {
         snapshotFrom = newest;
-        bytes = 0;
       }
     }
     return isFound.get();
   }
 
-  private synchronized void note(long ofVersion, byte[] ofKey, long size) {
-    if (ofVersion >= snapshotFrom && size > bytes) {
-      bytes = size;
+  private synchronized void note(long ofVersion, byte[] ofKey) {
+    if (isFirst && ofVersion >= snapshotFrom) {
       version = ofVersion;
       key = ofKey;
     }
+    isFirst = false;
   }
 }

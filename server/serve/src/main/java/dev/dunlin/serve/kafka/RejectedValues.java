@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A placeholder stands for the value that its row had last. That is not the stored one if a record
  * that set it was rejected. This knows such records for the keys of one batch.
+ *
+ * <p>One that found {@linkplain StoredRows#NONE_STORED no row} has left no outdated value. A record
+ * that is read or sent again often finds none.
  */
 final class RejectedValues {
   /** Each may have 64 KiB. */
@@ -29,7 +32,7 @@ final class RejectedValues {
   /** A row of the source's rejects. */
   record Reject(String key, long offset, @Nullable String value) {}
 
-  /** Reads up to {@link #ROWS_MAX} rejects of some keys. */
+  /** Reads up to {@link #ROWS_MAX} rejects of some keys, but none that found no row. */
   interface Lookup {
     List<Reject> find(List<String> keys);
   }
@@ -63,8 +66,10 @@ final class RejectedValues {
   }
 
   /** A record of this batch is rejected. */
-  void add(ConsumerRecord<byte[], byte[]> record) {
-    if (record.key() != null && wanted.contains(keyOf(record))) {
+  void add(ConsumerRecord<byte[], byte[]> record, SqlException why) {
+    if (record.key() != null
+        && wanted.contains(keyOf(record))
+        && !StoredRows.NONE_STORED.equals(why.getMessage())) {
       add(new Reject(keyOf(record), record.offset(), SourceRows.quote(record.value())));
     }
   }

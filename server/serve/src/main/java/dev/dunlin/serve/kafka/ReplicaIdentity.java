@@ -11,6 +11,7 @@ import tools.jackson.databind.JsonNode;
  * PostgreSQL sends only a deleted row's replica identity, which may be an index in place of the
  * primary key. Debezium puts a <em>filler</em> in each column that was not sent, even in the key:
  * null, the column's default, or its type's zero. So a key with a filler may name the wrong row.
+ * But such an index has only NOT NULL columns, so a value in any other shows that all were sent.
  */
 final class ReplicaIdentity {
   private static final Pattern ZERO =
@@ -30,6 +31,7 @@ final class ReplicaIdentity {
     return row.properties().stream()
         .filter(field -> !field.getValue().isNull())
         .filter(field -> !isFiller(field.getKey(), text(field.getValue()), defaults))
+        .filter(field -> !Placeholder.is(text(field.getValue())))
         .map(Map.Entry::getKey)
         .toList();
   }

@@ -152,6 +152,7 @@ final class SinkWriter {
   }
 
   private void resume() {
+    shift.oversized.beginTry();
     Bookmark bookmark = readBookmark();
     Set<Integer> lost = tail.start(bookmark.marks());
     Optional<StandingErrors> errors = StandingErrors.parse(bookmark.errors());
@@ -302,7 +303,8 @@ final class SinkWriter {
   private void send(ProducerRecord<byte[], byte[]> record, Changes of) {
     Future<?> sent =
         producer.send(
-            record, shift.oversized.onRefusal(of.version(), record, tail.onWritten(of.version())));
+            record,
+            shift.oversized.onRefusal(of.version(), record.key(), tail.onWritten(of.version())));
     // A send that fails at once has waited for room, and so would each one after it.
     if (sent.isDone()) {
       Outcomes.of(sent);

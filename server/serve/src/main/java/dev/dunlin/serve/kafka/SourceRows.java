@@ -20,7 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -38,11 +38,13 @@ final class SourceRows {
   private final BatchBuilder rejects;
   private final List<ConsumerRecord<byte[], byte[]>> recordOfRow = new ArrayList<>();
   private final Map<Integer, Long> rewinds;
-  private final Consumer<ConsumerRecord<byte[], byte[]>> onReject;
+  private final BiConsumer<ConsumerRecord<byte[], byte[]>, SqlException> onReject;
   private boolean isGuarded;
 
   SourceRows(
-      Connector source, Relation.Table table, Consumer<ConsumerRecord<byte[], byte[]>> onReject) {
+      Connector source,
+      Relation.Table table,
+      BiConsumer<ConsumerRecord<byte[], byte[]>, SqlException> onReject) {
     this.onReject = onReject;
     this.source = source;
     this.table = table;
@@ -103,7 +105,7 @@ final class SourceRows {
   }
 
   void reject(ConsumerRecord<byte[], byte[]> record, SqlException error) {
-    onReject.accept(record);
+    onReject.accept(record, error);
     // After a rewind, an offset is another record's.
     long rewind = rewinds.getOrDefault(record.partition(), 0L);
     rejects.add(

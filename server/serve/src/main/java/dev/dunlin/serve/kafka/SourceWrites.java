@@ -13,6 +13,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.shard.Conflicts;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Functions;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Catalog;
@@ -195,7 +196,18 @@ final class SourceWrites {
     int key = names.indexOf("key");
     List<Expr> keyAndChoices = new ArrayList<>(List.of(new Expr.Input(key, Type.TEXT)));
     keys.forEach(text -> keyAndChoices.add(new Expr.Literal(Type.TEXT, text)));
-    Rel ofKeys = new Rel.Filter(rejects.scan(), new Expr.Call(Ops.IN, keyAndChoices, Type.BOOLEAN));
+    Expr place =
+        Functions.call(
+            "strpos",
+            List.of(
+                new Expr.Input(names.indexOf("reason"), Type.TEXT),
+                new Expr.Literal(Type.TEXT, StoredRows.NONE_STORED)));
+    Expr foundRow =
+        new Expr.Call(Ops.EQUAL, List.of(place, new Expr.Literal(place.type(), 0L)), Type.BOOLEAN);
+    Rel ofKeys =
+        new Rel.Filter(
+            rejects.scan(),
+            Ops.and(List.of(new Expr.Call(Ops.IN, keyAndChoices, Type.BOOLEAN), foundRow)));
     Batch rows =
         shift.read(new Query(ofKeys, rejects.fields(), List.of(), 0, RejectedValues.ROWS_MAX));
     return IntStream.range(0, rows.size())

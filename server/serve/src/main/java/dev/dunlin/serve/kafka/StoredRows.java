@@ -12,12 +12,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * events, and skip them.
  */
 final class StoredRows {
+  static final String NONE_STORED = "the database did not send this value, and none is stored";
+
   /** The rows that the table has of these keys. */
   record Found(Collection<List<@Nullable Object>> keys, Batch rows) {}
 
@@ -42,8 +42,8 @@ final class StoredRows {
   /** Null for a key that is known to have no row. */
   private final Map<List<@Nullable Object>, @Nullable Object @Nullable []> rows = new HashMap<>();
 
-  /** The keys whose rows are no longer those that were read. */
-  private final Set<List<@Nullable Object>> changed = new HashSet<>();
+  /** The rows as they were read. */
+  private final Map<List<@Nullable Object>, @Nullable Object[]> read = new HashMap<>();
 
   /** What was read, and each copy of a stored text in an event's row. */
   private long bytes;
@@ -72,6 +72,7 @@ final class StoredRows {
     for (int row = 0; row < found.rows().size(); row++) {
       @Nullable Object[] cells = found.rows().row(row).toArray();
       rows.put(keyOf(table, cells), cells);
+      read.put(keyOf(table, cells), cells);
     }
     bytes += RowBytes.of(found.rows());
   }
@@ -124,12 +125,15 @@ final class StoredRows {
 
   private void change(@Nullable Object[] key, @Nullable Object @Nullable [] row) {
     rows.put(keyOf(table, key), row);
-    changed.add(keyOf(table, key));
   }
 
   /** It holds for the row that was read, so that a wave which is made again gets through. */
   private @Nullable String guardOf(@Nullable Object[] row, Decoder.Needs needs) {
-    List<Integer> copied = changed.contains(keyOf(table, row)) ? List.of() : needs.unsent();
+    @Nullable Object[] saved = read.get(keyOf(table, row));
+    List<Integer> copied =
+        needs.unsent().stream()
+            .filter(c -> saved != null && Objects.equals(saved[c], row[c]))
+            .toList();
     if (copied.isEmpty() && needs.omitted().isEmpty()) {
       return null;
     }
@@ -162,8 +166,7 @@ final class StoredRows {
     }
     @Nullable Object[] old = row(row);
     if (old == null) {
-      throw new SqlException(
-              SqlState.INVALID_TEXT, "the database did not send this value, and none is stored")
+      throw new SqlException(SqlState.INVALID_TEXT, NONE_STORED)
           .withDetail("Give its table REPLICA IDENTITY FULL.")
           .withContext("column " + table.fields().get(unsent.getFirst()).name());
     }

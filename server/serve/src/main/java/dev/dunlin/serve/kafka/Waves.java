@@ -78,7 +78,7 @@ final class Waves {
 
   Wave next(long clockMicros) {
     firstOfWave = next;
-    SourceRows ahead = new SourceRows(source, table, _ -> {});
+    SourceRows ahead = new SourceRows(source, table, (_, _) -> {});
     SourceRows rows = new SourceRows(source, table, rejected::add);
     if (needsStoredRows) {
       takeWithStoredRows(ahead, rows, new StoredRows(table));
@@ -128,7 +128,12 @@ final class Waves {
     ConsumerRecord<byte[], byte[]> record = events.get(next).record();
     @Nullable Object[] to = requireNonNull(effect.needs().movesTo());
     boolean hasCreate = effect.stored() == null && createAfter(next).isPresent();
-    List<Integer> unsent = (hasCreate ? createAfter(next).orElseThrow() : effect).needs().unsent();
+    List<Integer> unsent =
+        effect.stored() != null
+            ? effect.needs().unsent()
+            : createAfter(next)
+                .map(create -> create.needs().unsent())
+                .orElseGet(this::largeColumns);
     boolean isCopied =
         !rejected.hasAny(record, unsent)
             && stored.copy(effect, ConnectorTables.timestampColumn(source, table));
@@ -139,6 +144,14 @@ final class Waves {
     if (isCopied) {
       ahead.add(stored.row(to), 1, record, null);
     }
+  }
+
+  /** Those that a create which has yet to come may leave out. */
+  private List<Integer> largeColumns() {
+    return IntStream.range(0, table.fields().size())
+        .filter(c -> !table.primaryKey().contains(c) && !table.types().get(c).heldAsLong())
+        .boxed()
+        .toList();
   }
 
   private void take(SourceRows rows, StoredRows stored) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Field;
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Relation;
@@ -33,13 +34,7 @@ class WavesTest {
           new Field("id", Type.BIGINT, false),
           new Field("n", Type.BIGINT, true),
           new Field("body", Type.TEXT, true));
-  private static final Relation.Table TABLE =
-      new Relation.Table(
-          Relation.UNASSIGNED,
-          "files",
-          FIELDS,
-          List.of(0),
-          FIELDS.stream().<Expr>map(field -> new Expr.Literal(field.type(), null)).toList());
+  private static final Relation.Table TABLE = tableOf(FIELDS);
   private static final Connector SOURCE =
       new Connector(1, Connector.Kind.SOURCE, "files", "files", Map.of(Option.FORMAT, "debezium"));
 
@@ -110,6 +105,68 @@ class WavesTest {
     assertThat(stored).containsExactly(List.of(10L, 2L, "old"));
   }
 
+  @Test
+  void aChangeOfKeyWhoseCreateComesLaterTakesNoOutdatedValue() {
+    table.put(1L, List.of(1L, 0L, "old"));
+    emit(1, "u", null, row(1, 1, "new").replace("\"n\":1", "\"n\":\"bad\""));
+    emit(1, "d", key(1), null);
+    topic.getLast().headers().add("__debezium.newkey", key(2).getBytes(UTF_8));
+    Waves waves = waves(0, topic.size(), 4);
+    while (waves.hasNext()) {
+      assertThat(waves.next(0).ahead().size()).isZero();
+    }
+  }
+
+  @Test
+  void aRecordThatFindsNoRowBarsNoLaterRowOfItsKey() {
+    emit(1, "u", null, row(1, 1, UNSENT).replace("}", ",\"cover\":\"gone\"}"));
+    emit(1, "c", null, row(1, 2, "body").replace("}", ",\"cover\":\"new\"}"));
+    emit(1, "u", null, row(1, 3, "body").replace("}", ",\"cover\":\"" + UNSENT + "\"}"));
+    Relation.Table covered =
+        tableOf(Lists.concat(FIELDS, List.of(new Field("cover", Type.TEXT, true))));
+    Waves.Wave wave = waves(covered, 0, 3, 4).next(0);
+    assertThat(wave.rejects().size()).isOne();
+    assertThat(wave.rows().row(1)).startsWith(1L, 3L, "body", "new");
+  }
+
+  @Test
+  void eachPlaceholderGuardsTheValueThatWasRead() {
+    table.put(1L, List.of(1L, 0L, "old"));
+    emit(1, "u", null, row(1, 1, UNSENT));
+    emit(1, "u", null, row(1, 2, UNSENT));
+    Batch rows = waves(0, 2, 4).next(0).rows();
+    assertThat(rows.row(1).getLast()).isNotNull().isEqualTo(rows.row(0).getLast());
+  }
+
+  @Test
+  void aWholeOldRowProvesItsKeyThoughThatIsZero() {
+    table.put(0L, List.of(0L, 5L, "stale"));
+    emitWithSchema(0, "d", row(0, 6, "newer"), null);
+    Waves.Wave wave = waves(0, 1, 4).next(0);
+    assertThat(wave.rejects().size()).isZero();
+    assertThat(wave.rows().weights()[0]).isEqualTo(-1);
+  }
+
+  @Test
+  void aTwinThatDiffersOnlyByANullStays() {
+    String empty = "{\"id\":%d,\"n\":null,\"body\":null}";
+    String filled = "{\"id\":%d,\"n\":null,\"body\":\"b\"}";
+    for (List<String> rows : List.of(List.of(empty, filled), List.of(filled, empty))) {
+      topic.clear();
+      for (int id = 1; id <= 2; id++) {
+        emitWithSchema(id, "d", rows.get(id - 1).formatted(id), null);
+        topic.getLast().headers().add("__debezium.newkey", key(id + 1).getBytes(UTF_8));
+        emitWithSchema(id + 1, "c", null, rows.get(id - 1).formatted(id + 1));
+      }
+      Batch changes = waves(0, topic.size(), 4).next(0).rows();
+      assertThat(
+              IntStream.range(0, changes.size())
+                  .mapToObj(row -> changes.weights()[row] * (Long) changes.row(row).getFirst()))
+          .as("keys, negative if deleted")
+          .containsExactly(-1L, 2L, 3L);
+    }
+  }
+
   private void changeDatabase(Random random) {
     for (long n = 0; n < 40; n++) {
       long id = random.nextInt(KEYS);
@@ -149,16 +206,29 @@ class WavesTest {
     }
   }
 
+  private static Relation.Table tableOf(List<Field> fields) {
+    return new Relation.Table(
+        Relation.UNASSIGNED,
+        "files",
+        fields,
+        List.of(0),
+        fields.stream().<Expr>map(field -> new Expr.Literal(field.type(), null)).toList());
+  }
+
   private Waves waves(int from, int to, int eventsInRead) {
-    SourceBatch batch = new SourceBatch(new Decoder(SOURCE, TABLE), InstantSource.system());
+    return waves(TABLE, from, to, eventsInRead);
+  }
+
+  private Waves waves(Relation.Table into, int from, int to, int eventsInRead) {
+    SourceBatch batch = new SourceBatch(new Decoder(SOURCE, into), InstantSource.system());
     topic.subList(from, to).forEach(batch::add);
     return new Waves(
         SOURCE,
-        TABLE,
+        into,
         batch,
         true,
         keys -> find(keys, eventsInRead),
-        new RejectedValues(SOURCE, TABLE, batch.events(), _ -> List.of()));
+        new RejectedValues(SOURCE, into, batch.events(), _ -> List.of()));
   }
 
   private StoredRows.Found find(IntFunction<Collection<List<Object>>> keysOfEvents, int events) {
@@ -189,7 +259,22 @@ class WavesTest {
   }
 
   private void emit(long id, String op, String before, String after) {
-    String value = "{\"op\":\"%s\",\"before\":%s,\"after\":%s}".formatted(op, before, after);
+    emit(id, "{\"op\":\"%s\",\"before\":%s,\"after\":%s}".formatted(op, before, after));
+  }
+
+  /** All are of one transaction. */
+  private void emitWithSchema(long id, String op, String before, String after) {
+    emit(
+        id,
+        """
+        {"schema":{"fields":[{"field":"after","fields":[{"field":"id","type":"int64"},
+          {"field":"n","type":"int64","optional":true},{"field":"body","type":"string","optional":true}]}]},
+         "payload":{"op":"%s","before":%s,"after":%s,"source":{"txId":7}}}\
+        """
+            .formatted(op, before, after));
+  }
+
+  private void emit(long id, String value) {
     topic.add(
         new ConsumerRecord<>(
             "files", 0, topic.size(), key(id).getBytes(UTF_8), value.getBytes(UTF_8)));
