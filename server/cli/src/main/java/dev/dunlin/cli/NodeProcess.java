@@ -118,9 +118,12 @@ public final class NodeProcess {
     return Files.exists(joinedFile);
   }
 
-  /** Whether it is known to have been drained or removed. */
+  /**
+   * Whether it is known to have been drained or removed. Its folder has the last word, since that
+   * may have been put back from a backup.
+   */
   public boolean hasLeft() {
-    return Files.exists(leftFile) || DataFolder.hasLeft(folder);
+    return DataFolder.hasLeft(folder) || (!DataFolder.isFounded(folder) && Files.exists(leftFile));
   }
 
   /**
@@ -129,7 +132,11 @@ public final class NodeProcess {
   void note(NodeInfo witness) throws IOException {
     if (witness.members().contains(address().toString())) {
       Files.write(joinedFile, new byte[0]);
+      Files.deleteIfExists(leftFile);
     } else if (hasJoined() && process().isEmpty()) {
+      if (DataFolder.isFounded(folder) && !DataFolder.hasLeft(folder)) {
+        DataFolder.markLeft(folder);
+      }
       Files.write(leftFile, new byte[0]);
     }
   }

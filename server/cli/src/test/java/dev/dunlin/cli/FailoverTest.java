@@ -11,6 +11,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -104,6 +105,35 @@ class FailoverTest {
     assertThat(cluster.members()).extracting(NodeProcess::index).containsExactly(3, 4, 5);
     assertThat(number(4, "SELECT count(*) FROM dunlin.nodes")).isEqualTo(3);
     traffic.check(address(4));
+  }
+
+  @Test
+  void aBackupFromBeforeADrainStartsWithAllItsNodes() throws Exception {
+    start(4);
+    traffic.abort();
+    cluster.stop();
+    for (NodeProcess node : cluster.nodes()) {
+      try (Stream<Path> files = Files.walk(node.folder())) {
+        for (Path file : files.toList()) {
+          Files.copy(
+              file,
+              directory.resolve("copy-" + node.index()).resolve(node.folder().relativize(file)));
+        }
+      }
+    }
+    startMissing();
+    ProcessHandle leaver = cluster.nodes().get(3).process().orElseThrow();
+    leave("drain", 3, 0).assertSuccess();
+    leaver.onExit().get();
+    cluster.stop();
+    for (NodeProcess node : cluster.nodes()) {
+      loseFolder(node.index());
+      Files.move(directory.resolve("copy-" + node.index()), node.folder());
+    }
+
+    assertThat(cluster.members()).hasSize(4);
+    startMissing();
+    awaitSettled(3, 4);
   }
 
   @Test

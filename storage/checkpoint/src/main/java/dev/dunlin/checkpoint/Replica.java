@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * known, and one step then does whatever follows from that.
  */
 final class Replica {
-  private record Saved(long after, long through, List<EncodedRun> runs, long dueAtMillis) {}
+  private record Saved(long after, long through, List<EncodedRun> runs) {}
 
   final Chain chain;
   private final Host host;
@@ -46,6 +46,7 @@ final class Replica {
    */
   private final NavigableMap<Long, Saved> unsafe = new TreeMap<>();
 
+  private final Set<Long> cutsAwaitingTurn = new HashSet<>();
   private final Set<Long> cutsBeingWritten = new HashSet<>();
 
   /** The newest safe cuts that it has heard of, oldest first. */
@@ -147,9 +148,16 @@ final class Replica {
   }
 
   void save(long after, long through, List<EncodedRun> runs, long waitMillis) {
-    unsafe.put(through, new Saved(after, through, runs, host.loop.nowMillis() + waitMillis));
+    unsafe.put(through, new Saved(after, through, runs));
     if (waitMillis > 0) {
-      host.loop.schedule(waitMillis, this::wake);
+      // Nothing else may ever wake this replica, so the timer decides, and no reading of the clock.
+      cutsAwaitingTurn.add(through);
+      host.loop.schedule(
+          waitMillis,
+          () -> {
+            cutsAwaitingTurn.remove(through);
+            wake();
+          });
     } else {
       wake();
     }
@@ -269,7 +277,7 @@ final class Replica {
     for (Saved saved : unsafe.values()) {
       // One that is about to be let go of cannot wait for its turn.
       boolean isDue =
-          !isOwner || saved.through() <= safeCut || saved.dueAtMillis() <= host.loop.nowMillis();
+          !isOwner || saved.through() <= safeCut || !cutsAwaitingTurn.contains(saved.through());
       if (isDue
           && !chain.inventory().covers(saved.after(), saved.through())
           && cutsBeingWritten.add(saved.through())) {

@@ -9,8 +9,8 @@ import java.util.function.LongSupplier;
  *
  * <pre>
  * inserts and builds       stop at the reserve
+ * copies                   leave one more margin than deletes, since they give nothing back
  * deletes and expiry       leave a margin, and enough to merge the largest shard
- * copies                   leave a margin, since they give nothing back
  * merges                   leave half a margin
  * the log, new deltas      never stop
  * </pre>
@@ -113,7 +113,7 @@ public final class Room {
     long free = freeBytes.getAsLong();
     long aboveFloor = free - marginBytes / 2;
     return switch (use) {
-          case COPY -> free - marginBytes;
+          case COPY -> free - 2 * marginBytes - largestShardBytes;
           // Shards fall due together, and writes would wait until all were done.
           case MERGE -> claimedBytes == 0 ? aboveFloor : free - reserveBytes();
           case MERGE_FOR_ROOM -> Math.max(aboveFloor, free / LAST_ROOM_PARTS);

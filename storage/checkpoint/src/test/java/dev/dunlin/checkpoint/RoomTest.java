@@ -2,11 +2,24 @@ package dev.dunlin.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RoomTest {
   private long freeBytes = 4L << 30;
+
+  @Test
+  void copiesLeaveRoomForDeletes() {
+    Room room = new Room(() -> freeBytes, 32 << 20);
+    room.review(20 << 20, false, 0);
+    Room.Claim copy = room.claim(Room.Use.COPY, 10 << 20).orElseThrow();
+    freeBytes -= room.claimableBytes(Room.Use.COPY);
+    assertThat(room.spareBytes()).isPositive();
+    freeBytes -= 10 << 20;
+    copy.release();
+    assertThat(room.spareBytes()).isPositive();
+  }
 
   /** A segment is deleted only after the next has begun, and even an idle cluster fills them. */
   @ParameterizedTest

@@ -58,6 +58,23 @@ class DiskFaultsTest {
   }
 
   @Test
+  void aCheckpointIsSavedThoughTheClockGoesBackWhileItWaitsForItsTurn() {
+    Console console = Console.quick(3, Settings.DEFAULT, 1L << 30);
+    Cluster cluster = console.cluster;
+    Database database = cluster.processes().getFirst().database();
+    console.define(database, "CREATE TABLE t (k INT PRIMARY KEY)");
+    int key = 0;
+    // The first step back makes the turn a late one, and later ones fall in the wait.
+    while (key < 20) {
+      console.write(database, ++key, "INSERT INTO t VALUES (" + key + ")");
+      console.scheduler.runFor(SECOND / 2);
+      cluster.processes().getLast().moveClock(-1_000);
+    }
+    console.scheduler.runFor(40 * SECOND);
+    console.write(database, ++key, "INSERT INTO t VALUES (0)");
+  }
+
+  @Test
   void logsThatAreOlderThanTheirCheckpointsAreNotGoneOnWith() {
     Console console = Console.quick(3, Settings.DEFAULT, 1L << 30);
     Cluster cluster = console.cluster;

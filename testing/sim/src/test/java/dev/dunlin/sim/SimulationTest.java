@@ -57,6 +57,14 @@ class SimulationTest {
   }
 
   @Test
+  void allKindsTogetherKeepThePromises() {
+    Seeds seeds =
+        Seeds.run(
+            Fault.FIRST_SEED_OF_ALL_KINDS, SEEDS / 10, Simulation.Options.DEFAULT, System.out);
+    assertThat(seeds.failures()).isEmpty();
+  }
+
+  @Test
   void revisionsAndRetentionKeepThePromises() {
     Simulation.Options options =
         new Simulation.Options(

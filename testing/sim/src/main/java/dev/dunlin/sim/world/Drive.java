@@ -35,6 +35,7 @@ public final class Drive extends ForwardingDisk {
   private long microsPerByte;
   private long unsyncedBytes;
   private boolean hadFlip;
+  private boolean hadBadSector;
   private Runnable grown = () -> {};
 
   private Consumer<String> watcher = _ -> {};
@@ -102,6 +103,7 @@ public final class Drive extends ForwardingDisk {
   /** From now on, every {@link Reader} fails at this byte. */
   public void spoil(String file, long offset) {
     badOffsetsOf(file).add(offset);
+    hadBadSector = true;
   }
 
   @Override
@@ -143,6 +145,10 @@ public final class Drive extends ForwardingDisk {
 
   boolean hadFlip() {
     return hadFlip;
+  }
+
+  boolean hadDamage() {
+    return hadFlip || hadBadSector;
   }
 
   Map<String, byte[]> backUp() {

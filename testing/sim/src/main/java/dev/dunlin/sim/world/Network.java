@@ -223,10 +223,11 @@ public final class Network {
 
   private void arrive(Connection connection, Numbered message) {
     Link link = connection.link;
-    if (connection.isBroken && (isStalled(link) || random.nextBoolean())) {
+    boolean isHeldUp = isStalled(link) || isLost(link.way, message);
+    if (connection.isBroken && (isHeldUp || random.nextBoolean())) {
       return;
     }
-    if (isStalled(link) || isLost(link.way, message)) {
+    if (isHeldUp) {
       hold(connection, message);
       return;
     }

@@ -187,7 +187,9 @@ public final class NodeProcess {
     return engine.progress();
   }
 
-  /** The shards that have met a flipped bit since the last call, and so were lost. */
+  /**
+   * The shards that have met a flipped bit or a bad sector since the last call, and so were lost.
+   */
   public Set<ShardId> takeDamagedShards() {
     Set<ShardId> taken = damagedShards;
     damagedShards = new TreeSet<>();
@@ -412,7 +414,7 @@ public final class NodeProcess {
       scheduler.note(() -> "  " + machine + ": " + line);
       if (line.equals(Engine.DROPS_ITS_WORK)) {
         noteLoss(machine);
-      } else if (line.startsWith("shard ") && machine.checkpoints().hadFlip()) {
+      } else if (line.startsWith("shard ") && machine.checkpoints().hadDamage()) {
         progress().keySet().stream()
             .filter(shard -> line.startsWith(Engine.reopens(shard)))
             .forEach(damagedShards::add);
