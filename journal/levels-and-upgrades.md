@@ -21,9 +21,4 @@ Every query of `queries.sql`, `errors.sql` and, for 89464723, `unsupported.sql` 
 By a comparison of the binders' refusals, those that are new hit texts that failed before, or that could give a wrong answer: groups of a regular expression, and `'1'::interval day`.
 The exception is the limit on a parse's complexity, which is newer than format 4. A view past it is suspended, since its old plan may hold a mistake of its binder.
 
-A replace that is under way goes live at the upgrade, before its build has shown that it can run. If it cannot, the view is suspended, where the last version should go on. `upgrade_forces_replace` shows it. Neither way out was built:
-
-| option | why not |
-|---|---|
-| Give the replace up | A build is promised to outlast a cold start, and nearly all would have succeeded |
-| Keep it waiting, and bind it again | It conflicts with the rebuild of any view that it reads, so it would have to be put aside in the recap and defined again later |
+A replace that is under way [waits for the rebuild, and starts over](bugs/upgrade-costs-a-view-or-its-last-rows.md).

@@ -105,6 +105,12 @@ public interface Planner {
   /** Suspends one view, with no rows, and the views over it. */
   void suspendView(RelationId view, Suspension suspension);
 
+  /**
+   * Whether a suspended view has last rows, and not in an operator of format 4, whose stores are
+   * not converted or may be mixed up.
+   */
+  boolean hasIntactLastRows(RelationId view);
+
   /** As {@link Plan#suspension}, with every change so far. */
   Optional<Suspension> suspension(RelationId view);
 

@@ -365,6 +365,13 @@ public final class SharedPlanner implements Planner {
   }
 
   @Override
+  public boolean hasIntactLastRows(RelationId view) {
+    return suspension(view).filter(Suspension::keepsRows).isPresent()
+        && graph.nodes().get(tailOf(view)).operator().planVersion()
+            > Relation.View.FIRST_PLAN_VERSION;
+  }
+
+  @Override
   public Optional<Suspension> suspension(RelationId view) {
     return Optional.ofNullable(graph.views().find(view.number())).flatMap(ViewPlan::suspension);
   }

@@ -99,6 +99,7 @@ public final class Foreman {
     Plan plan = residents.ledger().rules().plan();
     if (movesScans) {
       stride.observe(plan, residents.ledger().current(), residents.finished());
+      oldViews.resumeReplaces(residents.ledger().rules());
       pastRows.advance(residents.ledger().rules(), headroom.hasDiskRoom());
       if (answered.isEmpty()) {
         rebuilds.advance(residents.ledger().rules(), residents.finished());

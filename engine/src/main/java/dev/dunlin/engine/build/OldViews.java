@@ -9,6 +9,8 @@ import dev.dunlin.plan.Rebinder;
 import dev.dunlin.plan.Relation;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored plan of an earlier release may hold a mistake of that release's binder, so such a view
@@ -17,6 +19,7 @@ import java.util.function.Consumer;
 final class OldViews {
   private final Environment environment;
   private final Consumer<BuildOrder> log;
+  private @Nullable Rules reviewed;
   private boolean isBinding;
   private boolean isAbandoned;
 
@@ -38,23 +41,34 @@ final class OldViews {
     if (scope.stream().allMatch(view -> view.planVersion() == Relation.View.PLAN_VERSION)) {
       log.accept(order);
     } else if (!isBinding) {
-      rebind(scope, rules);
+      bind(() -> List.of(new BuildOrder.Rebind(Rebinder.load().bindAgain(scope, rules.catalog()))));
+    }
+  }
+
+  /** Goes on with the replaces that were under way at the upgrade. */
+  @SuppressWarnings("ReferenceEquality") // The rules are the same object until they change.
+  void resumeReplaces(Rules rules) {
+    if (rules != reviewed && !isBinding) {
+      reviewed = rules;
+      if (Resumptions.areDue(rules)) {
+        bind(() -> Resumptions.orders(rules));
+      }
     }
   }
 
   /** Thousands of views take seconds to bind. */
-  private void rebind(List<Relation.View> scope, Rules rules) {
+  private void bind(Supplier<List<BuildOrder>> binding) {
     isBinding = true;
     environment
         .queries()
         .execute(() -> {
-          List<Rebinder.Rebound> rebound = Rebinder.load().bindAgain(scope, rules.catalog());
+          List<BuildOrder> orders = binding.get();
           environment
               .hub()
               .execute(() -> {
                 isBinding = false;
                 if (!isAbandoned) {
-                  log.accept(new BuildOrder.Rebind(rebound));
+                  orders.forEach(log);
                 }
               });
         });

@@ -40,6 +40,12 @@ final class ViewStates {
         states.add(new ViewState.Building(view, rules.plan().progress(view.id())));
       }
     }
+    for (Relation.View next : rules.postponed().values()) {
+      if (rules.catalog().find(next.name()).orElse(null) instanceof Relation.View last
+          && rules.building().stream().noneMatch(change -> change.replaces(last.id()))) {
+        states.add(new ViewState.Building(next.succeeding(last), 0));
+      }
+    }
     return states;
   }
 

@@ -6,6 +6,8 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.dataflow.ThresholdOrder;
+import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.DefinitionCodec;
 import dev.dunlin.plan.Rebinder;
 import java.util.List;
 
@@ -26,6 +28,7 @@ public sealed interface BuildOrder {
   byte UNCOPYABLE = 16;
   byte SUSPEND_VIEW = 32;
   byte REBIND = 60;
+  byte RESUME = 61;
   byte REBUILD = 33;
   byte RETRY = 34;
   byte GIVE_UP = 35;
@@ -75,6 +78,9 @@ public sealed interface BuildOrder {
 
   /** As {@link Rebuild}, with new plans for all the views that this takes. */
   record Rebind(List<Rebinder.Rebound> views) implements BuildOrder {}
+
+  /** Starts a replace over that an upgrade has postponed, as its text is bound now. */
+  record Resume(long ticket, Definition.Replace replace) implements BuildOrder {}
 
   /** Suspends one view, whose operator goes on for others. */
   record SuspendView(RelationId view, Cause cause) implements BuildOrder {}
@@ -157,6 +163,8 @@ public sealed interface BuildOrder {
       case Cancel cancel -> out.writeByte(CANCEL).writeLong(cancel.ticket());
       case Rebind rebind ->
           out.writeByte(REBIND).writeList(rebind.views(), Rebinder.Rebound::write);
+      case Resume resume ->
+          DefinitionCodec.write(resume.replace(), out.writeByte(RESUME).writeLong(resume.ticket()));
       case Starve _ -> out.writeByte(STARVE);
       case Rebuild rebuild -> out.writeByte(REBUILD).writeList(rebuild.views(), RelationId::write);
       case ForgetRows forget ->
@@ -190,6 +198,7 @@ public sealed interface BuildOrder {
       case PASS -> new Pass(new RelationId(in.readInt()));
       case CANCEL -> new Cancel(in.readLong());
       case REBIND -> new Rebind(in.readList(Rebinder.Rebound::read));
+      case RESUME -> new Resume(in.readLong(), (Definition.Replace) DefinitionCodec.read(in));
       case STARVE -> new Starve();
       case REBUILD -> new Rebuild(in.readList(RelationId::read));
       case FORGET_ROWS -> new ForgetRows(in.readList(RelationId::read));

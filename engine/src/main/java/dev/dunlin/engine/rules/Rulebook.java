@@ -29,6 +29,7 @@ import dev.dunlin.plan.connect.Connectors;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -76,7 +77,7 @@ public final class Rulebook {
   private long recapped;
   private long upgraded;
   private CatalogVersion catalog = CatalogVersion.EMPTY;
-  private Rules rules = new Rules(catalog, planner.plan(), Watches.NONE, List.of(), 0, 0);
+  private Rules rules = new Rules(catalog, planner.plan(), Watches.NONE, List.of(), Map.of(), 0, 0);
 
   Rulebook(Listener listener) {
     this.listener = listener;
@@ -120,6 +121,9 @@ public final class Rulebook {
     }
     planner.write(out);
     viewChanges.write(out);
+    if (catalog.level() != Level.V5) {
+      viewChanges.postponed.write(out);
+    }
     catalog.write(out);
     out.writeMap(
         ticketsSeen, (ticket, to) -> to.writeLong(ticket), (version, to) -> to.writeLong(version));
@@ -140,6 +144,9 @@ public final class Rulebook {
     planner = SharedPlanner.read(in);
     viewChanges = new ViewChanges(planner, listener);
     viewChanges.read(in);
+    if (level != Level.V5) {
+      viewChanges.postponed.read(in);
+    }
     catalog = CatalogVersion.read(in, level, numbering);
     ticketsSeen.clear();
     ticketsSeen.putAll(in.readMap(WireReader::readLong, WireReader::readLong));
@@ -224,6 +231,7 @@ public final class Rulebook {
             plan,
             interests.watches(catalog, plan),
             viewChanges.waiting(),
+            viewChanges.postponed.all(),
             recapped,
             upgraded);
     listener.published(rules);

@@ -2,12 +2,15 @@ package dev.dunlin.engine.rules;
 
 import dev.dunlin.dataflow.Plan;
 import dev.dunlin.plan.Level;
+import dev.dunlin.plan.Relation;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What governs an epoch: the outcome of every notice logged before it. Immutable.
  *
  * @param building the changes whose views are in the plan, and not in the catalog yet
+ * @param postponed the next query versions that wait for an upgrade's rebuilds, by their tickets
  * @param recapped the first version after the last recap, or 0
  * @param upgraded the first version of the catalog's level, or 0 if no earlier release has made a
  *     relation
@@ -17,6 +20,7 @@ public record Rules(
     Plan plan,
     Watches watches,
     List<ViewChange> building,
+    Map<Long, Relation.View> postponed,
     long recapped,
     long upgraded) {
 

@@ -11,6 +11,7 @@ import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Planner;
 import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.message.BuildOrder;
+import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.DefinitionCodec;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Readers;
@@ -40,6 +41,7 @@ final class ViewChanges {
   private final Planner planner;
   private final Rulebook.Listener listener;
   private final RowCopies copies;
+  final PostponedReplaces postponed = new PostponedReplaces();
   private final SequencedMap<Long, ViewChange> byTicket = new LinkedHashMap<>();
   private final List<BuildOrder.Move> moves = new ArrayList<>();
 
@@ -111,6 +113,7 @@ final class ViewChanges {
         }
       }
     }
+    postponed.supersede(change.name());
     return start(ticket, change, catalog);
   }
 
@@ -133,6 +136,7 @@ final class ViewChanges {
               one.view(), new Suspension(one.cause().reason, version - 1, version, false));
       case BuildOrder.Rebuild _, BuildOrder.Rebind _, BuildOrder.Retry _, BuildOrder.GiveUp _ ->
           repairs.add(order);
+      case BuildOrder.Resume _ -> repairs.add(order);
       case BuildOrder.KeepRows(RelationId build, List<RelationId> views) ->
           copies.want(build, views);
       case BuildOrder.ForgetRows(List<RelationId> views) ->
@@ -141,6 +145,7 @@ final class ViewChanges {
               .forEach(planner::remove);
       case BuildOrder.Pass pass -> planner.pass(pass.view());
       case BuildOrder.Cancel cancel -> {
+        postponed.giveUp(cancel.ticket());
         if (isWaiting(cancel.ticket())) {
           abandon(cancel.ticket(), canceled());
         }
@@ -174,6 +179,8 @@ final class ViewChanges {
         next = rebuild(views, next);
       } else if (order instanceof BuildOrder.Rebind(List<Rebinder.Rebound> views)) {
         next = rebind(views, next, version);
+      } else if (order instanceof BuildOrder.Resume(long ticket, Definition.Replace replace)) {
+        next = resume(ticket, replace, next);
       } else if (order instanceof BuildOrder.Retry(RelationId view)) {
         retry(view, next);
       } else if (order instanceof BuildOrder.GiveUp(RelationId view, BuildOrder.Cause cause)) {
@@ -221,18 +228,36 @@ final class ViewChanges {
     return rebuild(ViewChange.numbered(bound, due, catalog), catalog);
   }
 
+  /** It does nothing if the order is late, or the catalog has changed. Another order follows. */
+  private CatalogVersion resume(long ticket, Definition.Replace replace, CatalogVersion catalog) {
+    try {
+      PlainViews.checkAllFit(replace, catalog);
+      return postponed.has(ticket) ? begin(ticket, replace.views(), catalog) : catalog;
+    } catch (SqlException outdated) {
+      return catalog;
+    }
+  }
+
   /**
    * Takes all state from the views of earlier releases, whose faults left no mark on the views that
    * they damaged. Each is then built again from its text, unless its own query has suspended it.
+   * Such a view keeps its last rows, which nothing could compute again.
    */
   CatalogVersion distrustAll(CatalogVersion catalog, long version) {
     CatalogVersion next = catalog;
     for (long ticket : List.copyOf(byTicket.keySet())) {
-      next = switchOn(ticket, next, version);
+      ViewChange change = requireNonNull(byTicket.get(ticket));
+      // The tickets below zero are those of format 5's own rebuilds.
+      if (ticket < 0 || change.replaced().isEmpty()) {
+        next = switchOn(ticket, next, version);
+      } else {
+        abandon(ticket, Violations.replaced(change.name()));
+        postponed.add(ticket, change.views().getFirst());
+      }
     }
     moves.clear();
     for (Relation relation : next.relations()) {
-      if (relation instanceof Relation.View view) {
+      if (relation instanceof Relation.View view && !planner.hasIntactLastRows(view.id())) {
         planner.addSuspended(
             view,
             planner
@@ -446,6 +471,7 @@ final class ViewChanges {
    * Gives up the changes that need a relation which is about to go. Their authors bind them again.
    */
   void abandonAllThatNeed(Relation relation) {
+    postponed.giveUpAllThatNeed(relation);
     new LinkedHashMap<>(byTicket)
         .forEach((ticket, change) -> {
           if (change.needs(relation)) {

@@ -77,6 +77,52 @@ final class UpgradesTest {
     }
   }
 
+  /** Of the two replaces under way, one cannot be built. Two views are suspended, with rows. */
+  @ParameterizedTest
+  @CsvSource({"unfinished-4, false", "unfinished-5, true"})
+  void anUpgradeCostsNoViewThatWorkedAndNoLastRows(String name, boolean isInterrupted)
+      throws Exception {
+    ReleasedFolders.unzip("upgrades/" + name + ".zip", directory);
+    try (FileChannel _ = ReleasedFolders.lockPorts("unfinished");
+        TestCluster cluster = TestCluster.open(directory, Address.loopbackRange(27_441, 3))) {
+      if (isInterrupted) {
+        cluster.stopAll();
+        cluster.startStopped();
+      }
+      try (Connection connection = cluster.connect(0);
+          Statement sql = connection.createStatement()) {
+        String unsettled =
+            "SELECT 1 FROM dunlin.queries WHERE state = 'building' OR reason LIKE '%earlier release%'";
+        while (!rows(sql, unsettled).isEmpty()) {
+          Thread.sleep(100);
+        }
+        sql.execute("INSERT INTO other VALUES (0, 2)");
+        assertThat(rows(sql, "TABLE fails")).containsExactly("6001");
+        assertThat(rows(sql, "TABLE over_fails")).containsExactly("6002");
+        assertThat(rows(sql, "TABLE works")).containsExactly("11|55");
+        assertThat(rows(sql, "TABLE over_works")).containsExactly("12");
+        sql.execute("INSERT INTO crowd VALUES (-4, 8)");
+      }
+      cluster.restart(0);
+      try (Connection connection = cluster.connect(1);
+          Statement sql = connection.createStatement()) {
+        assertFails(sql, "TABLE pairs", "55000");
+        sql.execute("SET read_mode = 'latest'");
+        Map<String, List<String>> answers = ReleasedFolders.answers("upgrades/" + name + ".txt");
+        for (String query : answers.keySet()) {
+          if (name.endsWith("4")) {
+            // Its operators' stores are not converted, which must not pass for a view with no rows.
+            assertFails(sql, query, "55000");
+          } else {
+            assertThat(rows(sql, query))
+                .as(query)
+                .containsExactlyInAnyOrderElementsOf(answers.get(query));
+          }
+        }
+      }
+    }
+  }
+
   /** The table credits was mixed up too, and has been made again. */
   @Test
   void tablesThatTheLastUpgradeMixedUpAreRefusedUntilAccepted()

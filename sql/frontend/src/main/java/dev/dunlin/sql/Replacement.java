@@ -43,7 +43,7 @@ final class Replacement implements Catalog {
     before = statement.catalog();
   }
 
-  static Definition of(Relation.View view, Binding binding) {
+  static Definition.Replace of(Relation.View view, Binding binding) {
     return switch (binding.catalog().find(view.name()).orElse(null)) {
       case null -> new Definition.Replace(List.of(view), List.of());
       case Relation.View last -> new Replacement(binding).replace(last, view);
@@ -52,6 +52,11 @@ final class Replacement implements Catalog {
               SqlState.WRONG_OBJECT_TYPE,
               Errors.quote(view.name()) + " is not a materialized view");
     };
+  }
+
+  /** The replace that gave a view's next version, from that version's text. */
+  static Definition.Replace again(Relation.View next, Binding binding) {
+    return of(fromText(next, rows -> fitting(rows.get(), next), binding), binding);
   }
 
   /** New versions with the same texts. A view whose text is refused keeps its version. */
@@ -89,7 +94,7 @@ final class Replacement implements Catalog {
     return views.containsKey(relation.id()) ? views.get(relation.id()) : relation;
   }
 
-  private Definition replace(Relation.View last, Relation.View view) {
+  private Definition.Replace replace(Relation.View last, Relation.View view) {
     List<Relation.View> replaced = Readers.withAllOver(last, before);
     List<RelationId> read = Rels.relations(view.query());
     if (replaced.stream().anyMatch(old -> read.contains(old.id()))) {
@@ -111,15 +116,17 @@ final class Replacement implements Catalog {
   }
 
   private void bindAgain(Relation.View view, Function<Supplier<Rel>, Rel> checking) {
-    Binding binding = statement.over(this);
+    add(view, fromText(view, checking, statement.over(this)));
+  }
+
+  private static Relation.View fromText(
+      Relation.View view, Function<Supplier<Rel>, Rel> checking, Binding binding) {
     Relation.View.Text text = view.text();
     Rel rows =
         checking.apply(
             () -> binding.plainViews().bindAgain(text.sql(), text.zone(), text.inputs()));
-    add(
-        view,
-        Definitions.view(
-            view.name(), view.fields().stream().map(Field::name).toList(), rows, text, binding));
+    return Definitions.view(
+        view.name(), view.fields().stream().map(Field::name).toList(), rows, text, binding);
   }
 
   private static Rel fitting(Rel rows, Relation view) {

@@ -1,6 +1,7 @@
 package dev.dunlin.sql;
 
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Rebinder;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.query.Binding;
@@ -11,7 +12,15 @@ import java.util.List;
 public final class StoredTexts implements Rebinder {
   @Override
   public List<Rebound> bindAgain(List<Relation.View> views, Catalog catalog) {
-    return Replacement.again(
-        views, new Binding(BindContext.of(catalog), Parameters.withValues(List.of())));
+    return Replacement.again(views, binding(catalog));
+  }
+
+  @Override
+  public Definition.Replace replaceAgain(Relation.View next, Catalog catalog) {
+    return Replacement.again(next, binding(catalog));
+  }
+
+  private static Binding binding(Catalog catalog) {
+    return new Binding(BindContext.of(catalog), Parameters.withValues(List.of()));
   }
 }

@@ -36,4 +36,7 @@ public interface Rebinder {
 
   /** Each view comes after those that it reads, and all that read any of them are there. */
   List<Rebound> bindAgain(List<Relation.View> views, Catalog catalog);
+
+  /** What the statement that gave this next version of a view comes to now. It may throw. */
+  Definition.Replace replaceAgain(Relation.View next, Catalog catalog);
 }

@@ -29,10 +29,13 @@ public final class RandomCases {
   private static final int FAILURES_MAX = 20;
   private static final int REASON_LENGTH_MAX = 3_000;
 
-  /** An epoch costs more with each live view, so several small clusters beat one large one. */
-  private static final int CLUSTERS = 4;
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
 
-  private static final int HISTORIES_PER_CLUSTER = 16;
+  /** An epoch costs more with each live view, so several small clusters beat one large one. */
+  private static final int CLUSTERS = Math.clamp(CORES / 4, 2, 4);
+
+  /** All nodes' sessions share one thread for each core. With more, logins run out of time. */
+  private static final int HISTORIES_PER_CLUSTER = Math.clamp(CORES, 2, 16);
 
   final Coverage coverage = new Coverage();
   final Queue<Long> failedSeeds = new ConcurrentLinkedQueue<>();
@@ -185,7 +188,7 @@ public final class RandomCases {
   }
 
   private static String reason(Throwable failure) {
-    String text = failure.toString();
+    String text = failure + (failure.getCause() == null ? "" : ", from " + failure.getCause());
     return text.substring(0, Math.min(text.length(), REASON_LENGTH_MAX));
   }
 }

@@ -16,10 +16,15 @@ from pathlib import Path
 
 HERE = Path(__file__).parent
 PORT = 24441
+UNFINISHED_PORT = 27441
 FOUNDERS = 3
 NODES = 4
 NO_CHECKPOINTS = ("--checkpoint-millis", "3600000")
 STILL_BUILDING = "CREATE MATERIALIZED VIEW building AS SELECT k, sum(id) FROM crowd GROUP BY 1"
+UNFINISHED = {
+    "works": "SELECT count(*) AS n, sum(id) AS total FROM other JOIN base USING (id)",
+    "fails": "SELECT max(a.id - b.id) AS n FROM other a JOIN other b USING (k)",
+}
 
 
 def psql(*statements, user="admin"):
@@ -144,6 +149,32 @@ def make_mixed(launcher_4, launcher_5):
         shutil.make_archive(HERE / "mixed-tables", "zip", cluster.folder / "node-0")
 
 
+def make_unfinished(name, launcher):
+    """A cluster with a suspended view's last rows, and with replaces that are under way."""
+    with tempfile.TemporaryDirectory() as scratch:
+        cluster = Cluster(Path(scratch))
+        try:
+            cluster.start(launcher, FOUNDERS)
+            run_script("unfinished.sql")
+            wait_for("SELECT count(*) = 2 FROM dunlin.queries WHERE state = 'suspended'")
+            time.sleep(10)
+            cluster.kill()
+            cluster.start(launcher, FOUNDERS, "--build-slices", "100000")
+            queries = ["SELECT _version, * FROM pairs", "SELECT _version, * FROM gaps"]
+            answers = [sql("SET read_mode = 'latest'", query) for query in queries]
+            (HERE / f"{name}.txt").write_text("".join(f"# {query}\n{rows}" for query, rows in zip(queries, answers)))
+            builds = [
+                subprocess.Popen(psql(f"CREATE OR REPLACE MATERIALIZED VIEW {view} AS {query}"), stderr=subprocess.DEVNULL)
+                for view, query in UNFINISHED.items()
+            ]
+            wait_for("SELECT count(*) = 4 FROM dunlin.queries WHERE state = 'building'")
+        finally:
+            cluster.kill()
+        for build in builds:
+            build.wait()
+        shutil.make_archive(HERE / name, "zip", scratch)
+
+
 def main(launcher_4, launcher_5, brokers):
     four, five = (launcher_4, "format-4.sql"), (launcher_5, "format-5.sql")
     fixtures = {
@@ -157,6 +188,11 @@ def main(launcher_4, launcher_5, brokers):
             make(name, releases, brokers)
     if not (HERE / "mixed-tables.zip").exists():
         make_mixed(launcher_4, launcher_5)
+    global PORT
+    PORT = UNFINISHED_PORT
+    for name, launcher in {"unfinished-4": launcher_4, "unfinished-5": launcher_5}.items():
+        if not (HERE / f"{name}.zip").exists():
+            make_unfinished(name, launcher)
 
 
 if __name__ == "__main__":
