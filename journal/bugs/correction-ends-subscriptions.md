@@ -9,7 +9,7 @@
 **Fix.** A flood leaves an operator just as it was before that epoch, so it keeps its rows. A subscriber's node works out [the difference](../last-rows.md) from those, and gives it as one version.
 A join with itself is [built again](../floods-and-rebuilds.md) like any other.
 
-**Tests.** `LargeVersionTest.aLiveSubscriberGetsTheDifferenceAcrossARebuild`, `LargeCorrectionTest.aViewThatJoinsATableWithItselfIsBuiltAgainToo`.
+**Tests.** `LargeVersionTest.aLiveSubscriberGetsTheDifferenceAcrossARebuild`, which fails without the difference, and `LargeCorrectionTest.aViewThatJoinsATableWithItselfIsBuiltAgainToo`.
 `KeptRowsTest` compares subscribers' copies through floods and faults.
 
 **Cost.** Each such subscriber scans the view twice, and needs disk for both results.

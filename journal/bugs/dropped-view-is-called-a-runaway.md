@@ -8,6 +8,7 @@
 
 **Fix.** At the sign, a subscriber waits for the logged reason. If the view has been built again since, or no reason comes in 5 s, it gets `72000`.
 
-**Tests.** `LargeVersionTest.theSubscriberOfAViewWhoseWorkIsGivenUpHearsThatItWasDropped` and `aSubscriberGetsTheDifferenceAcrossARebuildAndOneWhoResumesFromBeforeNeedsASnapshot`.
+**Tests.** `LargeVersionTest.oneThatWasAwayThroughTwoRebuildsAndARestartGetsEveryVersion` fails without the wait. `theSubscriberOfAViewWhoseWorkIsGivenUpHearsThatItWasDropped` fails only if
+the [crossing of rebuilds](no-resuming-across-a-rebuild.md) is taken out too, since that also finds the view gone.
 
 **Cost.** The error comes a few epochs later.

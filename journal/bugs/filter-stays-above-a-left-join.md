@@ -8,6 +8,6 @@
 
 **Fix.** The binder moves filters down to such a join, as it does to any other that multiplies. Old plans are replayed as they were.
 
-**Tests.** `RunawayTest.aFilterGoesBelowALeftJoinWhoseConditionMayFail`.
+**Tests.** `RunawayTest.aFilterGoesBelowALeftJoinWhoseConditionMayFail`, which fails without the fix.
 
 **Cost.** All filters of such a view move down, so it may share less.

@@ -8,6 +8,7 @@
 
 **Fix.** A shard with too many changes sends only a note. Subscribers then fetch that version in slices by the hash of its key, as they read them.
 
-**Tests.** `LargeVersionTest.aLiveSubscriberAndOneThatResumesBothGetItWholeAndPaired`. A third of the simulator's seeds take this path for nearly every version.
+**Tests.** `LargeVersionTest.aLiveSubscriberAndOneThatResumesBothGetItWholeAndPaired` fails without the slices, and without the note. At first it passed without the note, since its subscriber read at once. It now leaves two versions unread.
+A third of the simulator's seeds take this path for nearly every version.
 
 **Cost.** A shard decodes such a version once for each slice and subscriber. Deletes come first only within a slice. The question for changes has a new form on the wire.

@@ -11,7 +11,8 @@ The wrong reason was a shard's, which knows only that a view has halted.
 **Fix.** The shards keep the old query version's [last rows](../last-rows.md), and the subscriber's node works the difference out on disk. The shards read the two results in turns, and give up as soon as what has not cancelled passes the bound.
 A subscriber that meets a halt in a fetch waits for the logged reason.
 
-**Tests.** `LargeVersionTest` and `LargeReplaceTest`. The wrong reason and the shards' early stop have no test of their own.
+**Tests.** `LargeVersionTest`'s three cases of a rebuild and `LargeReplaceTest.aSubscriberResumesAcrossASmallDifferenceAndOneThatFitsInNoHeap` fail if the node works out no difference.
+`aVersionFromWithinARebuildIsNoPlaceToResume` fails if it starts from rows of another version. The wrong reason and the shards' early stop have no test of their own.
 
 **Cost.** Up to four past results of a subscribed view stay on disk for as long as its changes. Meanwhile its changes are kept with their old rows. There is one more order for builds.
 

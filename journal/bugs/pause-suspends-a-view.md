@@ -9,7 +9,7 @@
 **Fix.** Each row that streams past a settled side may have 1,000 partners, up to 32 million pairs. Memory has its own bound. An epoch with over 32,000 changes that still passes the bounds
 says nothing against the query, so it counts as a flood, and the view is built again in small steps.
 
-**Tests.** `RunawayTest.theInputOfSeveralSecondsInOneEpochIsNoRunaway` and `anEpochWithMoreInputThanTheFuseAllowsForIsAFloodAndLeavesTheLastRows`.
+**Tests.** `RunawayTest.theInputOfSeveralSecondsInOneEpochIsNoRunaway` and `anEpochWithMoreInputThanTheFuseAllowsForIsAFloodAndLeavesTheLastRows`. The first fails without the partners, and the second if such an epoch is no flood.
 
 **Cost.** A real runaway of that shape may work five times as long before it halts. One that a bulk load sets off is found only by its rebuild, and then keeps no rows.
 

@@ -44,8 +44,13 @@ class LargeVersionTest {
                 }));
     Subscription live = subscribe(shop.find("v"), OptionalLong.empty());
     long before = console.await(live.next()).version();
-    shop.write("UPDATE fx SET rate = 3 WHERE cur = 0");
+    // Had its node been sent both versions unasked, it would be cut off for holding too much.
+    for (int rate = 2; rate <= 3; rate++) {
+      shop.write("UPDATE fx SET rate = %d WHERE cur = 0".formatted(rate));
+      console.scheduler.runFor(5 * SECOND);
+    }
 
+    assertThat(nextChanges(live)).hasSize(ROWS).containsOnly(ChangeOp.REPLACE);
     assertThat(nextChanges(live)).hasSize(ROWS).containsOnly(ChangeOp.REPLACE);
     assertThat(nextChanges(subscribe(shop.find("v"), OptionalLong.of(before))))
         .hasSize(ROWS)
