@@ -57,6 +57,15 @@ final class Blame {
         };
   }
 
+  /** Whether it is a join that multiplies, and no write brings it more than a few rows. */
+  static boolean pairsWrittenRows(Operator operator, SharedPlan plan) {
+    return operator.step() instanceof Step.Join
+        && operator.lineage().multiplies()
+        && !readsDerivedRows(operator, plan)
+        && operator.feeds().stream()
+            .noneMatch(feed -> plan.nodes().get(feed.source()).operator().lineage().amplified());
+  }
+
   /** Counts rows that wait to go through an inlet. */
   void add(Inlet inlet, Batch rows) {
     long bytes = RowBytes.onHeap(rows);

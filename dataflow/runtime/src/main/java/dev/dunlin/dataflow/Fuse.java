@@ -23,7 +23,7 @@ final class Fuse {
 
   /**
    * After a pause or a failover, one epoch has the input of many seconds. So each row that streams
-   * past a settled side may have this many partners, as it may over time.
+   * past those that the join had may have this many partners, as it may over time.
    */
   private static final int STREAMED_ROW_PAIRS = 1_000;
 

@@ -208,13 +208,18 @@ final class JoinHolder implements Multiplier {
     return input.stream().mapToLong(added -> added.rows().size()).sum();
   }
 
+  /**
+   * Its pairs grow with the square of an epoch's length only if both sides get far more rows than it
+   * had. Each row that it had may be taken back and given again.
+   */
   @Override
   public long streamedRowCount() {
-    long lead = 0;
-    for (Added added : input) {
-      lead += added.part() % JoinLayout.SIDES == 0 ? added.rows().size() : -added.rows().size();
-    }
-    return Math.abs(lead);
+    long[] changes = new long[JoinLayout.SIDES];
+    input.forEach(added -> changes[added.part() % JoinLayout.SIDES] += added.rows().size());
+    // An arrangement has stored its changes already.
+    long heldRows = storedRowCount() - (arrangement == null ? 0 : changes[1]);
+    return Math.max(
+        Math.abs(changes[0] - changes[1]), Math.min(changes[0] + changes[1], 2 * heldRows));
   }
 
   @Override

@@ -10,7 +10,7 @@ interface Multiplier extends Holder {
     return 0;
   }
 
-  /** How many more new rows one side of a join has than the other, before it has begun. */
+  /** Those of them that do not merely meet the other side's new rows. */
   default long streamedRowCount() {
     return 0;
   }

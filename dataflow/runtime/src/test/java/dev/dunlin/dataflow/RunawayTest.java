@@ -1,5 +1,8 @@
 package dev.dunlin.dataflow;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.dunlin.core.meter.MeterHost;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +24,8 @@ class RunawayTest implements FakeCluster.Observer {
   private static final RelationId LEFT = RandomPlans.TABLES.get(0);
   private static final RelationId RIGHT = RandomPlans.TABLES.get(1);
   private static final String PAIRS = "SELECT t.id AS x, u.id AS y FROM t JOIN u ON u.a = t.a";
+
+  private static final long PAIR_NANOS = 400;
 
   private final SqlViews sql = new SqlViews();
   private final SharedPlanner planner = new SharedPlanner();
@@ -92,6 +97,50 @@ class RunawayTest implements FakeCluster.Observer {
 
     assertThat(firstSigns).isEmpty();
     assertThat(size(sums, crowded)).isOne();
+  }
+
+  @Test
+  void norIsItIfBothSidesChange() {
+    RelationId sums = add("SELECT t.a, sum(t.id * u.id) FROM t JOIN u ON u.a = t.a GROUP BY 1");
+    Batch left = rows(2_400, 4);
+    Batch right = rows(2_400, 4);
+    run(Map.of(LEFT, left));
+    run(Map.of(RIGHT, right));
+    long crowded =
+        run(
+            Map.of(
+                LEFT, Batch.concat(List.of(left.negate(), rows(2_400, 4))),
+                RIGHT, Batch.concat(List.of(right.negate(), rows(2_400, 4)))));
+
+    assertThat(firstSigns).isEmpty();
+    assertThat(size(sums, crowded)).isEqualTo(4);
+  }
+
+  @ParameterizedTest(name = "with {0} partners")
+  @CsvSource({"600, false", "2400, true"})
+  void aSelfJoinThatCatchesUpFallsBehindOnlyWithThousandsOfPartners(int partners, boolean halts) {
+    add("SELECT t.a, sum(t.id * b.id) FROM t JOIN t AS b ON b.a = t.a GROUP BY 1");
+    for (int loaded = 150; loaded < partners; loaded += 150) {
+      run(Map.of(LEFT, rows(150, 1)));
+    }
+    Batch revised = rows(150, 1);
+    run(Map.of(LEFT, revised));
+    for (int epoch = 0; epoch < 24; epoch++) {
+      Batch next = rows(150, 1);
+      cluster.open(
+          planner.plan(), Set.copyOf(watched), Map.of(LEFT, Batch.concat(List.of(revised.negate(), next))));
+      revised = next;
+    }
+    assertThat(firstSigns).isEmpty();
+
+    new MeterHost(MeterHost.current().statementMemory()) {
+      @Override
+      public long cpuNanos() {
+        return PAIR_NANOS * cluster.pairsTried();
+      }
+    }.during(cluster::settle);
+
+    assertThat(firstSigns).hasSize(halts ? 1 : 0);
   }
 
   @Test
