@@ -209,8 +209,8 @@ final class JoinHolder implements Multiplier {
   }
 
   /**
-   * Its pairs grow with the square of an epoch's length only if both sides get far more rows than it
-   * had. Each row that it had may be taken back and given again.
+   * Its pairs grow with the square of an epoch's length only if both sides get far more rows than
+   * it had. Each row that it had may be taken back and given again.
    */
   @Override
   public long streamedRowCount() {

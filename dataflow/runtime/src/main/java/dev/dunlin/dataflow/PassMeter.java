@@ -431,7 +431,8 @@ final class PassMeter extends Meter {
   private boolean fallsBehind(Running running) {
     long events = epoch.tableChanges.values().stream().mapToLong(Batch::size).sum();
     // After a pause every shard is behind, so this must allow the partners that a fuse does.
-    long rowNanos = Blame.pairsWrittenRows(running.node.operator(), epoch.plan) ? EVENT_NANOS : ROW_NANOS;
+    long rowNanos =
+        Blame.pairsWrittenRows(running.node.operator(), epoch.plan) ? EVENT_NANOS : ROW_NANOS;
     long excessNanos = ownNanos - EVENT_NANOS * events - rowNanos * inputRows;
     // A build has a pace of its own.
     return excessNanos > LONG_NANOS

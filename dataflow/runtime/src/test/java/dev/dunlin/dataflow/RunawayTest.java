@@ -1,8 +1,5 @@
 package dev.dunlin.dataflow;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.dunlin.core.meter.MeterHost;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +7,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.plan.Relation;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -19,6 +17,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RunawayTest implements FakeCluster.Observer {
   private static final RelationId LEFT = RandomPlans.TABLES.get(0);
@@ -128,7 +128,9 @@ class RunawayTest implements FakeCluster.Observer {
     for (int epoch = 0; epoch < 24; epoch++) {
       Batch next = rows(150, 1);
       cluster.open(
-          planner.plan(), Set.copyOf(watched), Map.of(LEFT, Batch.concat(List.of(revised.negate(), next))));
+          planner.plan(),
+          Set.copyOf(watched),
+          Map.of(LEFT, Batch.concat(List.of(revised.negate(), next))));
       revised = next;
     }
     assertThat(firstSigns).isEmpty();

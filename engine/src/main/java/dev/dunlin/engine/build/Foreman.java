@@ -102,7 +102,7 @@ public final class Foreman {
       oldViews.resumeReplaces(residents.ledger().rules());
       pastRows.advance(residents.ledger().rules(), headroom.hasDiskRoom());
       if (answered.isEmpty()) {
-        rebuilds.advance(residents.ledger().rules(), residents.finished());
+        rebuilds.advance(residents.ledger().rules(), residents.finished(), headroom.hasDiskRoom());
       }
     }
     if (surveysOut == 0 && surveyed < residents.finished()) {
@@ -187,6 +187,9 @@ public final class Foreman {
             operator -> orders.add(Runaways.running(operator, BuildOrder.Cause.LARGE_PARTITIONS)));
     if (isStarving()) {
       orders.add(new BuildOrder.Starve());
+    }
+    if (movesScans && headroom.isAnyDiskSpent()) {
+      orders.addAll(Rebuilds.deferAll(residents.ledger().rules()));
     }
     orders.stream().filter(order -> !logged.contains(order)).forEach(log);
     logged.clear();

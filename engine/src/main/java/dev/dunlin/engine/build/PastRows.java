@@ -19,11 +19,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells each replace whose {@link LastRows} are wanted, and frees those of past query versions once
- * no subscriber can want them, or a disk is short of room. Both take an order, since a switch must
- * not depend on who subscribes.
+ * no subscriber can want them. A disk that is short of room takes them sooner, and also those of
+ * flooded views, whose rebuilds need that room. All of it takes orders, since a switch must not
+ * depend on who subscribes.
  */
 final class PastRows {
   private static final long ORDERED = Long.MAX_VALUE;
+  private static final long ONLY_FOR_ROOM = ORDERED - 1;
 
   /** An order counts only in its own epoch, in which a later build may hold the replace up. */
   private static final long REPEAT_MILLIS = 500;
@@ -59,7 +61,7 @@ final class PastRows {
     if (dueMillis.isEmpty()) {
       return;
     }
-    long throughMillis = hasDiskRoom ? clock.nowMillis() : ORDERED - 1;
+    long throughMillis = hasDiskRoom ? clock.nowMillis() : ONLY_FOR_ROOM;
     List<RelationId> due =
         dueMillis.keySet().stream()
             .filter(view -> dueMillis.getOrDefault(view, ORDERED) <= throughMillis)
@@ -87,11 +89,14 @@ final class PastRows {
   }
 
   private void review(Rules rules) {
-    Set<RelationId> past = new HashSet<>(rules.plan().viewsWithLastRows());
-    past.removeIf(view -> rules.catalog().find(view).isPresent());
-    rules.building().forEach(change -> change.views().forEach(view -> past.remove(view.id())));
-    dueMillis.keySet().retainAll(past);
-    if (past.isEmpty()) {
+    Set<RelationId> kept = new HashSet<>(rules.plan().viewsWithLastRows());
+    rules.building().forEach(change -> change.views().forEach(view -> kept.remove(view.id())));
+    // A view that has run away is not built again, and its users may read its rows.
+    kept.removeIf(view ->
+        rules.catalog().find(view).isPresent()
+            && !rules.plan().suspension(view).orElseThrow().isPassing());
+    dueMillis.keySet().retainAll(kept);
+    if (kept.isEmpty()) {
       return;
     }
     Set<RelationId> wanted = new HashSet<>();
@@ -99,8 +104,11 @@ final class PastRows {
       LastRows.of(rules.catalog().findByOrigin(origin).orElseThrow(), rules)
           .forEach(rows -> wanted.add(rows.view()));
     }
-    for (RelationId view : past) {
-      long atMillis = clock.nowMillis() + (wanted.contains(view) ? keepMillis : 0);
+    for (RelationId view : kept) {
+      long atMillis =
+          rules.catalog().find(view).isPresent()
+              ? ONLY_FOR_ROOM
+              : clock.nowMillis() + (wanted.contains(view) ? keepMillis : 0);
       dueMillis.merge(view, atMillis, (old, now) -> old == ORDERED ? old : Math.min(old, now));
     }
   }

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * a live view is suspended for a passing reason   all such views are built again, many at once
  * a view that is building is                      its build starts over, in small steps
  * that has happened three times                   a statement fails, and a rebuild is deferred
+ * the builds have spent a disk                    they are deferred
  * a view's rebuild is deferred                    it is tried alone, after ever longer pauses
  * </pre>
  */
@@ -85,14 +86,26 @@ final class Rebuilds {
    * every shard, so no halted operator is then left for a new view to share.
    */
   @SuppressWarnings("ReferenceEquality") // The rules are the same object until they change.
-  void advance(Rules rules, long finished) {
+  void advance(Rules rules, long finished, boolean hasDiskRoom) {
     if (rules != reviewed) {
       review(rules);
     }
     if (finished >= lastSuspension) {
       rules.building().forEach(change -> unblock(change, rules));
-      rebuild(rules);
+      rebuild(rules, hasDiskRoom);
     }
+  }
+
+  /**
+   * Takes their rows from all builds that need more steps. They could go no further, and would keep
+   * the room that deletes need.
+   */
+  static List<BuildOrder.SuspendView> deferAll(Rules rules) {
+    return rules.building().stream()
+        .flatMap(change -> change.views().stream())
+        .filter(view -> rules.plan().progress(view.id()) < 1)
+        .map(view -> new BuildOrder.SuspendView(view.id(), BuildOrder.Cause.REBUILD_FAILED))
+        .toList();
   }
 
   /**
@@ -173,7 +186,7 @@ final class Rebuilds {
     log.accept(new BuildOrder.GiveUp(build, defers ? BuildOrder.Cause.REBUILD_FAILED : otherwise));
   }
 
-  private void rebuild(Rules rules) {
+  private void rebuild(Rules rules, boolean hasDiskRoom) {
     if (suspended.isEmpty()) {
       return;
     }
@@ -192,6 +205,7 @@ final class Rebuilds {
             .limit(TOGETHER_MAX)
             .toList();
     if (chosen.isEmpty()
+        && hasDiskRoom
         && rules.building().isEmpty()
         && orderedAtMillis + FIRST_PAUSE_MILLIS <= nowMillis) {
       chosen = ready.stream().limit(1).toList();

@@ -100,7 +100,7 @@ public sealed interface BuildOrder {
    */
   record KeepRows(RelationId build, List<RelationId> views) implements BuildOrder {}
 
-  /** Frees the last rows of some past query versions. */
+  /** Frees the last rows of some past query versions, or of flooded views. */
   record ForgetRows(List<RelationId> views) implements BuildOrder {}
 
   /** Why views are suspended. Logs hold the places of these, so add only at the end. */

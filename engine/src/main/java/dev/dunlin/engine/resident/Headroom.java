@@ -48,6 +48,8 @@ public final class Headroom {
   private boolean isTight;
   private boolean isAnotherTight;
   private boolean isAnyOverRecent;
+  private boolean isAnyDiskShort;
+  private boolean isAnyDiskSpent;
   private long diskRoomBytes = Long.MAX_VALUE;
   private boolean hasRoomForBuilds = true;
   private long shortages;
@@ -77,13 +79,18 @@ public final class Headroom {
 
   /** Whether every disk has room beyond its reserve. */
   public boolean hasDiskRoom() {
-    return diskRoomBytes > 0;
+    return !isAnyDiskShort;
+  }
+
+  /** Whether some disk has no room even for deletes, and no merge is about to give any back. */
+  public boolean isAnyDiskSpent() {
+    return isAnyDiskSpent;
   }
 
   /** Whether the disks have room for another step of a build or a move. */
   public boolean hasDiskForSteps() {
     boolean isDiskTheLimit = diskRoomBytes / RECENT_IN_ROOM < environment.memory().recentBytesMax();
-    return hasDiskRoom() && !(isDiskTheLimit && isAnyOverRecent);
+    return diskRoomBytes > 0 && !(isDiskTheLimit && isAnyOverRecent);
   }
 
   /** Builds give way before writes have to. */
@@ -134,6 +141,8 @@ public final class Headroom {
   /** Takes the bits of all that any owner is short of. */
   public void heard(long clusterShortages) {
     diskRoomBytes = Shortage.diskRoomIn(clusterShortages);
+    isAnyDiskShort = (clusterShortages & Shortage.DISK.bit()) != 0;
+    isAnyDiskSpent = (clusterShortages & Shortage.DISK_FOR_DELETES.bit()) != 0;
     isAnyOverRecent = (clusterShortages & Shortage.RECENT.bit()) != 0;
     isAnotherTight = (clusterShortages & Shortage.RECENT_FOR_BUILDS.bit()) != 0;
   }

@@ -45,7 +45,10 @@ final class ViewChanges {
   private final SequencedMap<Long, ViewChange> byTicket = new LinkedHashMap<>();
   private final List<BuildOrder.Move> moves = new ArrayList<>();
 
-  /** The orders of this epoch that add views, which waits until its suspensions are all in. */
+  /**
+   * The orders of this epoch that add views or need the catalog. They wait until its suspensions
+   * are all in.
+   */
   private final List<BuildOrder> repairs = new ArrayList<>();
 
   /** Whether this epoch's notices have suspended views for a large correction, as in format 5. */
@@ -134,15 +137,15 @@ final class ViewChanges {
       case BuildOrder.SuspendView one ->
           planner.suspendView(
               one.view(), new Suspension(one.cause().reason, version - 1, version, false));
-      case BuildOrder.Rebuild _, BuildOrder.Rebind _, BuildOrder.Retry _, BuildOrder.GiveUp _ ->
+      case BuildOrder.Rebuild _,
+          BuildOrder.Rebind _,
+          BuildOrder.Retry _,
+          BuildOrder.GiveUp _,
+          BuildOrder.ForgetRows _ ->
           repairs.add(order);
       case BuildOrder.Resume _ -> repairs.add(order);
       case BuildOrder.KeepRows(RelationId build, List<RelationId> views) ->
           copies.want(build, views);
-      case BuildOrder.ForgetRows(List<RelationId> views) ->
-          views.stream()
-              .filter(view -> planner.suspension(view).isPresent())
-              .forEach(planner::remove);
       case BuildOrder.Pass pass -> planner.pass(pass.view());
       case BuildOrder.Cancel cancel -> {
         postponed.giveUp(cancel.ticket());
@@ -185,6 +188,8 @@ final class ViewChanges {
         retry(view, next);
       } else if (order instanceof BuildOrder.GiveUp(RelationId view, BuildOrder.Cause cause)) {
         giveUp(view, cause, version);
+      } else if (order instanceof BuildOrder.ForgetRows(List<RelationId> views)) {
+        forgetRows(views, next);
       }
     }
     repairs.clear();
@@ -352,6 +357,21 @@ final class ViewChanges {
         .toList()
         .forEach(view ->
             planner.addSuspended(view, new Suspension(cause.reason, version - 1, version, false)));
+  }
+
+  /** A flooded view stays suspended until it is built again, and a past query version goes. */
+  private void forgetRows(List<RelationId> views, CatalogVersion catalog) {
+    for (RelationId id : views) {
+      planner
+          .suspension(id)
+          .ifPresent(why -> {
+            if (catalog.find(id).orElse(null) instanceof Relation.View view) {
+              planner.addSuspended(view, why);
+            } else {
+              planner.remove(id);
+            }
+          });
+    }
   }
 
   /** What the logs of format 5 take to follow from a large correction, with no order. */

@@ -12,6 +12,7 @@ import dev.dunlin.sql.Statement;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -126,6 +127,56 @@ class FullDiskTest {
     assertThat(console.countRows(database(), "SELECT k FROM t")).isEqualTo(rowCount);
   }
 
+  @Test
+  void aViewThatADeleteFloodsAtTheReserveIsBuiltAgain() {
+    joinWithCards();
+    insertUntilRefused(() -> ", " + rowCount / ROWS_AT_ONCE % 8);
+
+    assertThat(write("DELETE FROM cards WHERE id = 0")).isEqualTo(Console.DONE);
+    console.scheduler.runFor(120 * SECOND);
+
+    assertThat(database().viewStates()).isEmpty();
+    assertThat(database().catalog().find("j").orElseThrow().queryVersion()).isGreaterThan(1);
+    assertThat(console.countRows(database(), "SELECT k FROM j"))
+        .isEqualTo(console.countRows(database(), "SELECT k FROM t WHERE card > 0"));
+  }
+
+  @Test
+  void aRebuildThatCannotFitLeavesTheRoomToDeletes() {
+    joinWithCards();
+    while (rowCount < 1_200) {
+      var _ = insert(", " + rowCount / ROWS_AT_ONCE % 8);
+    }
+    String name = IntStream.range(0, 10).mapToObj(_ -> text()).collect(Collectors.joining());
+    assertThat(write("UPDATE cards SET name = '" + name + "' WHERE id IN (0, 1, 2, 3, 4, 5, 6)"))
+        .isEqualTo(Console.DONE);
+
+    console.scheduler.runFor(120 * SECOND);
+    // Each try of the rebuild takes the room for a while.
+    String delete = "DELETE FROM cards WHERE id IN (0, 1, 2, 3, 4, 5, 6)";
+    for (int tries = 0; !write(delete).equals(Console.DONE); tries++) {
+      assertThat(tries).isLessThan(30);
+      console.scheduler.runFor(SECOND);
+    }
+    console.scheduler.runFor(120 * SECOND);
+
+    assertThat(console.countRows(database(), "SELECT k FROM j"))
+        .isEqualTo(console.countRows(database(), "SELECT k FROM t WHERE card = 7"));
+  }
+
+  private void joinWithCards() {
+    limitDisks();
+    console.define(database(), "CREATE TABLE t (k INT PRIMARY KEY, v TEXT, card INT)");
+    console.define(database(), "CREATE TABLE cards (id INT PRIMARY KEY, name TEXT)");
+    console.define(
+        database(),
+        "CREATE MATERIALIZED VIEW j AS SELECT t.k, t.v, c.name FROM t JOIN cards c ON c.id = t.card");
+    for (int card = 0; card < 8; card++) {
+      assertThat(write("INSERT INTO cards VALUES (%d, 'a')".formatted(card)))
+          .isEqualTo(Console.DONE);
+    }
+  }
+
   private void limitDisks() {
     console.cluster.machines().forEach(machine -> machine.setDiskBytes(48 << 20, 8 << 20));
     restart();
@@ -135,17 +186,21 @@ class FullDiskTest {
     fill("(k INT PRIMARY KEY, v TEXT)", "");
   }
 
-  /** Inserts until the refusals last. */
   private void fill(String shape, String moreValues) {
     limitDisks();
     console.define(database(), "CREATE TABLE t " + shape);
+    insertUntilRefused(() -> moreValues);
+    assertThat((long) rowCount * ROW_BYTES).isGreaterThan(24 << 20);
+  }
+
+  /** Inserts until the refusals last. */
+  private void insertUntilRefused(Supplier<String> moreValues) {
     for (int refusals = 0; refusals < 15; ) {
-      String outcome = insert(moreValues);
+      String outcome = insert(moreValues.get());
       assertThat(outcome).isIn(Console.DONE, SqlState.DISK_FULL, SqlState.OVERLOADED);
       refusals = outcome.equals(Console.DONE) ? 0 : refusals + 1;
       console.scheduler.runFor(refusals * SECOND / 10);
     }
-    assertThat((long) rowCount * ROW_BYTES).isGreaterThan(24 << 20);
   }
 
   private String insert(String moreValues) {
