@@ -10,4 +10,4 @@
 
 **Test.** `CommittedStagesTest`.
 
-**Open.** Such a write shows in part until there is room. Refusing it before its commit would take knowing what its views will make: counting a copy for each would refuse every load under many aggregates.
+**Cost.** Such a write then [showed in part](committed-rows-wait-for-disk.md) until there was room.

@@ -14,7 +14,7 @@ Cutting a piece as it is applied was no option, since the halves of a split woul
 At first an owner knew only the mean width of its stored rows after a restart, and during a failover nothing. The widest row is now stored with the table (`WeighingTest.aFewWideRowsAreKnownAfterARestart`),
 and an untried piece waits until its shard has opened its state. That wait has no test, and was not measured.
 
-**Open.** Of the rows that formats 4 and 5 saved, only the mean is known until a write meets a wide one.
+The rows that formats 4 and 5 saved are [measured as they are needed](old-wide-rows-are-not-weighed.md).
 
 **Test.** `WeighingTest`, `WritesTest.piecesAreCutByTheStoredRowsThatTheyChange` and `SweepTest.aSliceOfWideRowsHasFewOfThem`.
 

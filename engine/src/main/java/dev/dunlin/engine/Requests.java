@@ -188,7 +188,9 @@ final class Requests {
   }
 
   private void takeOrPostpone(Message.Offer offer) {
-    if (residents.worker(offer.append().shard()).takesUntried(offer.table(), offer.rowBytesMax())) {
+    if (residents
+        .worker(offer.append().shard())
+        .takesUntried(offer.table(), offer.rowBytesMax(), residents.ledger().rules())) {
       handle(offer.append());
     } else {
       run.reply(offer.gateway(), new Message.Written(offer.ticket(), new Outcome.Postponed()));

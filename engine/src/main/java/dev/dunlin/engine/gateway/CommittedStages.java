@@ -4,15 +4,21 @@ import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.message.BuildOrder;
+import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Question;
+import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.CatalogVersion;
+import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Mutation;
@@ -39,6 +45,12 @@ final class CommittedStages {
   private static final int STEP_ROWS = 32_768;
 
   private static final int SHARD_ROWS_MIN = 256;
+
+  /** A step at the reserve cannot stop halfway, so it allows this much for a row and its views. */
+  private static final long BORROWED_ROW_BYTES = 4096;
+
+  /** Merges may give room back within this time, and a client waits for longer. */
+  private static final long STUCK_MILLIS_MAX = 20_000;
 
   private record Waiter(RelationId stage, long sinceMillis, CompletableFuture<Long> result) {}
 
@@ -106,10 +118,14 @@ final class CommittedStages {
     }
   }
 
-  private boolean isReadByViews(RelationId table) {
-    return searched.relations().stream()
-        .anyMatch(one ->
-            one instanceof Relation.View view && Rels.relations(view.query()).contains(table));
+  /** The live views that read a table directly. */
+  private static List<RelationId> viewsOf(RelationId table, Rules rules) {
+    return rules.catalog().relations().stream()
+        .filter(one ->
+            one instanceof Relation.View view && Rels.relations(view.query()).contains(table))
+        .map(Relation::id)
+        .filter(view -> rules.plan().suspension(view).isEmpty())
+        .toList();
   }
 
   private long movedAtMillis(Waiter waiter) {
@@ -148,6 +164,9 @@ final class CommittedStages {
 
     /** How far the first pass has come on the circle of {@link Arc arcs}. */
     private long from;
+
+    private long roomAtReserveBytes;
+    private long stuckAtMillis = Long.MAX_VALUE;
 
     Job(List<Stage> stages) {
       this.stages = stages;
@@ -188,8 +207,22 @@ final class CommittedStages {
         goOnFrom(Arc.TURN);
         return;
       }
-      int rowsMax =
-          Math.max(SHARD_ROWS_MIN, STEP_ROWS / desk.place().ring().roster().shards().size());
+      // The stage gives back the disk that its rows take, but not the room that views need.
+      List<RelationId> views =
+          pass.kind() == Stage.Kind.REMOVED
+              ? List.of()
+              : viewsOf(pass.stage().target(), cluster.rules());
+      boolean isShort = !views.isEmpty() && cluster.isShortOf(Shortage.DISK);
+      boolean borrows = isShort && mayBorrow(cluster);
+      if (isShort && !borrows) {
+        waitOrSuspend(views, cluster);
+      } else {
+        stuckAtMillis = Long.MAX_VALUE;
+      }
+      int shardCount = desk.place().ring().roster().shards().size();
+      long stepRows =
+          borrows ? Math.min(STEP_ROWS, cluster.diskRoomBytes() / BORROWED_ROW_BYTES) : STEP_ROWS;
+      int rowsMax = Math.max(SHARD_ROWS_MIN, (int) stepRows / shardCount);
       CompletableFuture<List<Tagged>> keys = new CompletableFuture<>();
       gathers.ask(
           // No shard may answer before it has all that was staged.
@@ -197,13 +230,34 @@ final class CommittedStages {
           new Question.StagedKeys(pass.stage().id(), pass.kind(), from, rowsMax),
           keys::complete,
           keys::completeExceptionally);
-      // The stage gives back the disk that its rows take, but not the room that views need.
-      boolean mayAlwaysGoOn =
-          pass.kind() == Stage.Kind.REMOVED || !isReadByViews(pass.stage().target());
       then(
           keys.thenComposeAsync(
-              answers -> move(pass.stage(), answers, mayAlwaysGoOn), desk.queries),
+              answers -> move(pass.stage(), answers, borrows || views.isEmpty()), desk.queries),
           this::goOnFrom);
+    }
+
+    /**
+     * Until it has ended, its table shows part of it and cannot be searched. So at the reserve it
+     * goes on in small steps, with a part of the room that is kept for deletes.
+     */
+    private boolean mayBorrow(Cluster cluster) {
+      roomAtReserveBytes = Math.max(roomAtReserveBytes, cluster.diskRoomBytes());
+      return cluster.diskRoomBytes() >= roomAtReserveBytes / 2
+          && !cluster.isShortOf(Shortage.DISK_FOR_DELETES);
+    }
+
+    /** Views can be built again once there is room, but a committed write cannot be taken back. */
+    private void waitOrSuspend(List<RelationId> views, Cluster cluster) {
+      stuckAtMillis = Math.min(stuckAtMillis, desk.nowMillis());
+      if (desk.nowMillis() - stuckAtMillis > STUCK_MILLIS_MAX) {
+        stuckAtMillis = desk.nowMillis();
+        ShardId first = desk.place().ring().roster().shards().getFirst().id();
+        for (RelationId view : views) {
+          Command order =
+              new Command.Build(new BuildOrder.SuspendView(view, BuildOrder.Cause.REBUILD_FAILED));
+          cluster.sendToOwner(first, new Message.Append(first, new Bytes(order.encode())));
+        }
+      }
     }
 
     /** Gives the end of the arc that every shard has answered for. Runs off the hub. */

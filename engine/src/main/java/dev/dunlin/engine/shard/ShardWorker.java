@@ -274,8 +274,13 @@ public final class ShardWorker {
   }
 
   /** Whether a piece for this table may be logged with no trial. It queues nothing. */
-  public boolean takesUntried(RelationId table, long rowBytesMax) {
-    return tables.widestRowBytes(table) <= rowBytesMax && !tables.stages.isAnyOn(table);
+  public boolean takesUntried(RelationId table, long rowBytesMax, Rules rules) {
+    boolean isOld =
+        rules.catalog().find(table).isPresent()
+            && rules.catalog().firstVersion(table) < rules.endOfOldWrites();
+    return (!isOld || tables.isMeasured(table))
+        && tables.widestRowBytes(table) <= rowBytesMax
+        && !tables.stages.isAnyOn(table);
   }
 
   public void tryOut(Message.Try trial, long clockMicros, Rules rules) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
+import dev.dunlin.core.RowBytes;
 import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Slice;
@@ -15,6 +16,7 @@ import dev.dunlin.plan.RowIds;
 import dev.dunlin.plan.TableOptions;
 import dev.dunlin.segment.Layout;
 import dev.dunlin.segment.StateTree;
+import dev.dunlin.segment.TimeRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * stored} form.
  */
 final class Table {
+  private static final int MEASURED_ROWS = 4096;
+
   private final StateTree state;
   private final @Nullable Tombstones tombstones;
   private final List<Batch> openChanges = new ArrayList<>();
@@ -36,8 +40,10 @@ final class Table {
 
   private final WidestRow widestRow;
 
-  /** All that is known of the rows from formats 4 and 5. */
-  private final long openedMeanRowBytes;
+  /** Formats 4 and 5 stored no widths. This is the widest row on the arc that has been measured. */
+  private long measuredRowBytes;
+
+  private long measuredTo;
 
   /** Present while it has a retention. */
   private @Nullable Sweep sweep;
@@ -48,7 +54,6 @@ final class Table {
     definition = RowIds.stored(declared);
     rows = new TableRows(definition, state);
     widestRow = new WidestRow(definition.id(), state);
-    openedMeanRowBytes = rows.meanRowBytes();
     noTombstones = Tombstones.none(definition);
     tombstones =
         definition.options().revision().isPresent() ? new Tombstones(definition, state) : null;
@@ -97,7 +102,21 @@ final class Table {
   }
 
   long widestRowBytes() {
-    return Math.max(widestRow.bytes(), openedMeanRowBytes);
+    return Math.max(widestRow.bytes(), measuredRowBytes);
+  }
+
+  /** Looks at the widths of some more stored rows, and says whether it has seen all by now. */
+  boolean measureSome() {
+    if (measuredTo < Arc.TURN) {
+      long length = Arc.TURN * MEASURED_ROWS / Math.max(1, rows.scanCostRows());
+      Arc arc = new Arc(measuredTo, Math.min(Arc.TURN, measuredTo + Math.max(1, length)));
+      rows.scan(
+          arc,
+          TimeRange.ALL,
+          some -> measuredRowBytes = Math.max(measuredRowBytes, RowBytes.widest(some)));
+      measuredTo = arc.to();
+    }
+    return measuredTo == Arc.TURN;
   }
 
   void apply(long epoch, Judge judge, Effects effects) {

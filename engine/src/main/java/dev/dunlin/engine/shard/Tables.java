@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -54,6 +55,9 @@ final class Tables {
    * Only the tables whose rows may be over {@link WidestRow#NARROW_BYTES}. Any thread may read it.
    */
   private final Map<RelationId, Long> widestRowBytes = new ConcurrentHashMap<>();
+
+  /** The tables whose stored rows have all been measured. Any thread may read it. */
+  private final Set<RelationId> measured = ConcurrentHashMap.newKeySet();
 
   private final Shard shard;
   private final StateTree state;
@@ -91,6 +95,7 @@ final class Tables {
     clock.latest().scan(Arc.WHOLE, rows -> clockMicros += Arrays.stream(rows.weights()).sum());
     lastToDate = producers.isEmpty() ? 0 : cut;
     tables.clear();
+    measured.clear();
     stages.clear();
     followed = CatalogVersion.EMPTY;
     for (Relation relation : Lists.concat(catalog.relations(), List.of(ConnectorTables.PROGRESS))) {
@@ -386,6 +391,9 @@ final class Tables {
       if (moved.isPresent()) {
         return trials.weighMove(write, table, moved.get().target);
       }
+      if (!judges) {
+        measureSome(table);
+      }
       // The stage in its way could be that of its own first try.
       return judges && earlier != null
           ? new Trial(table, write, judgedAtMicros).run()
@@ -395,6 +403,19 @@ final class Tables {
 
   long widestRowBytes(RelationId table) {
     return widestRowBytes.getOrDefault(table, 0L);
+  }
+
+  /** Whether {@link #widestRowBytes} has the rows that an earlier release has saved too. */
+  boolean isMeasured(RelationId table) {
+    return measured.contains(table);
+  }
+
+  private void measureSome(Table table) {
+    boolean isDone = table.measureSome();
+    publishWidth(table);
+    if (isDone) {
+      measured.add(table.definition().id());
+    }
   }
 
   private void publishWidth(Table table) {
@@ -532,6 +553,7 @@ final class Tables {
   void removeDropped(CatalogVersion catalog) {
     tables.keySet().removeIf(catalog::isDropped);
     widestRowBytes.keySet().removeIf(catalog::isDropped);
+    measured.removeIf(catalog::isDropped);
     sourcePlaces.removeDropped(catalog.connectors());
   }
 

@@ -17,6 +17,7 @@ import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.segment.StateTree;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -73,6 +74,24 @@ class WeighingTest {
 
     tables = new Tables(shard, saved.reopenAt(2));
     tables.opened(2, catalog);
+    assertThat(tables.widestRowBytes(TABLE)).isGreaterThan(ROW_BYTES);
+  }
+
+  @Test
+  void aFewWideRowsOfAnEarlierReleaseAreFoundWhilePiecesAreWeighed() {
+    BatchBuilder rows = new BatchBuilder(RandomPlans.TABLE_TYPES, 0);
+    LongStream.range(0, 20_000)
+        .forEach(key -> rows.add(1, key, 2L, 3L, key == 7 ? "x".repeat(ROW_BYTES) : ""));
+    new TableRows((Relation.Table) catalog.require(TABLE), saved.tree()).add(2, rows.build());
+    tables = new Tables(shard, saved.reopenAt(2));
+    tables.opened(2, catalog);
+
+    Command.Write narrow = piece(new Mutation.Put(rows(_ -> "").slice(0, 1)));
+    int trials = 0;
+    for (; trials < 100 && !tables.isMeasured(TABLE); trials++) {
+      tables.tryOut(narrow, Message.Try.Aim.WEIGH, Optional.empty(), 0, catalog);
+    }
+    assertThat(trials).isBetween(2, 20);
     assertThat(tables.widestRowBytes(TABLE)).isGreaterThan(ROW_BYTES);
   }
 

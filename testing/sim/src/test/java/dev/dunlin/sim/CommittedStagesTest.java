@@ -2,6 +2,8 @@ package dev.dunlin.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
@@ -13,61 +15,100 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A large write has been committed, and the disks then have no room for what its view makes. */
+/** A large write has been committed, and the disks are then at their reserve. */
 class CommittedStagesTest {
   private static final long SECOND = 1_000_000;
   private static final WriteId NAME = new WriteId("loader", 1);
+  private static final int ROWS = 60_000;
+  private static final long RESERVE_BYTES = 64 << 20;
 
   private final Console console = Console.quick(4, Settings.DEFAULT, 1L << 30);
   private Statement.Write insert;
+  private CompletableFuture<Database.Saved> commit;
 
   @BeforeEach
-  void commitOnFullDisks() {
+  void commitAtTheReserve() {
     Database author = database(1);
     console.define(author, "CREATE TABLE t (k INT PRIMARY KEY)");
     console.define(author, "CREATE MATERIALIZED VIEW v AS SELECT k FROM t");
-    insert = (Statement.Write) Console.bind(author, "INSERT INTO t VALUES (1), (2), (3), (4)");
+    insert =
+        (Statement.Write)
+            Console.bind(author, "INSERT INTO t SELECT generate_series(1, %d)".formatted(ROWS));
+    Batch rows = console.await(author.read(insert.rows().orElseThrow(), 0, false)).rows();
     Database.Write write =
         new Database.Write(
             Optional.of(NAME),
             insert.table(),
-            insert.mutation(),
+            insert.mutation().withRows(rows),
             false,
             Optional.of(Database.Stretch.WHOLE),
             true);
     Database.Staging staging =
         console.await(author.stage(List.of(insert.table().id()), write.id(), author.caller()));
     assertThat(console.await(author.write(write.into(staging))).isStaged()).isTrue();
-    setNearlyFull(true);
+
+    setFreeBytes(RESERVE_BYTES - (4 << 20));
+    console.scheduler.runFor(3 * SECOND);
     Database.Commit seal = Database.Commit.of(staging, Optional.empty(), Optional.empty());
-    CompletableFuture<Database.Saved> commit = author.commit(seal, author.caller());
-    console.scheduler.runFor(5 * SECOND);
-    assertThat(commit).isNotDone();
-    assertThat(console.countRows(author, "SELECT k FROM v")).isZero();
+    commit = author.commit(seal, author.caller());
   }
 
   @Test
-  void anotherNodeMovesTheRowsOnceThereIsRoom() {
+  void itsRowsMoveAllTheSame() {
+    console.await(commit);
+    assertThat(console.countRows(database(2), "SELECT k FROM v")).isEqualTo(ROWS);
+    assertThat(console.outcome(console.startWrite(database(2), 1, "INSERT INTO t VALUES (0)")))
+        .isEqualTo(SqlState.DISK_FULL);
+  }
+
+  @Test
+  void theyLeaveRoomForDeletesAndAnotherNodeMovesThemOnceThereIsMore() {
+    runOutOfRoom();
+    console.write(database(2), 1, "DELETE FROM t WHERE k = 0");
     console.cluster.stop(console.cluster.machines().get(1), Cluster.Ending.KILL);
-    setNearlyFull(false);
+    setFreeBytes(1L << 40);
     console.scheduler.runFor(30 * SECOND);
-    assertThat(console.countRows(database(2), "SELECT k FROM v")).isEqualTo(4);
+    assertThat(console.countRows(database(2), "SELECT k FROM v")).isEqualTo(ROWS);
     assertThat(database(2).catalog().relations()).hasSize(2);
   }
 
   @Test
   void aRecallWaitsForTheRows() {
-    CompletableFuture<Database.Saved> recalled = database(2).recall(NAME, insert.table());
+    runOutOfRoom();
+    CompletableFuture<Database.Saved> recalled = database(1).recall(NAME, insert.table());
     console.scheduler.runFor(5 * SECOND);
     assertThat(recalled).isNotDone();
-    setNearlyFull(false);
-    assertThat(console.await(recalled).rowCount()).isEqualTo(4);
-    assertThat(console.countRows(database(2), "SELECT k FROM v")).isEqualTo(4);
+    setFreeBytes(1L << 40);
+    assertThat(console.await(recalled).rowCount()).isEqualTo(ROWS);
+    assertThat(console.countRows(database(2), "SELECT k FROM v")).isEqualTo(ROWS);
   }
 
-  private void setNearlyFull(boolean isFull) {
-    console.cluster.machines().forEach(machine -> machine.setNearlyFull(isFull));
-    console.scheduler.runFor(3 * SECOND);
+  @Test
+  void ifNoRoomComesTheViewGivesWayAndIsBuiltAgainLater() {
+    runOutOfRoom();
+    console.await(commit);
+    assertThat(console.countRows(database(2), "SELECT k FROM t")).isEqualTo(ROWS);
+    assertThat(database(2).viewStates()).isNotEmpty();
+    setFreeBytes(1L << 40);
+    console.awaitUntil(() -> database(2).viewStates().isEmpty());
+    assertThat(console.countRows(database(2), "SELECT k FROM v")).isEqualTo(ROWS);
+  }
+
+  private void runOutOfRoom() {
+    while (console.countRows(database(2), "SELECT k FROM v LIMIT 1") == 0) {
+      console.scheduler.runFor(SECOND / 100);
+    }
+    setFreeBytes(RESERVE_BYTES / 2 - (2 << 20));
+    console.scheduler.runFor(5 * SECOND);
+    assertThat(commit).isNotDone();
+    assertThat(console.countRows(database(2), "SELECT k FROM v")).isLessThan(ROWS);
+  }
+
+  private void setFreeBytes(long bytes) {
+    console
+        .cluster
+        .machines()
+        .forEach(machine -> machine.setDiskBytes(machine.usedBytes() + bytes, RESERVE_BYTES));
   }
 
   private Database database(int node) {
