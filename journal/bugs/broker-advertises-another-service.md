@@ -8,6 +8,6 @@ Found by an independent tester (a model) of the known bugs.
 
 **Fix.** `AnswerLimit` sets the limit that the client's selector has, to 128 MiB or a quarter of the heap.
 
-**Test.** `AnswerLimitTest`.
+**Test.** `AnswerLimitTest`, which failed with the limit left unset.
 
 **Cost and what else was tried.** The client has no setting for it, so this sets a private field, and every test of connectors fails if a new version renames it. Knocking at the advertised addresses too would miss a broker that changes its own while a source runs.

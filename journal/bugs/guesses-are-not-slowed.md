@@ -12,6 +12,6 @@ Waiters take turns, so a client that loops on an old password delays one with th
 **Nobody keeps the administrator out.** A lock on a user would let anybody do that, so accounts are by address too. The password of `admin` is random and cannot be guessed, so the right one never waits, even from the guesser's address.
 HTTP's slow checks had one queue, which a crowd could fill. Each address now has its own, and another for `admin`.
 
-**Tests.** `GuessesTest` and `LoginTest.guessesWaitAndTheAdministratorStillLogsIn`.
+**Tests.** `GuessesTest` and `LoginTest.guessesWaitAndTheAdministratorStillLogsIn`. Both failed with the wait taken out.
 
 **Cost.** Behind one address, such as a proxy's, several guessers at once can keep out the user whom they guess at, unless that is `admin`. Each node counts by itself, and forgets at a restart.

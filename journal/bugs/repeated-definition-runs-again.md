@@ -10,9 +10,6 @@
 
 **Tests.** `RequestsTest.aNamedDefinitionIsMadeOnce`, and `NamedWritesTest.aDefinitionCountsOnceUnderItsKey`.
 
-**Cost.** Three more syncs for a named definition. If its node dies while it runs, every repeat gets `40003`.
+**Cost.** Three more syncs for a named definition. If its node died while it ran, every repeat got `40003`, which [a later fix](lost-definition-stays-unknown.md) has ended.
 
 **Chosen against.** Remembering names in the catalog would answer that case too, but puts a day of names into every recap.
-
-**Not built.** The first try could log its ticket and its process. Once that process is gone, a repeat would send a definition that must fail under the same ticket, and the catalog would repeat the ticket's outcome.
-It keeps only the tickets today, and not their outcomes, so that changes the recap.

@@ -8,8 +8,7 @@
 
 **Fix.** It sorts them by the places of their keys in the write.
 
-**A gap.** An independent tester (a model) found that a repeat whose query finds other rows got another order. An `UPDATE` or a `DELETE` now gives its rows by hash. An `INSERT` from a query stays open: the shards keep no places,
-and sorting its first answer by hash would bring this bug back for `VALUES` with a subquery.
+**A gap.** An independent tester (a model) found that a repeat whose query finds other rows got another order. An `UPDATE` or a `DELETE` now gives its rows by hash. For an `INSERT` from a query, see [the order of a repeat](repeat-returns-another-order.md).
 
 **Tests.** `RequestsTest.anInsertReturnsItsRowsInOrderWithKeysThatItsNameDoesNotTell` and `aRepeatThatFindsOtherKeysReturnsItsRowsInTheSameOrder`.
 

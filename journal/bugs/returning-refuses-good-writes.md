@@ -1,13 +1,22 @@
 # A computed `RETURNING` refuses some good writes
 
-Found by an independent tester (a model) of the fixes of lone writes.
+**Found by** an independent tester (a model) of the fixes of lone writes.
 
 **How it showed.** A write that loses by its revision got `22012` from a row that it never returns. A costly list got `54000`, and 29 of 45 busy upserts from a query `40001`. The repeat of an upsert that `89464723` had saved got `22012`.
 
-**Cause.** The list is tried before the write, so that its failure saves nothing. That trial sees proposed rows, counts as logged work, and makes a transaction of an upsert that it cannot judge.
+**Cause.** The list is tried before the write, so that its failure saves nothing. That trial saw rows that lose, counted as logged work, and made a transaction of every upsert from a query, with one try.
 
-**Fix.** Open, and not tried. The fix that caused it stays, since a failing list deleted rows and returned none.
+**Fix.** The trial no longer has the last word where it may be wrong.
 
-**Test.** `returning_refuses_good_write` and `old_upsert_is_refused`, which are expected to fail.
+| case | now |
+|---|---|
+| an update that lowers its revision | The owner does not try the list on it |
+| an upsert or insert from a query | runs alone, unless the list fails on a row that the query really gave |
+| a proposed row that fails, or a list that is too costly | The statement runs as a transaction of its own, which starts over after a conflict, up to 20 times |
+| the repeat of a write that ran alone | is not judged by its proposed rows |
 
-**Cost and what else was tried.** None.
+**Tests.** In `RequestsTest`: `returningDoesNotFailOnARowThatLosesByItsRevision`, `aReturningThatIsTooMuchForTheShardsIsComputedHere`, `busyUpsertsWithAComputedReturningAllSucceed`, `theRepeatOfALoneUpsertIsNotJudgedByItsProposedRow` and `aWriteThatItsReturningHasMadeATransactionTellsItsVersionToEachRepeat`.
+
+**Cost.** The shards remember a refusal under its name. So a named write of several rows, whose list computes with text, is tried once more beforehand, with no name. Not measured. One whose cost is right at the limit may pass that trial and fail the next.
+
+**Chosen against.** A transaction for every such list. Its rows would conflict on any busy table. Trying only the expressions that can give an error was built and taken out: a slow one then met its time-out after the save, as `StatementLimitsTest` showed.

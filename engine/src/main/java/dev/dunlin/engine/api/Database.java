@@ -51,6 +51,16 @@ public interface Database {
     return define(definition, User.ADMIN.id());
   }
 
+  /** The same, such that its outcome can be found after this node has failed. */
+  CompletableFuture<Defined> define(
+      Definition definition, long author, Tenure sentIn, Ticket ticket);
+
+  /**
+   * Says whether the definition with this ticket was made, and waits for one that builds. If it was
+   * not, it never will be. The version may be later than its first.
+   */
+  CompletableFuture<Optional<Defined>> settle(Ticket ticket);
+
   /**
    * Asks that what {@link #define} began be given up. Its future then fails as canceled, unless the
    * definition has taken effect first.
@@ -150,7 +160,12 @@ public interface Database {
    * Gives the answer of a write that was sent under this name as a search of the whole ring, and
    * saves nothing. What has not been saved of that write never will be, and is told as an error.
    */
-  CompletableFuture<Saved> recall(WriteId id, Relation.Table table);
+  default CompletableFuture<Saved> recall(WriteId id, Relation.Table table) {
+    return recall(id, table, new LongColumn(new long[0]));
+  }
+
+  /** The same, with its rows in their first order, given the hashes of that write's keys. */
+  CompletableFuture<Saved> recall(WriteId id, Relation.Table table, LongColumn keyHashes);
 
   /**
    * Reads one version, no lower than {@code versionMin}. Unless {@code latest}, it sees every write

@@ -48,6 +48,17 @@ public abstract class ForwardingDatabase implements Database {
   }
 
   @Override
+  public CompletableFuture<Defined> define(
+      Definition definition, long author, Tenure sentIn, Ticket ticket) {
+    return inner.define(definition, author, sentIn, ticket);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Defined>> settle(Ticket ticket) {
+    return inner.settle(ticket);
+  }
+
+  @Override
   public void cancel(CompletableFuture<Defined> definition) {
     inner.cancel(definition);
   }
@@ -135,8 +146,8 @@ public abstract class ForwardingDatabase implements Database {
   }
 
   @Override
-  public CompletableFuture<Saved> recall(WriteId id, Relation.Table table) {
-    return inner.recall(id, table);
+  public CompletableFuture<Saved> recall(WriteId id, Relation.Table table, LongColumn keyHashes) {
+    return inner.recall(id, table, keyHashes);
   }
 
   @Override

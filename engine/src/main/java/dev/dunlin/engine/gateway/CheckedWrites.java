@@ -1,5 +1,6 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.Mutation;
@@ -21,5 +22,11 @@ public final class CheckedWrites {
     Mutation stored = split.request().mutation();
     int[] rows = split.rowsToSend();
     return stored.withRows(stored.rows().gather(rows, 0, rows.length));
+  }
+
+  /** The hashes by which its returned rows are put in order. */
+  public static LongColumn keyHashes(Relation.Table table, Mutation mutation, WriteId id) {
+    return SplitWrite.hashesOf(
+        StoredWrites.of(new Database.Write(Optional.empty(), table, mutation, false), id));
   }
 }

@@ -12,6 +12,7 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.dataflow.Planner;
 import dev.dunlin.dataflow.SharedPlanner;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Ticket;
 import dev.dunlin.engine.message.BuildOrder;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
@@ -19,6 +20,7 @@ import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.engine.rules.TicketOutcomes;
 import dev.dunlin.engine.rules.ViewChange;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
@@ -33,6 +35,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -99,6 +102,11 @@ final class Definitions {
       Definition definition,
       Bytes command,
       CompletableFuture<Database.Defined> result) {
+    if (pending.containsKey(ticket)) {
+      // A repeat on this node is settling it.
+      result.completeExceptionally(TicketOutcomes.notMade());
+      return;
+    }
     Cluster cluster = desk.cluster();
     boolean builds =
         definition instanceof Definition.Replace
@@ -142,6 +150,34 @@ final class Definitions {
       building.add(ticket);
     }
     send(entry);
+  }
+
+  /** What is pending on this node ends by itself, so it is only waited for. */
+  void settle(Ticket ticket, CompletableFuture<Optional<Database.Defined>> result) {
+    Pending entry = pending.get(ticket.number());
+    if (entry == null) {
+      Command settle = new Command.Settle(ticket.number(), ticket.sinceVersion());
+      entry =
+          new Pending(
+              Hashing.combine(0, ticket.number()),
+              new Bytes(settle.encode()),
+              0,
+              desk.nowMillis(),
+              new CompletableFuture<>());
+      pending.put(ticket.number(), entry);
+      send(entry);
+    }
+    var _ =
+        entry
+            .result()
+            .whenComplete((defined, failure) -> {
+              if (failure == null
+                  || !Futures.errorOf(failure).state().equals(SqlState.OUTCOME_UNKNOWN)) {
+                result.complete(Optional.ofNullable(defined));
+              } else {
+                result.completeExceptionally(failure);
+              }
+            });
   }
 
   /** Hears of a definition that a commit brings into the log, or does not. */

@@ -20,6 +20,7 @@ import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.engine.api.StagedNames;
 import dev.dunlin.engine.api.Subscription;
+import dev.dunlin.engine.api.Ticket;
 import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.engine.api.Workings;
 import dev.dunlin.engine.message.Command;
@@ -54,6 +55,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -162,10 +164,26 @@ public final class Gateway implements Database {
 
   @Override
   public CompletableFuture<Defined> define(Definition definition, long author, Tenure sentIn) {
+    return send(definition, author, sentIn, desk::newTicket);
+  }
+
+  @Override
+  public CompletableFuture<Defined> define(
+      Definition definition, long author, Tenure sentIn, Ticket ticket) {
+    return send(definition, author, sentIn, ticket::number);
+  }
+
+  @Override
+  public CompletableFuture<Optional<Defined>> settle(Ticket ticket) {
+    return request(result -> desk.hub.execute(() -> definitions.settle(ticket, result)));
+  }
+
+  private CompletableFuture<Defined> send(
+      Definition definition, long author, Tenure sentIn, LongSupplier tickets) {
     return request(result -> {
       Authorship.check(definition, author, rules().catalog());
       Definitions.vet(definition, rules());
-      long ticket = desk.newTicket();
+      long ticket = tickets.getAsLong();
       Bytes command = new Bytes(new Command.Define(ticket, author, definition).encode());
       startIn(sentIn, result, () -> definitions.start(ticket, definition, command, result));
     });
@@ -278,8 +296,8 @@ public final class Gateway implements Database {
   }
 
   @Override
-  public CompletableFuture<Saved> recall(WriteId id, Relation.Table table) {
-    return request(result -> Futures.relay(largeWrites.recall(id, table), result));
+  public CompletableFuture<Saved> recall(WriteId id, Relation.Table table, LongColumn keyHashes) {
+    return request(result -> Futures.relay(largeWrites.recall(id, table, keyHashes), result));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.dunlin.engine.gateway;
 
 import dev.dunlin.core.Lists;
+import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -64,9 +65,9 @@ final class LargeWrites {
   }
 
   /** The first try may have been staged. */
-  CompletableFuture<Saved> recall(WriteId id, Relation.Table table) {
+  CompletableFuture<Saved> recall(WriteId id, Relation.Table table, LongColumn order) {
     return requests.write(
-        SplitWrite.recalling(id, table), PendingWrite.Terms.NONE, true, database.caller());
+        SplitWrite.recalling(id, table, order), PendingWrite.Terms.NONE, true, database.caller());
   }
 
   CompletableFuture<Saved> commit(Database.Commit commit, Caller caller) {

@@ -31,6 +31,7 @@ import java.util.stream.IntStream;
  * @param firstRows for each of the client's rows, the one that stands for it, if some may be
  *     repeats
  * @param placesByKey whether the rows of a key share a place, and so a piece
+ * @param order the hashes by which the rows of an INSERT are returned
  * @param slowCheck why its CHECKs were given up. It may then only be the repeat of a saved write
  */
 record SplitWrite(
@@ -41,16 +42,18 @@ record SplitWrite(
     Command.Report report,
     boolean placesByKey,
     RowWeights weights,
+    LongColumn order,
     Optional<SqlException> slowCheck) {
   static SplitWrite of(Database.Write write, WriteId id) {
     Mutation mutation = write.mutation();
     Batch rows = mutation.rows();
     Optional<SqlException> slowCheck = checkCells(write);
     List<Column> key = rows.columns(write.table().primaryKey());
+    LongColumn hashes = hashesOf(write);
     return new SplitWrite(
         write,
         id,
-        new LongColumn(Hashing.hash(key, rows.size())),
+        hashes,
         mutation instanceof Mutation.Put || mutation instanceof Mutation.Sourced
             ? Optional.empty()
             : Optional.of(findRepeats(write, key)),
@@ -59,7 +62,13 @@ record SplitWrite(
             : write.searched().isPresent() ? Command.Report.HASHES : Command.Report.COUNT,
         findsItsKeys(mutation),
         new RowWeights(rows.size()),
+        hashes,
         slowCheck);
+  }
+
+  static LongColumn hashesOf(Database.Write write) {
+    Batch rows = write.mutation().rows();
+    return new LongColumn(Hashing.hash(rows.columns(write.table().primaryKey()), rows.size()));
   }
 
   /** Time depends on the node, so a named write that takes too long here may have been saved. */
@@ -87,7 +96,7 @@ record SplitWrite(
   }
 
   /** A write with no rows, which asks every shard how its pieces under this name ended. */
-  static SplitWrite recalling(WriteId id, Relation.Table table) {
+  static SplitWrite recalling(WriteId id, Relation.Table table, LongColumn order) {
     Relation.Table stored = RowIds.stored(table);
     Mutation nothing = new Mutation.Put(Batch.empty(stored.types()));
     return new SplitWrite(
@@ -99,11 +108,12 @@ record SplitWrite(
         Command.Report.EARLIER_OUTCOME,
         false,
         new RowWeights(0),
+        order,
         Optional.empty());
   }
 
   SplitWrite withPlacesByKey() {
-    return new SplitWrite(request, id, hashes, firstRows, report, true, weights, slowCheck);
+    return new SplitWrite(request, id, hashes, firstRows, report, true, weights, order, slowCheck);
   }
 
   /**

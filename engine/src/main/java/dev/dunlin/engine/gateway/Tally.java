@@ -76,7 +76,7 @@ final class Tally {
   private Batch inOrder(Batch rows) {
     Mutation mutation = split.request().mutation();
     boolean findsKeys = mutation instanceof Mutation.Update || mutation instanceof Mutation.Delete;
-    long[] sent = findsKeys ? new long[0] : split.hashes().values();
+    long[] sent = findsKeys ? new long[0] : split.order().values();
     LongIntHashMap places = new LongIntHashMap(sent.length);
     for (int row = sent.length - 1; row >= 0; row--) {
       places.put(sent[row], row);

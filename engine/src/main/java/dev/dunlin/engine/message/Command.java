@@ -44,6 +44,7 @@ public sealed interface Command {
   byte DECIDE = 43;
   byte STAGE = 44;
   byte SEAL = 45;
+  byte SETTLE = 46;
   byte RENUMBER = 59;
   byte UPGRADE = 60;
 
@@ -320,6 +321,9 @@ public sealed interface Command {
     }
   }
 
+  /** Uses a ticket up if it is new, and has its outcome told once there is one. */
+  record Settle(long ticket, long sinceVersion) implements Notice {}
+
   /** A step of a build, or the end of a runaway. */
   record Build(BuildOrder order) implements Notice {}
 
@@ -460,6 +464,8 @@ public sealed interface Command {
               .writeLong(forget.arc().to());
       case Cut _ -> out.writeByte(CUT);
       case Recap _ -> out.writeByte(RECAP);
+      case Settle settle ->
+          out.writeByte(SETTLE).writeLong(settle.ticket()).writeLong(settle.sinceVersion());
       case Upgrade upgrade -> upgrade.level().write(out.writeByte(UPGRADE));
       case Renumber renumber ->
           out.writeByte(RENUMBER)
@@ -574,6 +580,7 @@ public sealed interface Command {
       case CUT -> new Cut();
       case RECAP -> new Recap();
       case UPGRADE -> new Upgrade(Level.read(in));
+      case SETTLE -> new Settle(in.readLong(), in.readLong());
       case RENUMBER -> new Renumber(in.readLong(), in.readLong(), in.readLong());
       case BUILD -> new Build(BuildOrder.read(in));
       case TICK, FORMAT_4_TICK ->

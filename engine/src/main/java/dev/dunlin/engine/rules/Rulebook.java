@@ -8,6 +8,7 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Planner;
 import dev.dunlin.dataflow.SharedPlanner;
+import dev.dunlin.engine.api.Ticket;
 import dev.dunlin.engine.message.BuildOrder;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.plan.Alteration;
@@ -59,12 +60,12 @@ public final class Rulebook {
    * A gateway sends a definition again only until it has applied it, so a second copy comes within
    * a few epochs of the first.
    */
-  private static final long TICKET_EPOCHS = 100_000;
+  static final long TICKET_EPOCHS = 100_000;
 
   /** Starts a recap that names its level. One of level 5 starts with no number as low as this. */
   private static final int HAS_LEVEL = Integer.MIN_VALUE;
 
-  private final Listener listener;
+  private final TicketOutcomes listener;
 
   private final Interests interests = new Interests();
   private final Set<Long> tableChanges = new HashSet<>();
@@ -80,8 +81,8 @@ public final class Rulebook {
   private Rules rules = new Rules(catalog, planner.plan(), Watches.NONE, List.of(), Map.of(), 0, 0);
 
   Rulebook(Listener listener) {
-    this.listener = listener;
-    viewChanges = new ViewChanges(planner, listener);
+    this.listener = new TicketOutcomes(listener);
+    viewChanges = new ViewChanges(planner, this.listener);
   }
 
   Rules rules() {
@@ -127,6 +128,9 @@ public final class Rulebook {
     catalog.write(out);
     out.writeMap(
         ticketsSeen, (ticket, to) -> to.writeLong(ticket), (version, to) -> to.writeLong(version));
+    if (catalog.level() != Level.V5) {
+      listener.write(out);
+    }
     return new Bytes(out.toBytes());
   }
 
@@ -150,6 +154,9 @@ public final class Rulebook {
     catalog = CatalogVersion.read(in, level, numbering);
     ticketsSeen.clear();
     ticketsSeen.putAll(in.readMap(WireReader::readLong, WireReader::readLong));
+    if (level != Level.V5) {
+      listener.read(in);
+    }
     recapped = version;
     SqlException unknown =
         new SqlException(
@@ -177,11 +184,16 @@ public final class Rulebook {
       case Command.Define define -> define(define, version);
       case Command.Build(BuildOrder order) -> {
         // A definition that comes after its cancel is taken for a repeat.
-        if (order instanceof BuildOrder.Cancel(long ticket) && isNew(ticket, version)) {
-          listener.rejected(ticket, ViewChanges.canceled());
+        if (order instanceof BuildOrder.Cancel(long ticket)) {
+          if (isNew(ticket, version)) {
+            listener.rejected(ticket, ViewChanges.canceled());
+          } else {
+            tellAgain(ticket, version);
+          }
         }
         viewChanges.obey(order, version);
       }
+      case Command.Settle settle -> settle(settle, version);
       case Command.Recap _ -> {
         catalog = catalog.trimmed();
         if (!catalog.level().isAtLeast(Level.V6)) {
@@ -246,8 +258,32 @@ public final class Rulebook {
     return ticketsSeen.putIfAbsent(ticket, version) == null && !viewChanges.isWaiting(ticket);
   }
 
+  private void settle(Command.Settle settle, long version) {
+    long ticket = settle.ticket();
+    var _ = isNew(ticket, version);
+    boolean mayBeForgotten =
+        !listener.isMade(ticket)
+            && !viewChanges.isWaiting(ticket)
+            && listener.forgottenThrough() > 0
+            && catalog.numbering().versionOf(listener.forgottenThrough()) > settle.sinceVersion();
+    if (mayBeForgotten) {
+      listener.rejected(
+          ticket, new SqlException(SqlState.OUTCOME_UNKNOWN, "the catalog no longer remembers it"));
+    } else {
+      tellAgain(ticket, version);
+    }
+  }
+
+  /** Its sender may still wait, if another has used the ticket up. A build tells when it ends. */
+  private void tellAgain(long ticket, long version) {
+    if (Ticket.isDrawn(ticket) && !viewChanges.isWaiting(ticket)) {
+      listener.tellAgain(ticket, version);
+    }
+  }
+
   private void define(Command.Define define, long version) {
     if (!isNew(define.ticket(), version)) {
+      tellAgain(define.ticket(), version);
       return;
     }
     try {

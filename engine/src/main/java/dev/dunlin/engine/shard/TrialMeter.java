@@ -21,6 +21,8 @@ public final class TrialMeter extends Meter {
   /** What the long values of one piece may always take. */
   private static final long ALWAYS_BYTES = 16 << 20;
 
+  private static final String REFUSED = "the write's expressions ";
+
   private final MeterHost host = MeterHost.current();
 
   /** On a session's thread, this one takes turns and stops at a cancel. */
@@ -43,6 +45,11 @@ public final class TrialMeter extends Meter {
     pieceRows = rowCount;
   }
 
+  public static boolean isRefusal(SqlException error) {
+    return error.state().equals(SqlState.LIMIT_EXCEEDED)
+        && String.valueOf(error.getMessage()).startsWith(REFUSED);
+  }
+
   @Override
   public long nanos() {
     return host.cpuNanos();
@@ -54,8 +61,7 @@ public final class TrialMeter extends Meter {
     madeBytes += grownBytes;
     if (madeBytes > Math.max(ALWAYS_BYTES, host.viewBytesMax())) {
       throw new SqlException(
-              SqlState.LIMIT_EXCEEDED,
-              "the write's expressions make too much text for so many rows")
+              SqlState.LIMIT_EXCEEDED, REFUSED + "make too much text for so many rows")
           .withDetail("Write fewer rows at a time.");
     }
     int reached =
@@ -91,16 +97,14 @@ public final class TrialMeter extends Meter {
   public void charge(long bytes) {
     heldBytes += bytes;
     if (bytes > 0 && heldBytes > host.statementMemory().statementBytesMax()) {
-      throw new SqlException(
-              SqlState.LIMIT_EXCEEDED, "the write's expressions copy too many long values")
+      throw new SqlException(SqlState.LIMIT_EXCEEDED, REFUSED + "copy too many long values")
           .withDetail("Simplify them, or write fewer rows at a time.");
     }
   }
 
   private static void checkTime(boolean isOver) {
     if (isOver) {
-      throw new SqlException(
-              SqlState.LIMIT_EXCEEDED, "the write's expressions take too long for so many rows")
+      throw new SqlException(SqlState.LIMIT_EXCEEDED, REFUSED + "take too long for so many rows")
           .withDetail("Simplify them, or write fewer rows at a time.");
     }
   }

@@ -6,6 +6,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.ForwardingDatabase;
+import dev.dunlin.engine.api.Ticket;
 import dev.dunlin.membership.Tenure;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.serve.room.Turns;
@@ -54,6 +55,12 @@ final class ConnectionDatabase extends ForwardingDatabase {
   @Override
   public CompletableFuture<Defined> define(Definition definition, long author, Tenure sentIn) {
     return endingIfOutdated(super.define(definition, author, sentIn));
+  }
+
+  @Override
+  public CompletableFuture<Defined> define(
+      Definition definition, long author, Tenure sentIn, Ticket ticket) {
+    return endingIfOutdated(super.define(definition, author, sentIn, ticket));
   }
 
   @Override

@@ -101,10 +101,11 @@ record WrittenRows(Batch known, Optional<Query> query) {
         && Trees.getDescendants(item).stream().noneMatch(ColumnContext.class::isInstance);
   }
 
-  /** Whether one of several rows of a key is chosen by its place among them. */
+  /** Whether its rows are returned, or one of several of a key is chosen by its place. */
   private static boolean dependsOnOrder(WriteContext node, Relation.Table table) {
-    return table.key().isPresent()
-        && (node.onConflict() != null || table.options().revision().isPresent());
+    return node.RETURNING() != null
+        || (table.key().isPresent()
+            && (node.onConflict() != null || table.options().revision().isPresent()));
   }
 
   /** An INSERT's VALUES, if it has nothing around them. */

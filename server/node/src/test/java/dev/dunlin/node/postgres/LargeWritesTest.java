@@ -24,22 +24,13 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Stage;
 import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.Violations;
-import dev.dunlin.serve.ClientConnection;
 import dev.dunlin.serve.ClientServer;
 import dev.dunlin.serve.monitor.Monitor;
 import dev.dunlin.serve.transaction.MappedCatalog;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.StringReader;
-import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Collections;
 import java.util.HashSet;
@@ -173,7 +164,8 @@ class LargeWritesTest {
       run(plain, "CREATE TABLE t (id INT PRIMARY KEY, n INT, s TEXT)");
       run(plain, "CREATE TABLE bag (id INT, n INT, s TEXT)");
       run(plain, "CREATE TABLE revised (id INT PRIMARY KEY, n INT, s TEXT) WITH (revision = 'n')");
-      try (Connection db = connect(new ClientServer(full, new Memory(2L << 30, () -> false)))) {
+      try (Connection db =
+          OneSession.connect(new ClientServer(full, new Memory(2L << 30, () -> false)))) {
         for (String table : List.of("t", "bag", "revised")) {
           String count = "SELECT count(*) FROM " + table;
           run(
@@ -269,7 +261,7 @@ class LargeWritesTest {
     try (TestCluster cluster = TestCluster.start(folder, 3, new Layout(1, 32, false));
         Connection other = cluster.connect(0);
         Connection db =
-            connect(
+            OneSession.connect(
                 new ClientServer(
                     new Monitor(cluster.database(1), 1),
                     memory,
@@ -312,7 +304,7 @@ class LargeWritesTest {
       String counts =
           "SELECT count(*), count(DISTINCT id), (SELECT count(*) FROM live) FROM archive";
       try (Connection small =
-          connect(new ClientServer(stopping, new Memory(2L << 30, () -> false)))) {
+          OneSession.connect(new ClientServer(stopping, new Memory(2L << 30, () -> false)))) {
         run(plain, "INSERT INTO live SELECT generate_series(1, 2000)");
         String move =
             "BEGIN; SET write_id = 'mover:1'; INSERT INTO archive SELECT * FROM live; DELETE FROM live; COMMIT";
@@ -344,7 +336,7 @@ class LargeWritesTest {
     try (TestCluster cluster = TestCluster.start(folder, 3, new Layout(1, 32, false));
         Connection plain = cluster.connect(0);
         Connection small =
-            connect(
+            OneSession.connect(
                 new ClientServer(
                     withSteps(cluster.database(1), (_, step) -> step.get()),
                     new Memory(2L << 30, () -> false)))) {
@@ -376,7 +368,7 @@ class LargeWritesTest {
     try (TestCluster cluster = TestCluster.start(folder, 3, new Layout(1, 32, false));
         Connection plain = cluster.connect(0);
         Connection small =
-            connect(
+            OneSession.connect(
                 new ClientServer(
                     withSteps(cluster.database(1), (_, step) -> step.get()),
                     new Memory(2L << 30, () -> false)))) {
@@ -419,7 +411,7 @@ class LargeWritesTest {
                 return goesOn.thenComposeAsync(_ -> step.get());
               });
       try (Connection small =
-              connect(new ClientServer(pausing, new Memory(2L << 30, () -> false)));
+              OneSession.connect(new ClientServer(pausing, new Memory(2L << 30, () -> false)));
           ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
         Future<?> large = threads.submit(() -> run(small, "BEGIN; UPDATE t SET n = n + 1; COMMIT"));
         isStaged.await();
@@ -475,7 +467,8 @@ class LargeWritesTest {
               return moved;
             }
           };
-      try (Connection db = connect(new ClientServer(moving, new Memory(2L << 30, () -> false)))) {
+      try (Connection db =
+          OneSession.connect(new ClientServer(moving, new Memory(2L << 30, () -> false)))) {
         run(db, "DELETE FROM u");
         assertThat(moved).isNotDone();
         isStuck.set(true);
@@ -519,7 +512,8 @@ class LargeWritesTest {
               return super.commit(commit, caller);
             }
           };
-      try (Connection db = connect(new ClientServer(moving, new Memory(2L << 30, () -> false)))) {
+      try (Connection db =
+          OneSession.connect(new ClientServer(moving, new Memory(2L << 30, () -> false)))) {
         run(db, "BEGIN");
         assertThat(run(db, "DELETE FROM t WHERE id IN (1, 2)")).isEqualTo(2);
         run(db, "COMMIT");
@@ -565,7 +559,7 @@ class LargeWritesTest {
     Memory memory = new Memory(48 << 20, () -> false);
     try (TestCluster cluster = TestCluster.start(folder, 3, new Layout(1, 32, false));
         Connection db =
-            connect(
+            OneSession.connect(
                 new ClientServer(
                     new Monitor(withMemory(cluster.database(1), memory), 1),
                     memory,
@@ -616,15 +610,7 @@ class LargeWritesTest {
                             .read((Query) arguments[0], (long) arguments[1], (boolean) arguments[2])
                             .thenApply(LargeWritesTest::requireSmall)
                         : method.invoke(database, arguments));
-    return connect(new ClientServer(limited, new Memory(2L << 30, () -> false)));
-  }
-
-  private static Connection connect(ClientServer server) throws Exception {
-    try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      Thread.startVirtualThread(() -> serveOne(listener, server));
-      return DriverManager.getConnection(
-          "jdbc:postgresql://127.0.0.1:" + listener.getLocalPort() + "/d?user=u&sslmode=disable");
-    }
+    return OneSession.connect(new ClientServer(limited, new Memory(2L << 30, () -> false)));
   }
 
   private static Database.Answer requireSmall(Database.Answer answer) {
@@ -662,20 +648,5 @@ class LargeWritesTest {
         return memory;
       }
     };
-  }
-
-  private static void serveOne(ServerSocket listener, ClientServer server) {
-    try (Socket socket = listener.accept()) {
-      server.serve(new Streams(socket.getInputStream(), socket.getOutputStream()));
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
-  }
-
-  private record Streams(InputStream input, OutputStream output) implements ClientConnection {
-    @Override
-    public void close() throws IOException {
-      input.close();
-    }
   }
 }

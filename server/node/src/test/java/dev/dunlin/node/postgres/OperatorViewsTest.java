@@ -97,8 +97,8 @@ CREATE USER ann; GRANT SELECT ON shares TO ann\
     try (Connection ann = DriverManager.getConnection(cluster.jdbcUrl(1).replace("test", "ann"))) {
       ann.createStatement().execute("SET error_search_timeout = '1min'");
       assertThatThrownBy(() -> column(ann.createStatement(), "TABLE shares"))
-          .hasMessageContaining("has an error in its row")
-          .hasMessageNotContaining("fails as");
+          .hasMessageContaining("A row is in error")
+          .hasMessageNotContainingAny("(shop)", "fails as");
     }
     awaitErrorRows(sql, "ratio=1", "shares=3", "sums=2", "v=0");
     sql.execute("DELETE FROM notes WHERE id = 3");

@@ -14,6 +14,10 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -301,6 +305,117 @@ class RequestsTest {
       assertThat(rows(db, insert + "NOTHING RETURNING 100 / n")).isEmpty();
     }
     assertThat(balances()).containsExactly("5", "0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "SET write_id = 'losers:%d';"})
+  void returningDoesNotFailOnARowThatLosesByItsRevision(String naming) throws SQLException {
+    run(db, "DROP TABLE IF EXISTS r");
+    run(db, "CREATE TABLE r (id INT PRIMARY KEY, rev INT, d INT) WITH (revision = 'rev')");
+    run(db, "INSERT INTO r VALUES (1, 5, 1)");
+    List<String> writes =
+        List.of(
+            "UPDATE r SET rev = %d, d = 0 WHERE id = 1",
+            "INSERT INTO r SELECT id, %d, 0 FROM a WHERE id = 1",
+            "INSERT INTO r VALUES (1, 9, 1) ON CONFLICT (id) DO UPDATE SET rev = %d, d = 0");
+    int sequence = 0;
+    for (String write : writes) {
+      run(db, naming.formatted(sequence++));
+      assertThat(rows(db, write.formatted(4) + " RETURNING 1 / d")).isEmpty();
+      run(db, naming.formatted(sequence++));
+      assertThat(stateOf(db, write.formatted(6) + " RETURNING 1 / d")).isEqualTo("22012");
+    }
+    assertThat(rows(db, "TABLE r")).containsExactly("1|5|1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "SET write_id = 'costly:1';"})
+  void aReturningThatIsTooMuchForTheShardsIsComputedHere(String naming) throws SQLException {
+    run(db, "INSERT INTO a SELECT i, 0 FROM generate_series(3, 60) i");
+    run(db, naming);
+    assertThat(
+            rows(
+                db,
+                "UPDATE a SET n = 1 RETURNING length(regexp_replace(repeat('ab', 100000 * n), 'a|b', '', 'g'))"))
+        .hasSize(60)
+        .containsOnly("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void busyUpsertsWithAComputedReturningAllSucceed(int proposed) throws Exception {
+    String upsert =
+        "INSERT INTO a VALUES (2, (SELECT %d FROM a WHERE id = 1)) ON CONFLICT (id) DO UPDATE SET n = a.n + 1 RETURNING 100 / n"
+            .formatted(proposed);
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Callable<Integer>> clients = new ArrayList<>();
+      for (Connection client : List.of(db, other)) {
+        clients.add(() -> {
+          for (int round = 0; round < 8; round++) {
+            rows(client, upsert);
+          }
+          return 0;
+        });
+      }
+      for (Future<Integer> client : threads.invokeAll(clients)) {
+        client.get();
+      }
+    }
+    assertThat(balances()).containsExactly("100", "16");
+  }
+
+  /** An earlier release ran every such write alone. Here a setting makes only the first one so. */
+  @Test
+  void theRepeatOfALoneUpsertIsNotJudgedByItsProposedRow() throws SQLException {
+    for (String application : List.of("first", "")) {
+      run(db, "SET application_name = '%s'; SET write_id = 'proposed:1'".formatted(application));
+      assertThat(
+              rows(
+                  db,
+                  "INSERT INTO a VALUES (1, length(current_setting('application_name'))) ON CONFLICT (id) DO UPDATE SET n = a.n / 2 RETURNING 100 / n"))
+          .containsExactly("2");
+    }
+  }
+
+  @Test
+  void aWriteThatItsReturningHasMadeATransactionTellsItsVersionToEachRepeat() throws SQLException {
+    List<List<String>> answers = new ArrayList<>();
+    for (Connection each : List.of(db, other)) {
+      run(each, "SET write_id = 'told:1'");
+      answers.add(
+          rows(
+              each,
+              "INSERT INTO a SELECT 1, n FROM a WHERE id = 2 ON CONFLICT (id) DO UPDATE SET n = 4 RETURNING 8 / n, _version"));
+      if (answers.size() == 1) {
+        assertThat(answers.getFirst())
+            .containsExactly("2|" + rows(db, "SHOW last_version").getFirst());
+      }
+      run(other, CREDIT);
+    }
+    assertThat(answers.getLast()).isEqualTo(answers.getFirst());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(n INT PRIMARY KEY)",
+        "(n INT)",
+        "(id UUID PRIMARY KEY DEFAULT gen_random_uuid(), n INT)"
+      })
+  void aRepeatWhoseQueryGivesOtherRowsReturnsTheFirstInTheirOrder(String columns)
+      throws SQLException {
+    run(db, "DROP TABLE IF EXISTS moved");
+    run(db, "CREATE TABLE moved " + columns);
+    run(db, "INSERT INTO a SELECT i, 7 FROM generate_series(3, 40) i");
+    for (String change : List.of("DELETE FROM a WHERE id > 9", "UPDATE a SET n = 0", "SELECT 1")) {
+      run(db, "SET write_id = 'moved:%d'".formatted(columns.length()));
+      assertThat(
+              rows(
+                  db,
+                  "INSERT INTO moved (n) SELECT id * 7 / n FROM a WHERE id > 2 ORDER BY id DESC RETURNING n"))
+          .isEqualTo(IntStream.range(0, 38).mapToObj(row -> "" + (40 - row)).toList());
+      run(db, change);
+    }
   }
 
   @Test

@@ -33,7 +33,11 @@ record CreateTableAs(Session session, Writes writes) {
     Query query = deferred.overlaid(statement.rows());
     Batch rows = writes.reads().readForWrite(query);
     stage(wanted, rows, readsUncommitted(query));
-    return Result.done("SELECT " + rows.size());
+    return Result.done(tag(rows));
+  }
+
+  private static String tag(Batch rows) {
+    return "SELECT " + rows.size();
   }
 
   /** Saves a table with these rows, and names it now or at the commit. */
@@ -49,7 +53,7 @@ record CreateTableAs(Session session, Writes writes) {
         waitsForCommit = true;
       } else {
         session.waiter().checkCanceled();
-        deferred.definitions().name(pending);
+        deferred.definitions().name(pending, deferred.definitions().ticket(tag(rows)));
       }
     } finally {
       if (!waitsForCommit) {

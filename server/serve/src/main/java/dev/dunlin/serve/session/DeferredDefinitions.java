@@ -4,6 +4,7 @@ import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Ticket;
 import dev.dunlin.plan.Alteration;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
@@ -13,6 +14,7 @@ import dev.dunlin.serve.transaction.PendingDrops;
 import dev.dunlin.serve.transaction.PendingRetentions;
 import dev.dunlin.serve.transaction.PendingTables;
 import dev.dunlin.serve.transaction.PendingTables.Pending;
+import dev.dunlin.sql.Statement;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -34,6 +36,18 @@ final class DeferredDefinitions {
   /** Discards the transaction's changes to the tables that are dropped. */
   private final Consumer<Predicate<RelationId>> discardWrites;
 
+  /** The try of the running statement, if that is a definition with a name. */
+  private Optional<NamedDefinition> running = Optional.empty();
+
+  /**
+   * The one that waits, which is then all that does. Its client may want its answer before it says
+   * that nothing follows.
+   */
+  private Optional<NamedDefinition> waiting = Optional.empty();
+
+  /** The columns that it adds. They wait too, since a name stands for one change of the catalog. */
+  private List<Definition.ChangeTables.Altered> addedColumns = List.of();
+
   DeferredDefinitions(
       Session session, PendingTables tables, Consumer<Predicate<RelationId>> discardWrites) {
     this.session = session;
@@ -43,6 +57,39 @@ final class DeferredDefinitions {
 
   boolean isEmpty() {
     return drops.size() == 0 && tables.size() == 0 && retentions.size() == 0;
+  }
+
+  void begin(NamedDefinition named) {
+    running = Optional.of(named);
+  }
+
+  void end() {
+    running = Optional.empty();
+  }
+
+  /** For the running statement's own definition, just before it is sent. */
+  Optional<Ticket> ticket(String tag) {
+    return running.map(named -> named.ticket(tag));
+  }
+
+  boolean waitsUnderName() {
+    return waiting.isPresent() && !isEmpty();
+  }
+
+  void checkMayRun(Statement statement) {
+    if (waitsUnderName()
+        && (statement instanceof Statement.Write
+            || statement instanceof Statement.CopyIn
+            || statement instanceof Statement.Define
+            || statement instanceof Statement.CreateAs)) {
+      throw underName();
+    }
+  }
+
+  void commitUnderName() {
+    NamedDefinition named = waiting.orElseThrow();
+    named.commit(
+        tag -> define(prepareCommit().orElseThrow().change(), Optional.of(named.ticket(tag))));
   }
 
   boolean hasTables() {
@@ -65,13 +112,13 @@ final class DeferredDefinitions {
   }
 
   void add(Pending table) {
-    checkUnnamed();
+    letWait(session.deferred().hasChanges());
     tables.add(table);
   }
 
   void add(Definition.Drop drop) {
     session.principal().checkAdministers("to drop a table");
-    checkUnnamed();
+    letWait(session.deferred().hasChanges());
     Catalog whole = Catalogs.confirmed(session.database());
     if (!drops.add(tables.withStagedNames(drop, drops.hiddenIn(whole)), whole)) {
       session.notice(Writes.nothingToDrop(drop));
@@ -90,20 +137,26 @@ final class DeferredDefinitions {
     Relation.Table table =
         Alteration.applyAll(new Definition.Alter(alter.table(), false, List.of()), seen);
     int waitingCount = retentions.size();
+    boolean followsChanges = session.deferred().hasChanges();
     List<Alteration> rest = retentions.add(alter, table);
     if (retentions.size() > waitingCount) {
-      checkUnnamed();
+      letWait(followsChanges);
+    }
+    if (waitsUnderName()) {
+      addedColumns = List.of(new Definition.ChangeTables.Altered(table.id(), rest));
+      return Optional.empty();
     }
     // The cluster knows a staged table by another name.
     String name = whole.find(table.id()).orElseThrow().name();
     return Optional.of(new Definition.Alter(name, false, rest)).filter(_ -> !rest.isEmpty());
   }
 
-  /** The shards remember a name only for rows, so a repeat would make these once more. */
-  private void checkUnnamed() {
-    if (session.versions().nextWriteId().isPresent()) {
+  /** The repeat of a transaction knows only its rows, and would make these once more. */
+  private void letWait(boolean followsChanges) {
+    if (running.isPresent() && (session.transaction().inBlock() || followsChanges)) {
       throw underName();
     }
+    waiting = running;
   }
 
   static SqlException underName() {
@@ -135,7 +188,7 @@ final class DeferredDefinitions {
   /** Names the staged tables that a definition uses. They show to everybody from now on. */
   void nameTablesFor(Definition definition) {
     for (Pending table : tablesNeededBy(definition)) {
-      name(table);
+      name(table, Optional.empty());
       tables.release(table::equals);
       if (session.transaction().inBlock()) {
         session.warn(
@@ -146,8 +199,8 @@ final class DeferredDefinitions {
   }
 
   /** Gives a staged table its name now. */
-  void name(Pending table) {
-    define(new Definition.ChangeTables(List.of(), List.of(table.renaming())));
+  void name(Pending table, Optional<Ticket> ticket) {
+    define(new Definition.ChangeTables(List.of(), List.of(table.renaming())), ticket);
   }
 
   List<Pending> tablesWith(Predicate<RelationId> which) {
@@ -164,7 +217,9 @@ final class DeferredDefinitions {
         new Definition.ChangeTables(
             drops.tables(),
             Lists.concat(
-                retentions.all().stream().filter(alter -> isKept(alter.table())).toList(),
+                Lists.concat(addedColumns, retentions.all()).stream()
+                    .filter(alter -> isKept(alter.table()))
+                    .toList(),
                 kept.stream().map(Pending::renaming).toList()));
     check(kept);
     discardWrites.accept(drops::covers);
@@ -211,6 +266,8 @@ final class DeferredDefinitions {
 
   void discard() {
     rollBackTo(new Savepoint(0, 0, 0));
+    waiting = Optional.empty();
+    addedColumns = List.of();
   }
 
   private List<Pending> tablesNeededBy(Definition definition) {
@@ -221,12 +278,10 @@ final class DeferredDefinitions {
     return !drops.covers(table);
   }
 
-  private void define(Definition definition) {
+  private void define(Definition definition, Optional<Ticket> ticket) {
     session
         .versions()
-        .wrote(
-            Waiter.outcome(session.database().define(definition, session.principal().id()))
-                .version());
+        .wrote(Waiter.outcome(PendingDefinition.send(session, definition, ticket)).version());
     session.transaction().noteWrite();
   }
 }

@@ -91,6 +91,11 @@ final class DeferredWrites {
     return isDeferring;
   }
 
+  /** Whether the running write has turned out to repeat one that ran alone. */
+  boolean repeatsLoneWrite() {
+    return nameOfLoneWrite.isPresent();
+  }
+
   boolean isNamed() {
     return naming != null && naming.name.isPresent();
   }
@@ -117,7 +122,7 @@ final class DeferredWrites {
 
   /** Outside a block, another write_id ends the writes that the last one names. */
   void changeName(Optional<String> text) {
-    if (!session.transaction().inBlock() && isNamed()) {
+    if (!session.transaction().inBlock() && (isNamed() || definitions.waitsUnderName())) {
       commit();
     }
     session.versions().setWriteId(text);
@@ -169,13 +174,8 @@ final class DeferredWrites {
       if (hasName && !isNamed()) {
         commit();
       }
-      decide(session.isLast(statement) && !needsTransaction(statement));
+      decide(session.isLast(statement));
     }
-  }
-
-  private boolean needsTransaction(Statement statement) {
-    return statement instanceof Statement.Write write
-        && SessionMeter.running(session, () -> ReturningGuard.cannotJudge(write));
   }
 
   private static boolean asksForVersion(Statement statement) {
@@ -236,8 +236,7 @@ final class DeferredWrites {
               () -> {
                 throw Violations.unknownOutcome("its name has just been forgotten");
               });
-      commit();
-      return first;
+      return first.atLeastAt(session.versions().versionOf(this::commit));
     } finally {
       discard();
       isDeferring = false;
@@ -299,6 +298,14 @@ final class DeferredWrites {
   /** Saves what has waited. Whatever the outcome, nothing waits afterwards. */
   void commit() {
     Naming names = naming;
+    if (definitions.waitsUnderName()) {
+      try {
+        definitions.commitUnderName();
+      } finally {
+        discard();
+      }
+      return;
+    }
     try {
       Optional<Database.TableChanges> tables = definitions.prepareCommit();
       if (names != null) {
@@ -387,7 +394,7 @@ final class DeferredWrites {
     return naming == null ? Optional.empty() : naming.named;
   }
 
-  private boolean hasChanges() {
+  boolean hasChanges() {
     // The repeat of a named transaction has its changes in the cluster already.
     return isNamed() || !definitions.isEmpty() || (workspace != null && workspace.hasChanges());
   }

@@ -41,7 +41,7 @@ record EarlierTry(Writes writes, WriteId name, Statement.Write write) {
     }
     session.versions().setWriteId(Optional.empty());
     try {
-      return named.recall();
+      return named.recall(receipt.get().description());
     } catch (SqlException unsaved) {
       throw unsaved.state().equals(SqlState.INVALID_PARAMETER) ? error : unsaved;
     }

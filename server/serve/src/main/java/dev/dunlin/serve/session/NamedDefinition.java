@@ -1,24 +1,18 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.core.Bytes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
-import dev.dunlin.core.WireReader;
-import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.api.Ticket;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 
 /**
- * Makes a definition at most once under a name. A repeat of a DROP would otherwise take a newer
- * table, and that of a replace or a grant would undo a later one.
- *
- * <p>A name's home shard keeps only the first thing that is said under it. So the tries keep a log
- * under a series of names: each adds an entry at the first place that is free.
+ * One try of a definition that is made at most once under a name. A repeat of a DROP would
+ * otherwise take a newer table, and that of a replace or a grant would undo a later one.
  */
 final class NamedDefinition {
   /** The definition's statement. */
@@ -26,54 +20,20 @@ final class NamedDefinition {
     Result run() throws IOException;
   }
 
-  /** The codes are stored. */
-  private enum Step {
-    BEGUN('B'),
-    /** A repeat has found a try under way. It stands for nothing. */
-    ASKED('A'),
-    FAILED('F'),
-    DONE('D');
-
-    private final char code;
-
-    Step(char code) {
-      this.code = code;
-    }
-  }
-
-  /** {@code author} tells the tries apart. Only a step that is DONE has a tag and a version. */
-  private record Entry(Step step, long author, String tag, long version) {
-    Bytes encode() {
-      return new Bytes(
-          new WireWriter(32)
-              .writeByte((byte) step.code)
-              .writeLong(author)
-              .writeString(tag)
-              .writeLong(version)
-              .toBytes());
-    }
-
-    static Entry decode(Bytes encoded) {
-      WireReader in = new WireReader(encoded.array());
-      byte code = in.readByte();
-      Step step =
-          Arrays.stream(Step.values()).filter(one -> one.code == code).findAny().orElseThrow();
-      return new Entry(step, in.readLong(), in.readString(), in.readLong());
-    }
-  }
-
   private final Session session;
-  private final WriteId name;
-  private final long author = ThreadLocalRandom.current().nextLong();
-  private int place;
+  private final DefinitionTries tries;
+
+  /** What its client has been told, if it waits for a commit. */
+  private String tag = "";
 
   private NamedDefinition(Session session, WriteId name) {
     this.session = session;
-    this.name = name;
+    tries = new DefinitionTries(session, name);
   }
 
   /** Runs any other statement, and a definition with no name, as it is. */
   static Result runOnce(Session session, Statement statement, Action action) throws IOException {
+    session.deferred().definitions().checkMayRun(statement);
     Versions versions = session.versions();
     Optional<WriteId> given = versions.nextWriteId();
     boolean fillsTable = statement instanceof Statement.CreateAs;
@@ -86,7 +46,7 @@ final class NamedDefinition {
     WriteId name =
         usesNameUp
             ? given.get()
-            : derived("definition " + versions.numberDefinition(), given.get());
+            : DefinitionTries.derived("definition " + versions.numberDefinition(), given.get());
     NamedWrite.claim(session, name, versions.request().finish());
     Result result = new NamedDefinition(session, name).run(action);
     if (usesNameUp) {
@@ -95,61 +55,59 @@ final class NamedDefinition {
     return result;
   }
 
-  private Result run(Action action) throws IOException {
-    boolean isUnderWay = false;
-    while (true) {
-      Entry entry = add(new Entry(isUnderWay ? Step.ASKED : Step.BEGUN, author, "", 0));
-      if (entry.step() == Step.DONE) {
-        session.versions().wrote(entry.version());
-        return Result.done(entry.tag());
+  /** Call just before the definition is sent. Throws if another try has made it. */
+  Ticket ticket(String commandTag) {
+    return tries
+        .announce(commandTag)
+        .orElseThrow(() -> Violations.unknownOutcome("another try has made this definition"));
+  }
+
+  /** Makes a definition that has waited. {@code define} is given its command's tag. */
+  void commit(Consumer<String> define) {
+    try {
+      define.accept(tag);
+      tries.succeeded(tag, session.versions().lastWrite());
+    } catch (SqlException error) {
+      if (!answerInPlaceOf(error).tag().equals(tag)) {
+        throw Violations.unknownOutcome("another try has made this table, with other rows");
       }
-      if (entry.author() == author && isUnderWay) {
-        throw Violations.unknownOutcome(
-                "an earlier try under this name has not ended, and this one was not run")
-            .withDetail("Send it again later. If that try's node has failed, look at the catalog.");
-      }
-      if (entry.author() == author) {
-        return make(action);
-      }
-      isUnderWay = entry.step() != Step.FAILED;
     }
   }
 
-  private Result make(Action action) throws IOException {
+  private Result run(Action action) throws IOException {
+    Optional<DefinitionTries.Answer> first = tries.firstAnswer();
+    if (first.isPresent()) {
+      return give(first.get());
+    }
+    DeferredDefinitions definitions = session.deferred().definitions();
     // A client that has given up will come back for the outcome.
     Runnable restore = session.waiter().outlastClient();
+    definitions.begin(this);
     try {
       Result result = action.run();
-      end(new Entry(Step.DONE, author, result.tag(), session.versions().lastWrite()));
+      tag = result.tag();
+      if (!definitions.waitsUnderName()) {
+        tries.succeeded(tag, session.versions().lastWrite());
+      }
       return result;
     } catch (SqlException error) {
-      if (!error.state().equals(SqlState.OUTCOME_UNKNOWN)) {
-        end(new Entry(Step.FAILED, author, "", 0));
-      }
-      throw error;
+      return answerInPlaceOf(error);
     } finally {
+      definitions.end();
       restore.run();
     }
   }
 
-  private void end(Entry outcome) {
-    try {
-      Entry found;
-      do {
-        found = add(outcome);
-      } while (!found.equals(outcome));
-    } catch (SqlException _) {
-      // This client still gets the true answer. A repeat is told that the outcome is unknown.
-    }
+  /**
+   * Throws the error itself, unless another try has made the definition, and so may be its cause.
+   */
+  private Result answerInPlaceOf(SqlException error) {
+    boolean isUnknown = error.state().equals(SqlState.OUTCOME_UNKNOWN);
+    return give((isUnknown ? tries.knownAnswer() : tries.failed()).orElseThrow(() -> error));
   }
 
-  /** Returns what stands at the next place, which is this entry if that was free. */
-  private Entry add(Entry entry) {
-    WriteId id = session.principal().scoped(derived("step " + place++, name));
-    return Entry.decode(Waiter.outcome(session.database().register(id, entry.encode())));
-  }
-
-  private static WriteId derived(String part, WriteId name) {
-    return new WriteId(part + " of " + name.producer(), name.sequence());
+  private Result give(DefinitionTries.Answer answer) {
+    session.versions().wrote(answer.version());
+    return Result.done(answer.tag());
   }
 }

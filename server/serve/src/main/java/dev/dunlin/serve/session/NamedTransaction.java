@@ -175,13 +175,17 @@ final class NamedTransaction implements AutoCloseable {
     int before = transcript.bytes();
     transcript.add(entry);
     share.growAnyway(2L * (transcript.bytes() - before) + 128);
+    checkKept(session, transcript.bytes());
+  }
+
+  /** Bounds what is logged under a name for the answers of its repeats. */
+  static void checkKept(Session session, long bytes) {
     long bytesMax =
         Math.min(TRANSCRIPT_BYTES_MAX, session.database().memory().wholeWriteBytesMax());
-    if (transcript.bytes() > bytesMax) {
+    if (bytes > bytesMax) {
       throw new SqlException(
               SqlState.LIMIT_EXCEEDED,
-              "the answers of a transaction with a write_id are over the limit of %d MiB"
-                  .formatted(bytesMax >> 20))
+              "the answers under a write_id are over the limit of %d MiB".formatted(bytesMax >> 20))
           .withDetail("They are kept for its repeats. Return fewer rows, or split it.");
     }
   }

@@ -12,6 +12,7 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.gateway.CheckedWrites;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
@@ -35,6 +36,8 @@ final class NamedWrite {
   /** The refusals of one request are logged and kept, so their texts share this many characters. */
   private static final int REFUSAL_CHARACTERS_MAX = 512 << 10;
 
+  private static final LongColumn NO_ORDER = new LongColumn(new long[0]);
+
   /**
    * One attempt under a name.
    *
@@ -42,11 +45,20 @@ final class NamedWrite {
    * @param rowsHash stands for the rows that were made from it, as far as a repeat needs the same
    * @param refusals the lines that were left out as bad
    * @param secret what keys from {@code gen_random_uuid()} follow from. Format 5 had none
+   * @param order the hashes of its rows' keys, if it returns rows and a repeat may have others
    */
   private record Try(
-      Bytes request, long rowsHash, List<RowLoader.Refusal> refusals, Optional<Bytes> secret) {
+      Bytes request,
+      long rowsHash,
+      List<RowLoader.Refusal> refusals,
+      Optional<Bytes> secret,
+      LongColumn order) {
     Try(Bytes request, long rowsHash, List<RowLoader.Refusal> refusals) {
-      this(request, rowsHash, refusals, Optional.of(NewUuids.newSecret()));
+      this(request, rowsHash, refusals, Optional.of(NewUuids.newSecret()), NO_ORDER);
+    }
+
+    Try withOrder(LongColumn hashes) {
+      return new Try(request, rowsHash, refusals, secret, hashes);
     }
 
     /** With no secret, they are left to follow from the name, as they did at that try. */
@@ -60,6 +72,9 @@ final class NamedWrite {
       WireWriter out = new WireWriter(32).writeBytes(request.array()).writeLong(rowsHash);
       out.writeList(refusals, (refusal, to) -> refusal.error().write(to.writeLong(refusal.line())));
       secret.ifPresent(bytes -> out.writeBytes(bytes.array()));
+      if (order.size() > 0) {
+        out.writeInt(order.size()).writePacked(order.values());
+      }
       return new Bytes(out.toBytes());
     }
 
@@ -69,7 +84,8 @@ final class NamedWrite {
           new Bytes(in.readBytes()),
           in.readLong(),
           in.readList(from -> new RowLoader.Refusal(from.readLong(), SqlException.read(from))),
-          in.remaining() == 0 ? Optional.empty() : Optional.of(new Bytes(in.readBytes())));
+          in.remaining() == 0 ? Optional.empty() : Optional.of(new Bytes(in.readBytes())),
+          in.remaining() == 0 ? NO_ORDER : new LongColumn(in.readPacked(in.readInt())));
     }
   }
 
@@ -97,13 +113,15 @@ final class NamedWrite {
       registerSearch();
     } else {
       long rowsHash = hash(mutation, searched.isPresent() ? varying(mutation.rows()) : List.of());
-      Try first = register(rowsHash, List.of());
+      Try own = new Try(request, rowsHash, List.of());
+      boolean keepsOrder = searched.isPresent() && returning.isWanted();
+      Try first = register(session, id, keepsOrder ? own.withOrder(orderOf(own, mutation)) : own);
       if (first.rowsHash() != rowsHash) {
         if (searched.isEmpty()) {
           throw otherKeys();
         }
         // Rows of two results cannot be mixed, so the first try stands as far as it got.
-        return recall();
+        return recall(first);
       }
       filled = first.withNewKeys(mutation, table);
     }
@@ -111,11 +129,24 @@ final class NamedWrite {
   }
 
   /** The first answer of a write that rests on a query. What it has not saved, it never will. */
-  Database.Saved recall() {
-    Database.Saved first =
-        writes.await(session.database().recall(session.principal().scoped(id), table));
-    session.versions().wrote(first.version());
-    return first;
+  Database.Saved recall(Bytes description) {
+    return recall(Try.decode(description));
+  }
+
+  private Database.Saved recall(Try first) {
+    Database.Saved saved =
+        writes.await(
+            session.database().recall(session.principal().scoped(id), table, first.order()));
+    session.versions().wrote(saved.version());
+    return saved;
+  }
+
+  /** The shards keep the rows that they have returned, but not their places. */
+  private LongColumn orderOf(Try own, Mutation mutation) {
+    NamedTransaction.checkKept(session, (long) Long.BYTES * mutation.rows().size());
+    WriteId scoped = session.principal().scoped(id);
+    return SessionMeter.running(
+        session, () -> CheckedWrites.keyHashes(table, own.withNewKeys(mutation, table), scoped));
   }
 
   /** Whether what is kept under the name is of this very request. */

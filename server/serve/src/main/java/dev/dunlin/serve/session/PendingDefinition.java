@@ -3,6 +3,7 @@ package dev.dunlin.serve.session;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Ticket;
 import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
@@ -10,6 +11,7 @@ import dev.dunlin.plan.access.AccessChange;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.concurrent.CompletableFuture;
 
@@ -24,12 +26,25 @@ final class PendingDefinition {
   private long noticeAtNanos = System.nanoTime() + FIRST_NOTICE.toNanos();
 
   PendingDefinition(Session session, Definition definition) {
+    this(session, definition, Optional.empty());
+  }
+
+  PendingDefinition(Session session, Definition definition, Optional<Ticket> ticket) {
     this.session = session;
     this.definition = definition;
     if (definition instanceof Definition.ChangeAccess(AccessChange change)) {
       session.principal().expectChange(change);
     }
-    result = session.database().define(definition, session.principal().id());
+    result = send(session, definition, ticket);
+  }
+
+  static CompletableFuture<Database.Defined> send(
+      Session session, Definition definition, Optional<Ticket> ticket) {
+    Database database = session.database();
+    long author = session.principal().id();
+    return ticket.isPresent()
+        ? database.define(definition, author, database.tenure(), ticket.get())
+        : database.define(definition, author);
   }
 
   Definition definition() {

@@ -5,11 +5,12 @@ import dev.dunlin.core.Lists;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Functions;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.Projection;
 import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.Statement;
-import dev.dunlin.sql.syntax.Limits;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -22,6 +23,15 @@ final class ReturningGuard {
   /** A column may be named many times, and each stands for the whole of its SET. */
   private static final int NODES_MAX = 100_000;
 
+  /** Only a transaction can tell whether the list fails on a row that is returned. */
+  static final class CannotJudge extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    CannotJudge() {
+      super(null, null, false, false);
+    }
+  }
+
   private ReturningGuard() {}
 
   /** The expressions that may fail. One that reads the version cannot be tried before the save. */
@@ -33,37 +43,33 @@ final class ReturningGuard {
         .toList();
   }
 
-  /** Whether only a transaction can tell if the list fails on a row that is returned. */
-  static boolean cannotJudge(Statement.Write write) {
-    List<Expr> computed = computed(write);
-    Mutation mutation = write.mutation();
-    if (computed.isEmpty() || write.verb() != Statement.Verb.INSERT) {
-      // A delete of revisions has no condition, in which the list could be tried.
-      return !computed.isEmpty() && mutation instanceof Mutation.Put;
-    }
-    // A new row that would fail may meet a stored one, and so never be returned.
-    if (write.rows().isPresent()) {
-      return !(mutation instanceof Mutation.Insert insert) || insert.skipConflicts();
-    }
-    Batch rows = Projection.compile(computed).apply(mutation.rows());
-    return IntStream.range(0, rows.size()).anyMatch(row -> Marks.isError(rows.worstMark(row)));
-  }
-
-  /** Throws for a new row. The rows that exist are left to their owners. */
-  static Mutation around(Mutation mutation, List<Expr> computed) {
-    if (computed.isEmpty()) {
-      return mutation;
-    }
+  /** Whether the owners of its keys can find every failure, and no failure that is none. */
+  static boolean canJudge(Mutation mutation, List<Expr> computed) {
     if (mutation instanceof Mutation.Insert || mutation instanceof Mutation.Upsert) {
-      var _ = evaluate(computed, mutation.rows());
+      // A new row that would fail may meet a stored one, and so never be returned.
+      Batch rows = Projection.compile(computed).apply(mutation.rows());
+      if (IntStream.range(0, rows.size()).anyMatch(row -> Marks.isError(rows.worstMark(row)))) {
+        return false;
+      }
     }
     return switch (mutation) {
+      case Mutation.Update update -> fits(update.newRow(), computed);
+      case Mutation.Upsert upsert -> fits(upsert.newRow(), computed);
+      case Mutation.Insert _, Mutation.Delete _ -> true;
+      // A delete of revisions has no condition, in which the list could be tried.
+      case Mutation.Put _, Mutation.Sourced _, Mutation.CompareAndSet _ -> false;
+    };
+  }
+
+  /** Has the owners try the list on the rows that exist. */
+  static Mutation around(Mutation mutation, Relation.Table table, List<Expr> computed) {
+    return switch (mutation) {
       case Mutation.Delete(Batch rows, Expr condition, int argumentCount) ->
-          new Mutation.Delete(rows, guarded(condition, computed), argumentCount);
+          new Mutation.Delete(rows, guarded(condition, passes(computed)), argumentCount);
       case Mutation.Update(Batch rows, Expr condition, List<Expr> newRow) ->
-          new Mutation.Update(rows, guarded(condition, over(newRow, computed)), newRow);
+          new Mutation.Update(rows, guarded(condition, passes(newRow, table, computed)), newRow);
       case Mutation.Upsert(Batch rows, Expr condition, List<Expr> newRow) ->
-          new Mutation.Upsert(rows, guarded(condition, over(newRow, computed)), newRow);
+          new Mutation.Upsert(rows, guarded(condition, passes(newRow, table, computed)), newRow);
       case Mutation.Insert _, Mutation.Put _, Mutation.Sourced _, Mutation.CompareAndSet _ ->
           mutation;
     };
@@ -80,14 +86,12 @@ final class ReturningGuard {
     return rows;
   }
 
-  private static List<Expr> over(List<Expr> newRow, List<Expr> computed) {
+  private static boolean fits(List<Expr> newRow, List<Expr> computed) {
     List<Long> sizes = newRow.stream().map(value -> nodes(value, _ -> 1)).toList();
-    long total =
-        computed.stream()
+    return computed.stream()
             .mapToLong(column -> nodes(column, input -> sizes.get(input.index())))
-            .sum();
-    Limits.checkSize(total, NODES_MAX, "RETURNING, with the values of SET in it,", "parts");
-    return computed.stream().map(column -> column.through(newRow)).toList();
+            .sum()
+        <= NODES_MAX;
   }
 
   private static long nodes(Expr expression, ToLongFunction<Expr.Input> ofInput) {
@@ -97,9 +101,23 @@ final class ReturningGuard {
     return expression instanceof Expr.Input input ? ofInput.applyAsLong(input) : 1;
   }
 
-  private static Expr guarded(Expr condition, List<Expr> computed) {
-    Expr passes =
-        new Expr.Call(Ops.UNLESS_ERROR, Lists.concat(List.of(Ops.TRUE), computed), Type.BOOLEAN);
+  /** A row that lowers its revision loses, and is not returned. */
+  private static Expr passes(List<Expr> newRow, Relation.Table table, List<Expr> computed) {
+    Expr passes = passes(computed.stream().map(column -> column.through(newRow)).toList());
+    if (table.options().revision().isEmpty()) {
+      return passes;
+    }
+    int revision = table.options().revision().orElseThrow();
+    Expr stored = new Expr.Input(revision, table.types().get(revision));
+    Expr wins = Functions.call(Ops.GREATER_OR_EQUAL, List.of(newRow.get(revision), stored));
+    return new Expr.Call(Ops.CASE, List.of(wins, passes, Ops.TRUE), Type.BOOLEAN);
+  }
+
+  private static Expr passes(List<Expr> computed) {
+    return new Expr.Call(Ops.UNLESS_ERROR, Lists.concat(List.of(Ops.TRUE), computed), Type.BOOLEAN);
+  }
+
+  private static Expr guarded(Expr condition, Expr passes) {
     return new Expr.Call(Ops.CASE, List.of(condition, passes, Ops.FALSE), Type.BOOLEAN);
   }
 }

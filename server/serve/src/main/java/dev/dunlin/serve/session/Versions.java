@@ -13,6 +13,7 @@ final class Versions {
   private long seen;
   private long asked;
   private long lastWrite;
+  private long lastTold;
   private Optional<WriteId> nextWriteId = Optional.empty();
   private int definitionCount;
   private Fingerprint request = new Fingerprint();
@@ -37,7 +38,15 @@ final class Versions {
 
   void wrote(long version) {
     lastWrite = Math.max(lastWrite, version);
+    lastTold = version;
     saw(version);
+  }
+
+  /** The version of what a commit saves. That of a repeat may be below the session's last. */
+  long versionOf(Runnable commit) {
+    lastTold = floor();
+    commit.run();
+    return lastTold;
   }
 
   Optional<WriteId> nextWriteId() {

@@ -9,7 +9,9 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.shard.Conflicts;
+import dev.dunlin.engine.shard.TrialMeter;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.OpenEnded;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
@@ -42,7 +44,7 @@ record Writes(Session session, Reads reads) {
       "Sent again, it may count twice: it had no write_id or Idempotency-Key. Look at the table first.";
 
   /** About five seconds' worth. */
-  private static final int SEARCHES_MAX = 20;
+  static final int SEARCHES_MAX = 20;
 
   /** To hold rows takes several epochs, and their other writers wait meanwhile. */
   private static final int SEARCHES_BEFORE_HOLD = 3;
@@ -77,7 +79,7 @@ record Writes(Session session, Reads reads) {
       }
       case Definition.Alter alter when deferred.isDeferring() -> {
         Optional<Definition.Alter> rest = deferred.definitions().add(alter);
-        return rest.isEmpty() ? done : finish(new PendingDefinition(session, rest.get()));
+        return rest.isEmpty() ? done : make(rest.get());
       }
       case Definition.Create create
           when deferred.definitions().isPending(create.relation().name()) -> {
@@ -93,12 +95,16 @@ record Writes(Session session, Reads reads) {
       default -> deferred.makeRoomFor(definition);
     }
 
+    return make(
+        definition instanceof Definition.ChangeConnector(ConnectorChange change)
+            ? tried(change)
+            : definition);
+  }
+
+  private Result make(Definition definition) throws IOException {
     return finish(
         new PendingDefinition(
-            session,
-            definition instanceof Definition.ChangeConnector(ConnectorChange change)
-                ? tried(change)
-                : definition));
+            session, definition, session.deferred().definitions().ticket(tag(definition))));
   }
 
   /** For a CREATE whose name is taken. */
@@ -189,8 +195,7 @@ record Writes(Session session, Reads reads) {
     Optional<WriteId> name = session.versions().nextWriteId();
     Database.Saved saved;
     try {
-      saved =
-          session.deferred().answer(write.table(), write.returning().isPresent(), () -> run(write));
+      saved = answer(write);
     } catch (SqlException error) {
       if (name.isEmpty() || session.deferred().isDeferring()) {
         throw error;
@@ -198,6 +203,23 @@ record Writes(Session session, Reads reads) {
       saved = new EarlierTry(this, name.get(), write).answerInPlaceOf(error);
     }
     return result(write, saved);
+  }
+
+  private Database.Saved answer(Statement.Write write) throws IOException {
+    DeferredWrites deferred = session.deferred();
+    Optional<WriteId> name = session.versions().nextWriteId();
+    try {
+      return deferred.answer(write.table(), write.returning().isPresent(), () -> run(write));
+    } catch (ReturningGuard.CannotJudge _) {
+      // Nothing has been sent.
+    } catch (SqlException error) {
+      // The shards remember a refusal under the name that it was sent with.
+      boolean mayGoOn = !deferred.isDeferring() && name.equals(session.versions().nextWriteId());
+      if (!mayGoOn || !TrialMeter.isRefusal(error) || ReturningGuard.computed(write).isEmpty()) {
+        throw error;
+      }
+    }
+    return new LoneTransaction(session, write, () -> run(write)).save();
   }
 
   private Result result(Statement.Write write, Database.Saved saved) {
@@ -283,10 +305,43 @@ record Writes(Session session, Reads reads) {
   }
 
   private Mutation guarded(Statement.Write write, Mutation bare) {
-    return session.deferred().isDeferring() || write.returning().isEmpty()
-        ? bare
-        : SessionMeter.running(
-            session, () -> ReturningGuard.around(bare, ReturningGuard.computed(write)));
+    List<Expr> computed = ReturningGuard.computed(write);
+    if (session.deferred().isDeferring() || computed.isEmpty()) {
+      return bare;
+    }
+    if (SessionMeter.running(session, () -> ReturningGuard.canJudge(bare, computed))) {
+      return ReturningGuard.around(bare, write.table(), computed);
+    }
+    // Its first try was not a transaction, as it never was in an earlier release.
+    if (session.deferred().repeatsLoneWrite()) {
+      return bare;
+    }
+    throw new ReturningGuard.CannotJudge();
+  }
+
+  /** Throws, with its name still unused, if its RETURNING would be too much for the shards. */
+  private void tryCost(Statement.Write write, Mutation guarded) {
+    if (session.deferred().isDeferring()
+        || session.deferred().repeatsLoneWrite()
+        || !session.hasWriteId()
+        || guarded.expressions().isEmpty()
+        || guarded.rows().size() < 2
+        || ReturningGuard.computed(write).stream().noneMatch(OpenEnded::isIn)) {
+      return;
+    }
+    Database database = session.database();
+    Database.Write trial = new Database.Write(Optional.empty(), write.table(), guarded, false);
+    try {
+      var _ =
+          outcome(
+              database.commit(
+                  new Database.Commit(List.of(trial), Optional.empty(), true), database.caller()));
+    } catch (SqlException error) {
+      // The write itself meets any other error again, unless it is a repeat.
+      if (TrialMeter.isRefusal(error)) {
+        throw error;
+      }
+    }
   }
 
   /** Empty if it finds too many rows, and can be taken in pages. Those have their own tries. */
@@ -302,10 +357,12 @@ record Writes(Session session, Reads reads) {
         return Optional.empty();
       }
     }
+    Mutation guarded = guarded(write, mutation);
+    tryCost(write, guarded);
     return Optional.of(
         save(
             write.table(),
-            guarded(write, mutation),
+            guarded,
             Returned.of(write),
             write.rows().map(_ -> Database.Stretch.WHOLE)));
   }

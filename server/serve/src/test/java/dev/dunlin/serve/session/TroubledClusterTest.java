@@ -20,9 +20,11 @@ import dev.dunlin.engine.api.HotKey;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.engine.api.Subscription;
+import dev.dunlin.engine.api.Ticket;
 import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.engine.api.Workings;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.membership.Tenure;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Query;
@@ -251,7 +253,7 @@ class TroubledClusterTest {
     }
 
     @Override
-    public CompletableFuture<Saved> recall(WriteId id, Relation.Table table) {
+    public CompletableFuture<Saved> recall(WriteId id, Relation.Table table, LongColumn hashes) {
       throw new UnsupportedOperationException();
     }
 
@@ -281,6 +283,17 @@ class TroubledClusterTest {
     @Override
     public void close() {
       subscriptionClosed.complete(null);
+    }
+
+    @Override
+    public CompletableFuture<Optional<Defined>> settle(Ticket ticket) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Defined> define(
+        Definition definition, long author, Tenure sentIn, Ticket ticket) {
+      throw new UnsupportedOperationException();
     }
 
     @Override
