@@ -38,6 +38,9 @@ final class Graph implements Normaliser.Operators {
   /** Stands where format 4 has the number of the next operator, which is never negative. */
   private static final int HAS_UNCOPYABLE = -1;
 
+  /** Stands after the thresholds in a graph that has such tables, which none of format 5 has. */
+  private static final int HAS_COARSE = -2;
+
   /** The first plan version in which two equal joins may both take readers. */
   private static final int TWIN_JOINS_FROM = 6;
 
@@ -51,6 +54,7 @@ final class Graph implements Normaliser.Operators {
   private final SortedSet<Integer> multiplying = new TreeSet<>();
   private final SortedSet<RelationId> uncopyable = new TreeSet<>();
 
+  private final SortedSet<RelationId> coarse = new TreeSet<>();
   private final JoinMoves joinMoves = new JoinMoves(this, placer);
   private final AggregateMoves aggregateMoves = new AggregateMoves(this, placer);
 
@@ -75,6 +79,7 @@ final class Graph implements Normaliser.Operators {
         cursors.plan(nodes, nextOperator, onTrial),
         new TreeSet<>(multiplying),
         new TreeSet<>(uncopyable),
+        new TreeSet<>(coarse),
         thresholds);
   }
 
@@ -88,6 +93,9 @@ final class Graph implements Normaliser.Operators {
         .writeInt(HAS_UNCOPYABLE)
         .writeList(uncopyable, RelationId::write);
     thresholds.write(out);
+    if (!coarse.isEmpty()) {
+      out.writeInt(HAS_COARSE).writeList(coarse, RelationId::write);
+    }
     out.writeInt(nextOperator);
   }
 
@@ -103,6 +111,10 @@ final class Graph implements Normaliser.Operators {
     if (nextOperator == HAS_UNCOPYABLE) {
       uncopyable.addAll(in.readList(RelationId::read));
       thresholds = Thresholds.read(in);
+      nextOperator = in.readInt();
+    }
+    if (nextOperator == HAS_COARSE) {
+      coarse.addAll(in.readList(RelationId::read));
       nextOperator = in.readInt();
     }
     nodes.values().stream()
@@ -177,6 +189,18 @@ final class Graph implements Normaliser.Operators {
 
   void markUncopyable(RelationId table) {
     uncopyable.add(table);
+  }
+
+  /** An operator has been flooded. Notes the joins whose steps may have done that. */
+  void markCoarseJoins(int flooded) {
+    for (Node source : nodes.values()) {
+      List<Integer> targets =
+          source.taps().values().stream().map(tap -> tap.feed().target()).toList();
+      if (source.operator().step() instanceof Step.Join
+          && Node.downstream(nodes, targets).contains(flooded)) {
+        coarse.addAll(source.operator().lineage().tables());
+      }
+    }
   }
 
   void setPrimaryKey(RelationId table, List<Integer> key) {

@@ -47,6 +47,12 @@ public interface Plan {
   /** Whether a store's rows have no hash, so that both halves of a shard keep them all. */
   boolean isOnEveryShard(long store);
 
+  /**
+   * Whether an operator reads a join of tables whose join has flooded a build or a move. A step takes
+   * all rows of a join's key, so another move would flood it again.
+   */
+  boolean readsCoarseJoin(int operator);
+
   boolean readsLargeTable(RelationId view);
 
   /** The tables whose rows reach an operator, or none if it is gone. */

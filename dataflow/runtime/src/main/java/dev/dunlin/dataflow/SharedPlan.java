@@ -27,6 +27,7 @@ record SharedPlan(
     Fills fills,
     SortedSet<Integer> multiplying,
     Set<RelationId> uncopyable,
+    Set<RelationId> coarse,
     Thresholds thresholds)
     implements Plan {
   @Override
@@ -81,6 +82,16 @@ record SharedPlan(
   @Override
   public boolean isUncopyable(RelationId table) {
     return uncopyable.contains(table);
+  }
+
+  @Override
+  public boolean readsCoarseJoin(int operator) {
+    Node node = nodes.find(operator);
+    return node != null
+        && node.operator().feeds().stream()
+            .map(feed -> nodes.get(feed.source()).operator())
+            .anyMatch(source ->
+                source.step() instanceof Step.Join && coarse.containsAll(source.lineage().tables()));
   }
 
   @Override

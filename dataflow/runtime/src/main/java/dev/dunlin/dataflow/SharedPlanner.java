@@ -314,6 +314,9 @@ public final class SharedPlanner implements Planner {
     if (node == null || node.operator().isFrozen()) {
       return;
     }
+    if (suspension.reason().equals(Suspension.FLOOD)) {
+      graph.markCoarseJoins(operator);
+    }
     NavigableSet<Integer> reached = Node.downstream(graph.nodes(), List.of(operator));
     suspendAll(view -> reached.contains(view.tail().source()), suspension);
     // What is left of them is what the views keep. Readers go before their sources, and a threshold

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.build;
 
+import dev.dunlin.dataflow.ThresholdOrder;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.JoinLayout;
 import dev.dunlin.dataflow.Plan;
@@ -40,6 +41,9 @@ public final class HotRoots {
   public List<BuildOrder> orders(List<Survey> surveys, Plan plan, Map<RelationId, Long> tableRows) {
     Set<BuildOrder> orders = new LinkedHashSet<>();
     for (BuildOrder.OfMove move : moves(surveys)) {
+      if (isOptional(move) && plan.readsCoarseJoin(move.operator())) {
+        continue;
+      }
       plan.tablesOf(move.operator()).stream()
           .filter(table -> !plan.isLarge(table))
           // One shard's count is only a sample, so it errs on the side of slices.
@@ -50,6 +54,12 @@ public final class HotRoots {
       orders.add(move);
     }
     return List.copyOf(orders);
+  }
+
+  /** The others free what has outgrown its place, and cannot be left out. */
+  private static boolean isOptional(BuildOrder.OfMove move) {
+    return move instanceof BuildOrder.Spread
+        || (move instanceof BuildOrder.MoveThreshold step && step.order() == ThresholdOrder.IN);
   }
 
   private Set<BuildOrder.OfMove> moves(List<Survey> surveys) {

@@ -1,5 +1,7 @@
 package dev.dunlin.sim;
 
+import java.util.OptionalLong;
+import dev.dunlin.plan.Relation;
 import static dev.dunlin.sim.Payments.JOINED;
 import static dev.dunlin.sim.Payments.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -163,6 +165,29 @@ class FloodTest {
     assertThat(hot.database().explain(hot.find("v").id()))
         .anyMatch(line -> line.contains("spread"));
     assertThat(hot.count("SELECT id FROM v")).isEqualTo(4_000);
+  }
+
+  @Test
+  void aSplitThatOneKeyOfAJoinHasFloodedIsNotTriedAgain() {
+    Payments hot =
+        new Payments(
+            Settings.DEFAULT.withBuilds(new BuildSettings(2_000, 1, 2_000, 100)), 1L << 30);
+    String query = "SELECT rate, count(*) AS n, max(memo) AS last" + JOINED + " GROUP BY 1";
+    hot.view("v", query);
+    Relation view = hot.find("v");
+    Replica replica =
+        new Replica(view, hot.database().subscribe(view, OptionalLong.empty(), true, 0));
+    hot.limitPasses(PASS_BYTES);
+
+    for (int first = 0; first < 6_000; first += 100) {
+      hot.load(first, first + 100, id -> "(%d, 0, 2, '%0300d')".formatted(id, id));
+    }
+    hot.console.scheduler.runFor(90 * SECOND);
+
+    assertThat(hot.database().viewStates()).isEmpty();
+    assertThat(hot.find("v").queryVersion()).isEqualTo(2);
+    assertThat(replica.counts())
+        .isEqualTo(Replica.countsOf(hot.console.read(hot.database(), query, false).rows()));
   }
 
   @Test
