@@ -1,0 +1,23 @@
+"""A correction that revises every row of a large running total must reach its subscriber."""
+
+from rig import expect
+
+ROWS = 200_000
+
+
+def test(cluster):
+    cluster.found()
+    cluster.must(
+        "CREATE TABLE t (id INT PRIMARY KEY, note TEXT, amount INT)",
+        "CREATE MATERIALIZED VIEW v AS SELECT id, note, sum(amount) OVER (ORDER BY id) AS total FROM t",
+    )
+    cluster.load("t", "i, md5(i::text), 1", ROWS, 10_000)
+    subscriber = cluster.session(1)
+    subscriber.must("BEGIN; DECLARE c CURSOR FOR SUBSCRIBE v WITHOUT SNAPSHOT", "FETCH 1 FROM c")
+    cluster.must("UPDATE t SET amount = 2 WHERE id = (SELECT min(id) FROM t)")
+    replaced = 0
+    while replaced < ROWS:
+        answer = subscriber.ask("FETCH 50000 FROM c")
+        expect(answer.error != "55000", f"the subscription ended with {answer}")
+        assert not answer.error
+        replaced += sum(row[2] == "replace" for row in answer.rows)
