@@ -4,10 +4,16 @@ Found by a full run of the tests, under other load.
 
 **How it showed.** `CarelessTest.aCubeOfUniqueColumnsIsRefused` waited three minutes for a suspension that never came. No node stopped, and others waited 591 ms at most.
 
-**Cause.** Most likely the test, whose own logs were gone. The meter judges a rate. Over a small table the view goes live at once and passes it, which held in 19 of 19 tries on busy cores. But the test shares its table with others that make it large. With `--build-slices 40` on two busy cores, the build stayed under the rate, and the view went live after 49 s.
+**Cause.** The test. Three tests before it, a view compares each payment with the average. That join has one key, so its table is moved, and marked for builds in steps. A trace of the marks showed that.
+The meter judges a rate, and a busy machine takes small steps, which stay under it. The view then goes live, as [the manual](../../docs/meters.md) allows.
+
+| the test's statements, on three real nodes that shared four cores | outcome, in one run each |
+|---|---|
+| the cube alone, with and without eight busy loops on those cores | suspended |
+| after the view of the average, on a busy machine | live after 19 s, with the right total |
+| the same, with the eight loops | live after 25 s, with the right total |
 
 **Fix.** The test has a table of its own, with the rows that it has when it runs alone. Its assertions are the same.
+`aCubeThatIsBuiltInStepsIsRefusedOrRight` sets the other case up on purpose. The cube must be refused, answer a time-out or be right.
 
-**Test.** That one.
-
-**Cost.** None. I first suspected the new bound on what one node is sent, and could not show that.
+**Cost.** None. Two guesses were wrong: the new bound on what one node is sent, and that the other tests' rows had made the table large. It had 61,000.

@@ -48,8 +48,8 @@ public interface Plan {
   boolean isOnEveryShard(long store);
 
   /**
-   * Whether an operator reads a join of tables whose join has flooded a build or a move. A step takes
-   * all rows of a join's key, so another move would flood it again.
+   * Whether an operator reads a join of tables whose join has flooded a build or a move. A step
+   * takes all rows of a join's key, so another move would flood it again.
    */
   boolean readsCoarseJoin(int operator);
 

@@ -91,7 +91,8 @@ record SharedPlan(
         && node.operator().feeds().stream()
             .map(feed -> nodes.get(feed.source()).operator())
             .anyMatch(source ->
-                source.step() instanceof Step.Join && coarse.containsAll(source.lineage().tables()));
+                source.step() instanceof Step.Join
+                    && coarse.containsAll(source.lineage().tables()));
   }
 
   @Override

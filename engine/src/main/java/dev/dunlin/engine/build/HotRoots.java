@@ -1,10 +1,10 @@
 package dev.dunlin.engine.build;
 
-import dev.dunlin.dataflow.ThresholdOrder;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.JoinLayout;
 import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Survey;
+import dev.dunlin.dataflow.ThresholdOrder;
 import dev.dunlin.engine.message.BuildOrder;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -53,14 +53,18 @@ final class Bystanders implements AutoCloseable {
     return DriverManager.getConnection("jdbc:postgresql://" + address + "/dunlin?user=admin");
   }
 
-  /** Waits until each has been served again, and gives the longest wait since the last call. */
-  Duration awaitService() throws InterruptedException {
+  /** Waits until each has been served again. */
+  void awaitService() throws InterruptedException {
     long[] before = all.stream().mapToLong(service -> service.count.get()).toArray();
     for (int place = 0; place < before.length; place++) {
       while (all.get(place).count.get() < before[place] + 2) {
         Thread.sleep(PAUSE);
       }
     }
+  }
+
+  /** Since the last call. */
+  Duration takeLongestWait() {
     return Duration.ofNanos(
         all.stream().mapToLong(service -> service.longestNanos.getAndSet(0)).max().orElseThrow());
   }

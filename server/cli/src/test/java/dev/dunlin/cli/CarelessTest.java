@@ -43,11 +43,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * One user sends careless statements to node processes with small heaps. No node may die, other
  * clients must be served, and afterwards the view can be dropped and its table written. How long
- * the others waited is printed, since it depends on the machine.
+ * the others waited depends on the machine, so it is checked only with {@code -DwaitMillis}.
  */
 @Timeout(180)
 class CarelessTest {
-  private static final int ROWS = 60_000;
+  private static final int SMALL_ROWS = 60_000;
+  private static final int ROWS = Integer.getInteger("rows", SMALL_ROWS);
+  private static final int WRITE_ROWS = SMALL_ROWS / 4;
+  private static final Duration WAIT_MAX =
+      Duration.ofMillis(Long.getLong("waitMillis", Long.MAX_VALUE));
+  private static final int CUBE_MILLIS = Integer.getInteger("millis", 10_000);
+  private static final String CUBE =
+      "SELECT id, card, merchant, cur, ref, at, sum(amount) FROM %s GROUP BY CUBE (id, card, merchant, cur, ref, at)";
   private static final String DONE = "00000";
   private static final String CANCELED = "57014";
   private static final String TOO_LARGE = "54000";
@@ -70,7 +77,7 @@ class CarelessTest {
     persist(
         "CREATE TABLE pay (id BIGINT PRIMARY KEY, card INT NOT NULL, merchant INT NOT NULL, cur INT NOT NULL, amount NUMERIC(12, 2), at TIMESTAMP, ref TEXT)");
     while (nextId < ROWS) {
-      persist(morePayments(ROWS / 4));
+      persist(morePayments(WRITE_ROWS));
     }
     bystanders = new Bystanders(nodes.get(1).address().toString());
   }
@@ -86,27 +93,52 @@ class CarelessTest {
   @AfterEach
   void nobodyElseWasHarmed(TestInfo test) throws Exception {
     assertThat(nodes).allMatch(node -> node.process().isPresent(), "is running");
-    Duration longest = bystanders.awaitService();
+    bystanders.awaitService();
+    Duration longest = bystanders.takeLongestWait();
     persist("DROP MATERIALIZED VIEW IF EXISTS v CASCADE");
+    persist("DROP TABLE IF EXISTS items, rates CASCADE");
     persist(morePayments(1));
     System.out.printf(
         "%s: others waited %d ms at most%n", test.getDisplayName(), longest.toMillis());
+    assertThat(longest).as("the others' longest wait").isLessThanOrEqualTo(WAIT_MAX);
   }
 
   @Test
   void aCubeOfUniqueColumnsIsRefused() throws Exception {
-    // Other tests make pay large. A slow build in slices would then stay within the meter's rate.
+    // A hot key in another test has pay go in steps, which may be slow enough for the meter.
     persist(
         "CREATE TABLE IF NOT EXISTS cubed (id BIGINT PRIMARY KEY, card INT NOT NULL, merchant INT NOT NULL, cur INT NOT NULL, amount NUMERIC(12, 2), at TIMESTAMP, ref TEXT)");
-    for (int from = 0; from < ROWS; from += ROWS / 4) {
+    for (int from = 0; from < SMALL_ROWS; from += WRITE_ROWS) {
       persist(
           "INSERT INTO cubed SELECT * FROM pay WHERE id >= %d AND id < %d ON CONFLICT DO NOTHING"
-              .formatted(from, from + ROWS / 4));
+              .formatted(from, from + WRITE_ROWS));
     }
-    assertStopped(
-        "SELECT id, card, merchant, cur, ref, at, sum(amount) FROM cubed GROUP BY CUBE (id, card, merchant, cur, ref, at)",
-        "too many rows");
+    assertStopped(CUBE.formatted("cubed"), "too many rows");
     persist("DROP TABLE IF EXISTS cubed CASCADE");
+  }
+
+  /** The meter judges a rate, so a busy machine may build what a quick one refuses. */
+  @Test
+  void aCubeThatIsBuiltInStepsIsRefusedOrRight() throws Exception {
+    persist("CREATE TABLE items AS SELECT * FROM pay");
+    // This join has one key. Once that has made a table move, every build over it goes in steps.
+    persist(
+        "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM items WHERE amount > (SELECT avg(amount) FROM items)");
+    while (!planOfView().matches(".*(copied|spread).*")) {
+      Thread.sleep(100);
+    }
+    persist("DROP MATERIALIZED VIEW v");
+
+    String outcome = run("CREATE MATERIALIZED VIEW v AS " + CUBE.formatted("items"), CUBE_MILLIS);
+
+    String reason = "SELECT max(reason) FROM dunlin.queries WHERE name = 'v'";
+    switch (outcome) {
+      case TOO_LARGE -> assertThat(cell(reason)).contains("too many rows");
+      case DONE ->
+          assertThat(cell("SELECT sum(sum) FROM v"))
+              .isEqualTo(cell("SELECT 64 * sum(amount) FROM items"));
+      default -> assertThat(outcome).isIn(CANCELED, NO_MEMORY);
+    }
   }
 
   @Test
@@ -212,6 +244,7 @@ class CarelessTest {
         while (backgroundTicks() < idleTicks + 10 && !select.isDone()) {
           Thread.sleep(50);
         }
+        bystanders.awaitService();
         persist("DROP TABLE IF EXISTS doomed");
         assertThat(select.get()).isEqualTo("42P01");
       }
@@ -321,6 +354,40 @@ class CarelessTest {
         .isIn(DONE, CANCELED, TOO_LARGE, NO_MEMORY, "42P01", "55000", "57P03");
   }
 
+  @ParameterizedTest(name = "crossed load {0}")
+  @MethodSource("seeds")
+  void everyViewEndsRightUnderACrossedLoad(long seed) throws Exception {
+    CrossedLoad load = CrossedLoad.draw(seed, ROWS);
+    System.out.printf("seed %d: %s%n", seed, load);
+    List<String> views =
+        IntStream.range(0, load.queries().size())
+            .mapToObj(view ->
+                "CREATE MATERIALIZED VIEW IF NOT EXISTS crossed%d AS %s"
+                    .formatted(view, load.queries().get(view)))
+            .toList();
+    for (List<String> statements :
+        List.of(load.tables(), views.subList(1, views.size()), load.inserts())) {
+      for (String statement : statements) {
+        persist(statement);
+      }
+    }
+
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<?> build =
+          threads.submit(() -> {
+            persist(views.getFirst());
+            return DONE;
+          });
+      persist(load.correction());
+      build.get();
+    }
+
+    String total = cell(CrossedLoad.TOTAL);
+    for (int view = 0; view < views.size(); view++) {
+      assertThat(cell("SELECT sum(n) FROM crossed" + view)).as(views.get(view)).isEqualTo(total);
+    }
+  }
+
   /** Over a small table a view goes live at once, and is suspended afterwards. */
   private static void assertStopped(String query, String reason) throws Exception {
     assertThat(run("CREATE MATERIALIZED VIEW v AS " + query, 0)).isIn(DONE, TOO_LARGE);
@@ -398,6 +465,18 @@ class CarelessTest {
         Thread.sleep(100);
       }
     }
+  }
+
+  private static String planOfView() throws SQLException {
+    StringBuilder plan = new StringBuilder();
+    try (Connection connection = connect();
+        Statement sql = connection.createStatement();
+        ResultSet lines = sql.executeQuery("EXPLAIN v")) {
+      while (lines.next()) {
+        plan.append(lines.getString(1));
+      }
+    }
+    return plan.toString();
   }
 
   private static Connection connect() throws SQLException {

@@ -30,6 +30,8 @@ class MemoryTest {
   private static final String SAVED = "00000";
   private static final String OUT_OF_MEMORY = "53200";
   private static final int BATCH_ROWS = 500;
+  private static final int SMALL_BATCH_ROWS = 50;
+  private static final int SMALL_VIEWS = 24;
   private static final int TEXT_LENGTH = 2_000;
   private static final int HEAP_MB = 160;
 
@@ -50,19 +52,7 @@ class MemoryTest {
 
   @Test
   void aViewThatCannotFitIsSuspendedAndAllElseGoesOn() throws Exception {
-    Run.start(
-            directory,
-            "--nodes=4",
-            "--port=0",
-            "--cores-per-node=1",
-            "--shards-per-node=4",
-            "--memory-per-node=" + HEAP_MB + "m")
-        .assertSuccess();
-    nodes = LocalCluster.open(directory).nodes();
-    assertThat(run("CREATE TABLE t (k BIGINT PRIMARY KEY, g INT, v TEXT)")).isEqualTo(SAVED);
-    assertThat(run("CREATE MATERIALIZED VIEW c AS SELECT g, count(*) AS n FROM t GROUP BY g"))
-        .isEqualTo(SAVED);
-
+    start();
     assertThat(run(LARGE_GROUPS)).isEqualTo(SAVED);
 
     // Tables and groups may be of any size, but a partition in use must fit in memory.
@@ -83,6 +73,61 @@ class MemoryTest {
     assertThat(count()).isEqualTo(rows);
 
     insert(10);
+    deleteUnderASubscriber();
+    insert(10);
+    assertThat(run("DROP TABLE t CASCADE")).isEqualTo(SAVED);
+    assertThat(run("CREATE TABLE t (k BIGINT PRIMARY KEY, g INT, v TEXT)")).isEqualTo(SAVED);
+    insert(1);
+    assertThat(nodes).allMatch(node -> node.process().isPresent());
+  }
+
+  /** No one of these views has so large a part of the memory that it would be suspended. */
+  @Test
+  void aFullClusterRefusesGrowthAndGoesOnWithAllElse() throws Exception {
+    start();
+    for (int view = 0; view < SMALL_VIEWS; view++) {
+      String partitions =
+          "CREATE MATERIALIZED VIEW w%1$d AS SELECT max(n) FROM (SELECT row_number() OVER (PARTITION BY k %% 49 ORDER BY k + %1$d, v) AS n FROM t)"
+              .formatted(view);
+      assertThat(run(partitions)).isEqualTo(SAVED);
+    }
+
+    fill();
+    assertThat(count()).isEqualTo(rows);
+    assertThat(run("CREATE MATERIALIZED VIEW d AS SELECT * FROM t")).isEqualTo(OUT_OF_MEMORY);
+
+    nodes.getLast().kill();
+    assertThat(count()).isEqualTo(rows);
+    assertThat(nodes.subList(0, 3)).allMatch(node -> node.process().isPresent());
+    Run.dunlin("cluster", "stop", "--dir", directory).assertSuccess();
+    Run.start(directory).assertSuccess();
+    assertThat(count()).isEqualTo(rows);
+
+    fill();
+    deleteUnderASubscriber();
+    for (int view = 0; view < SMALL_VIEWS; view++) {
+      assertThat(persist("DROP MATERIALIZED VIEW IF EXISTS w" + view, "")).isEqualTo(SAVED);
+    }
+    insert(1);
+    assertThat(nodes).allMatch(node -> node.process().isPresent());
+  }
+
+  private void start() throws Exception {
+    Run.start(
+            directory,
+            "--nodes=4",
+            "--port=0",
+            "--cores-per-node=1",
+            "--shards-per-node=4",
+            "--memory-per-node=" + HEAP_MB + "m")
+        .assertSuccess();
+    nodes = LocalCluster.open(directory).nodes();
+    assertThat(run("CREATE TABLE t (k BIGINT PRIMARY KEY, g INT, v TEXT)")).isEqualTo(SAVED);
+    assertThat(run("CREATE MATERIALIZED VIEW c AS SELECT g, count(*) AS n FROM t GROUP BY g"))
+        .isEqualTo(SAVED);
+  }
+
+  private void deleteUnderASubscriber() throws Exception {
     try (DunlinClient client =
             DunlinClient.connect(List.of(nodes.getFirst().address().toString()));
         Subscriber counts = client.subscribe("c")) {
@@ -93,11 +138,15 @@ class MemoryTest {
       }
     }
     assertThat(count()).isEqualTo(rows / 10 * 7);
-    insert(10);
-    assertThat(run("DROP TABLE t CASCADE")).isEqualTo(SAVED);
-    assertThat(run("CREATE TABLE t (k BIGINT PRIMARY KEY, g INT, v TEXT)")).isEqualTo(SAVED);
-    insert(1);
-    assertThat(nodes).allMatch(node -> node.process().isPresent());
+  }
+
+  /** In writes so small that all views' copies of one flood nothing. */
+  private void fill() throws Exception {
+    String state = persist(nextInsert(SMALL_BATCH_ROWS), "");
+    for (; state.equals(SAVED); state = persist(nextInsert(SMALL_BATCH_ROWS), "")) {
+      rows += SMALL_BATCH_ROWS;
+    }
+    assertThat(state).isEqualTo(OUT_OF_MEMORY);
   }
 
   private void crowdOneNode() throws Exception {
@@ -147,13 +196,13 @@ class MemoryTest {
 
   private void insert(int batches) throws Exception {
     for (int batch = 0; batch < batches; batch++) {
-      assertThat(persist(nextInsert(), OUT_OF_MEMORY)).isEqualTo(SAVED);
+      assertThat(persist(nextInsert(BATCH_ROWS), OUT_OF_MEMORY)).isEqualTo(SAVED);
       rows += BATCH_ROWS;
     }
   }
 
-  private String nextInsert() {
-    return IntStream.range(0, BATCH_ROWS)
+  private String nextInsert(int count) {
+    return IntStream.range(0, count)
         .mapToObj(row ->
             "(%d, %d, repeat('x', %d) || '%1$d')".formatted(rows + row, row % 10, TEXT_LENGTH))
         .collect(Collectors.joining(", ", "INSERT INTO t VALUES ", ""));

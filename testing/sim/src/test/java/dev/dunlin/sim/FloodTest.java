@@ -1,7 +1,5 @@
 package dev.dunlin.sim;
 
-import java.util.OptionalLong;
-import dev.dunlin.plan.Relation;
 import static dev.dunlin.sim.Payments.JOINED;
 import static dev.dunlin.sim.Payments.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,7 +9,9 @@ import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.engine.build.BuildSettings;
+import dev.dunlin.plan.Relation;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

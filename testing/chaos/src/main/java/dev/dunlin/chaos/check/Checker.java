@@ -18,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
 /** Holds a history against each promise. */
@@ -27,8 +28,8 @@ public final class Checker {
 
   private static final int GROUP_SIZE = 3;
 
-  /** Nodes of the default size have room for the outcomes of more writes than this. */
-  private static final int WRITES_REMEMBERED_MIN = 10_000;
+  /** Shards remember how a write ended for a day, however many others follow it. */
+  private static final long REMEMBERED_MICROS = TimeUnit.DAYS.toMicros(1);
 
   private final History history;
   private final Verdicts verdicts = new Verdicts();
@@ -97,18 +98,12 @@ public final class Checker {
   }
 
   private void checkForgotten() {
-    List<Event.Write> saved = history.saved();
     for (Event.Forgotten one : history.all(Event.Forgotten.class)) {
-      long since =
-          saved.stream()
-              .dropWhile(write -> write.number() != one.number())
-              .takeWhile(write -> write.answered() <= one.answered())
-              .count();
       verdicts.expect(
           Promise.COUNTED_ONCE,
-          since > WRITES_REMEMBERED_MIN,
+          one.answered() > REMEMBERED_MICROS,
           one.answered(),
-          () -> one + " after only " + since + " writes");
+          () -> one + " within a day");
     }
   }
 
