@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.value.Meaning;
+import dev.dunlin.expr.value.TimeReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -25,6 +26,15 @@ class MeaningsTest {
         .containsExactly("'2024-02-29 15:00:00+00'", "0A000");
     assertThat(thenAndNow(() -> parsed(Type.INTERVAL, "1:00 0.5 days")))
         .containsExactly("'13:00:00'", "0A000");
+    assertThat(
+            thenAndNow(() ->
+                new Expr.Literal(
+                    Type.TIMESTAMP, TimeReader.read("March 5, -001", "Month DD, YYYY"))))
+        .containsExactly("'0001-03-05 00:00:00'", "0A000");
+    assertThat(thenAndNow(() -> call("to_char", real(0), text("FM9,.9"))))
+        .containsExactly("'0,.'", "'0.'");
+    assertThat(thenAndNow(() -> call("to_char", real(1e20), text("FM9.00%"))))
+        .containsExactly("'#.%'", "'#.'");
   }
 
   private static List<String> thenAndNow(Supplier<Expr> value) {
@@ -45,6 +55,10 @@ class MeaningsTest {
 
   private static Expr real(double value) {
     return parsed(Type.DOUBLE, Double.toString(value));
+  }
+
+  private static Expr text(String value) {
+    return parsed(Type.TEXT, value);
   }
 
   private static Expr three() {

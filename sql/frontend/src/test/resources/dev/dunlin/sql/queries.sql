@@ -289,6 +289,8 @@ SELECT to_date('2027x11-05', E'YYYY"\U0001F600"MM-DD'), to_date(E'2027\U0001F600
 SELECT '[1, 2]'::jsonb #>> '{" 1"}', '[1, 2]'::jsonb #>> '{"1 "}'
 SELECT a.t, a.x, b.y, grouping(b.y), count(*) FROM a, b GROUP BY a.id, ROLLUP (b.y, a.x)
 SELECT jsonb_build_object(1e15::float8, 1, 1e-7::real, 2, '-0'::float8, 3, 1.50, 4), interval '0.33 week 1:02', interval '1:02 2 days', timestamptz '2024-02-29 10:00 Sat-05'
+SELECT to_char(0, 'FM99,.9'), to_char(0, 'FM0,.9'), to_char(0, 'FM9,'), to_char(1e10::real, 'FM9.00%'), to_char(1e10, 'FM9.00%'), to_date('5 - 3,  2001', 'DD - MM, YYYY')::text
+SELECT v, p, to_char(v::real, p) FROM (VALUES (0), (1234), (12345), (123456), (1234567)) l (v), (VALUES ('FM9.00%'), ('FM9.99%'), ('FM9.09%'), ('FM9.9909%'), ('FM9999999.00%'), ('FM9999999.99%'), ('FM99999.000%')) r (p)
 SELECT to_timestamp('120023', 'HH24SSFMYY')::text, to_timestamp('0026', 'FMSSYY')::text, to_date('2027-1-5', 'YYYY-FMMM-FMDD') IS NULL
 SELECT ts < ANY (ARRAY['2027-01-04 10:30', DATE '2020-01-01']), x >= ALL (ARRAY[n, '1.5', NULL]), t = ANY (ARRAY['antelope', t::varchar(2)]), x = ANY (ARRAY['1', 2.5]::int[]) FROM a
 SELECT abs(stddev(f) / 4999999999.583333::float8 - 1) < 1e-15 FROM (VALUES (1e10::float8), (0), (0), (2.5)) v (f)

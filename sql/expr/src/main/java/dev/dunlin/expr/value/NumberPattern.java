@@ -50,17 +50,26 @@ public final class NumberPattern {
     String[] digits = rounded.abs().toPlainString().split("\\.", -1);
     String sign = negative ? "-" : bare ? "" : " ";
     String number;
-    if (digits[0].length() > whole.replace(",", "").length()) {
+    boolean overflows = digits[0].length() > whole.replace(",", "").length();
+    boolean isCorrected = !Meaning.FORMAT_5.applies();
+    if (overflows) {
       number =
           sign + (whole + (fraction(form).isEmpty() ? "" : "." + fraction)).replaceAll("[90]", "#");
     } else {
       String decimals = fraction.isEmpty() ? "" : decimals(digits[1], fraction, bare);
       // A lone zero is shown only where no digit follows the point.
       String units = units(digits[0].equals("0") && decimals.length() > 1 ? "" : digits[0], whole);
+      if (isCorrected && digits[0].equals("0") && decimals.equals(".") && !whole.contains("0")) {
+        // Such a zero stands at the point, after any commas.
+        units = "0";
+      }
       number = " ".repeat(bare ? 0 : whole.length() - units.length()) + sign + units + decimals;
     }
-    // Without FM, PostgreSQL leaves the pattern where a float's digits end.
-    boolean endsEarly = !bare && fraction.length() < fraction(form).length();
+    // PostgreSQL leaves the pattern where a float's digits end, unless FM trims what they lack.
+    String lacking = fraction(form).substring(fraction.length());
+    boolean isTrimmed =
+        bare && (!isCorrected || (!lacking.contains("0") && (overflows || !fraction.isEmpty())));
+    boolean endsEarly = !lacking.isEmpty() && !isTrimmed;
     return form.group("before") + number + (endsEarly ? "" : form.group("after"));
   }
 

@@ -22,6 +22,7 @@ public final class TimeReader {
   private final Map<String, Integer> given = new HashMap<>();
 
   private int at;
+  private boolean followsSeparator;
   private int year;
   private int month = 1;
   private int day = 1;
@@ -70,11 +71,15 @@ public final class TimeReader {
   }
 
   private void take(Matcher part, boolean runsOn) {
+    // Each separator in a run takes one character, so that a sign after them is not lost.
+    boolean isSeparator = part.group("quoted") == null && part.group("field") == null;
+    boolean skipsSpaces = !(isSeparator && followsSeparator) || Meaning.FORMAT_5.applies();
+    followsSeparator = isSeparator;
     if (part.group("quoted") != null) {
       skip(part.group("quoted"));
       return;
     }
-    while (at < text.length() && Texts.isSpace(text.charAt(at))) {
+    while (skipsSpaces && at < text.length() && Texts.isSpace(text.charAt(at))) {
       at++;
     }
     if (at == text.length()) {
@@ -145,6 +150,9 @@ public final class TimeReader {
         && Texts.isDigit(text.charAt(at))
         && (!runsOn || at - start < width)) {
       at++;
+    }
+    if (at == start && "+-".indexOf(text.charAt(at)) >= 0 && !Meaning.FORMAT_5.applies()) {
+      throw SqlException.notSupported("a field with a sign, as in " + Errors.quote(text));
     }
     if (at == start || (runsOn && at - start < width)) {
       throw invalid();
