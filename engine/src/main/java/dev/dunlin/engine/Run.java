@@ -237,6 +237,11 @@ final class Run implements Cluster, Residents.Listener {
   }
 
   @Override
+  public void wantDiskForDeletes() {
+    epochs.wantDiskForDeletes();
+  }
+
+  @Override
   public boolean isShortOf(Shortage shortage) {
     return epochs.isShortOf(shortage);
   }

@@ -49,6 +49,9 @@ public final class Epochs {
   /** A failed replica is replaced after this long, even if results are still late. */
   private static final long HURRY_MILLIS_MAX = 5_000;
 
+  /** Longer than an idle epoch, so that the last barrier to say so comes after the delete. */
+  private static final long WANTS_DISK_MILLIS = 4_000;
+
   private final Ring ring;
   private final boolean isActive;
   private final Residents residents;
@@ -60,6 +63,7 @@ public final class Epochs {
   private final Straggling straggling;
   private final Timeline timeline;
   private final InstantSource calendar;
+  private final KeptChanges keptChanges = new KeptChanges();
   private final Expiry expiry;
   private final Handshake handshake;
   private final Closer closer;
@@ -75,6 +79,7 @@ public final class Epochs {
   private long trimmedThrough = -1;
   private long shortages;
   private long followersShortages;
+  private long wantsDiskUntilMillis = Long.MIN_VALUE;
 
   public Epochs(
       Ring ring,
@@ -97,7 +102,7 @@ public final class Epochs {
     this.calendar = calendar;
     isActive = ring.roster().isActive();
     ledger = residents.ledger();
-    expiry = new Expiry(residents, log);
+    expiry = new Expiry(residents, log, keptChanges, headroom.reserveBytes());
     handshake = new Handshake(ring, residents, log, trunk);
     closer = new Closer(ring, residents, log, pace, headroom, expiry);
     adopt(ring.roster());
@@ -200,6 +205,11 @@ public final class Epochs {
   /** What changes may still take on the fullest disk. */
   public long diskRoomBytes() {
     return Shortage.diskRoomIn(shortages);
+  }
+
+  /** Has the next barriers say so. */
+  public void wantDiskForDeletes() {
+    wantsDiskUntilMillis = pace.nowMillis() + WANTS_DISK_MILLIS;
   }
 
   /** What nodes that own no shard are short of. This node's barriers say so for them. */
@@ -366,7 +376,11 @@ public final class Epochs {
                 ring.shard(shard).first(),
                 notices,
                 storedCut,
-                headroom.shortages() | followersShortages));
+                headroom.shortages()
+                    | followersShortages
+                    | (pace.nowMillis() < wantsDiskUntilMillis
+                        ? Shortage.DISK_AND_DELETING.bit()
+                        : 0)));
     if (resident.equals(residents.owned().getFirst())) {
       part.add(Barrier.clock(calendar.instant()));
       straggling.cost().ifPresent(cost -> part.add(Barrier.cost(cost)));
@@ -397,6 +411,11 @@ public final class Epochs {
       }
       headroom.review();
       expiry.setRoom(headroom.diskBytesForExpiry());
+      if (isShortOf(Shortage.DISK) && expiry.hasOldRows()) {
+        wantDiskForDeletes();
+      }
+      keptChanges.review(
+          ledger.rules().watches(), ledger.current() - 1, finished(), shortages, pace.nowMillis());
       // Deletes wait for merges, which give room back only some cuts later.
       boolean awaitsMerges = diskRoomBytes() == 0 && !isShortOf(Shortage.DISK_FOR_DELETES);
       pace.setHurried(headroom.isTight() || awaitsMerges);

@@ -38,6 +38,9 @@ final class Expiry {
   /** A worker weighs its recent changes a little after it has finished their epoch. */
   private static final int COUNT_LAG_EPOCHS = 2;
 
+  /** A shard's kept changes that take less than this part of the reserve fill no disk. */
+  private static final int RESERVE_PART_WEIGHTY = 64;
+
   /** One of the sweeps that go round a shard's stores. */
   private record Swept(Optional<RelationId> table, boolean isOfTombstones) {
     static final Swept OUTCOMES = new Swept(Optional.empty(), false);
@@ -48,6 +51,7 @@ final class Expiry {
     final Map<Swept, SweepPace> paces = new HashMap<>();
     ClusterTime time = ClusterTime.UNKNOWN;
     long changesThrough;
+    long expendedThrough;
 
     /** The next arc of a sweep, which may be empty. */
     Arc next(
@@ -63,6 +67,8 @@ final class Expiry {
 
   private final Residents residents;
   private final InputLog log;
+  private final KeptChanges keptChanges;
+  private final long weightyBytes;
   private final Map<ShardId, List<byte[]>> held = new HashMap<>();
   private final Map<ShardId, Logged> logged = new HashMap<>();
   private ClusterTime time = ClusterTime.UNKNOWN;
@@ -72,7 +78,9 @@ final class Expiry {
 
   private long roomBytes = Long.MAX_VALUE;
 
-  Expiry(Residents residents, InputLog log) {
+  Expiry(Residents residents, InputLog log, KeptChanges keptChanges, long reserveBytes) {
+    weightyBytes = reserveBytes / RESERVE_PART_WEIGHTY;
+    this.keptChanges = keptChanges;
     this.residents = residents;
     this.log = log;
   }
@@ -105,6 +113,14 @@ final class Expiry {
       }
     }
     return false;
+  }
+
+  /** Whether some shard has rows to expire, with or without room for that. */
+  boolean hasOldRows() {
+    return dates().hasRetention()
+        && residents.ownedWorkers().stream()
+            .flatMap(worker -> worker.expiryPlan().tables().stream())
+            .anyMatch(due -> clockMicros() > due.afterMicros());
   }
 
   /** Logs a piece of a write, in the open epoch or else in the next. */
@@ -200,7 +216,11 @@ final class Expiry {
     long changesThrough = lastOlderThan(residents.lifetimes().changes(), plan);
     if (changesThrough > before.changesThrough) {
       before.changesThrough = changesThrough;
-      residents.worker(shard).forgetChanges(changesThrough);
+      residents.worker(shard).forgetChanges(changesThrough, 0);
+    }
+    if (keptChanges.expendableThrough() > before.expendedThrough) {
+      before.expendedThrough = keptChanges.expendableThrough();
+      residents.worker(shard).forgetChanges(before.expendedThrough, weightyBytes);
     }
   }
 

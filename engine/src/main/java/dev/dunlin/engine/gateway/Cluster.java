@@ -38,6 +38,9 @@ public interface Cluster {
     return Long.MAX_VALUE;
   }
 
+  /** A delete has come, or is under way, while a disk is at its reserve. */
+  default void wantDiskForDeletes() {}
+
   /** How many bytes of changes one row of input has lately caused, going by this node's shards. */
   double bytesCausedByRow();
 

@@ -13,6 +13,7 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Admits writes as the cluster has room for them, and ends those that have waited too long. {@link
@@ -56,6 +57,7 @@ final class Writes {
 
   void start(PendingWrite write) {
     Cluster cluster = desk.cluster();
+    askForDiskRoom(write, cluster);
     if (cluster != null && isBarred(write, cluster)) {
       write.result.completeExceptionally(WriteErrors.barred(cluster));
       return;
@@ -190,6 +192,7 @@ final class Writes {
     Cluster cluster = desk.cluster();
     long now = desk.nowMillis();
     for (PendingWrite write : List.copyOf(pending)) {
+      askForDiskRoom(write, cluster);
       if (hasWaitedTooLong(desk, write.movedAtMillis)) {
         phases.fail(
             write,
@@ -265,6 +268,12 @@ final class Writes {
 
   private boolean hasWaited(PendingWrite write) {
     return desk.nowMillis() - write.queuedAtMillis > ORPHAN_WAIT_MILLIS;
+  }
+
+  private static void askForDiskRoom(PendingWrite write, @Nullable Cluster cluster) {
+    if (write.onlyDeletes && cluster != null && cluster.isShortOf(Shortage.DISK)) {
+      cluster.wantDiskForDeletes();
+    }
   }
 
   /** Deletes are how room is made, and the reserve of the disk is for them too. */

@@ -14,7 +14,10 @@ public enum Shortage {
   RECENT_FOR_BUILDS(8),
 
   /** Room on its disk even for deletes, with no merge about to give any back. */
-  DISK_FOR_DELETES(16);
+  DISK_FOR_DELETES(16),
+
+  /** Some disk is at its reserve, and this node has lately had a delete or an expiry. */
+  DISK_AND_DELETING(32);
 
   /** The bits from this one on tell the spare room on a disk. */
   private static final int FIRST_ROOM_BIT = 8;

@@ -67,6 +67,11 @@ public final class Headroom {
     return shortages;
   }
 
+  /** The free bytes at which this node's disk stops writes. */
+  public long reserveBytes() {
+    return environment.disks().room().reserveBytes();
+  }
+
   /** How many bytes of changes one row of input has lately caused, in tables and operators. */
   public double bytesCausedByRow() {
     return changeBytes / (inputRows + FREE_ROWS);

@@ -169,9 +169,14 @@ final class History {
     return rows != null;
   }
 
-  /** Lets go of the changes up to a version, when the next epoch finishes. */
-  void forgetThrough(long version) {
-    toForget = Math.max(toForget, version);
+  /**
+   * Lets go of the changes up to a version, when the next epoch finishes, unless its files have
+   * under so many bytes of changes.
+   */
+  void forgetThrough(long version, long bytesMin) {
+    if (bytesMin == 0 || stored.latest().rowCount() * stored.latest().meanRowBytes() >= bytesMin) {
+      toForget = Math.max(toForget, version);
+    }
   }
 
   /**

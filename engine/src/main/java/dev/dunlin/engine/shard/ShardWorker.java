@@ -300,9 +300,9 @@ public final class ShardWorker {
     turns.submit(() -> tables.forgetOutcomes(forget, openEpoch, rules.catalog().numbering()));
   }
 
-  /** No subscriber need resume from before this version. */
-  public void forgetChanges(long through) {
-    turns.submit(() -> history.forgetThrough(through));
+  /** No subscriber need resume from before this version, if the changes take so many bytes. */
+  public void forgetChanges(long through, long bytesMin) {
+    turns.submit(() -> history.forgetThrough(through, bytesMin));
   }
 
   /** Ends an epoch's inputs with the commits that have won, and starts its operators. */

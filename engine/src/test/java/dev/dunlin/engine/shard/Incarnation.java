@@ -229,7 +229,7 @@ final class Incarnation implements ShardWorker.Hub {
         random.nextInt(4) == 0
             ? Chains.open(chain, cut, store -> Store.isLive(store, rules(cut)), random)
             : Chains.asSaved(chain, cut));
-    worker.forgetChanges(expiredThrough);
+    worker.forgetChanges(expiredThrough, 0);
     askAbout(cut, 3);
     runAllTasks();
   }
