@@ -32,6 +32,7 @@ public record Suspension(String reason, long lastVersion, long since, boolean ke
   public static final String REBUILD_FAILED =
       "it had to be built again, and that has failed so far";
 
+  public static final String NO_DISK = "a disk had no room for what a large write changed in it";
   public static final String REPLACED = "a later query version has taken over";
 
   /** What format 5 has for {@link #FLOOD}. */
@@ -39,7 +40,7 @@ public record Suspension(String reason, long lastVersion, long since, boolean ke
       "a correction changed more of its rows at once than fit in memory";
 
   private static final List<String> PASSING = List.of(FLOOD, ABANDONED, RECOVERY, UPGRADE);
-  private static final List<String> DEFERRED = List.of(REBUILD_FAILED, LARGE_CORRECTION);
+  private static final List<String> DEFERRED = List.of(REBUILD_FAILED, NO_DISK, LARGE_CORRECTION);
 
   private static final String REBUILD =
       "It is built again by itself. Once dunlin.queries shows it as live, read it or subscribe anew.";

@@ -254,7 +254,7 @@ final class CommittedStages {
         ShardId first = desk.place().ring().roster().shards().getFirst().id();
         for (RelationId view : views) {
           Command order =
-              new Command.Build(new BuildOrder.SuspendView(view, BuildOrder.Cause.REBUILD_FAILED));
+              new Command.Build(new BuildOrder.SuspendView(view, BuildOrder.Cause.NO_DISK));
           cluster.sendToOwner(first, new Message.Append(first, new Bytes(order.encode())));
         }
       }

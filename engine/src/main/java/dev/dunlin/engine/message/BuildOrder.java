@@ -139,7 +139,8 @@ public sealed interface BuildOrder {
         false),
     LARGE_JSON(
         "it reads a JSON value with more parts than fit in memory. Split that value, or give the nodes more memory",
-        false);
+        false),
+    NO_DISK(Suspension.NO_DISK, false);
 
     public final String reason;
     public final boolean keepsRows;

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.shard;
 
+import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.RelationId;
@@ -20,20 +21,27 @@ record Trials(Stages stages, PreparedPieces prepared) {
   Outcome run(
       Command.Write write, Table table, OptionalLong judgedAtMicros, Optional<RelationId> own) {
     Trial trial = new Trial(table, write, judgedAtMicros);
-    Outcome.Passed passed = trial.run();
+    Outcome.Passed passed;
+    try {
+      passed = trial.run();
+    } catch (SqlException error) {
+      // The row at fault may be one that a large write is about to change.
+      if (!stages.isAnyOn(write.table())) {
+        throw error;
+      }
+      Trial weighing = new Trial(table, write, OptionalLong.empty());
+      Batch tried = write.mutation().rows().slice(0, weighing.run().rowCount());
+      if (mustWait(write, table, tried, weighing.hasFoundRows, own)) {
+        return new Outcome.Postponed();
+      }
+      throw error;
+    }
     if (own.isEmpty() && !stages.isAnyOn(write.table())) {
       return passed;
     }
+
     Batch rows = write.mutation().rows().slice(0, passed.rowCount());
-    List<StagedRows> inTheWay =
-        stages.on(write.table()).stream()
-            .filter(other -> !own.equals(Optional.of(other.stage.id())))
-            .filter(other -> other.claimsAny(rows, trial.hasFoundRows))
-            .toList();
-    if (!inTheWay.isEmpty()) {
-      if (!mayWait(write, own, inTheWay)) {
-        throw Conflicts.in(table.definition());
-      }
+    if (mustWait(write, table, rows, trial.hasFoundRows, own)) {
       return new Outcome.Postponed();
     }
     if (own.isPresent()) {
@@ -62,6 +70,20 @@ record Trials(Stages stages, PreparedPieces prepared) {
     return new Outcome.Passed(
         replaced.rowCount(),
         replaced.bytes() + moved.bytes() * replaced.rowCount() / Math.max(1, moved.rowCount()));
+  }
+
+  /** Throws a conflict if a stage is in the way of these rows, and it may not wait for that. */
+  private boolean mustWait(
+      Command.Write write, Table table, Batch rows, boolean haveRows, Optional<RelationId> own) {
+    List<StagedRows> inTheWay =
+        stages.on(write.table()).stream()
+            .filter(other -> !own.equals(Optional.of(other.stage.id())))
+            .filter(other -> other.claimsAny(rows, haveRows))
+            .toList();
+    if (!inTheWay.isEmpty() && !mayWait(write, own, inTheWay)) {
+      throw Conflicts.in(table.definition());
+    }
+    return !inTheWay.isEmpty();
   }
 
   /**

@@ -1,5 +1,8 @@
 package dev.dunlin.engine.shard;
 
+import dev.dunlin.engine.message.Message;
+import dev.dunlin.expr.Ops;
+import dev.dunlin.core.Batch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Arc;
@@ -74,6 +77,20 @@ class StagedRowsTest {
     assertThat(texts()).containsExactly("staged");
   }
 
+  @Test
+  void aTrialIsNotRefusedForARowThatTheStageIsAboutToDelete() {
+    Batch stored = insert(key + 1, "old").rows();
+    tables.apply(piece(2, new Mutation.Put(stored)), EPOCH, catalog);
+    Command.Write rival = piece(3, new Mutation.Insert(insert(key + 1, "new").rows(), false));
+    assertThat(tables.tryOut(rival, Message.Try.Aim.JUDGE, Optional.empty(), 0, catalog))
+        .isInstanceOf(Outcome.Rejected.class);
+
+    Command.Write delete = piece(4, new Mutation.Delete(stored, Ops.TRUE));
+    tables.apply(new Command.StagedWrite(stage, delete), EPOCH, catalog);
+    assertThat(tables.tryOut(rival, Message.Try.Aim.JUDGE, Optional.empty(), 0, catalog))
+        .isInstanceOf(Outcome.Postponed.class);
+  }
+
   private Outcome seal(long epoch) {
     Command.Seal seal =
         new Command.Seal(
@@ -104,6 +121,10 @@ class StagedRowsTest {
   }
 
   private Command.Write piece(long sequence, String text) {
+    return piece(sequence, insert(key, text));
+  }
+
+  private Command.Write piece(long sequence, Mutation mutation) {
     return new Command.Write(
         Script.GATEWAY,
         sequence,
@@ -113,6 +134,6 @@ class StagedRowsTest {
         shard.id(),
         TABLE,
         Command.Report.COUNT,
-        insert(key, text));
+        mutation);
   }
 }
