@@ -1,9 +1,9 @@
 package dev.dunlin.engine.shard;
 
-import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.plan.Mutation;

@@ -95,7 +95,8 @@ class CommittedStagesTest {
   }
 
   private void runOutOfRoom() {
-    while (console.countRows(database(2), "SELECT k FROM v LIMIT 1") == 0) {
+    for (int reads = 0; console.countRows(database(2), "SELECT k FROM v LIMIT 1") == 0; reads++) {
+      assertThat(reads).isLessThan(1000);
       console.scheduler.runFor(SECOND / 100);
     }
     setFreeBytes(RESERVE_BYTES / 2 - (2 << 20));

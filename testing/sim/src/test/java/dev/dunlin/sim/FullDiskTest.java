@@ -70,7 +70,8 @@ class FullDiskTest {
     assertThat(console.await(database().write(write.into(staging))).rowCount()).isEqualTo(rowCount);
     Database.Commit seal = Database.Commit.of(staging, Optional.empty(), Optional.empty());
     var _ = database().commit(seal, database().caller());
-    while (console.countRows(database(), "SELECT k FROM t") == rowCount) {
+    for (int reads = 0; console.countRows(database(), "SELECT k FROM t") == rowCount; reads++) {
+      assertThat(reads).isLessThan(1000);
       console.scheduler.runFor(SECOND / 100);
     }
     assertThat(console.countRows(database(), "SELECT k FROM t")).isPositive();
