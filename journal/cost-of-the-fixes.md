@@ -57,3 +57,22 @@ The other three had right answers, and no refusal.
 | acknowledged | 664 | 454, 449 |
 | fresh | 3,075 | 0, 2,921 |
 | p99 | 2,600 | 1,180, 2,501 |
+
+## A hot root and storms
+
+The same machine, against `5380c0f8`, which also holds each acknowledgment back in a minority. All twelve runs sustained the rate with no refusal, and their answers were right.
+
+```sh
+./dunlin bench --set full --scenario hot-root --rate 120000 --cards 1000000 --history 1000000 --ramp 10s --warm-up 10s --for 35s --seed 6151    # and storm
+```
+
+| | `89464723` | `5380c0f8` |
+|---|---|---|
+| `hot-root`: revision to result, p99 in ms | 218, 150, 164 | 164, 156, 155 |
+| acknowledgment, p99 in ms | 104, 46, 57 | 55, 49, 51 |
+| events for each CPU-second | 16,369, 19,604, 17,532 | 17,100, 18,509, 18,305 |
+| `storm`: revision to result, p99 in ms | 155, 158, 162 | 155, 161, 160 |
+| acknowledgment, p99 in ms | 52, 51, 48 | 51, 53, 51 |
+| events for each CPU-second | 19,736, 18,745, 18,415 | 18,060, 16,562, 17,836 |
+
+Under storms the median of events for each CPU-second fell by 5%, and each run is below each of the old build's. The other figures differ by less than the runs do. A run this short has no great storm.
