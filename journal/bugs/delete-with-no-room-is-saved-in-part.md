@@ -20,3 +20,4 @@ The statement still searches and sends its pieces, which give the count and the 
 
 **Cost.** Such a delete searches twice, and its shards scan the table once more. Writers of the matching rows wait until it ends. Not measured. A stage's definition may now have a condition.
 A delete with a join, a subquery, a costly condition or `RETURNING` now gets `53100` if its keys do not fit, where it went in pieces. So does a named one with no room for 16 bytes a row.
+One in a transaction gets `53100` as it did before, since a commit checks each row that it changes and so needs their keys.

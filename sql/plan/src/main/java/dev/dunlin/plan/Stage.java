@@ -93,7 +93,8 @@ public record Stage(
     return new SqlException(SqlState.DISK_FULL, NO_ROOM)
         .withDetail(
             "Nothing was saved. Delete fewer rows at a time, or DROP something. A TRUNCATE, or a DELETE"
-                + " that only compares the row's own columns, needs no such room if it has no name and no RETURNING.");
+                + " that only compares the row's own columns, needs no such room if it is sent"
+                + " alone, outside a transaction, with no name and no RETURNING.");
   }
 
   public static boolean isNoRoom(SqlException error) {
