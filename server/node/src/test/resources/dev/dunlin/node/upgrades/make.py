@@ -161,10 +161,12 @@ def make_unfinished(name, launcher):
             cluster.kill()
             cluster.start(launcher, FOUNDERS, "--build-slices", "100000")
             queries = ["SELECT _version, * FROM pairs", "SELECT _version, * FROM gaps"]
-            answers = [sql("SET read_mode = 'latest'", query) for query in queries]
-            (HERE / f"{name}.txt").write_text("".join(f"# {query}\n{rows}" for query, rows in zip(queries, answers)))
+            latest = "SET read_mode = 'latest'"
+            (HERE / f"{name}.txt").write_text("".join(f"# {query}\n{sql(latest, query)}" for query in queries))
             builds = [
-                subprocess.Popen(psql(f"CREATE OR REPLACE MATERIALIZED VIEW {view} AS {query}"), stderr=subprocess.DEVNULL)
+                subprocess.Popen(
+                    psql(f"CREATE OR REPLACE MATERIALIZED VIEW {view} AS {query}"), stderr=subprocess.DEVNULL
+                )
                 for view, query in UNFINISHED.items()
             ]
             wait_for("SELECT count(*) = 4 FROM dunlin.queries WHERE state = 'building'")
