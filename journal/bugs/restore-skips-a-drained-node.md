@@ -6,8 +6,10 @@
 
 **Cause.** The mark `node-i.left` lies outside the folder, so that it outlasts the folder's loss. It outlasted the restore too.
 
-**Fix.** That mark counts only while the node has no folder. A node that was removed while it was down gets the mark in its folder as well, and the outer one goes once the node is seen as a member.
+**Fix.** That mark does not count if the node has a folder that is newer, and it goes once the node is seen as a member.
+
+**A first fix** wrote the mark into the removed node's folder too, and let the folder decide. Another independent tester (a model) removed a node whose disk was read-only, and `cluster stop` and `cluster start` then failed.
 
 **Test.** `FailoverTest.aBackupFromBeforeADrainStartsWithAllItsNodes`.
 
-**Cost.** A node that an earlier release noted as removed may be started once more, and then ends by itself.
+**Cost.** A removed node whose folder has been touched since may be started once more, and then ends by itself.

@@ -15,6 +15,7 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -118,12 +119,23 @@ public final class NodeProcess {
     return Files.exists(joinedFile);
   }
 
-  /**
-   * Whether it is known to have been drained or removed. Its folder has the last word, since that
-   * may have been put back from a backup.
-   */
+  /** Whether it is known to have been drained or removed. */
   public boolean hasLeft() {
-    return DataFolder.hasLeft(folder) || (!DataFolder.isFounded(folder) && Files.exists(leftFile));
+    return DataFolder.hasLeft(folder) || (Files.exists(leftFile) && !isPutBack());
+  }
+
+  /** Whether a member's folder has come since the mark that it left, as from a backup. */
+  private boolean isPutBack() {
+    try {
+      // Unlike the time of modification, no copy or move keeps this one.
+      return DataFolder.isFounded(folder)
+          && ((FileTime) Files.getAttribute(folder, "unix:ctime"))
+                  .compareTo(Files.getLastModifiedTime(leftFile))
+              > 0;
+    } catch (IOException _) {
+      // No node could run on it.
+      return false;
+    }
   }
 
   /**
@@ -134,9 +146,6 @@ public final class NodeProcess {
       Files.write(joinedFile, new byte[0]);
       Files.deleteIfExists(leftFile);
     } else if (hasJoined() && process().isEmpty()) {
-      if (DataFolder.isFounded(folder) && !DataFolder.hasLeft(folder)) {
-        DataFolder.markLeft(folder);
-      }
       Files.write(leftFile, new byte[0]);
     }
   }

@@ -66,13 +66,9 @@ public final class DataFolder implements Closeable {
     return Files.exists(path.resolve(IDENTITY));
   }
 
-  /** Whether the folder's node is known to have been drained or removed. */
+  /** Whether the folder's node has learned that it was drained or removed. */
   public static boolean hasLeft(Path path) {
     return Files.exists(path.resolve(LEFT));
-  }
-
-  public static void markLeft(Path path) throws IOException {
-    DurableFiles.replace(path.resolve(LEFT), new byte[0]);
   }
 
   static DataFolder open(Path path) throws IOException, InterruptedException {
@@ -123,7 +119,7 @@ public final class DataFolder implements Closeable {
   }
 
   void markLeft() throws IOException {
-    markLeft(path);
+    DurableFiles.replace(path.resolve(LEFT), new byte[0]);
   }
 
   /** The identity, unless the folder is new. If one of its two files is intact, both then are. */
