@@ -10,4 +10,20 @@ The simulated world of the membership's tests ran 1,000 founders, with one seed.
 | 200 of the nodes pause once, for 1 to 2 s | 2 | 0 |
 | 200 pause once, for 2.5 to 5 s | not known: it was stopped after six minutes, with its heap of 4 GB in use | |
 
-So neither uneven starts nor pauses under the 2.7 s that such a cluster allows explain it. The likely cause is that cold JVMs, 25 to a machine, stood still for longer, and those are meant to be voted out. That was not shown, and nothing was changed.
+So neither uneven starts nor pauses under the 2.7 s that such a cluster allows explain it. The likely cause is that cold JVMs, 25 to a machine, stood still for longer, and those are meant to be voted out.
+
+## On real processes
+
+One run had 66 founders with TLS, heaps of 128 MB and no code cache, on four cores of a machine that was busy with other work. That is over five times as many nodes for each core as in the first case. They took 11.6 GB.
+
+| after | what happened |
+|---|---|
+| 96 s | the nodes had their cluster's id |
+| 382 s | roster 2 had all 66. By then they had logged about 3,700 stalls of their own, with a median of 1.1 s and a longest of 12 s |
+| 458 s | roster 3 voted out 14 |
+| 513 s | roster 4 had 22 down. The run was then stopped, with the cluster not yet whole |
+
+The logs name eight of the 14. In the 80 s before, seven of those had logged that they did not run for 3.5 to 8.7 s, where such a cluster allows 1.8 s. The eighth's longest stall was 1.3 s. The median of all nodes' longest was 2.7 s.
+
+So the cause is still in the code, and it is the one that was guessed: a node that gets no CPU cannot be told from one that is paused, and the busiest time is just after the roster that opens all shards.
+Nothing was changed. A longer wait after a start would leave a node that really fails then in its shards for as long, and no wait would have covered these stalls. The same density as in the first case was not run, nor more nodes.

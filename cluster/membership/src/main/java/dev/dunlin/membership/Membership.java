@@ -364,6 +364,10 @@ public final class Membership {
               Awaited.addresses(view.voters.stream().filter(voter -> !voter.isUp()).toList())
                   .orElseThrow());
     }
+    if (!view.roster.resting().isEmpty()) {
+      return "not serving under roster %d: waiting to reach, and be taken in by, a majority of %s. The other members have lost their votes, and do not count until then. If too many are gone for good, see `dunlin salvage`"
+          .formatted(newestNumber(), Awaited.addresses(view.voters).orElseThrow());
+    }
     return "not serving under roster %d: waiting to reach, and be taken in by, a majority of its %d members, not counting one that has restarted%s"
         .formatted(
             newestNumber(),

@@ -45,6 +45,29 @@ class RemovalTest {
   }
 
   @Test
+  void nodesThatLackAVoterNameTheVotersAndGoOnWhenOneIsBack() {
+    World world = new World(1, 5);
+    world.placement = Placement::next;
+    world.reportsReplicas = true;
+    world.hosts.forEach(Host::start);
+    world.run(10_000);
+    Host absent = world.hosts.getLast();
+    absent.cutPower();
+    world.run(Absences.REST_MILLIS + 10_000);
+    List<Host> failed = world.hosts.subList(2, 4);
+    failed.forEach(Host::cutPower);
+    absent.start();
+    world.run(20_000);
+    for (Host host : List.of(world.hosts.getFirst(), absent)) {
+      assertThat(host.log.getLast())
+          .contains("have lost their votes", failed.getFirst().address, failed.getLast().address);
+    }
+
+    failed.getFirst().start();
+    world.await(30_000, () -> absent.isSeated() && failed.getFirst().isSeated());
+  }
+
+  @Test
   void aMemberThatHasLongBeenDownBlocksNoStartAfterTheOthersWereStoppedInTurn() {
     World world = new World(1, 5);
     world.placement = Placement::next;
