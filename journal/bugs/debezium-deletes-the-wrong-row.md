@@ -19,3 +19,7 @@ What else is left cannot be told from the events. If the two rows under one key 
 A later independent tester (a model) showed that both halves were still wrong. Under `FULL`, the delete of a key with a 0 or a default was a reject whenever the stored row differed: after an earlier reject, a renamed label, a retyped column or a change by hand. And twins that differed by a NULL or in an added column were lost.
 The events can tell more than was thought. PostgreSQL takes an index for an identity only if all its columns are `NOT NULL`, so one value in a column that the schema calls optional proves that the whole old row was sent. Its key is then true, and its NULLs and zeros are too.
 A row that the same transaction has created is now compared in every column. `WavesTest.aWholeOldRowProvesItsKeyThoughThatIsZero` and `aTwinThatDiffersOnlyByANullStays` failed without that. A row with no such value, whose key has a filler and whose stored row differs, is still a reject.
+
+A tester (a model) of that change showed that comparing with the stored row was the wrong idea. A row that one transaction created and deleted stayed, if the database got a column in between, or if an update of it was a reject. With no schemas, any `NOT NULL DEFAULT` column did the same.
+A delete is now compared with the transaction's own last event for that key, by checksums of the cells that both have. With no schemas nothing is compared, since a default cannot be told from a value there, and plain keys are far more common than deferrable ones.
+`WavesTest.aRowThatOneTransactionCreatesAndDeletesGoes` shows it. One needless reject is left: Debezium's `reselect` may put a later value into a create that had a NULL. The key's later create then follows, so the rows end right. Each create now costs a checksum of its cells, which was not measured.

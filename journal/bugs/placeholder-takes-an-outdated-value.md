@@ -14,4 +14,5 @@ Found by an independent tester (a model) of the drivers and connectors, for reje
 
 Gaps count for nothing while a source reads what the topic had at its start, or where producers use transactions, whose ends leave gaps too. Kafka's consumer does not say which kind a gap is.
 
-That repair was wrong when the create came in a later batch than its delete: no column was known to be left out, so the outdated row was copied. Another independent tester (a model) found it. Each column that can be large now counts until the create is known. `WavesTest.aChangeOfKeyWhoseCreateComesLaterTakesNoOutdatedValue` failed without that.
+That repair was wrong when the create came in a later batch than its delete: no column was known to be left out, so the outdated row was copied. Another independent tester (a model) found it. The next repair counted each column that can be large, and its tester showed that any reject with a short text then lost the row. Until the create is known, a reject now counts if it has JSON or a text of over 20 bytes, the most that PostgreSQL never moves out of its row. `WavesTest.aChangeOfKeyWhoseCreateComesLaterTakesNoOutdatedLargeValue` has both.
+So a late create can still be a reject where a prompt one is saved. Judging the create by the old key's rejects would be exact, but its header does not have that key's bytes. Holding the delete back until the create comes would keep the row for ever if none does.

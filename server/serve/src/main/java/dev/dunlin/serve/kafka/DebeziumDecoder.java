@@ -1,5 +1,7 @@
 package dev.dunlin.serve.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Relation;
@@ -13,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
@@ -73,7 +76,9 @@ final class DebeziumDecoder {
     }
     deferredKeys(record).enter(event.transaction());
     if (event.op().equals("c") && record.key() != null) {
-      deferredKeys(record).create(record.key());
+      deferredKeys(record).create(record.key(), event.after);
+    } else if (event.op().equals("u") && record.key() != null) {
+      deferredKeys(record).update(record.key(), event.after);
     }
     boolean hasOldKey = table.primaryKey().stream().allMatch(event.before::has);
     return switch (event.op()) {
@@ -120,7 +125,9 @@ final class DebeziumDecoder {
   private DeferredKeys deferredKeys(ConsumerRecord<byte[], byte[]> record) {
     return deferredKeys.computeIfAbsent(
         record.partition(),
-        _ -> new DeferredKeys(CREATED_KEYS_BYTES / Math.max(1, source.partitions())));
+        _ ->
+            new DeferredKeys(
+                CREATED_KEYS_BYTES / Math.max(1, source.partitions()), table.fields().size()));
   }
 
   /**
@@ -196,28 +203,31 @@ final class DebeziumDecoder {
       boolean isAllFillers =
           table.primaryKey().stream().allMatch(c -> isFiller(event.before, c, valueEnvelope));
       if (isKeyInDoubt(record)) {
-        Map<Integer, @Nullable Object> cells = oldCells(spelling, firstAddedColumn(), false);
+        Map<Integer, Object> cells = tellingCells(spelling);
         if (isAllFillers && cells.isEmpty()) {
           throw ReplicaIdentity.keyNotSent();
         }
-        return new Expected(cells, Expected.Reason.KEY_IN_DOUBT);
+        return new Expected(cells, true);
       }
       // An index's values may look like fillers too. A true delete of this key finds its row.
       if (isAllFillers) {
-        return new Expected(Map.of(), Expected.Reason.KEY_IN_DOUBT);
+        return new Expected(Map.of(), true);
       }
     }
-    // No event says what a column that was added has in the rows that were there before.
-    Map<Integer, @Nullable Object> cells =
-        isCreated
-            ? oldCells(spelling, table.fields().size(), keys.hasWholeRows())
-            : changesKey && keys.isIncomplete()
-                ? oldCells(spelling, firstAddedColumn(), false)
-                : Map.of();
-    return cells.isEmpty()
-        ? null
-        : new Expected(
-            cells, isCreated ? Expected.Reason.JUST_CREATED : Expected.Reason.MAYBE_CREATED);
+    // With no schema, a default in place of a column that was not sent would pass for a value.
+    if (!valueEnvelope.hadSchema()) {
+      return null;
+    }
+    if (isCreated) {
+      IntPredicate isSent = c -> keys.hasWholeRows() || !isFiller(event.before, c, valueEnvelope);
+      if (keys.isTwin(record.key(), event.before, isSent)) {
+        throw DeferredKeys.twinStays();
+      }
+      return null;
+    }
+    Map<Integer, Object> cells =
+        changesKey && keys.isIncomplete() ? tellingCells(spelling) : Map.of();
+    return cells.isEmpty() ? null : new Expected(cells, false);
   }
 
   /** A header has no schema, unless Connect is told so. Its values are then as the key's are. */
@@ -258,18 +268,17 @@ final class DebeziumDecoder {
   }
 
   /**
-   * The old row's cells in its first columns that can tell it from another. What looks like a
-   * filler does so only in a whole row.
+   * The old row's cells that can tell it from a stored one. A filler proves nothing, and no event
+   * says what a column that was added has in the rows that were there.
    */
-  private Map<Integer, @Nullable Object> oldCells(
-      JsonRow.Spelling spelling, int columnCount, boolean isWhole) {
-    Map<Integer, @Nullable Object> cells = new HashMap<>();
+  private Map<Integer, Object> tellingCells(JsonRow.Spelling spelling) {
+    Map<Integer, Object> cells = new HashMap<>();
     try {
-      IntStream.range(0, columnCount)
+      IntStream.range(0, firstAddedColumn())
           .filter(c -> !table.primaryKey().contains(c) && !rows.isStamped(c))
-          .filter(c -> isWhole ? event.before.has(c) : !isFiller(event.before, c, valueEnvelope))
+          .filter(c -> !isFiller(event.before, c, valueEnvelope))
           .filter(c -> !Placeholder.is(event.before.given(c)))
-          .forEach(c -> cells.put(c, event.before.cell(c, spelling)));
+          .forEach(c -> cells.put(c, requireNonNull(event.before.cell(c, spelling))));
       return cells;
     } catch (SqlException _) {
       // The change that gave the row this value was rejected, so the stored row is an older one.

@@ -70,33 +70,23 @@ final class Decoder {
     static final Needs NONE = new Needs(List.of(), List.of(), null, null);
   }
 
-  /** Cells that the deleted row must have, by column, or the delete is rejected. */
-  record Expected(Map<Integer, @Nullable Object> cells, Reason reason) {
-    /** See {@link ReplicaIdentity} for the first, and {@link DeferredKeys} for the others. */
-    enum Reason {
-      KEY_IN_DOUBT,
-      JUST_CREATED,
-      MAYBE_CREATED
-    }
-
+  /**
+   * Cells that the deleted row must have, by column, or the delete is rejected. A stored NULL fits
+   * any, since the database may have filled that column with no event.
+   *
+   * @param isKeyInDoubt see {@link ReplicaIdentity}. Otherwise see {@link DeferredKeys}
+   */
+  record Expected(Map<Integer, Object> cells, boolean isKeyInDoubt) {
     boolean fits(@Nullable Object @Nullable [] row) {
       return row == null
-          ? reason != Reason.KEY_IN_DOUBT
-          : cells.keySet().stream().allMatch(c -> fits(cells.get(c), row[c]));
-    }
-
-    /** The database may have filled an older row's column with no event. */
-    private boolean fits(@Nullable Object sent, @Nullable Object stored) {
-      return Objects.equals(sent, stored) || (stored == null && reason != Reason.JUST_CREATED);
+          ? !isKeyInDoubt
+          : cells.entrySet().stream()
+              .allMatch(
+                  cell -> row[cell.getKey()] == null || cell.getValue().equals(row[cell.getKey()]));
     }
 
     SqlException misfit() {
-      return reason == Reason.KEY_IN_DOUBT
-          ? ReplicaIdentity.keyNotSent()
-          : new SqlException(
-                  SqlState.UNIQUE_VIOLATION, "the deleted row is not the one that has its key now")
-              .withDetail(
-                  "That one stays, which is right if the database's key is deferrable. Otherwise delete it.");
+      return isKeyInDoubt ? ReplicaIdentity.keyNotSent() : DeferredKeys.twinStays();
     }
   }
 

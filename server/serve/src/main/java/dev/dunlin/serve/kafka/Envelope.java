@@ -29,6 +29,7 @@ final class Envelope {
   private JsonRow.Spelling withSchema;
   private Map<String, String> defaults = Map.of();
   private Set<String> nullable = Set.of();
+  private boolean isWrapped;
 
   Envelope(Connector source) {
     withoutSchema = ConnectValues.withoutSchema(source);
@@ -41,7 +42,8 @@ final class Envelope {
     while (end > 0 && Character.isWhitespace(bytes[end])) {
       end--;
     }
-    if (!(hasKnownHead(bytes) || learnHead(bytes))) {
+    isWrapped = hasKnownHead(bytes) || learnHead(bytes);
+    if (!isWrapped) {
       JsonRow.parse(bytes, 0, bytes.length, reader);
       return withoutSchema;
     }
@@ -50,6 +52,11 @@ final class Envelope {
     }
     JsonRow.parse(bytes, head.length, end, reader);
     return withSchema;
+  }
+
+  /** Whether the last record had one. */
+  boolean hadSchema() {
+    return isWrapped;
   }
 
   /** The columns' defaults in the database, by the last schema. */

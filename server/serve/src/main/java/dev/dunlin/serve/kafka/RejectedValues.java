@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import java.util.Arrays;
@@ -29,6 +30,9 @@ final class RejectedValues {
 
   private static final int KEYS_MAX = 256;
 
+  /** PostgreSQL keeps a text this short in its row, and so always sends it. */
+  private static final int INLINE_BYTES_MAX = 20;
+
   /** A row of the source's rejects. */
   record Reject(String key, long offset, @Nullable String value) {}
 
@@ -44,6 +48,9 @@ final class RejectedValues {
 
   /** For each key and column, the offset of the first reject that had a value there. */
   private final Map<String, long[]> firstOffsets = new HashMap<>();
+
+  /** For each key, the offset of the first reject with a value that may later not be sent. */
+  private final Map<String, Long> firstLargeOffsets = new HashMap<>();
 
   /** All earlier batches must be saved. */
   RejectedValues(
@@ -79,6 +86,12 @@ final class RejectedValues {
     return columns.stream().anyMatch(c -> has(record, c));
   }
 
+  /** Whether a reject before this record had a value for any column that may yet be left out. */
+  boolean hasLargeValue(ConsumerRecord<byte[], byte[]> record) {
+    return record.key() != null
+        && firstLargeOffsets.getOrDefault(keyOf(record), Long.MAX_VALUE) < record.offset();
+  }
+
   /** Throws if the stored value of one of these columns may be outdated. */
   void check(ConsumerRecord<byte[], byte[]> record, List<Integer> unsent) {
     for (int c : unsent) {
@@ -104,6 +117,7 @@ final class RejectedValues {
       found.forEach(this::add);
     } else if (keys.size() == 1) {
       Arrays.fill(offsetsOf(keys.getFirst()), -1);
+      firstLargeOffsets.put(keys.getFirst(), -1L);
     } else {
       read(keys.subList(0, keys.size() / 2), lookup);
       read(keys.subList(keys.size() / 2, keys.size()), lookup);
@@ -119,8 +133,18 @@ final class RejectedValues {
     for (int c = 0; c < offsets.length; c++) {
       if (!isWhole || (event.after.has(c) && !Placeholder.is(event.after.given(c)))) {
         offsets[c] = Math.min(offsets[c], reject.offset());
+        if (!isWhole || mayBeLarge(c, event.after.given(c))) {
+          firstLargeOffsets.merge(reject.key(), reject.offset(), Math::min);
+        }
       }
     }
+  }
+
+  private boolean mayBeLarge(int column, String value) {
+    Type type = table.types().get(column);
+    return !table.primaryKey().contains(column)
+        && !type.heldAsLong()
+        && (type.kind() == Type.Kind.JSONB || value.getBytes(UTF_8).length > INLINE_BYTES_MAX);
   }
 
   /** A long value is cut off among the rejects. */

@@ -128,15 +128,14 @@ final class Waves {
     ConsumerRecord<byte[], byte[]> record = events.get(next).record();
     @Nullable Object[] to = requireNonNull(effect.needs().movesTo());
     boolean hasCreate = effect.stored() == null && createAfter(next).isPresent();
-    List<Integer> unsent =
-        effect.stored() != null
-            ? effect.needs().unsent()
-            : createAfter(next)
-                .map(create -> create.needs().unsent())
-                .orElseGet(this::largeColumns);
+    Optional<Decoder.Effect> create =
+        effect.stored() != null ? Optional.of(effect) : createAfter(next);
+    boolean isOutdated =
+        create.isPresent()
+            ? rejected.hasAny(record, create.get().needs().unsent())
+            : rejected.hasLargeValue(record);
     boolean isCopied =
-        !rejected.hasAny(record, unsent)
-            && stored.copy(effect, ConnectorTables.timestampColumn(source, table));
+        !isOutdated && stored.copy(effect, ConnectorTables.timestampColumn(source, table));
     take(rows, stored);
     if (hasCreate) {
       take(rows, stored);
@@ -144,14 +143,6 @@ final class Waves {
     if (isCopied) {
       ahead.add(stored.row(to), 1, record, null);
     }
-  }
-
-  /** Those that a create which has yet to come may leave out. */
-  private List<Integer> largeColumns() {
-    return IntStream.range(0, table.fields().size())
-        .filter(c -> !table.primaryKey().contains(c) && !table.types().get(c).heldAsLong())
-        .boxed()
-        .toList();
   }
 
   private void take(SourceRows rows, StoredRows stored) {

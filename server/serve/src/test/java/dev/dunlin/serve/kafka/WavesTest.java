@@ -106,14 +106,19 @@ class WavesTest {
   }
 
   @Test
-  void aChangeOfKeyWhoseCreateComesLaterTakesNoOutdatedValue() {
-    table.put(1L, List.of(1L, 0L, "old"));
-    emit(1, "u", null, row(1, 1, "new").replace("\"n\":1", "\"n\":\"bad\""));
-    emit(1, "d", key(1), null);
-    topic.getLast().headers().add("__debezium.newkey", key(2).getBytes(UTF_8));
-    Waves waves = waves(0, topic.size(), 4);
-    while (waves.hasNext()) {
-      assertThat(waves.next(0).ahead().size()).isZero();
+  void aChangeOfKeyWhoseCreateComesLaterTakesNoOutdatedLargeValue() {
+    for (String body : List.of("short", "long".repeat(10))) {
+      topic.clear();
+      table.put(1L, List.of(1L, 0L, "old"));
+      emit(1, "u", null, row(1, 1, body).replace("\"n\":1", "\"n\":\"bad\""));
+      emit(1, "d", key(1), null);
+      topic.getLast().headers().add("__debezium.newkey", key(2).getBytes(UTF_8));
+      Waves waves = waves(0, topic.size(), 4);
+      int copies = 0;
+      while (waves.hasNext()) {
+        copies += waves.next(0).ahead().size();
+      }
+      assertThat(copies).as(body).isEqualTo(body.equals("short") ? 1 : 0);
     }
   }
 
@@ -164,6 +169,23 @@ class WavesTest {
                   .mapToObj(row -> changes.weights()[row] * (Long) changes.row(row).getFirst()))
           .as("keys, negative if deleted")
           .containsExactly(-1L, 2L, 3L);
+    }
+  }
+
+  @Test
+  void aRowThatOneTransactionCreatesAndDeletesGoes() {
+    // The database gets the column in between.
+    emitWithSchema(1, "c", null, "{\"id\":1,\"n\":1}");
+    emitWithSchema(1, "d", row(1, 1, "its default"), null);
+    // With no schema, a default that stands for a column that was not sent looks like a value.
+    String event = "{\"op\":\"%s\",\"%s\":%s,\"source\":{\"txId\":8}}";
+    emit(2, event.formatted("c", "after", row(2, 1, "paid")));
+    emit(2, event.formatted("d", "before", row(2, 0, "new")));
+    for (int from = 0; from < topic.size(); from += 2) {
+      Waves waves = waves(from, from + 2, 4);
+      while (waves.hasNext()) {
+        assertThat(waves.next(0).rejects().size()).as("from " + from).isZero();
+      }
     }
   }
 
