@@ -1,5 +1,9 @@
 package dev.dunlin.engine.build;
 
+import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.plan.Relation;
+import java.util.function.Predicate;
+import java.util.Optional;
 import dev.dunlin.dataflow.Overrun;
 import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Survey;
@@ -23,7 +27,7 @@ final class Runaways {
 
   /** The suspensions that are due, the earliest first, since each also takes those downstream. */
   static List<BuildOrder.Suspend> find(
-      List<Survey> surveys, Plan plan, long swollenBytesMax, boolean isShortOfMemory) {
+      List<Survey> surveys, Rules rules, long swollenBytesMax, boolean isShortOfMemory) {
     Set<BuildOrder.Suspend> due = new LinkedHashSet<>();
     Set<Integer> swelling = new HashSet<>();
     Map<Integer, Long> bytes = new TreeMap<>();
@@ -36,21 +40,57 @@ final class Runaways {
       swelling.addAll(survey.swelling());
       survey.bytes().forEach((operator, size) -> bytes.merge(operator, size, Long::sum));
     }
-    // Only the largest goes, so a view that takes few of a shared join's rows goes on.
-    bytes.keySet().retainAll(plan.downstream(swelling));
+    bytes.keySet().retainAll(rules.plan().downstream(swelling));
     long inputBytes =
         swelling.stream()
             .map(bytes::remove)
             .filter(Objects::nonNull)
             .mapToLong(Long::longValue)
             .sum();
-    long outputBytes = bytes.values().stream().mapToLong(Long::longValue).sum();
-    if (outputBytes
-        > Math.max(swollenBytesMax, inputBytes * (isShortOfMemory ? 1 : SWELLING_MAX))) {
-      int largest = Collections.max(bytes.entrySet(), Map.Entry.comparingByValue()).getKey();
-      due.add(running(largest, BuildOrder.Cause.MEMORY));
+    long bytesMax = Math.max(swollenBytesMax, inputBytes * (isShortOfMemory ? 1 : SWELLING_MAX));
+    if (total(bytes, bytes.keySet()) > bytesMax) {
+      swollen(bytes, bytesMax, rules)
+          .ifPresent(operator -> due.add(running(operator, BuildOrder.Cause.MEMORY)));
     }
     return due.stream().sorted(Comparator.comparingLong(BuildOrder.Suspend::haltedAt)).toList();
+  }
+
+  /**
+   * Only the largest goes, so a view that takes few of a shared join's rows goes on. Live views that
+   * fit never give way to a build. What a replace needs only until its switch does not count.
+   */
+  private static Optional<Integer> swollen(Map<Integer, Long> bytes, long bytesMax, Rules rules) {
+    Set<Integer> live = new HashSet<>();
+    Set<Integer> afterBuilds = new HashSet<>();
+    for (Relation relation : rules.catalog().relations()) {
+      if (relation instanceof Relation.View) {
+        List<Integer> operators = rules.plan().operatorsOf(relation.id());
+        live.addAll(operators);
+        if (rules.building().stream().noneMatch(change -> change.replaces(relation.id()))) {
+          afterBuilds.addAll(operators);
+        }
+      }
+    }
+    rules.building().stream()
+        .flatMap(change -> change.views().stream())
+        .forEach(view -> afterBuilds.addAll(rules.plan().operatorsOf(view.id())));
+    if (total(bytes, live) > bytesMax) {
+      return largest(bytes, live::contains);
+    }
+    return total(bytes, afterBuilds) > bytesMax
+        ? largest(bytes, operator -> afterBuilds.contains(operator) && !live.contains(operator))
+        : Optional.empty();
+  }
+
+  private static long total(Map<Integer, Long> bytes, Set<Integer> operators) {
+    return operators.stream().mapToLong(operator -> bytes.getOrDefault(operator, 0L)).sum();
+  }
+
+  private static Optional<Integer> largest(Map<Integer, Long> bytes, Predicate<Integer> isMeant) {
+    return bytes.entrySet().stream()
+        .filter(size -> isMeant.test(size.getKey()))
+        .max(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey);
   }
 
   /** The suspension that must follow a halt. It does nothing if the views are gone by then. */
