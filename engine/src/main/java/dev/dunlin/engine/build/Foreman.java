@@ -165,7 +165,11 @@ public final class Foreman {
     Plan plan = residents.ledger().rules().plan();
     List<BuildOrder> orders =
         new ArrayList<>(
-            Runaways.find(surveys, residents.ledger().rules(), memory.swollenBytesMax(), !headroom.hasRoomForBuilds()));
+            Runaways.find(
+                surveys,
+                residents.ledger().rules(),
+                memory.swollenBytesMax(),
+                !headroom.hasRoomForBuilds()));
     // An operator's next step has the same order as its last, so these are not held back.
     hotRoots.orders(surveys, plan, sizes).forEach(log);
     swelling = surveys.stream().anyMatch(each -> !each.swelling().isEmpty());

@@ -1,22 +1,20 @@
 package dev.dunlin.engine.build;
 
-import dev.dunlin.engine.rules.Rules;
-import dev.dunlin.plan.Relation;
-import java.util.function.Predicate;
-import java.util.Optional;
 import dev.dunlin.dataflow.Overrun;
-import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Survey;
 import dev.dunlin.engine.message.BuildOrder;
-import java.util.Collections;
+import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.plan.Relation;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Judges the surveys of one node's shards. */
 final class Runaways {
@@ -56,8 +54,8 @@ final class Runaways {
   }
 
   /**
-   * Only the largest goes, so a view that takes few of a shared join's rows goes on. Live views that
-   * fit never give way to a build. What a replace needs only until its switch does not count.
+   * Only the largest goes, so a view that takes few of a shared join's rows goes on. Live views
+   * that fit never give way to a build. What a replace needs only until its switch does not count.
    */
   private static Optional<Integer> swollen(Map<Integer, Long> bytes, long bytesMax, Rules rules) {
     Set<Integer> live = new HashSet<>();
