@@ -5,8 +5,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 
 /**
- * A node's heap, and the share of it that each use may take. Those of requests have a joint limit.
- * {@code isNearlyFull} is for when the others peak together with them.
+ * A node's heap, and the share of it that each use may take. The shares add up to more than the
+ * heap, so they have a joint limit too, which is in {@code requests}. {@code isNearlyFull} is for
+ * what the counts miss.
  *
  * @param cacheBytesMax what the caches of all shards may take together
  * @param isNearlyFull whether a collection has found most of the heap in use. Any thread may ask
@@ -30,15 +31,36 @@ public record Memory(
   public Memory(long heapBytes, BooleanSupplier isNearlyFull, DoubleSupplier cacheShare) {
     this(
         heapBytes,
-        stateBytesMax(heapBytes) / 6 * 5,
+        cacheBytesMax(heapBytes),
         isNearlyFull,
         cacheShare,
-        new RequestMemory(heapBytes / 2));
+        new RequestMemory(
+            heapBytes / 2,
+            heapBytes - fixedBytes(heapBytes) - parcelsBytesMax(heapBytes) - cacheBytesMin(heapBytes)));
   }
 
-  /** What the caches may take now. */
+  /** What the caches may take now. Down to their least, they give way to every other use. */
   public long cacheBytes() {
-    return (long) (cacheShare.getAsDouble() * (double) cacheBytesMax);
+    return Math.min(
+        (long) (cacheShare.getAsDouble() * (double) cacheBytesMax),
+        cacheBytesMin() + Math.max(0, requests.spareBytes()));
+  }
+
+  /** This much is set aside for them, outside the joint limit. */
+  public long cacheBytesMin() {
+    return cacheBytesMin(heapBytes);
+  }
+
+  private static long cacheBytesMin(long heapBytes) {
+    return cacheBytesMax(heapBytes) / 5 * 2;
+  }
+
+  private static long cacheBytesMax(long heapBytes) {
+    return stateBytesMax(heapBytes) / 6 * 5;
+  }
+
+  private static long fixedBytes(long heapBytes) {
+    return Math.min(FIXED_BYTES, heapBytes / 4);
   }
 
   /** What caches may take if they cannot be evicted, since every epoch needs them whole. */
@@ -53,7 +75,7 @@ public record Memory(
   }
 
   private static long stateBytesMax(long heapBytes) {
-    return (heapBytes - Math.min(FIXED_BYTES, heapBytes / 4)) / 25 * 11;
+    return (heapBytes - fixedBytes(heapBytes)) / 25 * 11;
   }
 
   /** The changes kept for reads of recent versions, for the next checkpoint, and to send again. */
@@ -112,6 +134,10 @@ public record Memory(
 
   /** What all other nodes together may send to one on a hop, for one stage in one epoch. */
   public long parcelsBytesMax() {
+    return parcelsBytesMax(heapBytes);
+  }
+
+  private static long parcelsBytesMax(long heapBytes) {
     return heapBytes / 6;
   }
 

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.gateway;
 
+import org.jspecify.annotations.Nullable;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WireWriter;
@@ -28,7 +29,12 @@ final class CatalogWeight {
   /** A term of a materialized view is also compiled, and may be in an index. */
   private static final int TERM_BYTES = 128;
 
+  /** Weighing encodes a definition, and a start must not do that to thousands in one turn. */
+  private static final int WEIGHED_AT_ONCE_MAX = 64;
+
   private IdentityHashMap<Relation, Long> weighed = new IdentityHashMap<>();
+  private long weighedBytes;
+  private @Nullable Rules whollyWeighed;
 
   /** What a definition adds, or 0 if it is of a kind that adds next to nothing. */
   static long of(Definition definition) {
@@ -42,16 +48,8 @@ final class CatalogWeight {
 
   /** Throws an error for the client if there is no room for so many more bytes. */
   void checkRoomFor(long bytes, Rules rules, long heapBytes) {
-    List<Relation> all = new ArrayList<>(rules.catalog().relations());
-    rules.building().forEach(change -> all.addAll(change.views()));
-    IdentityHashMap<Relation, Long> now = new IdentityHashMap<>(all.size());
-    long total = bytes;
-    for (Relation relation : all) {
-      long own = weighed.computeIfAbsent(relation, CatalogWeight::of);
-      now.put(relation, own);
-      total += own;
-    }
-    weighed = now;
+    weigh(rules, Integer.MAX_VALUE);
+    long total = weighedBytes + bytes;
     if (total > heapBytes / HEAP_PART) {
       throw new SqlException(
               SqlState.LIMIT_EXCEEDED,
@@ -60,6 +58,31 @@ final class CatalogWeight {
           .withDetail(
               "Drop some, keep long lists of constants in a table, or give the nodes more memory.");
     }
+  }
+
+  /** What the definitions take. It may be several calls before new ones all count. */
+  long bytesOf(Rules rules) {
+    weigh(rules, WEIGHED_AT_ONCE_MAX);
+    return weighedBytes;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The rules are the same object until they change.
+  private void weigh(Rules rules, int newCountMax) {
+    if (rules == whollyWeighed) {
+      return;
+    }
+    List<Relation> all = new ArrayList<>(rules.catalog().relations());
+    rules.building().forEach(change -> all.addAll(change.views()));
+    IdentityHashMap<Relation, Long> now = new IdentityHashMap<>(all.size());
+    int newCount = 0;
+    for (Relation relation : all) {
+      if (weighed.containsKey(relation) || ++newCount <= newCountMax) {
+        now.put(relation, weighed.computeIfAbsent(relation, CatalogWeight::of));
+      }
+    }
+    weighed = now;
+    weighedBytes = now.values().stream().mapToLong(Long::longValue).sum();
+    whollyWeighed = newCount <= newCountMax ? rules : null;
   }
 
   private static long of(Relation relation) {

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.core.meter.RequestMemory;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.RelationId;
@@ -61,10 +62,12 @@ final class Definitions {
 
   private final Set<Long> starved = new HashSet<>();
   private final CatalogWeight catalogWeight = new CatalogWeight();
+  private final RequestMemory.Account catalogBytes;
 
   Definitions(Desk desk, Gathers gathers) {
     this.desk = desk;
     this.gathers = gathers;
+    catalogBytes = desk.memory.requests().newFirmAccount();
   }
 
   /**
@@ -234,6 +237,9 @@ final class Definitions {
 
   void tick() {
     Cluster cluster = desk.cluster();
+    if (cluster != null) {
+      catalogBytes.set(catalogWeight.bytesOf(desk.rules()));
+    }
     if (cluster != null && cluster.isShortOf(Shortage.DISK)) {
       building.stream()
           .filter(starved::add)

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.core.meter.RequestMemory;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.engine.epoch.Sizing;
@@ -39,10 +40,11 @@ final class Writes {
   private final Deque<Paused> paused = new ArrayDeque<>();
 
   private final WritePhases phases;
-  private long heldBytes;
+  private final RequestMemory.Account held;
 
   Writes(Desk desk) {
     this.desk = desk;
+    held = desk.memory.requests().newFirmAccount();
     budget = new Budget(desk.memory);
     registrations = new Registrations(desk);
     phases = new WritePhases(desk, budget, new Room());
@@ -74,7 +76,7 @@ final class Writes {
     boolean isExcused = cluster == null || stalls.excuse(desk.nowMillis());
     // Those that fill the queue may be waiting for this very write.
     if (!write.terms.continues()
-        && (heldBytes > desk.memory.heldWriteBytesMax()
+        && (held.heldBytes() > desk.memory.heldWriteBytesMax()
             || (cluster != null && cluster.isBehindWithCheckpoints()))) {
       if (!isExcused) {
         shedding.refusedOne(desk.nowMillis());
@@ -91,7 +93,7 @@ final class Writes {
   private void hold(PendingWrite write) {
     write.queuedAtMillis = desk.nowMillis();
     write.movedAtMillis = desk.nowMillis();
-    heldBytes += write.bytes;
+    held.add(write.bytes);
     pending.add(write);
   }
 
@@ -313,7 +315,7 @@ final class Writes {
         paused.removeIf(entry -> entry.write().equals(write));
       }
       pending.remove(write);
-      heldBytes -= write.bytes;
+      held.add(-write.bytes);
     }
 
     /** Its rows are gathered, and then joined into one more copy. */

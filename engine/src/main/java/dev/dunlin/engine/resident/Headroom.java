@@ -1,5 +1,6 @@
 package dev.dunlin.engine.resident;
 
+import dev.dunlin.core.meter.RequestMemory;
 import dev.dunlin.checkpoint.Room;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Memory;
@@ -43,6 +44,7 @@ public final class Headroom {
 
   private final Environment environment;
   private final Residents residents;
+  private final RequestMemory.Account firmBytes;
 
   private boolean isFull;
   private boolean isTight;
@@ -60,6 +62,7 @@ public final class Headroom {
   public Headroom(Environment environment, Residents residents) {
     this.environment = environment;
     this.residents = residents;
+    firmBytes = environment.memory().requests().newFirmAccount();
   }
 
   /** The {@link Shortage#bit bits} of the last review. */
@@ -164,6 +167,7 @@ public final class Headroom {
     }
     long stateBytesMax = memory.stateBytesMax();
     reviewState(stateBytes, stateBytesMax);
+    boolean isOverdrawn = reviewJointLimit(memory);
 
     hasRoomForBuilds = stateBytes < stateBytesMax / 16 * 15;
     // Recent changes have yet to be written.
@@ -180,7 +184,7 @@ public final class Headroom {
     residents
         .ownedWorkers()
         .forEach(worker -> worker.limitByDisk(Math.max(PASS_BYTES_MIN, passBytes)));
-    isTight = recentBytes > recentBytesMax / 2;
+    isTight = recentBytes > recentBytesMax / 2 || isOverdrawn;
     residents.setTight(isTight);
     // The free bytes do not show these yet, and this disk gets as much from two other owners.
     // Past their floor, recent changes are bounded by the room itself.
@@ -193,7 +197,15 @@ public final class Headroom {
                 ? Shortage.STATE.bit()
                 : 0)
             | (isTight ? Shortage.RECENT_FOR_BUILDS.bit() : 0)
-            | (recentBytes > recentBytesMax ? Shortage.RECENT.bit() : 0);
+            | (recentBytes > recentBytesMax || isOverdrawn ? Shortage.RECENT.bit() : 0);
+  }
+
+  /** Says whether writes are to wait for it. That helps only while they have much under way. */
+  private boolean reviewJointLimit(Memory memory) {
+    long passingBytes = recentBytes + environment.network().waitingBytes();
+    firmBytes.set(
+        passingBytes + Math.max(0, residents.unevictableBytes() - memory.cacheBytesMin()));
+    return memory.requests().isOverdrawn() && passingBytes > memory.recentBytesMax() / 2;
   }
 
   private void reviewCause() {

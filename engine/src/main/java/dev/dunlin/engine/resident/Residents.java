@@ -133,6 +133,10 @@ public final class Residents {
     return lifetimes;
   }
 
+  long unevictableBytes() {
+    return cacheBudget.unevictableBytes();
+  }
+
   /** Of how many producers one shard may keep a trace, once their writes are forgotten. */
   public int producersMax() {
     return Math.clamp(memory.producersMax() / owned.size(), 1, Integer.MAX_VALUE);

@@ -15,6 +15,7 @@ import java.util.function.LongSupplier;
 public final class CacheBudget {
   private final LongSupplier bytesMax;
   private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicLong unevictableBytes = new AtomicLong();
   private volatile int shardCount = 1;
 
   public CacheBudget(LongSupplier bytesMax) {
@@ -26,6 +27,11 @@ public final class CacheBudget {
     shardCount = Math.max(1, shards);
   }
 
+  /** What operators have kept of their caches when they were asked for more than they could free. */
+  public long unevictableBytes() {
+    return unevictableBytes.get();
+  }
+
   Account open(StateTree state, ShardFlow flow) {
     return new Account(state, flow);
   }
@@ -35,6 +41,7 @@ public final class CacheBudget {
     private final StateTree state;
     private final ShardFlow flow;
     private long heldBytes;
+    private long keptBytes;
     private volatile Optional<Eviction.Pinned> pinned = Optional.empty();
 
     private Account(StateTree state, ShardFlow flow) {
@@ -58,6 +65,7 @@ public final class CacheBudget {
       operatorBytes -= eviction.freedBytes();
       hold(heldBytes - eviction.freedBytes());
       pinned = eviction.pinned();
+      keep(eviction.freedBytes() < excessBytes ? otherBytes + operatorBytes : 0);
 
       // Every write asks the filters, so operators cannot push them below half of the share.
       state.limitCache(Math.max(shareBytes() / 2, shareBytes() - otherBytes - operatorBytes));
@@ -82,6 +90,12 @@ public final class CacheBudget {
 
     void close() {
       hold(0);
+      keep(0);
+    }
+
+    private void keep(long bytes) {
+      unevictableBytes.addAndGet(bytes - keptBytes);
+      keptBytes = bytes;
     }
 
     private void hold(long bytes) {

@@ -28,14 +28,16 @@ public final class ConnectorHost implements AutoCloseable {
 
   private final Database database;
   private final Map<Duty, Shift> shifts = new HashMap<>();
-  private final SourceBudget budget = new SourceBudget();
-  private final SinkBudget sinkBudget = new SinkBudget();
+  private final SourceBudget budget;
+  private final SinkBudget sinkBudget;
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
   private Connectors placed = Connectors.NONE;
   private long placedRoster;
 
   public ConnectorHost(Database database) {
     this.database = database;
+    budget = new SourceBudget(database.memory().requests());
+    sinkBudget = new SinkBudget(database.memory().requests());
     Thread.ofVirtual().name("connectors").start(this::run);
   }
 

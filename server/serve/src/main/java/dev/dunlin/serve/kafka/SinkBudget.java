@@ -1,5 +1,6 @@
 package dev.dunlin.serve.kafka;
 
+import dev.dunlin.core.meter.RequestMemory;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.connect.Connector;
@@ -25,7 +26,11 @@ final class SinkBudget {
   private static final long WAIT_MILLIS = 5;
 
   private final Semaphore turns = new Semaphore(WRITERS_MAX, true);
-  private final AtomicLong keysBytes = new AtomicLong();
+  private final RequestMemory.Account keys;
+
+  SinkBudget(RequestMemory memory) {
+    keys = memory.newFirmAccount();
+  }
 
   /**
    * A producer keeps a batch's buffer for each partition that it has written to. Few sizes are
@@ -60,7 +65,7 @@ final class SinkBudget {
 
   /** Counts keys, or with a negative number gives them back. They count even if it throws. */
   void holdKeys(long bytes) {
-    if (keysBytes.addAndGet(bytes) > KEYS_BYTES_MAX && bytes > 0) {
+    if (keys.add(bytes) > KEYS_BYTES_MAX && bytes > 0) {
       throw new SqlException(
               SqlState.OUT_OF_MEMORY,
               "the topic's keys do not fit in the %d MB that a node's sinks have for them"

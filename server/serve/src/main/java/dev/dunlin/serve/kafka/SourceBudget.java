@@ -1,5 +1,6 @@
 package dev.dunlin.serve.kafka;
 
+import dev.dunlin.core.meter.RequestMemory;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Connectors;
 import java.nio.ByteBuffer;
@@ -36,8 +37,12 @@ final class SourceBudget {
   private static final int HEADER_OVERHEAD_BYTES = 100;
   private static final long WAIT_MILLIS = 10;
 
-  private final AtomicLong heldBytes = new AtomicLong();
+  private final RequestMemory.Account unpacked;
   private final AtomicInteger holders = new AtomicInteger();
+
+  SourceBudget(RequestMemory memory) {
+    unpacked = memory.newFirmAccount();
+  }
 
   /**
    * What one source may ask of a broker at once. It holds one answer while the next arrives. Few
@@ -99,7 +104,7 @@ final class SourceBudget {
     boolean hasRoom() {
       long share = UNPACKED_BYTES_MAX / (2L * Math.max(1, holders.get()));
       return gatheredBytes < Math.min(share, BATCH_BYTES_MAX)
-          && heldBytes.get() < UNPACKED_BYTES_MAX;
+          && unpacked.heldBytes() < UNPACKED_BYTES_MAX;
     }
 
     /** Only a reader that holds nothing may wait, or readers could wait for each other. */
@@ -136,7 +141,7 @@ final class SourceBudget {
       long before = gatheredBytes + sentBytes;
       gatheredBytes = gathered;
       sentBytes = sent;
-      heldBytes.addAndGet(gathered + sent - before);
+      unpacked.add(gathered + sent - before);
       if ((before == 0) != (gathered + sent == 0)) {
         holders.addAndGet(before == 0 ? 1 : -1);
       }

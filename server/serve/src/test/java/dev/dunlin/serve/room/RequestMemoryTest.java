@@ -1,5 +1,9 @@
 package dev.dunlin.serve.room;
 
+import dev.dunlin.core.meter.RequestMemory;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.dunlin.core.SqlException;
+import java.util.function.LongConsumer;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dunlin.core.SqlState;
@@ -38,6 +42,37 @@ class RequestMemoryTest {
         ClientMemory.Share copy = sessions.open("this COPY")) {
       copy.take(75 * MB);
       later.charge(35 * MB);
+    }
+  }
+
+  @Test
+  void requestsAndCachesGetOnlyWhatTheOtherUsesLeave() {
+    long fixedBytes = 60 * MB;
+    RequestMemory.Account firm = memory.requests().newFirmAccount();
+    for (long firmBytes = 0; firmBytes <= 100 * MB; firmBytes += 10 * MB) {
+      firm.set(firmBytes);
+      try (ClientMemory.Share copy = sessions.open("this COPY");
+          StatementMeter query = newQuery()) {
+        long requestBytes = fill(copy::grow) + fill(query::charge);
+        assertThat(
+                fixedBytes + memory.parcelsBytesMax() + firmBytes + requestBytes + memory.cacheBytes())
+            // The query's first MB passes in any case.
+            .isBetween(memory.heapBytes() - 2 * MB, memory.heapBytes() + MB);
+      }
+    }
+    firm.set(0);
+    assertThat(memory.cacheBytes()).isEqualTo(memory.cacheBytesMax());
+  }
+
+  /** Takes memory until it is refused, and says how much it got. */
+  private static long fill(LongConsumer take) {
+    long bytes = 0;
+    try {
+      for (; ; bytes += MB) {
+        take.accept(MB);
+      }
+    } catch (SqlException _) {
+      return bytes;
     }
   }
 
