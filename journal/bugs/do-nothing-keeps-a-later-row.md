@@ -8,6 +8,8 @@
 
 **Fix.** Rows that come only from `VALUES` and series, through filters, expressions and `UNION ALL`, keep their order. System tables are bound as `VALUES`, so their rows are now sorted as they are bound.
 
+**A regression.** An independent tester (a model) of this fix found that `ORDER BY 1` in a subquery of `VALUES` no longer showed. Such an order is dropped, and the sort by values had stood in for it. A statement that drops one is now sorted by values as before.
+
 **Test.** `RequestsTest.rowsOfValuesAndSeriesAreInsertedInTheirOrder`.
 
 **Cost.** The repeat of such a named write from before the upgrade may have its rows in another order. It then gets the first answer and adds no row, like any whose query gives other rows.

@@ -6,9 +6,11 @@
 
 **Cause.** A row whose condition fails may or may not belong, so it stays in the view as an error, with its key. Errors and subscriptions treated it like any row of the view.
 
-**Fix.** One rule, `Permissions.readsTablesOf`: the cells of a row in error are for those who may read every table behind it. Others get the SQLSTATE alone. For their subscriptions the row is blanked before changes are paired, so the old row is deleted and the error stands alone, which subscribers already had to handle.
+**Fix.** One rule, `Permissions.readsTablesFrom`: the cells of a row in error are for those who may read every table behind it. Others get the SQLSTATE alone. For their subscriptions the row is blanked before changes are paired, so the old row is deleted and the error stands alone, which subscribers already had to handle.
 
-**Test.** `UsersTest.aRowWhoseConditionFailsIsShownOnlyToWhoMayReadItsTable`.
+**A gap.** An independent tester (a model) of this fix resumed from before a replace whose new query read only her own tables, and got the key: only the present query was judged. Earlier queries' tables are not kept, so a row in error from before the last replace, or before her grant, now ends the subscription with `72000`.
+
+**Tests.** `UsersTest.aRowWhoseConditionFailsIsShownOnlyToWhoMayReadItsTable` and `aResumeShowsNoFailedRowOfAQueryThatWasReplaced`.
 
 **Cost.** Such a user is no longer told the key of a row that does belong and has a failed value, since a cell does not say where its error began. A copy that is resumed after she has gained or lost the tables may keep an old `error`.
 

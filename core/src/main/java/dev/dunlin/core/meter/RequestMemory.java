@@ -51,8 +51,7 @@ public final class RequestMemory {
 
     /** Whether all accounts together leave room for a request that holds this much of them. */
     public boolean admits(long requestBytes) {
-      return requestBytes <= ALWAYS_BYTES
-          || (spareBytes() >= 0 && heldBytes.get() <= bytesMax);
+      return requestBytes <= ALWAYS_BYTES || (spareBytes() >= 0 && heldBytes.get() <= bytesMax);
     }
   }
 

@@ -36,7 +36,10 @@ public record Memory(
         cacheShare,
         new RequestMemory(
             heapBytes / 2,
-            heapBytes - fixedBytes(heapBytes) - parcelsBytesMax(heapBytes) - cacheBytesMin(heapBytes)));
+            heapBytes
+                - fixedBytes(heapBytes)
+                - parcelsBytesMax(heapBytes)
+                - cacheBytesMin(heapBytes)));
   }
 
   /** What the caches may take now. Down to their least, they give way to every other use. */

@@ -1,6 +1,5 @@
 package dev.dunlin.engine.gateway;
 
-import org.jspecify.annotations.Nullable;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WireWriter;
@@ -13,6 +12,7 @@ import dev.dunlin.plan.Rels;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the memory that all definitions take together. Every node holds them all, planned and

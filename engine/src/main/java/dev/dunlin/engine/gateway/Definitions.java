@@ -1,6 +1,5 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.core.meter.RequestMemory;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.RelationId;
@@ -10,6 +9,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.core.meter.RequestMemory;
 import dev.dunlin.dataflow.Planner;
 import dev.dunlin.dataflow.SharedPlanner;
 import dev.dunlin.engine.api.Database;

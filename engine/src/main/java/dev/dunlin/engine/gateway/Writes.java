@@ -1,8 +1,8 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.core.meter.RequestMemory;
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.core.meter.RequestMemory;
 import dev.dunlin.engine.epoch.Sizing;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Shortage;

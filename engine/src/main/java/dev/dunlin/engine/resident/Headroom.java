@@ -1,7 +1,7 @@
 package dev.dunlin.engine.resident;
 
-import dev.dunlin.core.meter.RequestMemory;
 import dev.dunlin.checkpoint.Room;
+import dev.dunlin.core.meter.RequestMemory;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.message.Shortage;

@@ -27,7 +27,9 @@ public final class CacheBudget {
     shardCount = Math.max(1, shards);
   }
 
-  /** What operators have kept of their caches when they were asked for more than they could free. */
+  /**
+   * What operators have kept of their caches when they were asked for more than they could free.
+   */
   public long unevictableBytes() {
     return unevictableBytes.get();
   }

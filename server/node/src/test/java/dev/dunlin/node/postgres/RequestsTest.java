@@ -462,6 +462,8 @@ class RequestsTest {
         .containsExactly("11|9", "10|8", "5|2");
     assertThat(rows(db, "SELECT * FROM generate_series(5, 1, -1) LIMIT 2"))
         .containsExactly("5", "4");
+    assertThat(rows(db, "SELECT * FROM (SELECT generate_series(5, 1, -1) ORDER BY 1) s LIMIT 2"))
+        .containsExactly("1", "2");
   }
 
   @Test

@@ -226,6 +226,20 @@ class UsersTest {
     assertThatThrownBy(() -> nextChanges(bob)).hasMessageContaining("permission denied");
   }
 
+  @Test
+  void aResumeShowsNoFailedRowOfAQueryThatWasReplaced() throws Exception {
+    String query = "MATERIALIZED VIEW kept AS SELECT id, id + 1 AS n FROM %s WHERE %s";
+    run(admin, "CREATE " + query.formatted("secret", "word::int = 5"));
+    run(admin, "GRANT SELECT ON kept, pay TO ann, bob; GRANT SELECT ON secret TO bob");
+    run(bob, "DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE kept");
+    assertThat(nextChanges(bob)).containsExactly("error|1|null");
+    String before = rows(admin, "SELECT _version FROM pay").getFirst();
+    run(admin, "CREATE OR REPLACE " + query.formatted("pay", "id > 1"));
+    assertThat(nextChanges(bob)).containsExactly("delete|1|null");
+    run(ann, "DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE kept AFTER " + before);
+    assertThatThrownBy(() -> nextChanges(ann)).hasMessageContaining("from before a replace");
+  }
+
   /** Those of the next version that has any, without their versions. */
   private static List<String> nextChanges(Connection user) throws SQLException {
     List<String> changes = new ArrayList<>();

@@ -68,7 +68,7 @@ final class Feeds {
     if (!request.snapshot()) {
       principal.checkMayResume(relation, request.version());
     }
-    FailedRows failedRows = new FailedRows(principal, relation);
+    FailedRows failedRows = new FailedRows(principal, relation, !request.snapshot());
     Subscription subscription =
         request.snapshot()
             ? database.subscribe(relation, OptionalLong.empty(), true, request.version())

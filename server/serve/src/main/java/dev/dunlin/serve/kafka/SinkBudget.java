@@ -1,12 +1,11 @@
 package dev.dunlin.serve.kafka;
 
-import dev.dunlin.core.meter.RequestMemory;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.meter.RequestMemory;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Connectors;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 

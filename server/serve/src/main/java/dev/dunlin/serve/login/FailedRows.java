@@ -1,12 +1,17 @@
 package dev.dunlin.serve.login;
 
-import dev.dunlin.core.ChangeOp;
+import dev.dunlin.core.Batch;
 import dev.dunlin.core.Changes;
+import dev.dunlin.core.Marks;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.Permissions;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /**
  * Keeps a view's rows in error from a subscriber who may not read its tables. A row whose condition
@@ -17,11 +22,16 @@ public final class FailedRows {
   private final List<RelationId> read;
   private final boolean areHidden;
 
+  /** The changes of a replace have rows of the query before it, which a resume has not judged. */
+  private final long unjudgedThrough;
+
   /** Call it before the subscription is opened. */
-  public FailedRows(Principal principal, Relation relation) {
+  public FailedRows(Principal principal, Relation relation, boolean resumes) {
     this.principal = principal;
     read = List.of(relation.origin());
-    areHidden = !principal.readsTablesOf(read);
+    OptionalLong from = principal.readsTablesFrom(read);
+    areHidden = from.isEmpty();
+    unjudgedThrough = resumes ? from.orElse(0) : 0;
   }
 
   public Subscription applyTo(Subscription opened) {
@@ -31,11 +41,25 @@ public final class FailedRows {
     return opened;
   }
 
-  /** Throws if the changes would show such a row, and the right to see it has been revoked. */
+  /** Throws if the changes would show such a row, and the right to see it is gone or not known. */
   public void check(Changes changes) {
-    if (!areHidden && changes.ops().contains(ChangeOp.ERROR) && !principal.readsTablesOf(read)) {
+    Batch rows = changes.rows();
+    if (areHidden
+        || rows.columns().stream().allMatch(column -> column.marks() == null)
+        || IntStream.range(0, rows.size()).noneMatch(row -> Marks.isError(rows.worstMark(row)))) {
+      return;
+    }
+    OptionalLong from = principal.readsTablesFrom(read);
+    if (from.isEmpty()) {
       throw Permissions.denied("to see the view's rows that are in error")
           .withDetail("The right to read one of its tables was revoked. Take a new snapshot.");
+    }
+    if (changes.version() < from.getAsLong() || changes.version() <= unjudgedThrough) {
+      throw new SqlException(
+              SqlState.VERSION_TOO_OLD,
+              "version %d has a row in error from before a replace or a grant"
+                  .formatted(changes.version()))
+          .withDetail("Subscribe again, and start from a snapshot.");
     }
   }
 }

@@ -18,6 +18,7 @@ import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
@@ -266,9 +267,10 @@ public final class Principal {
     }
   }
 
-  public boolean readsTablesOf(List<RelationId> relations) {
+  /** As {@link Permissions#readsTablesFrom}. */
+  public OptionalLong readsTablesFrom(List<RelationId> relations) {
     identify();
-    return isAdmin() || permissions().readsTablesOf(relations);
+    return isAdmin() ? OptionalLong.of(0) : permissions().readsTablesFrom(relations);
   }
 
   /** A check to run before each part of these relations' rows is sent, by one thread. */

@@ -29,7 +29,7 @@ final class ErrorDetails {
   /** The row in error may be one that a view is there to hide, if its condition has failed. */
   static SqlException told(Session session, Query query, SqlException error) {
     return SplitQuery.isOfRow(error)
-            && !session.principal().readsTablesOf(Rels.relations(query.rows()))
+            && session.principal().readsTablesFrom(Rels.relations(query.rows())).isEmpty()
         ? error.withDetail(
             "A row is in error. Only a user who may read the tables behind it is told which.")
         : error;

@@ -62,7 +62,7 @@ final class SubscriptionRows implements Rows {
     noRows = Batch.empty(relation.types());
     resumeAfter = statement.after();
     resumeAfter.ifPresent(version -> session.principal().checkMayResume(relation, version));
-    failedRows = new FailedRows(session.principal(), relation);
+    failedRows = new FailedRows(session.principal(), relation, resumeAfter.isPresent());
     subscription =
         failedRows.applyTo(
             session

@@ -1,18 +1,18 @@
 package dev.dunlin.serve.room;
 
-import dev.dunlin.core.meter.RequestMemory;
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.dunlin.core.SqlException;
-import java.util.function.LongConsumer;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.disk.MemoryScratch;
 import dev.dunlin.core.meter.MeterHost;
+import dev.dunlin.core.meter.RequestMemory;
 import dev.dunlin.core.meter.StatementMemory;
 import dev.dunlin.core.meter.StatementMeter;
 import dev.dunlin.engine.api.Memory;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 
 class RequestMemoryTest {
@@ -55,7 +55,11 @@ class RequestMemoryTest {
           StatementMeter query = newQuery()) {
         long requestBytes = fill(copy::grow) + fill(query::charge);
         assertThat(
-                fixedBytes + memory.parcelsBytesMax() + firmBytes + requestBytes + memory.cacheBytes())
+                fixedBytes
+                    + memory.parcelsBytesMax()
+                    + firmBytes
+                    + requestBytes
+                    + memory.cacheBytes())
             // The query's first MB passes in any case.
             .isBetween(memory.heapBytes() - 2 * MB, memory.heapBytes() + MB);
       }

@@ -50,6 +50,9 @@ public record Block(
   /** The same rows, with OFFSET and LIMIT made part of the flow. */
   Block settled(Binding binding) {
     if (offset == 0 && limit == Long.MAX_VALUE) {
+      if (!order.isEmpty()) {
+        binding.noteDroppedOrder();
+      }
       return this;
     }
     if (!correlation.others().isEmpty()) {
@@ -104,7 +107,12 @@ public record Block(
     }
     Rel rows = flow.project(columns);
     List<Field> fields = Outputs.fields(Named.names(outputs), rows, binding.catalog());
-    return new Query(rows, fields, List.copyOf(keys), offset, limit)
+    return new Query(
+            rows,
+            fields,
+            keys.isEmpty() ? binding.impliedOrder(rows) : List.copyOf(keys),
+            offset,
+            limit)
         .hidingRows(binding.plainViews().wereRead());
   }
 }

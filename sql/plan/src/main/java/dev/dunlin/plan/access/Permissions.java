@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -167,11 +168,15 @@ public final class Permissions {
     }
   }
 
-  /** Whether it may read every table that these relations are computed from. */
-  public boolean readsTablesOf(List<RelationId> relations) {
+  /**
+   * Empty unless it may read every table that these relations are computed from. Otherwise it is
+   * the version from which that is known, since an earlier query may have read other tables.
+   */
+  public OptionalLong readsTablesFrom(List<RelationId> relations) {
     if (user.has(Power.READ_ALL)) {
-      return true;
+      return OptionalLong.of(0);
     }
+    long from = 0;
     Set<RelationId> seen = new HashSet<>(relations);
     Deque<RelationId> waiting = new ArrayDeque<>(seen);
     while (!waiting.isEmpty()) {
@@ -179,11 +184,14 @@ public final class Permissions {
       Relation relation = catalog.find(id).or(() -> catalog.findByOrigin(id)).orElse(null);
       if (relation instanceof Relation.View view) {
         Rels.relations(view.query()).stream().filter(seen::add).forEach(waiting::add);
-      } else if (relation == null || !holds(Privilege.SELECT, relation)) {
-        return false;
+        from = Math.max(from, catalog.queryVersions(view).live().firstVersion());
+      } else if (relation != null && holds(Privilege.SELECT, relation)) {
+        from = Math.max(from, grantDates(relation).min().orElse(0));
+      } else {
+        return OptionalLong.empty();
       }
     }
-    return true;
+    return OptionalLong.of(catalog.numbering().versionOf(from));
   }
 
   private boolean owns(String relation) {
