@@ -8,7 +8,8 @@
 
 **Fix.** Last rows go once a disk is at its reserve, also those of a flooded view. They had stayed until even deletes had no room. Builds that have spent a disk are deferred, which frees their rows, and are tried again only while every disk is above its reserve.
 
-**Tests.** `FullDiskTest.aViewThatADeleteFloodsAtTheReserveIsBuiltAgain` and `aRebuildThatCannotFitLeavesTheRoomToDeletes`. Both fail without the fix. The tester's script passed once for the delete and once for an upgrade.
+**Tests.** `FullDiskTest.aViewThatADeleteFloodsAtTheReserveIsBuiltAgain` and `aRebuildThatCannotFitLeavesTheRoomToDeletes`. Both fail without the fix. So does `aReplaceDoesWithoutACopyThatCannotFit`:
+the fix had left a replace's copy out, as another tester (a model) saw in its code. The tester's script passed once for the delete and once for an upgrade.
 
 **Cost.** At the reserve, subscribers of a flooded or replaced view lose the difference, and take a new snapshot. Each try of a rebuild that cannot fit holds up deletes for 20 s and more.
 

@@ -33,6 +33,8 @@ public interface Plan {
   /** The share of its input that a view has, from 0 to 1, by the scan that is furthest behind. */
   double progress(RelationId view);
 
+  boolean has(RelationId view);
+
   Optional<Suspension> suspension(RelationId view);
 
   /** The suspended views that keep their rows. Some may be past query versions. */

@@ -62,6 +62,11 @@ record SharedPlan(
   }
 
   @Override
+  public boolean has(RelationId view) {
+    return views.find(view.number()) != null;
+  }
+
+  @Override
   public Optional<Suspension> suspension(RelationId view) {
     return Optional.ofNullable(views.find(view.number())).flatMap(ViewPlan::suspension);
   }

@@ -2,6 +2,7 @@ package dev.dunlin.engine.build;
 
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.message.BuildOrder;
 import dev.dunlin.engine.rules.Ledger;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,14 +99,17 @@ final class Rebuilds {
   }
 
   /**
-   * Takes their rows from all builds that need more steps. They could go no further, and would keep
-   * the room that deletes need.
+   * Takes their rows from all builds and copies that need more steps. They could go no further, and
+   * would keep the room that deletes need.
    */
   static List<BuildOrder.SuspendView> deferAll(Rules rules) {
     return rules.building().stream()
-        .flatMap(change -> change.views().stream())
-        .filter(view -> rules.plan().progress(view.id()) < 1)
-        .map(view -> new BuildOrder.SuspendView(view.id(), BuildOrder.Cause.REBUILD_FAILED))
+        .flatMap(change ->
+            Stream.concat(
+                change.views().stream().map(Relation::id),
+                change.replaced().stream().map(view -> Plan.copyOf(view.id()))))
+        .filter(view -> rules.plan().has(view) && rules.plan().progress(view) < 1)
+        .map(view -> new BuildOrder.SuspendView(view, BuildOrder.Cause.REBUILD_FAILED))
         .toList();
   }
 

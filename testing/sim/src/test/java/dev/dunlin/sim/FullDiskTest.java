@@ -7,10 +7,13 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.sim.world.Cluster;
+import dev.dunlin.sim.world.Machine;
 import dev.dunlin.sql.Statement;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -163,6 +166,32 @@ class FullDiskTest {
 
     assertThat(console.countRows(database(), "SELECT k FROM j"))
         .isEqualTo(console.countRows(database(), "SELECT k FROM t WHERE card = 7"));
+  }
+
+  /** With its author gone, nothing cancels the replace at the reserve. */
+  @Test
+  void aReplaceDoesWithoutACopyThatCannotFit() {
+    limitDisks();
+    console.define(database(), "CREATE TABLE t (k INT PRIMARY KEY, v TEXT)");
+    String replace =
+        "CREATE OR REPLACE MATERIALIZED VIEW g AS SELECT v, count(*) AS n FROM t GROUP BY v HAVING count(*) > ";
+    console.define(database(), replace + 0);
+    while (rowCount < 3_200) {
+      var _ = insert("");
+    }
+    Relation view = database().catalog().find("g").orElseThrow();
+    console.await(database().subscribe(view, OptionalLong.empty(), false, 0).next());
+    Machine author = console.cluster.machines().getLast();
+
+    var _ = console.startDefine(author.process().orElseThrow().database(), replace + -1);
+    console.awaitUntil(() -> !database().viewStates().isEmpty());
+    console.cluster.stop(author, Cluster.Ending.KILL);
+    console.cluster.start(author);
+    console.scheduler.runFor(180 * SECOND);
+
+    assertThat(database().viewStates()).isEmpty();
+    assertThat(database().catalog().find("g").orElseThrow().queryVersion()).isEqualTo(2);
+    assertThat(write("DELETE FROM t WHERE k = 0")).isEqualTo(Console.DONE);
   }
 
   private void joinWithCards() {
