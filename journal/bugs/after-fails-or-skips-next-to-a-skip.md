@@ -19,7 +19,8 @@ That made it safe to doubt after every cold start. The doubt begins past the las
 | Doubt only what some intact log had closed | Not built. After a salvage no log is known to be intact |
 
 **Tests.** `LostVersionsTest`, of which two failed before. The third holds the position of the last write before a crash. The simulator's subscriber has lost its excuse, and still compares every version.
+Its other subscriber at first took a version in doubt as part of the next, and failed four seeds with `--expiring`.
 
-**Cost.** One more number in the handshake. A version in doubt that has changes gets no `progress` row of its own. After a forced removal, `AFTER` the position of a write from the last epoch is still refused.
+**Cost.** One more number in the handshake. A version in doubt that has changes gets no `progress` row of its own. After a forced removal or the upgrade, `AFTER` the position of a write from the last epoch is still refused.
 
 **Left.** See [what no fix can reach](../versions-that-skip.md#what-no-fix-can-reach).

@@ -16,6 +16,8 @@ Barriers tell every owner of such a delete. A shard whose changes take under a 6
 | Let them go once there is no room for deletes | Built first. Plain loading got there too, with no delete |
 | The same, only while a delete waits | Built second. Small deletes never waited, and left an empty table on a disk that was as full as before |
 
+Another independent tester (a model) dropped a followed table on roomy disks, and lost other tables' changes when loading reached the reserve much later. A remedy is now weighed once, when its ten seconds are over.
+
 **Tests.** `KeptChangesTest`. Its first case also holds that a full disk alone loses no change.
 
 **Cost.** After such a `DROP` or delete, `AFTER` an earlier version may get `72000`, for any relation. No fix can spare all of them: the deleted rows either leave the disk or do not.

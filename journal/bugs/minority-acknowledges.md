@@ -19,5 +19,5 @@
 The simulator's `MINORITY_ACKNOWLEDGES_NOTHING` allowed 3 s after a cut, and now allows none.
 
 **Cost.** None up to five members. Up to 32, a call and an answer on each link for each round, and one more kind of message.
-Beyond that an answer comes one or two epochs later, and so later still while results are late. That was not measured on real nodes.
+Beyond that an answer comes one or two epochs later, and so later still while results are late. An independent tester (a model) timed one-row inserts on six nodes with `--grid-width 2`, on a busy machine: the median was 75 ms, against 19 ms.
 A write that the minority has logged gets `40003`, and is kept.

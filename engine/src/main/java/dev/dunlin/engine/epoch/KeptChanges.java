@@ -23,7 +23,6 @@ final class KeptChanges {
   private final Deque<Moment> remedies = new ArrayDeque<>();
   private @Nullable Watches watches;
   private long unwantedThrough;
-  private long remediedThrough;
   private long expendableThrough;
 
   long expendableThrough() {
@@ -35,6 +34,7 @@ final class KeptChanges {
     if (hasLostRelation(newest) || (shortages & Shortage.DISK_AND_DELETING.bit()) != 0) {
       remedies.add(new Moment(nowMillis, closed));
     }
+    long remediedThrough = 0;
     while (!remedies.isEmpty() && nowMillis - remedies.getFirst().millis() >= PATIENCE_MILLIS) {
       remediedThrough = remedies.removeFirst().epoch();
     }

@@ -39,6 +39,10 @@ class KeptChangesTest {
   void theyOutlastAFullDiskUntilADropFreesTooLittleWithoutThem() {
     limitDisks();
     long early = follow("other");
+    console.define(database(), "CREATE TABLE gone (k INT)");
+    follow("gone");
+    console.define(database(), "DROP TABLE gone");
+    console.scheduler.runFor(20 * SECOND);
     follow("t");
     fill(key -> key % ROWS_AT_ONCE);
     console.scheduler.runFor(60 * SECOND);

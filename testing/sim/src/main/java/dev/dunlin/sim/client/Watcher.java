@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 
 /** Follows one relation from before its first write, on any node, and keeps all that it is told. */
 final class Watcher {
@@ -52,7 +53,13 @@ final class Watcher {
         changes -> {
           parts.add(changes);
           if (changes.complete()) {
-            take(changes.version());
+            // Versions in doubt are complete only with a later one.
+            parts.stream()
+                .collect(
+                    Collectors.groupingBy(
+                        Changes::version, LinkedHashMap::new, Collectors.toList()))
+                .forEach(this::take);
+            parts.clear();
           }
           if (users.oneIn(100)) {
             subscription.close();
@@ -67,12 +74,12 @@ final class Watcher {
         });
   }
 
-  private void take(long version) {
+  private void take(long version, List<Changes> itsParts) {
     Invariant.VERSIONS_ONLY_GO_UP.require(version > lastVersion(), () -> this + " got " + version);
     Map<Row, Integer> held =
         new LinkedHashMap<>(versions.isEmpty() ? Map.of() : versions.getLast().held());
     List<Row> expired = new ArrayList<>();
-    for (Changes part : parts) {
+    for (Changes part : itsParts) {
       List<Row> rows = Row.allOf(part.rows(), relation.types());
       for (int place = 0; place < rows.size(); place++) {
         Row row = rows.get(place);
@@ -88,7 +95,6 @@ final class Watcher {
             (count, change) -> count + change == 0 ? null : count + change);
       }
     }
-    parts.clear();
     versions.add(new Version(version, held, expired, clockMicros.getAsLong()));
   }
 
