@@ -10,6 +10,6 @@
 
 **Tests.** `NamedDefinitionsTest.itWaitsForASyncThatComesLate` and `noWriteSharesItsTransaction`.
 
-**Cost.** None known.
+**Cost.** A column that is added together with a shorter retention waits too. An independent tester (a model) of this fix read the table without it in the same request, so such a read is refused (`noReadLacksAColumnThatWaits`).
 
 **Chosen against.** Making it at once, as the release did. A later error in the pipeline would then leave a table dropped by a transaction that did not commit.

@@ -147,6 +147,12 @@ class NamedDefinitionsTest {
     assertThat(rows(db, "SELECT id FROM a UNION ALL TABLE b")).containsExactly("1", "2");
   }
 
+  @Test
+  void noReadLacksAColumnThatWaits() throws SQLException {
+    String alter = "ALTER TABLE a ADD COLUMN n INT, SET (event_time = 'at', retention = '1 day');";
+    assertThat(stateOf(db, name + alter + "TABLE a")).isEqualTo("0A000");
+  }
+
   /** Its session leaves no outcome in the log, as when its node dies. */
   private void lose(String definition, boolean isSent) throws Exception {
     try (Connection lost =

@@ -342,6 +342,16 @@ class RequestsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"", "SET write_id = 'long:1';"})
+  void returningMayMakeLongerTextsThanAnUpdate(String naming) throws SQLException {
+    run(db, "INSERT INTO a SELECT i, 0 FROM generate_series(3, 4000) i");
+    run(db, naming);
+    assertThat(rows(db, "UPDATE a SET n = 1 RETURNING length(lpad(id::text, 4300))"))
+        .hasSize(4000)
+        .containsOnly("4300");
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void busyUpsertsWithAComputedReturningAllSucceed(int proposed) throws Exception {
     String upsert =

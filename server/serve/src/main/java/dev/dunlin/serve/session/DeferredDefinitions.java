@@ -77,6 +77,15 @@ final class DeferredDefinitions {
   }
 
   void checkMayRun(Statement statement) {
+    // A read would lack the columns that wait.
+    boolean addsColumns = addedColumns.stream().anyMatch(alter -> !alter.actions().isEmpty());
+    if (addsColumns
+        && (statement instanceof Statement.Source
+            || statement instanceof Statement.Inspect
+            || statement instanceof Statement.Declare
+            || statement instanceof Statement.CopyOut)) {
+      throw underName();
+    }
     if (waitsUnderName()
         && (statement instanceof Statement.Write
             || statement instanceof Statement.CopyIn

@@ -3,14 +3,21 @@ package dev.dunlin.serve.session;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.Marks;
+import dev.dunlin.core.RowBytes;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
+import dev.dunlin.core.meter.Meter;
+import dev.dunlin.engine.shard.TrialMeter;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Functions;
+import dev.dunlin.expr.OpenEnded;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.Projection;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -22,6 +29,8 @@ import java.util.stream.IntStream;
 final class ReturningGuard {
   /** A column may be named many times, and each stands for the whole of its SET. */
   private static final int NODES_MAX = 100_000;
+
+  private static final int SLICE_ROWS = 16;
 
   /** Only a transaction can tell whether the list fails on a row that is returned. */
   static final class CannotJudge extends RuntimeException {
@@ -47,7 +56,7 @@ final class ReturningGuard {
   static boolean canJudge(Mutation mutation, List<Expr> computed) {
     if (mutation instanceof Mutation.Insert || mutation instanceof Mutation.Upsert) {
       // A new row that would fail may meet a stored one, and so never be returned.
-      Batch rows = Projection.compile(computed).apply(mutation.rows());
+      Batch rows = project(computed, mutation.rows());
       if (IntStream.range(0, rows.size()).anyMatch(row -> Marks.isError(rows.worstMark(row)))) {
         return false;
       }
@@ -59,6 +68,13 @@ final class ReturningGuard {
       // A delete of revisions has no condition, in which the list could be tried.
       case Mutation.Put _, Mutation.Sourced _, Mutation.CompareAndSet _ -> false;
     };
+  }
+
+  /** Whether it is of a limit on logged work, which the list itself is not subject to. */
+  static boolean mayBeOfItsCost(SqlException error) {
+    return TrialMeter.isRefusal(error)
+        || (error.state().equals(SqlState.LIMIT_EXCEEDED)
+            && String.valueOf(error.getMessage()).startsWith("a value is too large"));
   }
 
   /** Has the owners try the list on the rows that exist. */
@@ -77,13 +93,28 @@ final class ReturningGuard {
 
   /** Throws the error of the first row that has one. */
   static Batch evaluate(List<Expr> columns, Batch input) {
-    Batch rows = Projection.compile(columns).apply(input);
+    Batch rows = project(columns, input);
     for (int row = 0; row < rows.size(); row++) {
       if (Marks.isError(rows.worstMark(row))) {
         throw Marks.exception(rows.worstMark(row));
       }
     }
     return rows;
+  }
+
+  /** Each value may grow to a megabyte, so those of all rows must not be in memory at once. */
+  private static Batch project(List<Expr> columns, Batch input) {
+    Projection projection = Projection.compile(columns);
+    if (input.isEmpty() || columns.stream().noneMatch(OpenEnded::isIn)) {
+      return projection.apply(input);
+    }
+    List<Batch> parts = new ArrayList<>();
+    for (int from = 0; from < input.size(); from += SLICE_ROWS) {
+      Batch part = projection.apply(input.slice(from, Math.min(input.size(), from + SLICE_ROWS)));
+      Meter.current().charge(RowBytes.onHeap(part));
+      parts.add(part);
+    }
+    return Batch.concat(parts);
   }
 
   private static boolean fits(List<Expr> newRow, List<Expr> computed) {

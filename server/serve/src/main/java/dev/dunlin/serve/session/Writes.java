@@ -9,7 +9,6 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.shard.Conflicts;
-import dev.dunlin.engine.shard.TrialMeter;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.OpenEnded;
 import dev.dunlin.expr.Ops;
@@ -215,7 +214,9 @@ record Writes(Session session, Reads reads) {
     } catch (SqlException error) {
       // The shards remember a refusal under the name that it was sent with.
       boolean mayGoOn = !deferred.isDeferring() && name.equals(session.versions().nextWriteId());
-      if (!mayGoOn || !TrialMeter.isRefusal(error) || ReturningGuard.computed(write).isEmpty()) {
+      if (!mayGoOn
+          || !ReturningGuard.mayBeOfItsCost(error)
+          || ReturningGuard.computed(write).isEmpty()) {
         throw error;
       }
     }
@@ -330,7 +331,8 @@ record Writes(Session session, Reads reads) {
       return;
     }
     Database database = session.database();
-    Database.Write trial = new Database.Write(Optional.empty(), write.table(), guarded, false);
+    Database.Write trial =
+        new Database.Write(Optional.empty(), write.table(), TextGrowth.limit(guarded), false);
     try {
       var _ =
           outcome(
@@ -338,7 +340,7 @@ record Writes(Session session, Reads reads) {
                   new Database.Commit(List.of(trial), Optional.empty(), true), database.caller()));
     } catch (SqlException error) {
       // The write itself meets any other error again, unless it is a repeat.
-      if (TrialMeter.isRefusal(error)) {
+      if (ReturningGuard.mayBeOfItsCost(error)) {
         throw error;
       }
     }
