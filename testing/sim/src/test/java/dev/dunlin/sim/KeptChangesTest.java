@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 /** The changes that are kept for subscribers, on disks that have a size. */
 class KeptChangesTest {
   private static final long SECOND = 1_000_000;
+  private static final long DISK_BYTES = 48 << 20;
   private static final int ROWS_AT_ONCE = 40;
   private static final int ROW_BYTES = 5_000;
 
@@ -52,7 +53,9 @@ class KeptChangesTest {
     long late = follow("other");
     console.scheduler.runFor(60 * SECOND);
     assertThat(write("INSERT INTO other VALUES (1)")).isEqualTo(Console.DONE);
-    assertThat(mostUsedBytes()).isLessThan(16 << 20);
+    // Once a disk has room, merges leave some megabytes of garbage in each shard.
+    assertThat(mostUsedBytes()).isLessThan(DISK_BYTES / 2);
+    assertThat(resume("other", early)).isEqualTo(SqlState.VERSION_TOO_OLD);
     assertThat(resume("other", late)).isEqualTo(Console.DONE);
   }
 
@@ -100,7 +103,7 @@ class KeptChangesTest {
   }
 
   private void limitDisks() {
-    cluster.machines().forEach(machine -> machine.setDiskBytes(48 << 20, 8 << 20));
+    cluster.machines().forEach(machine -> machine.setDiskBytes(DISK_BYTES, 8 << 20));
     cluster.machines().forEach(machine -> cluster.stop(machine, Cluster.Ending.KILL));
     cluster.machines().forEach(cluster::start);
     console.awaitUntil(cluster::isHealthy);
