@@ -43,7 +43,7 @@ That it held says little about the first. The machine is a suspect, but nothing 
 | A full cluster on real nodes | `MemoryTest.aFullClusterRefusesGrowthAndGoesOnWithAllElse`. Large groups no longer fill a node, so 24 window functions do |
 | A write that fills the memory on its way | `BoundsTest.whileOneHeapIsNearlyFullOnlyGrowthIsRefused` has it |
 | The others' waits | `CarelessTest` with `-DwaitMillis=2000`. In two runs the same two cases passed 2 s, by 0.1 to 0.6 s, which is a known issue. With no clock, it requires service while a slow query runs |
-| Wide rows, many views, hot keys and builds together | `CrossedLoad`. Eighteen seeds ended right. In one the others waited 4.1 s, and under 2 s when it ran again. That was not looked into |
+| Wide rows, many views, hot keys and builds together | `CrossedLoad`. Eighteen seeds ended right. In one the others waited 4.1 s, and under 2 s when it ran again. That was not looked into. At ten times the rows, that seed [stops nodes](bugs/update-under-many-views-stops-nodes.md) |
 | Chaos excused a forgotten write after 10,000 others | Only after a day |
 | Chaos read with simple queries | It prepares them again |
 | The simulator excuses a replay or a roster once a shard meets a flipped bit | Left as it is |
