@@ -1,13 +1,14 @@
-"""A named transaction that the stop for an upgrade cuts off must be finished by its repeat."""
+"""A named transaction that the stop for an upgrade leaves saved in part must be finished by its repeat."""
 
 import itertools
+import signal
 import time
 
 import pytest
 from rig import expect, spawn
 from rig.releases import released_launcher
 
-WRITERS = range(20)
+WRITERS = range(40)
 
 
 def commit(writer, sequence):
@@ -26,7 +27,7 @@ def test(cluster):
     cluster.must("CREATE TABLE t (writer INT, sequence INT, n INT)")
     writers = [spawn(first_to_fail, cluster.session(writer % 3), writer) for writer in WRITERS]
     time.sleep(5)
-    cluster.kill(0, 1, 2)
+    cluster.kill(0, 1, 2, how=signal.SIGTERM)
     cut_off = [writer.result() for writer in writers]
     cluster.launcher = current
     cluster.start(0, 1, 2)

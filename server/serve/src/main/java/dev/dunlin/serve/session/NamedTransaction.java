@@ -61,9 +61,16 @@ final class NamedTransaction implements AutoCloseable {
   NamedTransaction(Session session, WriteId name) throws IOException {
     this.session = session;
     this.name = name;
-    scoped = session.principal().scoped(name);
+    WriteId given = session.principal().scoped(name);
     Optional<Database.Receipt> receipt =
-        session.waiter().await(session.database().claim(scoped, token));
+        session.waiter().await(session.database().claim(given, token));
+    registration = receipt.filter(found -> found.version() == 0).map(Database.Receipt::description);
+    if (registration.isEmpty()) {
+      scoped = given;
+    } else {
+      scoped = session.principal().scoped(Format5Transaction.nameOfNextTry(name));
+      receipt = session.waiter().await(session.database().claim(scoped, token));
+    }
     first =
         receipt
             .filter(found -> found.version() > 0)
@@ -71,8 +78,8 @@ final class NamedTransaction implements AutoCloseable {
               CommitRecord record = CommitRecord.decode(found.description());
               return new First(found.version(), record, new Transcript.Reader(record.answers()));
             });
-    registration = receipt.filter(found -> found.version() == 0).map(Database.Receipt::description);
-    registered = registration.map(_ -> new Format5Transaction(session, name));
+    registered =
+        registration.filter(_ -> first.isEmpty()).map(_ -> new Format5Transaction(session, name));
     share = session.memory().open("this transaction");
     share.take(receipt.map(found -> found.description().array().length).orElse(0));
   }
@@ -91,11 +98,9 @@ final class NamedTransaction implements AutoCloseable {
     // A table that is dropped and created again is another, which the first try never reached.
     Bytes statement =
         new Fingerprint().add(text.array()).add(Integer.toString(table.id().number())).finish();
-    if (registered.isPresent()) {
-      return registered.get().run(text, table, write);
-    }
+    Write own = registered.isEmpty() ? write : () -> registered.get().run(text, table, write);
     Transcript.Done done =
-        first.isPresent() ? repeat(first.get(), statement) : run(statement, returning, write);
+        first.isPresent() ? repeat(first.get(), statement) : run(statement, returning, own);
     statements.add(new Standing(statement, done.fingerprint()));
     return new Database.Saved(
         0,
@@ -113,8 +118,7 @@ final class NamedTransaction implements AutoCloseable {
   }
 
   void commit(Commit commit, Workspace workspace) {
-    if (registered.isPresent()) {
-      registered.get().commit();
+    if (registered.isPresent() && registered.get().wasSaved()) {
       return;
     }
     Fingerprint all = new Fingerprint().add("transaction");
