@@ -23,3 +23,7 @@ A row that the same transaction has created is now compared in every column. `Wa
 A tester (a model) of that change showed that comparing with the stored row was the wrong idea. A row that one transaction created and deleted stayed, if the database got a column in between, or if an update of it was a reject. With no schemas, any `NOT NULL DEFAULT` column did the same.
 A delete is now compared with the transaction's own last event for that key, by checksums of the cells that both have. With no schemas nothing is compared, since a default cannot be told from a value there, and plain keys are far more common than deferrable ones.
 `WavesTest.aRowThatOneTransactionCreatesAndDeletesGoes` shows it. One needless reject is left: Debezium's `reselect` may put a later value into a create that had a NULL. The key's later create then follows, so the rows end right. Each create now costs a checksum of its cells, which was not measured.
+
+The next tester (a model) broke both ends of that. The checksums were of the events' text, so a column that got another type in between made a twin of a plain row. They are of the values now. And with no schemas, `SET id = id + 1` lost rows again.
+A filler is the same in every old row, so a column in which a transaction's old rows differ is sent, and is compared with no schema too. `WavesTest.withNoSchemaOldValuesThatVaryTellTwinsApart` and a third case of the test above failed without these. Each create's cells are now parsed twice.
+If the database changes the value itself with no event, by `ALTER COLUMN ... USING` or a renamed label, the events are exactly a twin's. That delete is a reject, where `89464723` applied it. A reject that can be seen was preferred to a twin that is lost in silence. The known issue `debezium_rejects_a_true_delete` shows it.

@@ -76,9 +76,9 @@ final class DebeziumDecoder {
     }
     deferredKeys(record).enter(event.transaction());
     if (event.op().equals("c") && record.key() != null) {
-      deferredKeys(record).create(record.key(), event.after);
+      deferredKeys(record).create(record.key(), event.after, spelling);
     } else if (event.op().equals("u") && record.key() != null) {
-      deferredKeys(record).update(record.key(), event.after);
+      deferredKeys(record).update(record.key(), event.after, spelling);
     }
     boolean hasOldKey = table.primaryKey().stream().allMatch(event.before::has);
     return switch (event.op()) {
@@ -215,18 +215,16 @@ final class DebeziumDecoder {
       }
     }
     // With no schema, a default in place of a column that was not sent would pass for a value.
-    if (!valueEnvelope.hadSchema()) {
-      return null;
-    }
-    if (isCreated) {
-      IntPredicate isSent = c -> keys.hasWholeRows() || !isFiller(event.before, c, valueEnvelope);
-      if (keys.isTwin(record.key(), event.before, isSent)) {
-        throw DeferredKeys.twinStays();
-      }
-      return null;
+    boolean hasSchema = valueEnvelope.hadSchema();
+    IntPredicate isSent =
+        c -> hasSchema && (keys.hasWholeRows() || !isFiller(event.before, c, valueEnvelope));
+    if (record.key() != null && keys.isTwin(record.key(), event.before, spelling, isSent)) {
+      throw DeferredKeys.twinStays();
     }
     Map<Integer, Object> cells =
-        changesKey && keys.isIncomplete() ? tellingCells(spelling) : Map.of();
+        hasSchema && !isCreated && changesKey && keys.isIncomplete()
+            ? tellingCells(spelling)
+            : Map.of();
     return cells.isEmpty() ? null : new Expected(cells, false);
   }
 

@@ -6,6 +6,8 @@ import dev.dunlin.core.Bytes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.serve.json.JsonRow;
+import java.math.BigDecimal;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -37,6 +39,11 @@ final class DeferredKeys {
   /** The transaction's deletes are known to have every column of the old row. */
   private boolean hasWholeRows;
 
+  private long[] lastOld = {};
+
+  /** The columns in which the transaction's old rows differ. A filler is the same in all. */
+  private final BitSet varying = new BitSet();
+
   DeferredKeys(long bytesMax, int width) {
     this.bytesMax = bytesMax;
     this.width = width;
@@ -57,6 +64,8 @@ final class DeferredKeys {
       bytes = 0;
       isIncomplete = false;
       hasWholeRows = false;
+      lastOld = new long[0];
+      varying.clear();
     }
   }
 
@@ -66,17 +75,17 @@ final class DeferredKeys {
     isIncomplete = !id.isEmpty();
   }
 
-  void create(byte[] key, JsonRow row) {
+  void create(byte[] key, JsonRow row, JsonRow.Spelling spelling) {
     if (transaction.isEmpty() || bytes > bytesMax) {
-      update(key, row);
-    } else if (created.put(new Bytes(key), checksums(row)) == null) {
+      update(key, row, spelling);
+    } else if (created.put(new Bytes(key), checksums(row, spelling)) == null) {
       bytes += TopicKeys.KEY_OVERHEAD_BYTES + key.length + (long) Long.BYTES * width;
       isIncomplete |= bytes > bytesMax;
     }
   }
 
-  void update(byte[] key, JsonRow row) {
-    created.computeIfPresent(new Bytes(key), (_, _) -> checksums(row));
+  void update(byte[] key, JsonRow row, JsonRow.Spelling spelling) {
+    created.computeIfPresent(new Bytes(key), (_, _) -> checksums(row, spelling));
   }
 
   void noteWholeRow() {
@@ -91,34 +100,48 @@ final class DeferredKeys {
     return created.containsKey(new Bytes(key));
   }
 
-  /** Whether an old row differs from the one that was created, in a column that was sent. */
-  boolean isTwin(byte[] key, JsonRow old, IntPredicate isSent) {
+  /**
+   * Takes a delete's old row. Says whether it differs from the one that was created under its key,
+   * in a column that is known to be sent.
+   */
+  boolean isTwin(byte[] key, JsonRow old, JsonRow.Spelling spelling, IntPredicate isSent) {
+    long[] older = checksums(old, spelling);
+    differences(lastOld, older).forEach(varying::set);
+    lastOld = older;
     long[] newer = created.get(new Bytes(key));
-    long[] older = checksums(old);
-    return newer != null
-        && IntStream.range(0, width)
-            .filter(isSent)
-            .anyMatch(c -> newer[c] != older[c] && newer[c] != UNKNOWN && older[c] != UNKNOWN);
+    return newer != null && differences(newer, older).anyMatch(isSent.or(varying::get));
   }
 
   boolean isIncomplete() {
     return isIncomplete;
   }
 
-  private long[] checksums(JsonRow row) {
-    return IntStream.range(0, width).mapToLong(c -> checksum(row, c)).toArray();
+  private static IntStream differences(long[] some, long[] others) {
+    return IntStream.range(0, some.length)
+        .filter(c -> some[c] != others[c] && some[c] != UNKNOWN && others[c] != UNKNOWN);
   }
 
-  private static long checksum(JsonRow row, int column) {
+  private long[] checksums(JsonRow row, JsonRow.Spelling spelling) {
+    return IntStream.range(0, width).mapToLong(c -> checksum(row, c, spelling)).toArray();
+  }
+
+  /** Of the value and not of its text, which changes with the type of the database's column. */
+  private static long checksum(JsonRow row, int column, JsonRow.Spelling spelling) {
     if (!row.has(column) || Placeholder.is(row.given(column))) {
       return UNKNOWN;
     }
-    String text = row.text(column, JsonRow.Spelling.PLAIN);
-    if (text == null) {
+    Object cell;
+    try {
+      cell = row.cell(column, spelling);
+    } catch (SqlException _) {
+      return UNKNOWN;
+    }
+    if (cell == null) {
       return NULL;
     }
+    Object value = cell instanceof BigDecimal number ? number.stripTrailingZeros() : cell;
     CRC32C checksum = new CRC32C();
-    checksum.update(text.getBytes(UTF_8));
+    checksum.update(value.toString().getBytes(UTF_8));
     return checksum.getValue();
   }
 }

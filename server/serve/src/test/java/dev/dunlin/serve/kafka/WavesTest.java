@@ -181,12 +181,26 @@ class WavesTest {
     String event = "{\"op\":\"%s\",\"%s\":%s,\"source\":{\"txId\":8}}";
     emit(2, event.formatted("c", "after", row(2, 1, "paid")));
     emit(2, event.formatted("d", "before", row(2, 0, "new")));
+    // The column gets another type in between.
+    emitWithSchema(3, "c", null, row(3, 1, "same"));
+    emitWithSchema(3, "d", row(3, 1, "same").replace("\"n\":1", "\"n\":\"01\""), null);
     for (int from = 0; from < topic.size(); from += 2) {
       Waves waves = waves(from, from + 2, 4);
       while (waves.hasNext()) {
         assertThat(waves.next(0).rejects().size()).as("from " + from).isZero();
       }
     }
+  }
+
+  @Test
+  void withNoSchemaOldValuesThatVaryTellTwinsApart() {
+    String event = "{\"op\":\"%s\",\"%s\":%s,\"source\":{\"txId\":8}}";
+    for (int id = 1; id <= 2; id++) {
+      emit(id, event.formatted("d", "before", row(id, 0, "body " + id)));
+      topic.getLast().headers().add("__debezium.newkey", key(id + 1).getBytes(UTF_8));
+      emit(id + 1, event.formatted("c", "after", row(id + 1, 0, "body " + id)));
+    }
+    assertThat(waves(0, topic.size(), 4).next(0).rejects().size()).isOne();
   }
 
   private void changeDatabase(Random random) {
