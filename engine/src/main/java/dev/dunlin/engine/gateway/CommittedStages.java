@@ -46,6 +46,11 @@ final class CommittedStages {
 
   private static final int SHARD_ROWS_MIN = 256;
 
+  /** The same, where memory is the limit. */
+  private static final int MULTIPLIED_ROWS_MIN = 32;
+
+  private static final int VIEW_ROW_BYTES = 256;
+
   /** A step at the reserve cannot stop halfway, so it allows this much for a row and its views. */
   private static final long BORROWED_ROW_BYTES = 4096;
 
@@ -222,11 +227,14 @@ final class CommittedStages {
       int shardCount = desk.place().ring().roster().shards().size();
       long stepRows =
           borrows ? Math.min(STEP_ROWS, cluster.diskRoomBytes() / BORROWED_ROW_BYTES) : STEP_ROWS;
-      int rowsMax = Math.max(SHARD_ROWS_MIN, (int) stepRows / shardCount);
+      int rowsMax =
+          Math.min(
+              Math.max(SHARD_ROWS_MIN, (int) stepRows / shardCount),
+              Math.max(MULTIPLIED_ROWS_MIN, rowsThatFit(pass.stage(), cluster) / shardCount));
       CompletableFuture<List<Tagged>> keys = new CompletableFuture<>();
       gathers.ask(
-          // No shard may answer before it has all that was staged.
-          Math.max(cluster.finished(), searched.firstVersion(pass.stage().id())),
+          // No shard may answer before it has all that was staged, and views have the last step.
+          Math.max(cluster.versionWithAllSaved(), searched.firstVersion(pass.stage().id())),
           new Question.StagedKeys(pass.stage().id(), pass.kind(), from, rowsMax),
           keys::complete,
           keys::completeExceptionally);
@@ -234,6 +242,18 @@ final class CommittedStages {
           keys.thenComposeAsync(
               answers -> move(pass.stage(), answers, borrows || views.isEmpty()), desk.queries),
           this::goOnFrom);
+    }
+
+    /**
+     * A step is let in as a few keys, but views multiply its rows. Staging has taught nothing about
+     * that, so each view is taken to cost at least a small row.
+     */
+    private int rowsThatFit(Stage stage, Cluster cluster) {
+      double rowBytes =
+          Math.max(
+              cluster.bytesCausedByRow(),
+              (double) VIEW_ROW_BYTES * viewsOf(stage.target(), cluster.rules()).size());
+      return (int) ((double) desk.memory.recentBytesMax() / 2 / rowBytes);
     }
 
     /**

@@ -83,6 +83,16 @@ class CommittedStagesTest {
     assertThat(console.countRows(database(2), "SELECT k FROM v")).isEqualTo(ROWS);
   }
 
+  /** That node has yet to borrow any room, so it may move them itself. */
+  @Test
+  void aRecallOnAnotherNodeIsAnsweredOnlyWithAllRows() {
+    runOutOfRoom();
+    Database.Saved recalled = console.await(database(2).recall(NAME, insert.table()));
+    assertThat(recalled.rowCount()).isEqualTo(ROWS);
+    assertThat(database(2).catalog().relations()).as("the stage is gone").hasSize(2);
+    assertThat(console.countRows(database(2), "SELECT k FROM t")).isEqualTo(ROWS);
+  }
+
   @Test
   void ifNoRoomComesTheViewGivesWayAndIsBuiltAgainLater() {
     runOutOfRoom();

@@ -144,7 +144,7 @@ class GuardedWritesTest {
       try {
         String raise =
             "UPDATE even SET n = n + 1 WHERE 0 < (SELECT count(*) FROM fees WHERE fee < hits)";
-        for (int count = 0; count < 10; count++) {
+        for (int count = 0; count < 60; count++) {
           assertThat(run(db, raise)).isEqualTo(20);
         }
       } finally {
