@@ -144,14 +144,23 @@ final class CommittedStages {
   private void answer(Waiter waiter, long version) {
     CompletableFuture<Bytes> first = new CompletableFuture<>();
     var _ =
-        first.whenComplete((logged, failure) ->
-            waiter
-                .result()
-                .complete(failure == null ? new WireReader(logged.array()).readLong() : version));
+        first.whenComplete((logged, failure) -> {
+          if (failure == null) {
+            waiter.result().complete(new WireReader(logged.array()).readLong());
+          } else {
+            waiter.result().completeExceptionally(versionNotLogged());
+          }
+        });
     registrations.register(
         new WriteId(WriteId.SCOPE_MARK + "stage", waiter.stage().number()),
         new Bytes(WireWriter.encode(out -> out.writeLong(version))),
         first);
+  }
+
+  /** A version that is not logged may differ from the one that a repeat gets. */
+  private static SqlException versionNotLogged() {
+    return new SqlException(
+        SqlState.OUTCOME_UNKNOWN, "the write is saved, but the cluster has not given its version");
   }
 
   private static SqlException notShownYet() {
