@@ -12,9 +12,9 @@ And it cannot freeze one that other views still read.
 
 **Tests.** `LargeReplaceTest.aViewOfFewWideRowsGivesTheDifference` and `aViewThatLeavesItsAggregateToTheNextGivesTheDifferenceThroughARestart`, and `FloodedLayoutsTest`.
 `RandomViewsTest` and `ThresholdTest` retire views at random moments, and compare their last rows with a recomputation.
-The test of a shared aggregate takes the place of one that required the `72000`.
+The test that required a `72000` with no part of the difference was dropped with this fix, which a reviewer (a model) noticed. It is back, with a copy that a full disk halts.
 
 **Cost.** A replace whose view shares its last operator waits a few epochs for an order, which is new in format 6. With subscribers it also waits for the copy, which takes disk for as long as the changes are kept.
 After a replace, the changes of a small subscribed view are now kept with their old rows too. None of that was measured.
 
-**Left.** A replace goes on without a copy that is halted, and makes none for a first subscriber that comes between the order and the switch.
+**Left.** A replace goes on without a copy that is halted, and makes none for a first subscriber that comes between the order and the switch. `halted_copy_ends_subscription` shows the first, and is expected to fail.

@@ -1,9 +1,11 @@
 package dev.dunlin.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Subscription;
@@ -104,6 +106,39 @@ class LargeReplaceTest {
 
     assertThat(nextChanges(database.subscribe(view, OptionalLong.of(before), false, 0)))
         .isEqualTo(Map.of(ChangeOp.REPLACE, WIDE_ROWS));
+  }
+
+  /** The new query takes over the aggregate, and the disks have no room for a copy of its rows. */
+  @Test
+  void aDifferenceThatCannotBeWorkedOutEndsTheSubscriptionWithNoPartOfIt() {
+    fillUnder("SELECT a, sum(b) AS b, sum(k) AS k FROM t GROUP BY a");
+    Relation view = database.catalog().find("v").orElseThrow();
+    Subscription subscription = database.subscribe(view, OptionalLong.empty(), false, 0);
+    console.await(subscription.next());
+
+    List<Machine> machines = console.cluster.machines();
+    Machine author = machines.getLast();
+    var _ =
+        console.startDefine(
+            author.process().orElseThrow().database(),
+            REPLACE + "SELECT a, -sum(b) AS b, sum(k) AS k FROM t GROUP BY a");
+    console.awaitUntil(() -> !database.viewStates().isEmpty());
+    // An author that is still there cancels its replace on a full disk.
+    console.cluster.stop(author, Cluster.Ending.KILL);
+    console.cluster.start(author);
+    machines.forEach(machine -> machine.setDiskBytes(machine.usedBytes() + (16 << 20), 64 << 20));
+    console.awaitUntil(() -> database.catalog().find("v").orElseThrow().queryVersion() == 2);
+    machines.forEach(machine -> machine.setDiskBytes(1L << 40, 64 << 20));
+    assertThatThrownBy(
+            () -> {
+              while (true) {
+                assertThat(console.await(subscription.next()).queryVersion()).isEqualTo(1);
+              }
+            })
+        .cause()
+        .hasFieldOrPropertyWithValue("state", SqlState.VERSION_TOO_OLD)
+        .hasMessageContaining("too large");
+    assertThat(console.countRows(database, "SELECT a FROM v WHERE b = -7")).isOne();
   }
 
   private long startAndLeave(Relation view) {
