@@ -12,4 +12,4 @@
 
 **Cost.** Two numbers for each user in a recap of format 6. A cursor also ends if it sleeps while its user is given the right to read everything and then loses her grant, since the dates cannot show that the two overlapped.
 
-**Left as it is.** A `COPY FROM` that is open during a revoke and a new grant is saved. Its user may write when it saves, and it shows her nothing. The manual had said that it ends, and now says when it is checked.
+**Left at first.** A `COPY FROM` that was open during a revoke and a new grant was saved, and the manual was changed to allow that. It has [since been fixed](copy-outlives-a-short-revoke.md).

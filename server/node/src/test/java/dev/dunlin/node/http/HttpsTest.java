@@ -8,8 +8,12 @@ import dev.dunlin.node.Credentials;
 import dev.dunlin.node.RunningNode;
 import dev.dunlin.node.TestCluster;
 import java.io.InputStream;
+import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
@@ -17,6 +21,8 @@ import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Flow;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -112,6 +118,29 @@ class HttpsTest {
     Caller reader = stranger.as("idle", "secret").with("Idempotency-Key", "k:1");
     assertThat(reader.post("/v1/tables/vault/rows", LINES, "{\"id\": \"bad\"}").statusCode())
         .isEqualTo(403);
+  }
+
+  @Test
+  void anUploadEndsAtARevokeThoughAGrantFollows() throws Exception {
+    admin.sql("CREATE TABLE late (id INT PRIMARY KEY); CREATE USER slow PASSWORD 'secret'");
+    admin.sql("GRANT ALL ON late TO slow");
+    CompletableFuture<Flow.Subscriber<? super ByteBuffer>> asked = new CompletableFuture<>();
+    Caller slow = stranger.as("slow", "secret");
+    // The node asks for the body once it has checked the request.
+    HttpRequest upload =
+        HttpRequest.newBuilder(URI.create(slow.origin() + "/v1/tables/late/rows"))
+            .headers(slow.with("Content-Type", LINES).headers().toArray(String[]::new))
+            .version(HttpClient.Version.HTTP_1_1)
+            .expectContinue(true)
+            .POST(BodyPublishers.fromPublisher(asked::complete))
+            .build();
+    CompletableFuture<HttpResponse<String>> answer =
+        slow.client().sendAsync(upload, HttpResponse.BodyHandlers.ofString());
+    Flow.Subscriber<? super ByteBuffer> body = asked.get();
+    admin.sql("REVOKE UPDATE ON late FROM slow; GRANT UPDATE ON late TO slow");
+    BodyPublishers.ofString("{\"id\":1}").subscribe(body);
+    assertThat(answer.get().statusCode()).isEqualTo(403);
+    assertThat(admin.sql("TABLE late")).isEqualTo("[]");
   }
 
   @Test

@@ -47,9 +47,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
+import org.postgresql.copy.CopyManager;
 import org.postgresql.copy.CopyOut;
 
 /**
@@ -271,6 +273,35 @@ class UsersTest {
     run(ann, "DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE secret; FETCH 1 FROM c");
     run(admin, "REVOKE pg_read_all_data FROM ann; GRANT pg_read_all_data TO ann");
     assertThat(stateOf(ann, "FETCH 1 FROM c")).isEqualTo(DENIED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ALL ON revised, INSERT ON revised, ann, false",
+    "ALL ON revised, UPDATE ON revised, ann, false",
+    "ALL ON revised, ALL ON revised, PUBLIC, false",
+    "pg_write_all_data, pg_write_all_data, ann, false",
+    "ALL ON revised, DELETE ON revised, ann, true",
+    "ALL ON revised, ALL ON pay, ann, true"
+  })
+  void aCopyEndsAtARevokeOfWhatItNeedsThoughAGrantFollows(
+      String held, String revoked, String user, boolean isSaved) throws SQLException {
+    run(admin, "CREATE TABLE revised (id INT PRIMARY KEY, rev INT NOT NULL) WITH (revision = 'rev')");
+    run(admin, "GRANT %s TO %s".formatted(held, user));
+    CopyManager copies = ann.unwrap(PGConnection.class).getCopyAPI();
+    CopyIn load = copies.copyIn("COPY revised FROM STDIN");
+    load.writeToCopy("1\t1\n".getBytes(UTF_8), 0, 4);
+    run(admin, "REVOKE %1$s FROM %2$s; GRANT %1$s TO %2$s".formatted(revoked, user));
+    if (isSaved) {
+      load.endCopy();
+    } else {
+      assertThatThrownBy(load::endCopy).hasMessageContaining("permission denied");
+    }
+    load = copies.copyIn("COPY revised FROM STDIN");
+    load.writeToCopy("2\t1\n".getBytes(UTF_8), 0, 4);
+    load.endCopy();
+    assertThat(rows(admin, "SELECT id FROM revised ORDER BY 1"))
+        .isEqualTo(isSaved ? List.of("1", "2") : List.of("2"));
   }
 
   @Test

@@ -15,13 +15,17 @@ import dev.dunlin.plan.access.Power;
 import dev.dunlin.plan.access.Privilege;
 import dev.dunlin.plan.access.User;
 import java.lang.ref.WeakReference;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -212,20 +216,46 @@ public final class Principal {
     }
   }
 
-  /** A row of positive weight may replace a stored one. */
   public void checkMayPut(Relation.Table table, Batch rows) {
     identify();
-    if (user().has(Power.WRITE_ALL)) {
-      return;
+    if (!user().has(Power.WRITE_ALL)) {
+      neededToPut(rows).forEach(privilege -> check(privilege, table));
     }
+  }
+
+  /** A row of positive weight may replace a stored one. */
+  public static List<Privilege> neededToPut(Batch rows) {
+    List<Privilege> needed = new ArrayList<>();
     if (rows.isEmpty()
         || Arrays.stream(rows.weights(), 0, rows.size()).anyMatch(weight -> weight > 0)) {
-      check(Privilege.INSERT, table);
-      check(Privilege.UPDATE, table);
+      needed.addAll(List.of(Privilege.INSERT, Privilege.UPDATE));
     }
     if (Arrays.stream(rows.weights(), 0, rows.size()).anyMatch(weight -> weight <= 0)) {
-      check(Privilege.DELETE, table);
+      needed.add(Privilege.DELETE);
     }
+    return needed;
+  }
+
+  /**
+   * Call as an upload begins. The result throws for a privilege that the user has now, if that has
+   * been revoked by then, even for a while.
+   */
+  public Consumer<Privilege> uploadGuard(Relation.Table table) {
+    identify();
+    if (isAdmin()) {
+      return _ -> {};
+    }
+    Permissions atStart = permissions();
+    Map<Privilege, Long> lastGrants = new EnumMap<>(Privilege.class);
+    for (Privilege privilege : List.of(Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE)) {
+      lastGrants.put(privilege, atStart.lastGrantOf(privilege, table));
+    }
+    return privilege -> {
+      long lastGrant = lastGrants.getOrDefault(privilege, -1L);
+      if (lastGrant >= 0) {
+        permissions().checkHoldsSince(privilege, table, lastGrant);
+      }
+    };
   }
 
   /** Throws unless it may be given the changes after this version. */
@@ -335,7 +365,7 @@ public final class Principal {
     Guard(List<Relation> read) {
       this.read = read;
       lastGrants =
-          read.stream().mapToLong(relation -> permissions().lastGrantOn(relation)).toArray();
+          read.stream().mapToLong(relation -> permissions().lastGrantOf(Privilege.SELECT, relation)).toArray();
     }
 
     @Override
@@ -344,9 +374,9 @@ public final class Principal {
         Permissions now = permissions();
         for (int place = 0; place < lastGrants.length; place++) {
           now.checkStillReads(read.get(place));
-          now.checkReadsSince(read.get(place), lastGrants[place]);
+          now.checkHoldsSince(Privilege.SELECT, read.get(place), lastGrants[place]);
         }
-        lastGrants = read.stream().mapToLong(now::lastGrantOn).toArray();
+        lastGrants = read.stream().mapToLong(relation -> now.lastGrantOf(Privilege.SELECT, relation)).toArray();
         passed = new WeakReference<>(now.catalog());
       }
     }

@@ -6,6 +6,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.access.Privilege;
 import dev.dunlin.serve.copy.CopyInput;
 import dev.dunlin.serve.copy.CopyLoader;
 import dev.dunlin.serve.copy.CopyWriter;
@@ -15,6 +16,7 @@ import dev.dunlin.serve.wire.Message;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** COPY, in both directions. */
@@ -56,12 +58,14 @@ record Copies(Session session, ClientMemory memory, Writes writes) {
   private static final class Spill implements CopyLoader.Overflow {
     private final Copies copies;
     private final Relation.Table table;
+    private final Consumer<Privilege> guard;
     private boolean hasBegun;
     private long rowCount;
 
     Spill(Copies copies, Relation.Table table) {
       this.copies = copies;
       this.table = table;
+      guard = copies.session().principal().uploadGuard(table);
     }
 
     @Override
@@ -83,6 +87,10 @@ record Copies(Session session, ClientMemory memory, Writes writes) {
     }
 
     Database.Saved save(Batch rows) {
+      guard.accept(Privilege.INSERT);
+      if (table.options().revision().isPresent()) {
+        guard.accept(Privilege.UPDATE);
+      }
       return copies.writes().save(table, new Mutation.Insert(rows, false), false);
     }
   }

@@ -11,6 +11,7 @@ import dev.dunlin.plan.access.Privilege;
 import dev.dunlin.serve.copy.NamedRows;
 import dev.dunlin.serve.copy.PartialRule;
 import dev.dunlin.serve.copy.RowLoader;
+import dev.dunlin.serve.login.Principal;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.sql.Statement;
 import dev.dunlin.sql.syntax.Names;
@@ -19,6 +20,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** Saves a stream of named rows in a table, as upserts and deletes, and leaves out the bad ones. */
 public final class TableFeed {
@@ -27,6 +29,7 @@ public final class TableFeed {
 
   private final Session session;
   private final Relation.Table table;
+  private final Consumer<Privilege> guard;
 
   public TableFeed(Session session, String name) {
     this.session = session;
@@ -40,6 +43,7 @@ public final class TableFeed {
     if (!session.principal().permissions().sees(table)) {
       session.principal().check(Privilege.INSERT, table);
     }
+    guard = session.principal().uploadGuard(table);
     session.database().checkRoomForWrite();
   }
 
@@ -58,6 +62,7 @@ public final class TableFeed {
     if (!loaded.rows().isEmpty()
         || !session.principal().permissions().holds(Privilege.DELETE, table)) {
       session.principal().checkMayPut(table, loaded.rows());
+      Principal.neededToPut(loaded.rows()).forEach(guard);
     }
     if (!loaded.refusals().isEmpty()) {
       confirmColumns();

@@ -3,6 +3,7 @@ package dev.dunlin.plan.access;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,32 +24,66 @@ public final class Access {
   /** In place of a user's id, for a grant to all users. */
   public static final long PUBLIC = -1;
 
+  /** A privilege that a user, or {@link #PUBLIC}, has on a relation. */
+  public record Holding(long user, Privilege privilege) {}
+
   /**
    * One relation's owner, and its privileges by user id.
    *
    * @param readsFrom by user id, the position at which it was given the right to read. That is not
    *     known for the first owner, or for a grant of format 5 or earlier
+   * @param writesFrom the same for the other privileges. It is not stored, since it is only for
+   *     uploads that are under way, and those end with their node
    */
   public record Rights(
-      long owner, SortedMap<Long, Set<Privilege>> grants, SortedMap<Long, Long> readsFrom) {
+      long owner,
+      SortedMap<Long, Set<Privilege>> grants,
+      SortedMap<Long, Long> readsFrom,
+      Map<Holding, Long> writesFrom) {
     static final Rights NONE = new Rights(User.ADMIN.id(), Collections.emptySortedMap());
 
     public Rights(long owner, SortedMap<Long, Set<Privilege>> grants) {
-      this(owner, grants, Collections.emptySortedMap());
+      this(owner, grants, Collections.emptySortedMap(), Map.of());
+    }
+
+    boolean lets(long user, Privilege privilege) {
+      return user == owner || of(user).contains(privilege);
     }
 
     boolean letsRead(long user) {
-      return user == owner || of(user).contains(Privilege.SELECT);
+      return lets(user, Privilege.SELECT);
     }
 
-    /** These rights, with this position for each reader that the earlier ones did not have. */
+    /** The position at which it was given a privilege that it has, or 0 if that is not known. */
+    long dateOf(long user, Privilege privilege) {
+      return privilege == Privilege.SELECT
+          ? readsFrom.getOrDefault(user, 0L)
+          : writesFrom.getOrDefault(new Holding(user, privilege), 0L);
+    }
+
+    /** These rights, with this position for each that the earlier ones did not have. */
     Rights dated(Rights before, long version) {
       SortedMap<Long, Long> next = new TreeMap<>(readsFrom);
       Stream.concat(Stream.of(owner), grants.keySet().stream())
           .filter(user -> !before.letsRead(user))
           .forEach(user -> next.put(user, version));
       next.keySet().removeIf(user -> user == User.ADMIN.id() || !letsRead(user));
-      return new Rights(owner, grants, Collections.unmodifiableSortedMap(next));
+      return new Rights(
+          owner, grants, Collections.unmodifiableSortedMap(next), datedWrites(before, version));
+    }
+
+    private Map<Holding, Long> datedWrites(Rights before, long version) {
+      Map<Holding, Long> next = new HashMap<>();
+      grants.forEach((user, privileges) -> {
+        for (Privilege privilege : privileges) {
+          if (privilege != Privilege.SELECT) {
+            next.put(
+                new Holding(user, privilege),
+                before.lets(user, privilege) ? dateOf(user, privilege) : version);
+          }
+        }
+      });
+      return Collections.unmodifiableMap(next);
     }
 
     Set<Privilege> of(long user) {
@@ -59,7 +94,7 @@ public final class Access {
       SortedMap<Long, Set<Privilege>> next = new TreeMap<>(grants);
       next.put(user, privileges);
       next.values().removeIf(Set::isEmpty);
-      return new Rights(owner, Collections.unmodifiableSortedMap(next), readsFrom);
+      return new Rights(owner, Collections.unmodifiableSortedMap(next), readsFrom, writesFrom);
     }
   }
 
@@ -185,7 +220,7 @@ public final class Access {
     boolean isAsInFormat5 =
         dates.isEmpty()
             && droppedNames.isEmpty()
-            && users.values().stream().map(User::dates).allMatch(User.Dates.NONE::equals);
+            && users.values().stream().map(User::dates).allMatch(User.Dates::storesNothing);
     out.writeMap(users, Access::writeId, User::write)
         .writeMap(
             relations,
@@ -223,9 +258,10 @@ public final class Access {
                       new Rights(
                           rights.owner(),
                           rights.grants(),
-                          Collections.unmodifiableSortedMap(new TreeMap<>(dates)))));
+                          Collections.unmodifiableSortedMap(new TreeMap<>(dates)),
+ Map.of())));
       droppedNames.addAll(in.readList(WireReader::readString));
-      users.replaceAll((_, user) -> user.with(new User.Dates(in.readLong(), in.readLong())));
+      users.replaceAll((_, user) -> user.with(new User.Dates(in.readLong(), in.readLong(), 0)));
     }
     return new Access(users, relations, lastId < 0 ? ~lastId : lastId, droppedNames);
   }

@@ -85,38 +85,44 @@ public final class Permissions {
             .orElseThrow(Violations::dropped));
   }
 
-  /** The position of the newest grant by which it may read a relation, or -1 if it has none. */
-  public long lastGrantOn(Relation relation) {
-    return readingDates(relation).max().orElse(-1);
+  /**
+   * The position of the newest grant by which it has a privilege, or -1 if it has none. This and
+   * {@link #checkHoldsSince} are not for TRUNCATE.
+   */
+  public long lastGrantOf(Privilege privilege, Relation relation) {
+    return holdingDates(privilege, relation).max().orElse(-1);
   }
 
   /**
    * Throws if every grant that it had by that position has been revoked since, even for a while.
    */
-  public void checkReadsSince(Relation relation, long position) {
-    if (readingDates(relation).noneMatch(date -> date <= position)) {
+  public void checkHoldsSince(Privilege privilege, Relation relation, long position) {
+    if (holdingDates(privilege, relation).noneMatch(date -> date <= position)) {
       throw deniedFor(relation)
-          .withDetail("The right to read it was revoked meanwhile. Ask again.");
+          .withDetail("The privilege " + privilege + " was revoked meanwhile. Ask again.");
     }
   }
 
-  private LongStream readingDates(Relation relation) {
+  private LongStream holdingDates(Privilege privilege, Relation relation) {
+    boolean reads = privilege == Privilege.SELECT;
     return LongStream.concat(
-        grantDates(relation),
-        user.has(Power.READ_ALL) ? LongStream.of(user.dates().readsAllFrom()) : LongStream.empty());
+        grantDates(privilege, relation),
+        user.has(reads ? Power.READ_ALL : Power.WRITE_ALL)
+            ? LongStream.of(reads ? user.dates().readsAllFrom() : user.dates().writesAllFrom())
+            : LongStream.empty());
   }
 
-  private LongStream grantDates(Relation relation) {
+  private LongStream grantDates(Privilege privilege, Relation relation) {
     Access.Rights rights = catalog.access().rights(relation.name());
     return LongStream.of(user.id(), Access.PUBLIC)
-        .filter(rights::letsRead)
-        .map(id -> rights.readsFrom().getOrDefault(id, 0L));
+        .filter(id -> rights.lets(id, privilege))
+        .map(id -> rights.dateOf(id, privilege));
   }
 
   /** The changes after a version tell of the rows at it, which may have been masked since. */
   public void checkMayLookBack(Relation relation, long version) {
     if (!user.has(Power.READ_ALL)
-        && grantDates(relation).noneMatch(date -> catalog.numbering().versionOf(date) <= version)) {
+        && grantDates(Privilege.SELECT, relation).noneMatch(date -> catalog.numbering().versionOf(date) <= version)) {
       throw new SqlException(
               SqlState.VERSION_TOO_OLD,
               "version %d is from before this user could read \"%s\""
@@ -186,7 +192,7 @@ public final class Permissions {
         Rels.relations(view.query()).stream().filter(seen::add).forEach(waiting::add);
         from = Math.max(from, catalog.queryVersions(view).live().firstVersion());
       } else if (relation != null && holds(Privilege.SELECT, relation)) {
-        from = Math.max(from, grantDates(relation).min().orElse(0));
+        from = Math.max(from, grantDates(Privilege.SELECT, relation).min().orElse(0));
       } else {
         return OptionalLong.empty();
       }

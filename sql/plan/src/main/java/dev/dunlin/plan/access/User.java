@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * A user.
@@ -17,9 +18,15 @@ public record User(long id, String name, String verifier, Set<Power> powers, Dat
   /**
    * The positions at which it was last given these powers, or 0 if it has had them from its start
    * or from before format 6. They show a revoke that a new grant has followed.
+   *
+   * @param writesAllFrom is not stored, as {@link Access.Rights#writesFrom} is not
    */
-  public record Dates(long logsInFrom, long readsAllFrom) {
-    static final Dates NONE = new Dates(0, 0);
+  public record Dates(long logsInFrom, long readsAllFrom, long writesAllFrom) {
+    static final Dates NONE = new Dates(0, 0, 0);
+
+    boolean storesNothing() {
+      return logsInFrom == 0 && readsAllFrom == 0;
+    }
   }
 
   public User(long id, String name, String verifier, Set<Power> powers) {
@@ -48,10 +55,12 @@ public record User(long id, String name, String verifier, Set<Power> powers, Dat
 
   /** With this position for the powers that it did not have before. */
   User dated(User before, long version) {
+    Predicate<Power> isNew = power -> has(power) && !before.has(power);
     return with(
         new Dates(
-            has(Power.LOGIN) && !before.has(Power.LOGIN) ? version : dates.logsInFrom(),
-            has(Power.READ_ALL) && !before.has(Power.READ_ALL) ? version : dates.readsAllFrom()));
+            isNew.test(Power.LOGIN) ? version : dates.logsInFrom(),
+            isNew.test(Power.READ_ALL) ? version : dates.readsAllFrom(),
+ isNew.test(Power.WRITE_ALL) ? version : dates.writesAllFrom()));
   }
 
   void write(WireWriter out) {
