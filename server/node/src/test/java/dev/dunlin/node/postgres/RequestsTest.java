@@ -484,6 +484,33 @@ class RequestsTest {
     assertThat(balances()).containsExactly("95", "0");
   }
 
+  /** The outcomes are those of PostgreSQL 15. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN READ ONLY; SET transaction_read_only TO DEFAULT",
+        "BEGIN READ ONLY; SHOW TimeZone; RESET transaction_read_only",
+        "BEGIN; SAVEPOINT s; SET TRANSACTION READ ONLY; RELEASE s",
+        "BEGIN; SELECT 1; SET TRANSACTION READ WRITE",
+        "BEGIN READ ONLY; SELECT 1; COMMIT; BEGIN READ ONLY; SET TRANSACTION READ WRITE"
+      })
+  void aTransactionMayWriteAfter(String start) throws SQLException {
+    run(db, start + ";" + DEBIT + "; COMMIT");
+    assertThat(balances()).containsExactly("95", "0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "BEGIN READ ONLY; TABLE a; SET TRANSACTION READ WRITE, 25001",
+    "BEGIN READ ONLY; SELECT 1; SET transaction_read_only = off, 25001",
+    "BEGIN READ ONLY; SAVEPOINT s; SET TRANSACTION READ WRITE, 25001",
+    "SET transaction_read_only = maybe, 22023",
+    "RESET server_version, 55P02"
+  })
+  void aSettingIsRefusedAsInPostgres(String text, String state) {
+    assertThat(stateOf(db, text)).isEqualTo(state);
+  }
+
   @Test
   void aWriteFromAQueryOfNoTableSeesWhatWasSavedBeforeIt() throws SQLException {
     for (int round = 0; round < 20; round++) {

@@ -286,7 +286,9 @@ class UsersTest {
   })
   void aCopyEndsAtARevokeOfWhatItNeedsThoughAGrantFollows(
       String held, String revoked, String user, boolean isSaved) throws SQLException {
-    run(admin, "CREATE TABLE revised (id INT PRIMARY KEY, rev INT NOT NULL) WITH (revision = 'rev')");
+    run(
+        admin,
+        "CREATE TABLE revised (id INT PRIMARY KEY, rev INT NOT NULL) WITH (revision = 'rev')");
     run(admin, "GRANT %s TO %s".formatted(held, user));
     CopyManager copies = ann.unwrap(PGConnection.class).getCopyAPI();
     CopyIn load = copies.copyIn("COPY revised FROM STDIN");

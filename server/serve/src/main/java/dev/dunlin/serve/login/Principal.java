@@ -365,7 +365,9 @@ public final class Principal {
     Guard(List<Relation> read) {
       this.read = read;
       lastGrants =
-          read.stream().mapToLong(relation -> permissions().lastGrantOf(Privilege.SELECT, relation)).toArray();
+          read.stream()
+              .mapToLong(relation -> permissions().lastGrantOf(Privilege.SELECT, relation))
+              .toArray();
     }
 
     @Override
@@ -376,7 +378,10 @@ public final class Principal {
           now.checkStillReads(read.get(place));
           now.checkHoldsSince(Privilege.SELECT, read.get(place), lastGrants[place]);
         }
-        lastGrants = read.stream().mapToLong(relation -> now.lastGrantOf(Privilege.SELECT, relation)).toArray();
+        lastGrants =
+            read.stream()
+                .mapToLong(relation -> now.lastGrantOf(Privilege.SELECT, relation))
+                .toArray();
         passed = new WeakReference<>(now.catalog());
       }
     }

@@ -60,6 +60,14 @@ final class Runner {
         || statement instanceof Statement.RollbackTo)) {
       session.transaction().checkNotFailed();
     }
+    if (statement instanceof Statement.Source
+        || statement instanceof Statement.Inspect
+        || statement instanceof Statement.Write
+        || statement instanceof Statement.CopyIn
+        || statement instanceof Statement.CopyOut
+        || statement instanceof Statement.Declare) {
+      session.transaction().noteQuery();
+    }
     if (statement instanceof Statement.Write write) {
       writes.checkAllowed(write);
     }

@@ -25,7 +25,7 @@ enum Setting {
    * journal/lookups.md.
    */
   READ_MODE("read_mode", "fresh", oneOf("fresh", "latest")),
-  BATCH_INSERTS("batch_inserts", "on", Setting::onOrOff),
+  BATCH_INSERTS("batch_inserts", "on", onOrOff("batch_inserts")),
   APPLICATION_NAME("application_name", "", Setting::shortened),
   STATEMENT_TIMEOUT("statement_timeout", "0", Setting::duration),
   ERROR_SEARCH_TIMEOUT("error_search_timeout", "1s", Setting::duration),
@@ -48,7 +48,7 @@ enum Setting {
    * Guards a session against its own writes, and gains no speed. It is off as in PostgreSQL. Turn
    * it on for a session that only reports. It has no journal entry.
    */
-  READ_ONLY("default_transaction_read_only", "off", Setting::onOrOff),
+  READ_ONLY("default_transaction_read_only", "off", onOrOff("default_transaction_read_only")),
   DEFAULT_ISOLATION("default_transaction_isolation", "read committed", oneOf("read committed")),
   ISOLATION("transaction_isolation", "read committed", oneOf("read committed")),
   SERVER_VERSION("server_version", "15.0"),
@@ -169,8 +169,16 @@ enum Setting {
     return ZoneOffset.ofTotalSeconds(seconds).getId().replace(":00", "").replace("Z", "+00");
   }
 
-  private static Optional<String> onOrOff(String text) {
-    return Optional.of(TextFormat.parse(Type.BOOLEAN, text).equals(1L) ? "on" : "off");
+  static boolean isOn(String name, String text) {
+    try {
+      return TextFormat.parse(Type.BOOLEAN, text).equals(1L);
+    } catch (SqlException _) {
+      throw Settings.invalid(name, text, "Use 'on' or 'off'.");
+    }
+  }
+
+  private static Function<String, Optional<String>> onOrOff(String name) {
+    return text -> Optional.of(isOn(name, text) ? "on" : "off");
   }
 
   private static Function<String, Optional<String>> oneOf(String... choices) {

@@ -49,12 +49,13 @@ record SettingStatements(Session session) {
       case "min_version" -> session.versions().setMin(value);
       case "write_id" -> session.deferred().changeName(value);
       case "last_version" -> throw Setting.cannotChange(name);
-      case "transaction_read_only" ->
-          session
-              .transaction()
-              .setModes(
-                  new Statement.TransactionModes(
-                      Optional.empty(), value.flatMap(Setting.READ_ONLY::read).map("on"::equals)));
+      case "transaction_read_only" -> {
+        // As in PostgreSQL, its default is off, whatever default_transaction_read_only says.
+        boolean readOnly = value.filter(text -> Setting.isOn(name, text)).isPresent();
+        session
+            .transaction()
+            .setModes(new Statement.TransactionModes(Optional.empty(), Optional.of(readOnly)));
+      }
       default -> session.settings().set(Setting.named(name), value, local);
     }
   }

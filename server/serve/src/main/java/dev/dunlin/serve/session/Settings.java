@@ -58,6 +58,10 @@ final class Settings {
 
   /** With no text, sets the default. A {@code local} value lasts until the transaction ends. */
   void set(Setting setting, Optional<String> text, boolean local) {
+    if (text.isEmpty()) {
+      // A setting that is fixed refuses this too.
+      var _ = setting.read(setting.initial());
+    }
     String value =
         text.map(given -> setting.read(given).orElseThrow(() -> refusal(setting, given)))
             .orElse(requireNonNull(defaults.get(setting)));

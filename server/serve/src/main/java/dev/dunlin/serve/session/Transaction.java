@@ -38,6 +38,7 @@ final class Transaction {
   private final List<Savepoint> savepoints = new ArrayList<>();
   private State state = State.IDLE;
   private Optional<Boolean> readOnly = Optional.empty();
+  private boolean hasQueried;
   private long writes;
   private long cursorCount;
   private @Nullable Instant start;
@@ -78,7 +79,18 @@ final class Transaction {
 
   void setModes(Statement.TransactionModes modes) {
     checkIsolation(modes);
+    if (modes.readOnly().equals(Optional.of(false))
+        && isReadOnly()
+        && (hasQueried || !savepoints.isEmpty())) {
+      throw new SqlException(
+          "25001", "transaction read-write mode must be set before any query or savepoint");
+    }
     readOnly = modes.readOnly().or(() -> readOnly);
+  }
+
+  /** From its first query on, a transaction that is read-only stays so. */
+  void noteQuery() {
+    hasQueried = true;
   }
 
   static void checkIsolation(Statement.TransactionModes modes) {
@@ -130,7 +142,10 @@ final class Transaction {
   }
 
   void release(String name) {
-    savepoints.subList(find(name, "RELEASE SAVEPOINT"), savepoints.size()).clear();
+    int place = find(name, "RELEASE SAVEPOINT");
+    // As in PostgreSQL, the mode ends with its savepoint, though other settings stay.
+    readOnly = savepoints.get(place).readOnly();
+    savepoints.subList(place, savepoints.size()).clear();
     if (savepoints.isEmpty()) {
       deferred.forgetSavepoints();
     }
@@ -181,6 +196,7 @@ final class Transaction {
     settings.endTransaction(committed);
     state = State.IDLE;
     readOnly = Optional.empty();
+    hasQueried = false;
     writes = 0;
     savepoints.clear();
     start = null;

@@ -259,7 +259,7 @@ public final class Access {
                           rights.owner(),
                           rights.grants(),
                           Collections.unmodifiableSortedMap(new TreeMap<>(dates)),
- Map.of())));
+                          Map.of())));
       droppedNames.addAll(in.readList(WireReader::readString));
       users.replaceAll((_, user) -> user.with(new User.Dates(in.readLong(), in.readLong(), 0)));
     }

@@ -109,7 +109,8 @@ public final class AccessChanges {
     access =
         access.withRights(
             ownedBy(changeable(name)),
-            rights -> new Access.Rights(id, rights.grants(), rights.readsFrom(), rights.writesFrom()));
+            rights ->
+                new Access.Rights(id, rights.grants(), rights.readsFrom(), rights.writesFrom()));
   }
 
   private List<String> ownedBy(User user) {

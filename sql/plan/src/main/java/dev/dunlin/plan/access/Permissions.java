@@ -122,7 +122,8 @@ public final class Permissions {
   /** The changes after a version tell of the rows at it, which may have been masked since. */
   public void checkMayLookBack(Relation relation, long version) {
     if (!user.has(Power.READ_ALL)
-        && grantDates(Privilege.SELECT, relation).noneMatch(date -> catalog.numbering().versionOf(date) <= version)) {
+        && grantDates(Privilege.SELECT, relation)
+            .noneMatch(date -> catalog.numbering().versionOf(date) <= version)) {
       throw new SqlException(
               SqlState.VERSION_TOO_OLD,
               "version %d is from before this user could read \"%s\""

@@ -60,7 +60,7 @@ public record User(long id, String name, String verifier, Set<Power> powers, Dat
         new Dates(
             isNew.test(Power.LOGIN) ? version : dates.logsInFrom(),
             isNew.test(Power.READ_ALL) ? version : dates.readsAllFrom(),
- isNew.test(Power.WRITE_ALL) ? version : dates.writesAllFrom()));
+            isNew.test(Power.WRITE_ALL) ? version : dates.writesAllFrom()));
   }
 
   void write(WireWriter out) {
