@@ -26,11 +26,12 @@ class MeaningsTest {
         .containsExactly("'2024-02-29 15:00:00+00'", "0A000");
     assertThat(thenAndNow(() -> parsed(Type.INTERVAL, "1:00 0.5 days")))
         .containsExactly("'13:00:00'", "0A000");
-    assertThat(
-            thenAndNow(() ->
-                new Expr.Literal(
-                    Type.TIMESTAMP, TimeReader.read("March 5, -001", "Month DD, YYYY"))))
+    assertThat(thenAndNow(() -> read("March 5, -001", "Month DD, YYYY")))
         .containsExactly("'0001-03-05 00:00:00'", "0A000");
+    assertThat(thenAndNow(() -> read("2027  12", "YYYY \"T\"MM")))
+        .containsExactly("'2027-02-01 00:00:00'", "'2027-12-01 00:00:00'");
+    assertThat(thenAndNow(() -> read("2027 600 500000", "YYYY MS US")))
+        .containsExactly("'2027-01-01 00:00:01.1'", "22008");
     assertThat(thenAndNow(() -> call("to_char", real(0), text("FM9,.9"))))
         .containsExactly("'0,.'", "'0.'");
     assertThat(thenAndNow(() -> call("to_char", real(1e20), text("FM9.00%"))))
@@ -51,6 +52,10 @@ class MeaningsTest {
 
   private static Expr call(String function, Expr... arguments) {
     return Functions.call(function, Stream.of(arguments).toList());
+  }
+
+  private static Expr read(String text, String pattern) {
+    return new Expr.Literal(Type.TIMESTAMP, TimeReader.read(text, pattern));
   }
 
   private static Expr real(double value) {

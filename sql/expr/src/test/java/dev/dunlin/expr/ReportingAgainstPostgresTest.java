@@ -5,7 +5,10 @@ import static dev.dunlin.expr.Term.number;
 import static dev.dunlin.expr.Term.quoted;
 
 import dev.dunlin.core.Type;
+import dev.dunlin.expr.value.TimePattern;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -103,6 +106,44 @@ class ReportingAgainstPostgresTest {
         Term text = twin.column(Type.TEXT, Samples.split(each[1]));
         twin.compare(call("to_date", text, quoted(each[0])));
         twin.compare(call("to_timestamp", text, quoted(each[0])));
+      }
+    }
+  }
+
+  /** What stands between the fields of a text need not be what the pattern has there. */
+  @Test
+  void timesByRandomPatterns() throws SQLException {
+    List<String> fields = Samples.split("YYYY|YY|MM|Mon|DD|HH24|HH12|MI|SS|MS|US|AM|FMDD|FMMonth");
+    List<String> gaps =
+        Samples.split("| |  |-|, |:|é|\"T\"|\"\"|\" \"|\" at \"|\"h\" | \"of\" |\"0\"|\"😀-\"");
+    List<String> given = Samples.split("|| |  |-|, |:|é|T| at |h | of |0|😀-|\t");
+    try (Twin twin = new Twin()) {
+      Term time = twin.column(Type.TIMESTAMP);
+      for (int round = 0; round < 150; round++) {
+        StringBuilder pattern = new StringBuilder();
+        List<String> texts = new ArrayList<>(Collections.nCopies(40, ""));
+        for (int left = 1 + twin.random.nextInt(4); left >= 0; left--) {
+          String gap = twin.pick(gaps);
+          String field = left == 0 ? "" : twin.pick(fields);
+          pattern.append(gap).append(field);
+          texts.replaceAll(text ->
+              text
+                  + (twin.random.nextInt(4) == 0 ? twin.pick(given) : gap.replace("\"", ""))
+                  + (field.isEmpty() || twin.random.nextInt(20) == 0
+                      ? ""
+                      : TimePattern.format(1_794_392_712_345_678L, field)));
+        }
+        Term text = twin.column(Type.TEXT, texts);
+        for (String function : List.of("to_date", "to_timestamp")) {
+          twin.compare(
+              call(function, text, quoted(pattern.toString())),
+              // PostgreSQL has later dates, and may name another of a text's mistakes.
+              (ours, theirs) ->
+                  ours.equals("!0A000")
+                      || (ours.startsWith("!22") && theirs.matches("!22.*|=\\d{6,}-.*")));
+        }
+        twin.compare(
+            call("to_char", time, quoted(pattern.toString())), (ours, _) -> ours.equals("!0A000"));
       }
     }
   }

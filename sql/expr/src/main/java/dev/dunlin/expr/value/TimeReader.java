@@ -16,13 +16,20 @@ public final class TimeReader {
               + "|\"(?<quoted>[^\"\\\\]*+)\"|[^A-Za-z0-9\"\\\\]");
   private static final Pattern NUMBER_FIELD = Pattern.compile("(?i)[YDHSU]|M[MIS]");
 
+  /** A field of digits, or a digit in quotes. Empty quotes count for nothing. */
+  private static final Pattern DIGITS_NEXT =
+      Pattern.compile("(?i)(?:\"\")*+(?:\"[0-9]|(?:FM)?(?:" + NUMBER_FIELD.pattern() + "))");
+
   private final String text;
 
   /** What each field was last read as. */
   private final Map<String, Integer> given = new HashMap<>();
 
   private int at;
-  private boolean followsSeparator;
+
+  /** How many more characters have been skipped since the last field than the pattern has there. */
+  private int surplus;
+
   private int year;
   private int month = 1;
   private int day = 1;
@@ -45,43 +52,84 @@ public final class TimeReader {
         throw SqlException.notSupported(
             Errors.quote(pattern.substring(from)) + " in a pattern to read by");
       }
-      // After FM a field has any width.
-      boolean hasFillModes = !Meaning.FORMAT_5.applies();
-      int next = part.end() + (hasFillModes && isFillMode(pattern, part.end()) ? 2 : 0);
-      boolean runsOn =
-          !(hasFillModes && isFillMode(pattern, from))
-              && NUMBER_FIELD.matcher(pattern).region(next, pattern.length()).lookingAt();
-      reader.take(part, runsOn);
+      if (Meaning.FORMAT_5.applies()) {
+        reader.takeAsFormat5(part, startsAt(NUMBER_FIELD, pattern, part.end()));
+      } else {
+        // After FM a field has any width.
+        reader.take(
+            part,
+            !pattern.regionMatches(true, from, "FM", 0, 2)
+                && startsAt(DIGITS_NEXT, pattern, part.end()));
+      }
     }
     return reader.time();
   }
 
-  private static boolean isFillMode(String pattern, int at) {
-    return pattern.regionMatches(true, at, "FM", 0, 2);
-  }
-
-  /** Skips as many characters as a quoted part of the pattern has, whatever they are. */
-  private void skip(String quoted) {
-    if (Meaning.FORMAT_5.applies()) {
-      at = Math.min(text.length(), at + quoted.length());
-      return;
-    }
-    int left = text.codePointCount(at, text.length());
-    at = text.offsetByCodePoints(at, Math.min(left, quoted.codePointCount(0, quoted.length())));
+  private static boolean startsAt(Pattern wanted, String pattern, int at) {
+    return wanted.matcher(pattern).region(at, pattern.length()).lookingAt();
   }
 
   private void take(Matcher part, boolean runsOn) {
-    // Each separator in a run takes one character, so that a sign after them is not lost.
-    boolean isSeparator = part.group("quoted") == null && part.group("field") == null;
-    boolean skipsSpaces = !(isSeparator && followsSeparator) || Meaning.FORMAT_5.applies();
-    followsSeparator = isSeparator;
     if (part.group("quoted") != null) {
-      skip(part.group("quoted"));
-      return;
+      part.group("quoted").codePoints().forEach(_ -> skipCharacter());
+    } else if (part.group("field") == null) {
+      if (separates(part.group().charAt(0))) {
+        skipSeparator();
+      } else {
+        skipCharacter();
+      }
+    } else if (at < text.length()) {
+      skipSpaces();
+      field(Texts.upper(part.group("field")), runsOn);
+      surplus = skipSpaces();
     }
-    while (skipsSpaces && at < text.length() && Texts.isSpace(text.charAt(at))) {
+  }
+
+  /** Skips one character, whatever it is, unless one too many has been skipped before. */
+  private void skipCharacter() {
+    skipLeadingSpaces();
+    if (surplus > 0) {
+      surplus--;
+    } else if (at < text.length()) {
+      at = text.offsetByCodePoints(at, 1);
+    }
+  }
+
+  private void skipSeparator() {
+    skipLeadingSpaces();
+    if (at < text.length() && separates(text.charAt(at))) {
+      at++;
+    } else {
+      surplus--;
+    }
+  }
+
+  private void skipLeadingSpaces() {
+    if (at == 0) {
+      surplus += skipSpaces();
+    }
+  }
+
+  private int skipSpaces() {
+    int start = at;
+    while (at < text.length() && Texts.isSpace(text.charAt(at))) {
       at++;
     }
+    return at - start;
+  }
+
+  /** A space, or a sign of ASCII. */
+  private static boolean separates(char character) {
+    return Texts.isSpace(character)
+        || (character > ' ' && character <= '~' && !Character.isLetterOrDigit(character));
+  }
+
+  private void takeAsFormat5(Matcher part, boolean runsOn) {
+    if (part.group("quoted") != null) {
+      at = Math.min(text.length(), at + part.group("quoted").length());
+      return;
+    }
+    skipSpaces();
     if (at == text.length()) {
       return;
     }
@@ -101,6 +149,9 @@ public final class TimeReader {
         // A short year is the one nearest to 2020.
         year +=
             at - start >= 4 ? 0 : year < 70 ? 2000 : year < 100 ? 1900 : year < 520 ? 2000 : 1000;
+        if (!Meaning.FORMAT_5.applies()) {
+          given.put("year", year);
+        }
       }
       case "MM" -> month = Math.max(1, agreed("month", number(2, runsOn)));
       case "MON", "MONTH" -> month = agreed("month", monthNamed(name.equals("MON")));
@@ -114,8 +165,13 @@ public final class TimeReader {
       case "MS", "US" -> {
         int width = name.equals("MS") ? 3 : 6;
         int digits = number(width, runsOn);
-        require(at - start <= width);
-        agreed(name, digits * (int) Decimals.powerOfTen(6 - (at - start)));
+        int scale = (int) Decimals.powerOfTen(Math.max(0, width - (at - start)));
+        if (Meaning.FORMAT_5.applies()) {
+          require(at - start <= width);
+          agreed(name, digits * scale);
+        } else {
+          given.put(name, agreed(name, digits) * scale);
+        }
       }
       default -> {
         afternoon = accept("PM");
@@ -151,7 +207,9 @@ public final class TimeReader {
         && (!runsOn || at - start < width)) {
       at++;
     }
-    if (at == start && "+-".indexOf(text.charAt(at)) >= 0 && !Meaning.FORMAT_5.applies()) {
+    if (at == start
+        && (text.startsWith("+", at) || text.startsWith("-", at))
+        && !Meaning.FORMAT_5.applies()) {
       throw SqlException.notSupported("a field with a sign, as in " + Errors.quote(text));
     }
     if (at == start || (runsOn && at - start < width)) {
@@ -182,12 +240,13 @@ public final class TimeReader {
     }
     int hours = twelveHours ? hour % 12 + (afternoon ? 12 : 0) : hour;
     require(hours < 24 && minute < 60 && second < 60);
+    long micros = 1000L * given.getOrDefault("MS", 0) + given.getOrDefault("US", 0);
+    require(micros < Timestamps.SECOND || Meaning.FORMAT_5.applies());
     return Timestamps.ofDate(Timestamps.makeDate(year == 0 ? -1 : year, month, day))
         + hours * Timestamps.HOUR
         + minute * Timestamps.MINUTE
         + second * Timestamps.SECOND
-        + given.getOrDefault("MS", 0)
-        + given.getOrDefault("US", 0);
+        + micros;
   }
 
   private void require(boolean inRange) {
