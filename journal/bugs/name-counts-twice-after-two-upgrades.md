@@ -25,4 +25,4 @@ If format 5 or 6 has forgotten the name, it leaves just the trace that a write o
 | Refuse in both cases | A trace is a producer's highest sequence, and stays for good. In any cluster of format 5, a running program would stop at the upgrade if `admin` had once used its producer's name with a higher sequence |
 | Find another mark of format 4 | I read what the conversion of 89464723 writes. It keeps the floor of epochs, which is used above, and old views' plan version, which a cluster need not have |
 
-From reading only: format 4 kept a `POST` of rows that had bad lines under a name made from those lines' numbers. Nobody asks for that one, so the same user's repeat is known only if she had credentials then.
+A `POST` of rows that had bad lines had [another name](old-post-with-bad-lines-counts-twice.md).

@@ -140,12 +140,12 @@ class Cluster(ExitStack):
         for first in range(0, rows, step):
             self.must(f"INSERT INTO {table} SELECT {values} FROM generate_series({first}, {first + step - 1}) i")
 
-    def http(self, path, body=None, node=0, kind="application/x-ndjson"):
+    def http(self, path, body=None, node=0, kind="application/x-ndjson", headers=None):
         """The status and the text of the answer. The status is 0 if there was none."""
         with closing(http.client.HTTPConnection(self.address(node), timeout=90)) as link:
             try:
                 method = "GET" if body is None else "POST"
-                link.request(method, path, body and body.encode(), {"Content-Type": kind})
+                link.request(method, path, body and body.encode(), {"Content-Type": kind, **(headers or {})})
                 answer = link.getresponse()
                 return answer.status, answer.read().decode()
             except (OSError, http.client.HTTPException) as error:

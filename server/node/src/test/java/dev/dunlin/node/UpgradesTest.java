@@ -1,10 +1,16 @@
 package dev.dunlin.node;
 
 import static dev.dunlin.node.ReleasedFolders.rows;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +18,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -120,6 +127,40 @@ final class UpgradesTest {
           }
         }
       }
+    }
+  }
+
+  /** Both releases saved the good lines under a name that was made from the bad lines' numbers. */
+  @ParameterizedTest
+  @CsvSource({"bad-lines-4, 72000", "bad-lines-5, 22P02"})
+  void aPostThatHadBadLinesCountsOnce(String name, String state) throws Exception {
+    ReleasedFolders.unzip("upgrades/" + name + ".zip", directory);
+    try (FileChannel _ = ReleasedFolders.lockPorts("bad-lines");
+        TestCluster cluster = TestCluster.open(directory, Address.loopbackRange(27_451, 3));
+        Connection connection = cluster.connect(0);
+        Statement sql = connection.createStatement()) {
+      for (int node = 0; node < 2; node++) {
+        assertThat(postWithBadLine(cluster.port(node), "feed", "till:1", 1)).contains(state);
+        assertThat(postWithBadLine(cluster.port(node), "admin", "desk:1", 2)).contains(state);
+        assertThat(postWithBadLine(cluster.port(node), "feed", "till:2", 3)).contains("22P02");
+      }
+      assertThat(rows(sql, "TABLE notes")).containsExactlyInAnyOrder("1", "2", "3");
+    }
+  }
+
+  private static String postWithBadLine(int port, String user, String key, int good)
+      throws IOException, InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/v1/tables/notes/rows"))
+            .header("Content-Type", "application/x-ndjson")
+            .header("Idempotency-Key", key)
+            .header(
+                "Authorization",
+                "Basic " + Base64.getEncoder().encodeToString((user + ":").getBytes(UTF_8)))
+            .POST(BodyPublishers.ofString("{\"n\": " + good + "}\n{\"n\": \"bad\"}\n"))
+            .build();
+    try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      return client.send(request, BodyHandlers.ofString()).body();
     }
   }
 

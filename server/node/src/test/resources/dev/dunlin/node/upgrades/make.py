@@ -6,17 +6,22 @@ usage: make.py LAUNCHER_OF_5bce8da LAUNCHER_OF_89464723 BROKERS
 The brokers must have the topics `in` and `out`. It needs psql.
 """
 
+import base64
+import contextlib
 import os
 import shutil
 import subprocess
 import sys
 import tempfile
 import time
+import urllib.error
+import urllib.request
 from pathlib import Path
 
 HERE = Path(__file__).parent
 PORT = 24441
 UNFINISHED_PORT = 27441
+SMALL_PORT = 27451
 FOUNDERS = 3
 NODES = 4
 NO_CHECKPOINTS = ("--checkpoint-millis", "3600000")
@@ -177,6 +182,30 @@ def make_unfinished(name, launcher):
         shutil.make_archive(HERE / name, "zip", scratch)
 
 
+def post(user, key, lines):
+    headers = {"Content-Type": "application/x-ndjson", "Idempotency-Key": key}
+    headers["Authorization"] = "Basic " + base64.b64encode(f"{user}:".encode()).decode()
+    request = urllib.request.Request(f"http://127.0.0.1:{PORT}/v1/tables/notes/rows", lines.encode(), headers)
+    with contextlib.suppress(urllib.error.HTTPError):
+        urllib.request.urlopen(request).close()
+
+
+def make_bad_lines(name, launcher):
+    """A cluster that has saved the good lines of two named POSTs."""
+    with tempfile.TemporaryDirectory() as scratch:
+        cluster = Cluster(Path(scratch))
+        try:
+            cluster.start(launcher, FOUNDERS)
+            sql("CREATE TABLE notes (n INT)", "CREATE USER feed PASSWORD 'long and random'")
+            sql("GRANT ALL ON notes TO feed")
+            post("feed", "till:1", '{"n": 1}\n{"n": "bad"}\n')
+            post("admin", "desk:1", '{"n": 2}\n{"n": "bad"}\n')
+            wait_for("SELECT count(*) = 2 FROM notes")
+        finally:
+            cluster.kill()
+        shutil.make_archive(HERE / name, "zip", scratch)
+
+
 def main(launcher_4, launcher_5, brokers):
     four, five = (launcher_4, "format-4.sql"), (launcher_5, "format-5.sql")
     fixtures = {
@@ -195,6 +224,10 @@ def main(launcher_4, launcher_5, brokers):
     for name, launcher in {"unfinished-4": launcher_4, "unfinished-5": launcher_5}.items():
         if not (HERE / f"{name}.zip").exists():
             make_unfinished(name, launcher)
+    PORT = SMALL_PORT
+    for name, launcher in {"bad-lines-4": launcher_4, "bad-lines-5": launcher_5}.items():
+        if not (HERE / f"{name}.zip").exists():
+            make_bad_lines(name, launcher)
 
 
 if __name__ == "__main__":

@@ -176,9 +176,23 @@ final class NamedWrite {
     if (hash(rest, List.of()) != first.rowsHash()) {
       throw otherKeys();
     }
+    // Format 4 may have used the name of the rest, which is then refused. If format 5 has made the
+    // first try, the pieces under that name are this very write's.
+    if (!refused.isEmpty() && first.secret().isPresent()) {
+      claim(session, nameOfRest(id, first.refusals()), request);
+    }
     long[] kept = Arrays.stream(lines).filter(line -> !refused.contains(line)).toArray();
     return new RowLoader.Loaded(
         first.withNewKeys(rest, table), new LongColumn(kept), first.refusals());
+  }
+
+  /** Formats 4 and 5 logged the good rows under this name, and a repeat must find them. */
+  static WriteId nameOfRest(WriteId id, List<RowLoader.Refusal> refusals) {
+    if (refusals.isEmpty()) {
+      return id;
+    }
+    long lines = refusals.stream().mapToLong(RowLoader.Refusal::line).reduce(0, Hashing::combine);
+    return new WriteId(Long.toHexString(lines) + "/" + id.producer(), id.sequence());
   }
 
   /** Gives the first try under this name, which may be this one. */

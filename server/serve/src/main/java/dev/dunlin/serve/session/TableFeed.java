@@ -1,6 +1,5 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.core.Hashing;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
@@ -75,19 +74,11 @@ public final class TableFeed {
     try {
       return new Outcome(
           loaded,
-          writes.saveRows(given.map(id -> nameOfRest(id, refusals)), table, loaded.mutation()));
+          writes.saveRows(
+              given.map(id -> NamedWrite.nameOfRest(id, refusals)), table, loaded.mutation()));
     } catch (SqlException error) {
       throw session.principal().told(error, table, loaded.mutation());
     }
-  }
-
-  /** Format 4 logged the good rows under this name, and a repeat of such a write must find them. */
-  private static WriteId nameOfRest(WriteId id, List<RowLoader.Refusal> refusals) {
-    if (refusals.isEmpty()) {
-      return id;
-    }
-    long lines = refusals.stream().mapToLong(RowLoader.Refusal::line).reduce(0, Hashing::combine);
-    return new WriteId(Long.toHexString(lines) + "/" + id.producer(), id.sequence());
   }
 
   /** A node that is cut off would call a row bad for naming a column that it has not heard of. */
