@@ -88,7 +88,7 @@ public final class DunlinClient implements AutoCloseable {
     Retries retries = new Retries(nodes, options.deadline());
     while (true) {
       try {
-        return ((Response.Described) retries.attempt(new Request.Describe(name))).relation();
+        return ((Response.Described) retries.attempt(new Request.Describe(name, true))).relation();
       } catch (SqlException e) {
         if (!retries.pauseAfter(e)) {
           throw e;
@@ -182,7 +182,7 @@ public final class DunlinClient implements AutoCloseable {
         new Subscriber(
             nodes,
             relation,
-            new Request.Subscribe(relation.id(), snapshot, version),
+            new Request.Subscribe(relation.id(), snapshot, version, relation.since()),
             options.deadline());
     subscriber.open();
     return subscriber;

@@ -218,7 +218,10 @@ final class Producer {
         new Retries(nodes, options.deadline()),
         (sequence, rows) ->
             new Request.Write(
-                new WriteId(WriteId.dated(name, nodes.version()), sequence), table.id(), rows),
+                new WriteId(WriteId.dated(name, nodes.version()), sequence),
+                table.id(),
+                rows,
+                table.since()),
         this::countAttempt,
         bytes -> giveRoom(-bytes));
   }

@@ -14,6 +14,8 @@ import java.util.OptionalInt;
  *
  * @param key the places of the columns that tell its rows apart, if any do
  * @param revision the place of a table's revision column, if it has one
+ * @param since an early version at which it had this id, or 0 if that is not known. A cluster that
+ *     is put back from a backup gives ids out again, but not versions
  */
 public record RelationInfo(
     RelationId id,
@@ -22,7 +24,8 @@ public record RelationInfo(
     List<Field> fields,
     Optional<List<Integer>> key,
     OptionalInt revision,
-    Optional<Retention> retention) {
+    Optional<Retention> retention,
+    long since) {
   /** Rows leave once the time in the column at this place is longer ago than {@code length}. */
   public record Retention(int column, Duration length) {}
 
@@ -32,7 +35,7 @@ public record RelationInfo(
       boolean isTable,
       List<Field> fields,
       Optional<List<Integer>> key) {
-    this(id, name, isTable, fields, key, OptionalInt.empty(), Optional.empty());
+    this(id, name, isTable, fields, key, OptionalInt.empty(), Optional.empty(), 0);
   }
 
   public List<Type> types() {

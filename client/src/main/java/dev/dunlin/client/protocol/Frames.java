@@ -2,6 +2,7 @@ package dev.dunlin.client.protocol;
 
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
 import java.io.*;
 import java.io.EOFException;
 import java.io.IOException;
@@ -82,5 +83,16 @@ public final class Frames {
     if (in.remaining() > 0) {
       throw new MalformedException("a frame has bytes left over");
     }
+  }
+
+  /** It comes last, and is left out if it is 0, as older clients always do. */
+  static void writeSince(long since, WireWriter out) {
+    if (since != 0) {
+      out.writeLong(since);
+    }
+  }
+
+  static long readSince(WireReader in) {
+    return in.remaining() > 0 ? in.readLong() : 0;
   }
 }

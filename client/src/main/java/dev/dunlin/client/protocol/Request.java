@@ -1,5 +1,6 @@
 package dev.dunlin.client.protocol;
 
+import dev.dunlin.client.RelationInfo;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
@@ -50,15 +51,30 @@ public sealed interface Request {
   /** Answered as a {@link Drain} is. */
   record Remove(NodeId node, boolean force) implements Request {}
 
-  record Describe(String name) implements Request {}
+  /** Older clients do not ask for {@link RelationInfo#since}, and could not read it. */
+  record Describe(String name, boolean asksSince) implements Request {
+    public Describe(String name) {
+      this(name, false);
+    }
+  }
 
   /**
    * {@code rows} is a batch in binary form, so that the client encodes it once for all attempts.
+   * {@code since} is the table's {@link RelationInfo#since}.
    */
-  record Write(WriteId id, RelationId table, Bytes rows) implements Request {}
+  record Write(WriteId id, RelationId table, Bytes rows, long since) implements Request {
+    public Write(WriteId id, RelationId table, Bytes rows) {
+      this(id, table, rows, 0);
+    }
+  }
 
   /** Starts with a snapshot at {@code version} or later, or else with the changes after it. */
-  record Subscribe(RelationId relation, boolean snapshot, long version) implements Request {}
+  record Subscribe(RelationId relation, boolean snapshot, long version, long since)
+      implements Request {
+    public Subscribe(RelationId relation, boolean snapshot, long version) {
+      this(relation, snapshot, version, 0);
+    }
+  }
 
   /** Lets the subscription with this call number send so many more bytes. */
   record Credit(int bytes) implements Request {}
@@ -83,16 +99,24 @@ public sealed interface Request {
       case Drain drain -> out.writeByte('L').writeInt(drain.node().number());
       case Remove remove ->
           out.writeByte('R').writeInt(remove.node().number()).writeBoolean(remove.force());
-      case Describe describe -> out.writeByte('D').writeString(describe.name());
+      case Describe describe -> {
+        out.writeByte('D').writeString(describe.name());
+        if (describe.asksSince()) {
+          out.writeBoolean(true);
+        }
+      }
       case Write write -> {
         write.id().write(out.writeByte('W'));
         out.writeInt(write.table().number()).writeBytes(write.rows().array());
+        Frames.writeSince(write.since(), out);
       }
-      case Subscribe subscribe ->
-          out.writeByte('S')
-              .writeInt(subscribe.relation().number())
-              .writeBoolean(subscribe.snapshot())
-              .writeLong(subscribe.version());
+      case Subscribe subscribe -> {
+        out.writeByte('S')
+            .writeInt(subscribe.relation().number())
+            .writeBoolean(subscribe.snapshot())
+            .writeLong(subscribe.version());
+        Frames.writeSince(subscribe.since(), out);
+      }
       case Credit credit -> out.writeByte('C').writeInt(credit.bytes());
       case Cancel _ -> out.writeByte('X');
     }
@@ -115,10 +139,19 @@ public sealed interface Request {
               new Ping(in.remaining() > 0 ? OptionalLong.of(in.readLong()) : OptionalLong.empty());
           case 'L' -> new Drain(new NodeId(in.readInt()));
           case 'R' -> new Remove(new NodeId(in.readInt()), in.readBoolean());
-          case 'D' -> new Describe(in.readString());
+          case 'D' -> new Describe(in.readString(), in.remaining() > 0 && in.readBoolean());
           case 'W' ->
-              new Write(WriteId.read(in), new RelationId(in.readInt()), new Bytes(in.readBytes()));
-          case 'S' -> new Subscribe(new RelationId(in.readInt()), in.readBoolean(), in.readLong());
+              new Write(
+                  WriteId.read(in),
+                  new RelationId(in.readInt()),
+                  new Bytes(in.readBytes()),
+                  Frames.readSince(in));
+          case 'S' ->
+              new Subscribe(
+                  new RelationId(in.readInt()),
+                  in.readBoolean(),
+                  in.readLong(),
+                  Frames.readSince(in));
           case 'C' -> new Credit(in.readInt());
           case 'X' -> new Cancel();
           default -> throw new MalformedException("unknown kind of request " + tag);

@@ -170,6 +170,7 @@ public sealed interface Response {
         .writeList(
             relation.retention().stream().toList(),
             (kept, to) -> to.writeInt(kept.column()).writeLong(kept.length().toMillis()));
+    Frames.writeSince(relation.since(), out);
   }
 
   private static RelationInfo readRelation(WireReader in) {
@@ -184,7 +185,8 @@ public sealed interface Response {
             .readList(from ->
                 new RelationInfo.Retention(from.readInt(), Duration.ofMillis(from.readLong())))
             .stream()
-            .findFirst());
+            .findFirst(),
+        Frames.readSince(in));
   }
 
   private static void writeChanges(Changes changes, WireWriter out) {

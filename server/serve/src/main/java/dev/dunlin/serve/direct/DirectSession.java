@@ -271,8 +271,7 @@ public final class DirectSession {
         }
         case Request.Describe describe -> {
           checkName(describe.name());
-          postConfirmed(
-              call, catalog -> outbox.send(call, describe(describe.name(), catalog.get())));
+          postConfirmed(call, catalog -> outbox.send(call, describe(describe, catalog.get())));
         }
         case Request.Write write -> write(call, write);
         case Request.Subscribe subscribe -> subscribe(call, subscribe);
@@ -324,7 +323,10 @@ public final class DirectSession {
       throws IOException, InterruptedException {
     post(call, () -> feeds.announce(call));
     postConfirmed(
-        call, catalog -> feeds.start(call, () -> find(request.relation(), catalog.get()), request));
+        call,
+        catalog ->
+            feeds.start(
+                call, () -> find(request.relation(), request.since(), catalog.get()), request));
   }
 
   private void spend(int bytes) throws IOException, InterruptedException {
@@ -341,7 +343,7 @@ public final class DirectSession {
     }
     Catalog known = database.catalog();
     try {
-      save(call, request, find(request.table(), known));
+      save(call, request, find(request.table(), request.since(), known));
     } catch (SqlException error) {
       if (error.state().startsWith("53") || error.state().equals(SqlState.UNAVAILABLE)) {
         throw error;
@@ -427,7 +429,8 @@ public final class DirectSession {
     return rows.withColumns(columns);
   }
 
-  private Response describe(String name, Catalog catalog) {
+  private Response describe(Request.Describe request, Catalog catalog) {
+    String name = request.name();
     Relation relation =
         catalog
             .find(name)
@@ -452,11 +455,16 @@ public final class DirectSession {
                 .retention()
                 .map(kept ->
                     new RelationInfo.Retention(
-                        kept.column(), Duration.of(kept.lagMicros(), ChronoUnit.MICROS)))));
+                        kept.column(), Duration.of(kept.lagMicros(), ChronoUnit.MICROS))),
+            request.asksSince() ? RelationDates.since(relation, catalog) : 0));
   }
 
-  private static Relation find(RelationId origin, Catalog catalog) {
+  private static Relation find(RelationId origin, long since, Catalog catalog) {
     Relation relation = catalog.findByOrigin(origin).orElseThrow(() -> catalog.whyEnded(origin));
+    if (since != 0 && !RelationDates.isSame(relation, since, catalog)) {
+      throw Violations.dropped()
+          .withDetail("The cluster has gone back to before it was created. Describe it again.");
+    }
     Violations.checkStored(relation);
     return relation;
   }

@@ -1,0 +1,15 @@
+# After a restore, a Java client's rows go to another table
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**How it showed.** A client wrote to `payments`, which was created after a backup. The backup was put back, and `refunds` created. The client's next upsert was acknowledged, and overwrote a row of `refunds`.
+
+**Cause.** A write names its table by a number, and a cluster that has gone back gives those numbers out again. So does one that loses its last epochs to `salvage`.
+
+**Fix.** Versions are never given out again, so a description also has the version at which its relation began. Writes and new subscriptions send it back, and get `42P01` if it is not that relation's. A view may have forgotten its first query version. It then checks only that the version is of this history.
+
+**Test.** `RestoredClientTest`, which was seen to fail with the check taken out. The tester's script passes.
+
+**Cost.** Up to 8 bytes a write, and one more component in `RelationInfo`. Clients of earlier releases send no version, and stay unguarded.
+
+**Chosen against.** Skipping numbers at each cold start, which would guard those too. A cluster cannot know how many a lost history has used, and they have only 31 bits.
