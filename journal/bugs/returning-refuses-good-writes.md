@@ -17,7 +17,7 @@
 
 **Tests.** In `RequestsTest`: `returningDoesNotFailOnARowThatLosesByItsRevision`, `aReturningThatIsTooMuchForTheShardsIsComputedHere`, `busyUpsertsWithAComputedReturningAllSucceed`, `theRepeatOfALoneUpsertIsNotJudgedByItsProposedRow` and `aWriteThatItsReturningHasMadeATransactionTellsItsVersionToEachRepeat`.
 
-**A regression and a gap.** An independent tester (a model) of this fix ended a node with a named write whose list made long texts: the trial with no name lacked the limit on growth that every write has. It has it now. Why the trial's meter alone did not stop it was not looked into. That limit also refused a lone write for its list, and now makes it a transaction too. With only that, the same write ended its node with no name too: a session computed the list for all rows at once. It now takes 16 at a time, and counts the results. `returningMayMakeLongerTextsThanAnUpdate` covers the limit. The slices have no test of their own, and were checked with the tester's script.
+**A regression and a gap.** An independent tester (a model) of this fix ended a node with a named write whose list made long texts: the trial with no name lacked the limit on growth that every write has. It has it now. Why the trial's meter alone did not stop it was not looked into. That limit also refused a lone write for its list, and now makes it a transaction too. With only that, the same write ended its node with no name too: a session computed the list for all rows at once. It now takes 16 at a time, and counts the results. `returningMayMakeLongerTextsThanAnUpdate` covers the limit. `WideRowsTest.checkLongTextsOfReturningAreNotHeld` covers the slices, and was seen to lose its node without them.
 
 **Cost.** The shards remember a refusal under its name. So a named write of several rows, whose list computes with text, is tried once more beforehand, with no name. Not measured. One whose cost is right at the limit may pass that trial and fail the next.
 

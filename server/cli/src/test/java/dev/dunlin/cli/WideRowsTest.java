@@ -56,6 +56,7 @@ class WideRowsTest {
       assertThatThrownBy(() -> sql.execute("SELECT max(repeat('x', 1000000 - k)) FROM many"))
           .hasMessageContaining("long text");
       checkLoggedTextsAreLimited(sql);
+      checkLongTextsOfReturningAreNotHeld(sql);
       checkPreparedStatementsAreLimited(sql);
       try (ResultSet total = sql.executeQuery("SELECT sum(length(v)) FROM t")) {
         assertThat(total.next()).isTrue();
@@ -63,6 +64,30 @@ class WideRowsTest {
       }
     }
     assertThat(cluster.nodes()).allMatch(node -> node.process().isPresent());
+  }
+
+  /** The texts of all rows together would take more than the heap. */
+  private static void checkLongTextsOfReturningAreNotHeld(Statement sql) throws SQLException {
+    sql.execute("CREATE TABLE counts (k INT PRIMARY KEY, n INT)");
+    sql.execute("INSERT INTO counts SELECT k, 0 FROM generate_series(1, 400) k");
+    String update = "UPDATE counts SET n = n + 1 RETURNING ";
+    for (String naming : List.of("RESET write_id", "SET write_id = 'long:1'")) {
+      sql.execute(naming);
+      try (ResultSet lengths = sql.executeQuery(update + "length(lpad(k::text, 1000000))")) {
+        long total = 0;
+        while (lengths.next()) {
+          total += lengths.getInt(1);
+        }
+        assertThat(total).isEqualTo(400_000_000);
+      }
+    }
+    assertThatThrownBy(() -> sql.execute(update + "lpad(k::text, 1000000)"))
+        .isInstanceOfSatisfying(
+            SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("54000"));
+    try (ResultSet total = sql.executeQuery("SELECT sum(n) FROM counts")) {
+      assertThat(total.next()).isTrue();
+      assertThat(total.getLong(1)).isEqualTo(800);
+    }
   }
 
   private static void checkPreparedStatementsAreLimited(Statement sql) throws SQLException {

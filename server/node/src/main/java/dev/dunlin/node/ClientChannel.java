@@ -35,7 +35,10 @@ import org.jspecify.annotations.Nullable;
 final class ClientChannel extends ChannelInboundHandlerAdapter implements ClientConnection {
   private static final System.Logger LOG = System.getLogger(ClientChannel.class.getName());
   private static final int WAITING_BYTES_MAX = 256 << 10;
-  private static final int WAITING_BYTES_MAX_BEFORE_LOGIN = 16 << 10;
+
+  /** The limit before its login, and while all clients together have too much waiting. */
+  private static final int WAITING_BYTES_ASSURED = 16 << 10;
+
   private static final int OUTPUT_BUFFER_BYTES = 64 << 10;
   private static final int WRITE_BYTES_MAX = 512 << 10;
 
@@ -47,16 +50,23 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
   private final Optional<byte[]> certificateHash;
   private final Lobby lobby;
   private final Tenure tenure;
+  private final UnreadInput unread;
   private final Buffer output = new Buffer();
 
   // Guarded by this.
   private final Queue<byte[]> waiting = new ArrayDeque<>();
   private int waitingBytes;
-  private int waitingBytesMax = WAITING_BYTES_MAX_BEFORE_LOGIN;
+  private int waitingBytesMax = WAITING_BYTES_ASSURED;
   private boolean ended;
   private long endedAtNanos;
 
-  ClientChannel(Channel channel, Optional<byte[]> certificateHash, Lobby lobby, Tenure tenure) {
+  ClientChannel(
+      Channel channel,
+      Optional<byte[]> certificateHash,
+      Lobby lobby,
+      Tenure tenure,
+      UnreadInput unread) {
+    this.unread = unread;
     this.tenure = tenure;
     this.certificateHash = certificateHash;
     this.lobby = lobby;
@@ -122,6 +132,7 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
   @Override
   public synchronized void close() {
     waiting.clear();
+    count(-waitingBytes);
     endInput();
     if (channel.isOpen()) {
       channel.close();
@@ -162,7 +173,7 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
   private synchronized void offer(byte[] bytes) {
     if (!ended && bytes.length > 0) {
       waiting.add(bytes);
-      waitingBytes += bytes.length;
+      count(bytes.length);
       adjustReading();
       notifyAll();
     }
@@ -172,8 +183,15 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
   private synchronized void adjustReading() {
     // Reading again after the end would fail, and close the channel with answers still to send.
     if (!ended) {
-      channel.config().setAutoRead(waitingBytes < waitingBytesMax);
+      channel
+          .config()
+          .setAutoRead(waitingBytes < (unread.hasRoom() ? waitingBytesMax : WAITING_BYTES_ASSURED));
     }
+  }
+
+  private synchronized void count(int bytes) {
+    waitingBytes += bytes;
+    unread.add(bytes);
   }
 
   @Override
@@ -204,7 +222,7 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
     }
     byte[] bytes = waiting.poll();
     if (bytes != null) {
-      waitingBytes -= bytes.length;
+      count(-bytes.length);
       if (!ended && !channel.config().isAutoRead()) {
         channel.eventLoop().execute(this::adjustReading);
       }

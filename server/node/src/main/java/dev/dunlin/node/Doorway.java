@@ -45,6 +45,7 @@ final class Doorway implements AutoCloseable {
 
   private final EventLoop loop = Transport.newLoop("clients");
   private final Lobby lobby = new Lobby(OpenFiles.allow(LOBBY_PLACES), LOGIN_TIME_MAX);
+  private final UnreadInput unread = new UnreadInput(Runtime.getRuntime().maxMemory() / 16);
   private final AcceptQueue acceptQueue = new AcceptQueue();
   private final Optional<Tls> tls;
   private volatile Supplier<Answer> introduction;
@@ -239,7 +240,8 @@ final class Doorway implements AutoCloseable {
               context.channel(),
               tls.filter(_ -> standing != Standing.PLAIN).map(Tls::certificateHash),
               lobby,
-              tenure);
+              tenure,
+              unread);
       // The bytes read so far go on to the next handler.
       context.pipeline().addLast(client).remove(this);
       Thread.ofVirtual().name("client").start(() -> client.serveWith(ready.clients()));

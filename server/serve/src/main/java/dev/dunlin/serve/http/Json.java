@@ -16,7 +16,16 @@ final class Json {
 
   private static final int PART_BYTES = 64 << 10;
 
-  private final ByteArrayOutputStream open = new ByteArrayOutputStream();
+  /** It does not stay as large as its longest value, since nothing counts it. */
+  private static final class Buffer extends ByteArrayOutputStream {
+    @Override
+    public synchronized void reset() {
+      super.reset();
+      buf = buf.length > 2 * PART_BYTES ? new byte[0] : buf;
+    }
+  }
+
+  private final Buffer open = new Buffer();
   final JsonGenerator out =
       JsonMapper.shared().writer().withRootValueSeparator("").createGenerator(open);
   private final List<byte[]> parts = new ArrayList<>();

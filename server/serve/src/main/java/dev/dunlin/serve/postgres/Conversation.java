@@ -20,6 +20,8 @@ final class Conversation {
   private final Backend backend;
   private final ExtendedQuery extended;
   private final ClientMemory.Share parsing;
+  private boolean isIdle = true;
+  private boolean isSkippingToSync;
 
   Conversation(Session session, Frontend frontend, Backend backend, ClientMemory memory) {
     parsing = memory.open("this statement");
@@ -30,26 +32,34 @@ final class Conversation {
   }
 
   void run() throws IOException {
-    boolean idle = true;
-    boolean skippingToSync = false;
-    for (Message message = frontend.next(); message.type() != 'X'; message = frontend.next()) {
-      session.checkLogin();
-      if (skippingToSync && message.type() != 'S') {
-        continue;
-      }
-      if (idle) {
-        session.wake();
-      }
-      idle = "QSF".indexOf(message.type()) >= 0;
-      Optional<SqlException> error = attempt(message);
-      error.ifPresent(session::fail);
-      skippingToSync = error.isPresent() && !idle;
-      if (idle) {
-        session.ready();
-      } else if (skippingToSync) {
-        backend.flush();
-      }
+    while (takeNext()) {
+      // No message may stay in this frame, since it is not counted while the client is idle.
     }
+  }
+
+  /** Returns whether more may follow. */
+  private boolean takeNext() throws IOException {
+    Message message = frontend.next();
+    if (message.type() == 'X') {
+      return false;
+    }
+    session.checkLogin();
+    if (isSkippingToSync && message.type() != 'S') {
+      return true;
+    }
+    if (isIdle) {
+      session.wake();
+    }
+    isIdle = "QSF".indexOf(message.type()) >= 0;
+    Optional<SqlException> error = attempt(message);
+    error.ifPresent(session::fail);
+    isSkippingToSync = error.isPresent() && !isIdle;
+    if (isIdle) {
+      session.ready();
+    } else if (isSkippingToSync) {
+      backend.flush();
+    }
+    return true;
   }
 
   private Optional<SqlException> attempt(Message message) throws IOException {

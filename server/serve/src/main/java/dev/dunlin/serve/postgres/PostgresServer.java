@@ -50,7 +50,7 @@ public final class PostgresServer {
   public void serve(int length, int code, ClientConnection connection, Database database)
       throws IOException {
     DataInputStream input = new DataInputStream(connection.input());
-    Backend backend = new Backend(connection.output());
+    Backend backend = new Backend(connection.output(), memory);
     try {
       // A client asks for each kind of encryption once at most.
       for (int asked = 0; asked < 2 && (code == Frames.TLS_CODE || code == GSS_CODE); asked++) {

@@ -20,7 +20,7 @@ public class Turns extends Meter {
   }
 
   @Override
-  public final void computed(Object call, int rowCount, long nanos, long grownBytes) {
+  public void computed(Object call, int rowCount, long nanos, long grownBytes) {
     checkWithinValue();
   }
 

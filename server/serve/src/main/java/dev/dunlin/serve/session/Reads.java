@@ -67,10 +67,25 @@ record Reads(Session session) {
   private Rows select(Query asked) throws IOException {
     boolean latest = session.settings().get(Setting.READ_MODE).equals("latest");
     Query query = session.deferred().overlaid(asked);
+    ClientMemory.Share share = session.memory().open("this result");
+    boolean isHeld = false;
+    try {
+      Rows rows = select(asked, query, latest, share);
+      isHeld = true;
+      return rows;
+    } finally {
+      if (!isHeld) {
+        share.close();
+      }
+    }
+  }
+
+  private Rows select(Query asked, Query query, boolean latest, ClientMemory.Share share)
+      throws IOException {
     Database.Answer answer;
     try {
-      answer =
-          await(query, session.database().readAnySize(query, session.versions().floor(), latest));
+      long floor = session.versions().floor();
+      answer = await(query, paidFor(session.database().readAnySize(query, floor, latest), share));
     } catch (SqlException error) {
       throw ErrorDetails.add(session, query, error);
     }
@@ -85,12 +100,40 @@ record Reads(Session session) {
         // Under "latest", only a suspended view gives a stale answer.
         session.warn(StaleAnswers.warningOrThrow(asked, answer, latest));
       }
-      Rows first = held(answer.rows());
+      Rows first = heldIn(share, answer.rows(), session.waiter()::checkCanceled);
       return answer.more().map(spool -> followedBy(first, spool)).orElse(first);
     } catch (SqlException error) {
       answer.more().ifPresent(Spool::close);
       throw error;
     }
+  }
+
+  /**
+   * Counts an answer as it comes, and drops it if there is no room. Among many sessions, each may
+   * wait long for its turn to take its own.
+   */
+  private static CompletableFuture<Database.Answer> paidFor(
+      CompletableFuture<Database.Answer> reading, ClientMemory.Share share) {
+    CompletableFuture<Database.Answer> paid = new CompletableFuture<>();
+    var _ =
+        reading.whenComplete((answer, failure) -> {
+          if (failure != null) {
+            paid.completeExceptionally(failure);
+            return;
+          }
+          try {
+            share.take(RowBytes.onHeap(answer.rows()));
+            paid.complete(answer);
+          } catch (RuntimeException noRoom) {
+            paid.completeExceptionally(noRoom);
+          }
+          if (paid.isCompletedExceptionally()) {
+            share.close();
+            answer.more().ifPresent(Spool::close);
+          }
+        });
+    var _ = paid.whenComplete((_, _) -> reading.cancel(false));
+    return paid;
   }
 
   private Rows followedBy(Rows first, Spool spool) {

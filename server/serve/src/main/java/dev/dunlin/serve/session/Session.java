@@ -27,6 +27,7 @@ public final class Session implements AutoCloseable {
   private final Database database;
   private final Principal principal;
   private final ClientMemory memory;
+  private final ClientMemory.Share constants;
   private final Replies replies;
   private final Optional<Postgres> postgres;
   private final int processId;
@@ -98,6 +99,7 @@ public final class Session implements AutoCloseable {
     this.database = database;
     this.principal = principal;
     this.memory = memory;
+    constants = memory.open("this statement");
     this.replies = replies;
     this.postgres = postgres;
     this.processId = processId;
@@ -134,6 +136,7 @@ public final class Session implements AutoCloseable {
       endTransaction(true);
     }
     deferred.endRequest();
+    constants.close();
     activity.rest(transaction.inBlock());
     Backend backend = backend();
     settings.report(backend);
@@ -254,6 +257,7 @@ public final class Session implements AutoCloseable {
   public void close() {
     database.localSessions().remove(processId, activity);
     deferred.discard();
+    constants.close();
     portals.clear();
     statements.clear();
   }
@@ -326,6 +330,11 @@ public final class Session implements AutoCloseable {
 
   ClientMemory memory() {
     return memory;
+  }
+
+  /** For the long values that were computed as the last statement was bound. */
+  ClientMemory.Share constants() {
+    return constants;
   }
 
   Replies replies() {

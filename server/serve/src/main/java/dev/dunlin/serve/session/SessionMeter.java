@@ -8,30 +8,41 @@ import java.util.function.Supplier;
 /** Meters what a statement computes on its session's own thread, and stops it at a cancel. */
 final class SessionMeter extends Turns {
   private final Session session;
-  private final Runnable whenLong;
+  private final boolean isBinding;
   private boolean isLong;
   private long heldBytes;
 
-  private SessionMeter(Session session, Runnable whenLong) {
+  private SessionMeter(Session session, boolean isBinding) {
     this.session = session;
-    this.whenLong = whenLong;
+    this.isBinding = isBinding;
   }
 
   /** For constants. A statement's time-out has not begun while it is bound. */
   static <T> T binding(Session session, Supplier<T> work) {
-    return new SessionMeter(session, session::beginStatement).during(work);
+    session.constants().close();
+    return new SessionMeter(session, true).during(work);
   }
 
   /** For checks, RETURNING, and the writes of a transaction. */
   static <T> T running(Session session, Supplier<T> work) {
-    return new SessionMeter(session, () -> {}).during(work);
+    return new SessionMeter(session, false).during(work);
+  }
+
+  @Override
+  public void computed(Object call, int rowCount, long nanos, long grownBytes) {
+    if (isBinding && grownBytes > 0) {
+      session.constants().take(grownBytes);
+    }
+    super.computed(call, rowCount, nanos, grownBytes);
   }
 
   @Override
   public void checkWithinValue() {
     if (yieldIfDue() && !isLong) {
       isLong = true;
-      whenLong.run();
+      if (isBinding) {
+        session.beginStatement();
+      }
     }
     if (isLong) {
       session.waiter().checkCanceled();

@@ -6,6 +6,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.BinaryFormat;
 import dev.dunlin.expr.TextFormat;
+import dev.dunlin.serve.room.ClientMemory;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -40,10 +41,12 @@ public final class Backend implements Replies {
   }
 
   private final OutputStream output;
+  private final ClientMemory.Share unsent;
   private ByteBuffer buffer = ByteBuffer.allocate(FIRST_BYTES);
   private int messageStart;
 
-  public Backend(OutputStream output) {
+  public Backend(OutputStream output, ClientMemory memory) {
+    unsent = memory.open("this answer");
     this.output = output;
   }
 
@@ -194,8 +197,12 @@ public final class Backend implements Replies {
 
   @Override
   public void flush() throws IOException {
-    output.write(buffer.array(), 0, buffer.position());
-    output.flush();
+    try (unsent) {
+      // A client that does not read keeps it here.
+      unsent.growAnyway(buffer.capacity());
+      output.write(buffer.array(), 0, buffer.position());
+      output.flush();
+    }
     buffer = buffer.capacity() > 2 * SEND_BYTES ? ByteBuffer.allocate(FIRST_BYTES) : buffer;
     rewind(0);
   }

@@ -26,6 +26,9 @@ public final class Frontend implements AutoCloseable {
   /** For the message that was read last. */
   private final ClientMemory.Share share;
 
+  /** For the messages that were read during a long statement. */
+  private final ClientMemory.Share aheadShare;
+
   private boolean isClosed;
   private long takenBytes;
 
@@ -34,6 +37,7 @@ public final class Frontend implements AutoCloseable {
 
   public Frontend(InputStream input, ClientMemory memory) {
     share = memory.open("this message");
+    aheadShare = memory.open("this message");
     this.input = new DataInputStream(input);
   }
 
@@ -41,6 +45,7 @@ public final class Frontend implements AutoCloseable {
   public Message next() throws IOException {
     Message message = following();
     takenBytes += bytesOf(message);
+    aheadShare.shrink(Math.min(aheadShare.heldBytes(), message.body().length));
     return message;
   }
 
@@ -95,6 +100,7 @@ public final class Frontend implements AutoCloseable {
         throw new EOFException();
       }
       ahead.add(message);
+      aheadShare.growAnyway(message.body().length);
     }
     if (reading == null
         && ahead.size() < READ_AHEAD_MESSAGES_MAX
@@ -157,6 +163,7 @@ public final class Frontend implements AutoCloseable {
   @Override
   public synchronized void close() {
     isClosed = true;
+    aheadShare.close();
     share.close();
   }
 

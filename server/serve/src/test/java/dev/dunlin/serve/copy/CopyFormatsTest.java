@@ -234,7 +234,7 @@ class CopyFormatsTest {
 
   private static byte[] write(Batch rows, List<CopyOption> options) throws IOException {
     ByteArrayOutputStream messages = new ByteArrayOutputStream();
-    Backend backend = new Backend(messages);
+    Backend backend = new Backend(messages, new ClientMemory(1 << 20));
     CopyWriter writer = new CopyWriter(backend, FIELDS, options, ZoneOffset.UTC);
     writer.begin();
     for (int row = 0; row < rows.size(); row++) {

@@ -1,0 +1,155 @@
+package dev.dunlin.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.ForwardingDatabase;
+import dev.dunlin.plan.Query;
+import dev.dunlin.serve.login.Logins;
+import dev.dunlin.serve.room.ClientMemory;
+import dev.dunlin.serve.session.Attempt;
+import dev.dunlin.serve.session.Command;
+import dev.dunlin.serve.session.Session;
+import dev.dunlin.serve.session.SimpleQuery;
+import dev.dunlin.serve.wire.Backend;
+import dev.dunlin.serve.wire.Frontend;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a session holds while it waits must be counted, or a crowd of them would fill the heap. */
+@Timeout(120)
+class CountedMemoryTest {
+  private static final int BYTES_MAX = 4 << 20;
+  private static final int LONG = 900_000;
+
+  @TempDir static Path directory;
+  private static TestCluster cluster;
+
+  private final ClientMemory memory = new ClientMemory(BYTES_MAX);
+
+  @BeforeAll
+  static void start() {
+    cluster = TestCluster.start(directory, 3);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void anAnswerCountsBeforeItsSessionTakesIt() throws IOException {
+    CompletableFuture<Database.Answer> delayed = new CompletableFuture<>();
+    List<Database.Answer> ready = new ArrayList<>();
+    Database slow =
+        new ForwardingDatabase(cluster.database(0)) {
+          @Override
+          public CompletableFuture<Answer> readAnySize(Query query, long floor, boolean latest) {
+            ready.add(super.readAnySize(query, floor, latest).join());
+            return delayed;
+          }
+        };
+    List<Boolean> counted = new ArrayList<>();
+    run(
+        slow,
+        "SELECT repeat(i::text, %d) FROM generate_series(1, 1) i".formatted(LONG),
+        () -> {
+          if (!ready.isEmpty() && delayed.complete(ready.getFirst())) {
+            counted.add(holdsLong());
+          }
+        });
+    assertThat(counted).containsExactly(true);
+    assertThat(holdsLong()).isFalse();
+  }
+
+  @Test
+  void theConstantsOfAStatementCountUntilTheNext() throws IOException {
+    String constant = "length(repeat('x', %d))".formatted(LONG);
+    run(cluster.database(0), "SELECT %s;".formatted(constant).repeat(6), () -> {});
+    assertThat(holdsLong()).isFalse();
+    try (ClientMemory.Share others = memory.open("others")) {
+      others.take(BYTES_MAX - LONG / 2);
+      assertThatThrownBy(() -> run(cluster.database(0), "SELECT " + constant, () -> {}))
+          .hasFieldOrPropertyWithValue("state", SqlState.OUT_OF_MEMORY);
+    }
+  }
+
+  @Test
+  void aMessageCountsWhileItWaitsForItsClient() throws IOException {
+    List<Boolean> counted = new ArrayList<>();
+    OutputStream client =
+        new ByteArrayOutputStream() {
+          @Override
+          public void flush() {
+            counted.add(holdsLong());
+          }
+        };
+    Backend backend = new Backend(client, memory);
+    backend.copyData(new byte[LONG]);
+    backend.flush();
+    assertThat(counted).containsExactly(true);
+    assertThat(holdsLong()).isFalse();
+  }
+
+  @Test
+  void messagesThatAreReadAheadCountUntilTheyAreTaken() throws IOException {
+    int count = 10;
+    int bodyBytes = LONG / count;
+    ByteBuffer sent = ByteBuffer.allocate(count * (5 + bodyBytes));
+    while (sent.hasRemaining()) {
+      sent.put((byte) 'Q').putInt(4 + bodyBytes).put(new byte[bodyBytes]);
+    }
+    try (Frontend frontend = new Frontend(new ByteArrayInputStream(sent.array()), memory)) {
+      assertThatThrownBy(
+              () -> {
+                while (true) {
+                  frontend.checkConnected();
+                  Thread.sleep(1);
+                }
+              })
+          .isInstanceOf(IOException.class);
+      assertThat(holdsLong()).isTrue();
+      for (int message = 0; message < count; message++) {
+        assertThat(frontend.next().body()).hasSize(bodyBytes);
+      }
+      assertThat(holdsLong()).isFalse();
+    }
+  }
+
+  private boolean holdsLong() {
+    try (ClientMemory.Share rest = memory.open("the rest")) {
+      rest.take(BYTES_MAX - LONG / 2);
+      return false;
+    } catch (SqlException _) {
+      return true;
+    }
+  }
+
+  private void run(Database database, String text, Attempt whileWaiting) throws IOException {
+    try (Session session =
+        new Session(
+            database,
+            new Logins(database, Optional.empty()).anonymous(),
+            memory,
+            new Backend(OutputStream.nullOutputStream(), memory),
+            whileWaiting)) {
+      new SimpleQuery(session, Command.parse(text)).run();
+    }
+  }
+}
