@@ -21,6 +21,6 @@ That made it safe to doubt after every cold start. The doubt begins past the las
 **Tests.** `LostVersionsTest`, of which two failed before. The third holds the position of the last write before a crash. The simulator's subscriber has lost its excuse, and still compares every version.
 Its other subscriber at first took a version in doubt as part of the next, and failed four seeds with `--expiring`.
 
-**Cost.** One more number in the handshake. A version in doubt that has changes gets no `progress` row of its own. After a forced removal or the upgrade, `AFTER` the position of a write from the last epoch is still refused.
+**Cost.** One more number in the handshake. A version in doubt that has changes gets no `progress` row of its own. After a forced removal or the upgrade, `AFTER` the position of a write from the last epoch is still refused, and [must be](upgrade-refuses-a-retry-or-a-resume.md#why-the-last-version-cannot-be-taken).
 
 **Left.** See [what no fix can reach](../versions-that-skip.md#what-no-fix-can-reach).

@@ -10,3 +10,25 @@ It costs one more claim for a transaction whose name is registered. One that is 
 **`AFTER` the last write's version.** It gets `72000`, though the write is kept. `upgrade_doubts_last_write` shows it.
 The first [skip of versions](../versions-that-skip.md) doubts every epoch that was open at the stop, since the earlier release may have gone on from a copy of the folders, and given those numbers to other rows.
 Taking them would let a subscriber of that other history resume in silence.
+
+## Why the rest cannot be saved
+
+The test was run again on real nodes: 1 of 40 repeats got `40003`. What follows is from reading, and nothing of it was built.
+
+The rows that did not reach a log were only in the stopped node's memory. A repeat can compute them again only from what the first try read, and the saved part may have overwritten that.
+Take a transaction that adds one account's balance to another, and then sets the first to 0. If only the 0 is saved, the amount is on no disk. It can be neither finished nor undone.
+
+| option | why not |
+|---|---|
+| Send the repeat's rows to the shards that lack theirs, as 89464723 did | In that example it adds 0, and says that the transfer is done |
+| Do so only for statements that read nothing | It could be right. But a keyed `INSERT` meets the first try's rows, which cannot be told from another client's, and rows with no key would need that release's ids. The risk of a wrong result outweighed a rare refusal |
+
+## Why the last version cannot be taken
+
+This holds for `upgrade_doubts_last_write` and `last_position_is_refused`. A write is acknowledged at version p, and all nodes stop while p is open. Take two histories from there.
+
+1. The folders are upgraded, or one of them is salvaged. The writer sends `AFTER p`, and should resume.
+2. The folders are copied. The cluster starts again as it was, puts another write into p, and gives p to a subscriber. Later the copies are upgraded or salvaged. That subscriber sends `AFTER p`, and holds a row that this history lacks.
+
+The disks and the request are the same in both, so one answer must serve. A refusal costs the first a snapshot. Taking it leaves the second wrong for good.
+A plain cold start meets the same choice [only with copies of running nodes](../versions-that-skip.md#what-no-fix-can-reach), and takes the version. An earlier release skips no versions, so there any copy does it. After a salvage or a forced removal, the lost logs themselves may have had more of p.

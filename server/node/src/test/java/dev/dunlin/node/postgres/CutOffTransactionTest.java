@@ -5,29 +5,33 @@ import static dev.dunlin.node.postgres.SqlCluster.run;
 import static dev.dunlin.node.postgres.SqlCluster.stateOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.Batch;
 import dev.dunlin.core.Bytes;
+import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.ForwardingDatabase;
 import dev.dunlin.node.TestCluster;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.serve.ClientServer;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Format 5 has registered a transaction's name, and was stopped before it sent a row. */
+/** Format 5 has registered a transaction's name, and kept no answers. */
 @Timeout(120)
 class CutOffTransactionTest {
   private static final String NAME = "SET write_id = 'till:1'";
   private static final String TRANSACTION = "BEGIN; INSERT INTO t VALUES (1), (2); COMMIT";
 
   @Test
-  void itsRepeatsSaveItOnce(@TempDir Path folder) throws Exception {
+  void repeatsSaveOnceOneThatSentNoRow(@TempDir Path folder) throws Exception {
     try (TestCluster cluster = TestCluster.start(folder, 3);
         Connection first = withRegistration(cluster.database(0));
         Connection second = withRegistration(cluster.database(1))) {
@@ -41,6 +45,40 @@ class CutOffTransactionTest {
       run(second, NAME);
       assertThat(stateOf(second, TRANSACTION.replace("(2)", "(3)"))).isEqualTo("22023");
     }
+  }
+
+  /** Format 5 kept no answers, and the repeat's own are those of a write that is not saved. */
+  @Test
+  void aRepeatThatWasGivenOtherAnswersDoesNotCommit(@TempDir Path folder) throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder, 3);
+        Connection plain = cluster.connect(0);
+        Connection repeat = withRegistration(withOneSavedRow(cluster.database(0)))) {
+      run(plain, "CREATE TABLE t (id UUID PRIMARY KEY DEFAULT gen_random_uuid(), n INT)");
+      for (String write :
+          List.of("INSERT INTO t (n) VALUES (1) RETURNING id", "DELETE FROM t WHERE n = 1")) {
+        run(repeat, NAME);
+        run(repeat, "BEGIN; " + write);
+        assertThat(stateOf(repeat, "COMMIT")).as(write).isEqualTo("40003");
+      }
+      run(repeat, NAME);
+      run(repeat, "BEGIN; INSERT INTO t (n) VALUES (1); COMMIT");
+      assertThat(rows(repeat, "TABLE t")).isEmpty();
+    }
+  }
+
+  /** Every registration seems to be the first, and the first try seems to have saved one row. */
+  private static Database withOneSavedRow(Database real) {
+    return new ForwardingDatabase(real) {
+      @Override
+      public CompletableFuture<Bytes> register(WriteId id, Bytes description) {
+        return CompletableFuture.completedFuture(description);
+      }
+
+      @Override
+      public CompletableFuture<Saved> recall(WriteId id, Relation.Table table, LongColumn keys) {
+        return CompletableFuture.completedFuture(new Saved(1, 1, keys, Batch.empty(List.of())));
+      }
+    };
   }
 
   /** The name's home shard seems to have a registration, as no commit of today leaves one. */

@@ -9,7 +9,10 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 
 /**
@@ -23,6 +26,11 @@ final class Format5Transaction {
   private final WriteId name;
   private final Fingerprint statements = new Fingerprint();
   private final SequencedMap<RelationId, Relation.Table> tables = new LinkedHashMap<>();
+
+  /** How many rows this try's statements have said that they wrote, in each table. */
+  private final Map<RelationId, Long> rowCounts = new HashMap<>();
+
+  private boolean hasReturnedRows;
 
   Format5Transaction(Session session, WriteId name) {
     this.session = session;
@@ -38,26 +46,33 @@ final class Format5Transaction {
     statements.add(text.array());
     tables.put(table.id(), table);
     try {
-      return write.run();
+      Database.Saved answer = write.run();
+      rowCounts.merge(table.id(), answer.rowCount(), Long::sum);
+      hasReturnedRows |= !answer.returned().isEmpty();
+      return answer;
     } catch (SqlException error) {
       // It may have met the first try's rows.
       throw error.state().startsWith("23") ? unknown(error) : error;
     }
   }
 
-  /** Whether the first try saved all of it, or none and never will. Throws for anything else. */
+  /**
+   * Whether the first try saved all of it, or none and never will. Throws for anything else, and if
+   * this try's answers may not be those of the one that is saved.
+   */
   boolean wasSaved() {
     Relation.Table table = tables.firstEntry().getValue();
     new NamedWrite(new Writes(session, new Reads(session)), name, statements, table)
         .registerSearch();
-    for (int part = 0; part < tables.size(); part++) {
+    List<RelationId> parts = List.copyOf(tables.keySet());
+    boolean hasOtherAnswers = hasReturnedRows;
+    for (int part = 0; part < parts.size(); part++) {
       WriteId id = new WriteId("table " + part + " of " + name.producer(), name.sequence());
       try {
-        session
-            .versions()
-            .wrote(
-                Waiter.outcome(session.database().recall(session.principal().scoped(id), table))
-                    .version());
+        Database.Saved first =
+            Waiter.outcome(session.database().recall(session.principal().scoped(id), table));
+        session.versions().wrote(first.version());
+        hasOtherAnswers |= first.rowCount() != rowCounts.getOrDefault(parts.get(part), 0L);
       } catch (SqlException error) {
         // Format 5 sent a table only once those before it were saved.
         if (part == 0 && error.state().equals(SqlState.INVALID_PARAMETER)) {
@@ -65,6 +80,13 @@ final class Format5Transaction {
         }
         throw unknown(error);
       }
+    }
+    if (hasOtherAnswers) {
+      throw new SqlException(
+              SqlState.OUTCOME_UNKNOWN,
+              "the transaction has been saved by an earlier release, but this repeat may have been given other answers")
+          .withDetail(
+              "That release kept no answers. Do not send it again, and look at the tables for what it did.");
     }
     return true;
   }
