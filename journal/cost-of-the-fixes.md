@@ -76,3 +76,21 @@ The same machine, against `5380c0f8`, which also holds each acknowledgment back 
 | events for each CPU-second | 19,736, 18,745, 18,415 | 18,060, 16,562, 17,836 |
 
 Under storms the median of events for each CPU-second fell by 5%, and each run is below each of the old build's. The other figures differ by less than the runs do. A run this short has no great storm.
+
+## Near the limit
+
+The same kind of machine, against `758e67ce`. Its host was busy: the cores waited for it for 211, 346 and 865 s in the runs of `89464723`, and for 746, 1,194 and 1,026 s in the others, so the waits do not compare well.
+No run had a refusal, and all answers were right.
+
+```sh
+./dunlin bench --set full --rate 320000 --cards 1000000 --history 1000000 --ramp 15s --warm-up 10s --for 35s --seed 4271
+```
+
+| | `89464723` | `758e67ce` |
+|---|---|---|
+| sustained | yes, yes, no: the lag grew by 321 ms | yes, yes, yes |
+| revision to result, p99 in ms | 797, 226, 975 | 1,346, 1,247, 582 |
+| acknowledgment, p99 in ms | 340, 86, 440 | 618, 510, 262 |
+| events for each CPU-second | 24,324, 29,534, 26,531 | 25,732, 26,034, 26,638 |
+
+The median of events for each CPU-second fell by 2%, which is less than the old build's runs differ.

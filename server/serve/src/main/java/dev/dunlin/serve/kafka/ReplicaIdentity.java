@@ -17,13 +17,36 @@ final class ReplicaIdentity {
   private static final Pattern ZERO =
       Pattern.compile(
           "|false|0(\\.0*)?|AA==|\\{}|\\[]|\\{\"scale\":0,\"value\":\"AA==\"}|0{8}(-0{4}){3}-0{12}"
-              + "|1970-01-01T00:00:00(\\.0+)?Z|00:00:00Z|P0Y0M0DT0H0M0S");
+              + "|1970-01-01(T00:00:00(\\.0+)?)?Z|00:00:00Z|P0Y0M0DT0H0M0S");
+
+  /**
+   * The well-known binary of PostGIS's filler, and a point's, a segment's, a polygon's and a box's.
+   */
+  private static final String BLANK_SHAPES =
+      "AQcA{9}|AQEA{25}|AQIAAAACA{33}PA/A{11}="
+          + "|AQMAAAABAAAABA{33}DwPwA{28}DwPwA{21}="
+          + "|AQMAAAABAAAABQA{43}PA/A{8}8D8A{7}DwPwA{7}PA/A{32}";
+
+  /** The fillers of types that come in parts: shapes, and times in the mode {@code structured}. */
+  private static final Pattern BLANK_PARTS =
+      Pattern.compile(
+          """
+          \\{(?:(?:
+            "(?:x|y|a|c|radius|years|months|days|hours?|minutes?|seconds?|nanos|offsetSeconds)":0(?:\\.0)?
+            | "(?:srid|zoneId|specialValue)":null | "year":1970 | "(?:month|day)":1 | "b":1\\.0
+            | "precision":\\d | "wkb":"(?:%s)" | "extensions":\\{"type":"\\w+" | "center":\\{
+          )}*,?){1,12}
+          """
+              .formatted(BLANK_SHAPES),
+          Pattern.COMMENTS);
 
   private ReplicaIdentity() {}
 
   /** {@code defaults} are the schema's, by name. */
   static boolean isFiller(String name, String text, Map<String, String> defaults) {
-    return text.equals(defaults.get(name)) || ZERO.matcher(text).matches();
+    return text.equals(defaults.get(name))
+        || ZERO.matcher(text).matches()
+        || BLANK_PARTS.matcher(text).matches();
   }
 
   /** The fields of a row that the database must have sent. */
