@@ -1,7 +1,6 @@
 package dev.dunlin.engine.gateway;
 
 import dev.dunlin.core.Arc;
-import dev.dunlin.core.Batch;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.ShardId;
@@ -41,15 +40,10 @@ import java.util.stream.Collectors;
  * A row leaves its stage as it reaches its table, so several nodes may do it at once. For the hub.
  */
 final class CommittedStages {
-  /** About so many rows are moved at a time, on all shards together. */
+  /** At most about so many rows are moved at a time. Shards offer fewer if views make much of them. */
   private static final int STEP_ROWS = 32_768;
 
   private static final int SHARD_ROWS_MIN = 256;
-
-  /** The same, where memory is the limit. */
-  private static final int MULTIPLIED_ROWS_MIN = 32;
-
-  private static final int VIEW_ROW_BYTES = 256;
 
   /** A step at the reserve cannot stop halfway, so it allows this much for a row and its views. */
   private static final long BORROWED_ROW_BYTES = 4096;
@@ -179,6 +173,7 @@ final class CommittedStages {
     /** How far the first pass has come on the circle of {@link Arc arcs}. */
     private long from;
 
+    private int keysMax = MoveStep.FIRST_KEYS;
     private long roomAtReserveBytes;
     private long stuckAtMillis = Long.MAX_VALUE;
 
@@ -236,10 +231,8 @@ final class CommittedStages {
       int shardCount = desk.place().ring().roster().shards().size();
       long stepRows =
           borrows ? Math.min(STEP_ROWS, cluster.diskRoomBytes() / BORROWED_ROW_BYTES) : STEP_ROWS;
-      int rowsMax =
-          Math.min(
-              Math.max(SHARD_ROWS_MIN, (int) stepRows / shardCount),
-              Math.max(MULTIPLIED_ROWS_MIN, rowsThatFit(pass.stage(), cluster) / shardCount));
+      int rowsMax = Math.max(SHARD_ROWS_MIN, (int) stepRows / shardCount);
+      int stepKeysMax = keysMax;
       CompletableFuture<List<Tagged>> keys = new CompletableFuture<>();
       gathers.ask(
           // No shard may answer before it has all that was staged, and views have the last step.
@@ -249,20 +242,11 @@ final class CommittedStages {
           keys::completeExceptionally);
       then(
           keys.thenComposeAsync(
-              answers -> move(pass.stage(), answers, borrows || views.isEmpty()), desk.queries),
-          this::goOnFrom);
-    }
-
-    /**
-     * A step is let in as a few keys, but views multiply its rows. Staging has taught nothing about
-     * that, so each view is taken to cost at least a small row.
-     */
-    private int rowsThatFit(Stage stage, Cluster cluster) {
-      double rowBytes =
-          Math.max(
-              cluster.bytesCausedByRow(),
-              (double) VIEW_ROW_BYTES * viewsOf(stage.target(), cluster.rules()).size());
-      return (int) ((double) desk.memory.recentBytesMax() / 2 / rowBytes);
+              answers -> move(pass.stage(), MoveStep.of(pass.stage(), answers, stepKeysMax), borrows || views.isEmpty()), desk.queries),
+          step -> {
+            keysMax = step.nextKeysMax();
+            goOnFrom(step.end());
+          });
     }
 
     /**
@@ -289,22 +273,19 @@ final class CommittedStages {
       }
     }
 
-    /** Gives the end of the arc that every shard has answered for. Runs off the hub. */
-    private CompletableFuture<Long> move(Stage stage, List<Tagged> answers, boolean asDelete) {
-      long end = answers.stream().mapToLong(Tagged::tag).min().orElse(Arc.TURN);
-      List<Batch> keys =
-          answers.stream().map(Tagged::rows).filter(rows -> !rows.isEmpty()).toList();
-      if (keys.isEmpty()) {
-        return CompletableFuture.completedFuture(end);
+    /** Runs off the hub. */
+    private CompletableFuture<MoveStep> move(Stage stage, MoveStep step, boolean asDelete) {
+      if (step.keys().isEmpty()) {
+        return CompletableFuture.completedFuture(step);
       }
-      Mutation delete = new Mutation.Delete(Batch.concat(keys), Ops.TRUE);
+      Mutation delete = new Mutation.Delete(step.keys(), Ops.TRUE);
       return requests
           .write(
               requests.split(new Database.Write(Optional.empty(), stage.table(), delete, false)),
               PendingWrite.Terms.FINISHING,
               asDelete,
               database.caller())
-          .thenApply(_ -> end);
+          .thenApply(_ -> step);
     }
 
     private void goOnFrom(long end) {
@@ -312,6 +293,7 @@ final class CommittedStages {
       from = end % Arc.TURN;
       if (from == 0) {
         passes.removeFirst();
+        keysMax = MoveStep.FIRST_KEYS;
       }
       step();
     }

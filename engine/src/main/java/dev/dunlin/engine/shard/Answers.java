@@ -1,7 +1,9 @@
 package dev.dunlin.engine.shard;
 
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Folding;
+import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.dataflow.KeySamples;
@@ -35,10 +37,12 @@ final class Answers {
   private final Tables tables;
   private final ShardFlow flow;
   private final History kept;
+  private final Footprint footprint;
 
   private long forgottenBefore;
 
-  Answers(Shard shard, Tables tables, ShardFlow flow, History kept, KeySamples samples) {
+  Answers(Shard shard, Tables tables, ShardFlow flow, History kept, KeySamples samples, Footprint footprint) {
+    this.footprint = footprint;
     this.samples = samples;
     this.shard = shard;
     this.tables = tables;
@@ -87,7 +91,7 @@ final class Answers {
                 tables.oldUses(old.names(), rules.endOfOldWrites()).stream()
                     .mapToObj(tag -> Tagged.of(tag, Batch.empty(List.of())))
                     .toList();
-            case Question.StagedKeys keys -> tables.stagedKeys(keys).stream().toList();
+            case Question.StagedKeys keys -> stagedKeys(ask.gateway(), keys);
             case Question.Tombstones graves -> tables.tombstones(graves).stream().toList();
             case Question.Uses _ -> List.of(Tagged.of(0, Uses.ofShard(flow.uses())));
             // The hub has those.
@@ -99,6 +103,18 @@ final class Answers {
       // A question changes no state, so even a bug in answering one only fails it.
       return new Message.Failed(ask.ticket(), SqlException.of(failure));
     }
+  }
+
+  /** Nothing, if the stage or its table is gone. The tag is where the arc ends. */
+  private List<Tagged> stagedKeys(NodeId gateway, Question.StagedKeys question) {
+    StagedRows rows = tables.stages.find(question.stage()).orElse(null);
+    if (rows == null) {
+      return List.of();
+    }
+    // Writes stop at the limit, but a step that is on its way then comes on top.
+    long stepBytes = footprint.recentBytesMax() / 2;
+    Arc arc = rows.pace.next(gateway, question, footprint.handledBytes(), stepBytes);
+    return List.of(Tagged.of(arc.to(), rows.keysOn(arc, question.kind())));
   }
 
   private LongRead.Slices input(Rel fragment, long version, Rules rules) {

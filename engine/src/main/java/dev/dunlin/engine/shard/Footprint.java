@@ -26,6 +26,8 @@ public final class Footprint {
   private int unweighedTurns;
   private volatile long stateBytes;
   private volatile long recentBytes;
+  private volatile long recentBytesMax = Long.MAX_VALUE / 4;
+  private long handledBytes;
 
   /** Bytes by epoch. */
   private static final class Tally {
@@ -56,6 +58,24 @@ public final class Footprint {
 
   public long recentBytes() {
     return recentBytes;
+  }
+
+  /** Its part of what the node may hold of recent changes. */
+  long recentBytesMax() {
+    return recentBytesMax;
+  }
+
+  void limitRecent(long bytes) {
+    recentBytesMax = bytes;
+  }
+
+  /** The size of all the changes that it has ever made, sent or received. */
+  long handledBytes() {
+    return handledBytes;
+  }
+
+  void addSent(Batch rows) {
+    handledBytes += RowBytes.onHeap(rows);
   }
 
   /** The rows by which tables have changed since the last call. */
@@ -111,7 +131,7 @@ public final class Footprint {
   }
 
   private void add(long bytes) {
-
+    handledBytes += bytes;
     newChangeBytes.addAndGet(bytes);
     unweighedBytes += bytes;
   }

@@ -124,7 +124,6 @@ public final class ShardWorker {
   private long firstOwnEpoch;
 
   private long offeredCut;
-  private volatile long recentBytesMax = Long.MAX_VALUE / 4;
   private volatile long diskBytesMax = Long.MAX_VALUE;
 
   public ShardWorker(
@@ -151,7 +150,7 @@ public final class ShardWorker {
     footprint = new Footprint(() -> caches.settle(tables.bytes()));
     history = new History(shard.id(), state);
     outputs = new Outputs(history);
-    answers = new Answers(shard, tables, flow, history, samples);
+    answers = new Answers(shard, tables, flow, history, samples, footprint);
     questions = new Questions(shard.id(), answers, turns, this::reply, this::rulesIfReadable);
   }
 
@@ -378,7 +377,7 @@ public final class ShardWorker {
    */
   public void forget(long readable) {
     turns.submit(() -> {
-      if (state.memtableBytes() > recentBytesMax / 4 * 3) {
+      if (state.memtableBytes() > footprint.recentBytesMax() / 4 * 3) {
         questions.failReadsBefore(Math.min(readable, offeredCut));
       }
       footprint.flowed(flowed, flow.recentBytes());
@@ -399,7 +398,7 @@ public final class ShardWorker {
 
   /** Takes its part of what the node may hold of recent changes. It queues nothing. */
   public void limitRecent(long bytes) {
-    recentBytesMax = bytes;
+    footprint.limitRecent(bytes);
   }
 
   /** Takes its part of what the disks have room for, which bounds a pass too. It queues nothing. */
@@ -573,7 +572,7 @@ public final class ShardWorker {
 
     @Override
     public long recentBytesMax() {
-      return Math.min(recentBytesMax, diskBytesMax);
+      return Math.min(footprint.recentBytesMax(), diskBytesMax);
     }
 
     /** The upgrade throws their state away, and today's operators might misread it until then. */
@@ -596,6 +595,7 @@ public final class ShardWorker {
     @Override
     public void send(int route, long epoch, List<Section> sections) {
       samples.add(route, epoch, sections, rulesOf(epoch).plan());
+      sections.forEach(section -> footprint.addSent(section.rows()));
       sender.exchange(route, epoch, sections);
     }
 

@@ -35,6 +35,7 @@ abstract sealed class StagedRows permits ListedRows, MatchedRows {
   /** A commit counts from the close of its epoch, and the catalog shows it only in the next. */
   boolean isCommitted;
 
+  final MovePace pace = new MovePace(this);
   final Table staged;
   final List<Integer> key;
   private final RowSet overtaken;

@@ -1,10 +1,7 @@
 package dev.dunlin.engine.shard;
 
-import dev.dunlin.core.Arc;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WriteId;
-import dev.dunlin.engine.message.Question;
-import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.plan.Stage;
 import dev.dunlin.segment.StateTree;
@@ -26,14 +23,6 @@ final class Stages {
     return new WriteId(
         WriteId.SCOPE_MARK + "stage " + stage.number() + " of " + write.producer(),
         write.sequence());
-  }
-
-  /** Answers for a stage's rows on this shard. The tag is where its arc ends. */
-  static Tagged keysOf(StagedRows rows, Question.StagedKeys question) {
-    long costRows = rows.searchedForKeys().rows().scanCostRows();
-    long length = Arc.TURN * question.rowsMax() / Math.max(1, costRows);
-    Arc arc = new Arc(question.from(), Math.min(Arc.TURN, question.from() + Math.max(1, length)));
-    return Tagged.of(arc.to(), rows.keysOn(arc, question.kind()));
   }
 
   void clear() {

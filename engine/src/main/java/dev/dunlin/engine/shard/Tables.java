@@ -284,11 +284,6 @@ final class Tables {
     }
   }
 
-  /** Nothing, if the stage or its table is gone. */
-  Optional<Tagged> stagedKeys(Question.StagedKeys question) {
-    return stages.find(question.stage()).map(rows -> Stages.keysOf(rows, question));
-  }
-
   Optional<Tagged> tombstones(Question.Tombstones question) {
     Batch all = question.keys().rows();
     Batch own = Hashing.within(all, all.columns(), shard::holds);

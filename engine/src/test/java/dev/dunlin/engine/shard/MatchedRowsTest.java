@@ -11,7 +11,6 @@ import dev.dunlin.core.WriteId;
 import dev.dunlin.dataflow.RandomPlans;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
-import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
@@ -153,8 +152,7 @@ class MatchedRowsTest {
 
   private void finish(Stage committed, long epoch) {
     for (Stage.Kind kind : List.of(Stage.Kind.NEW, Stage.Kind.REMOVED)) {
-      Question.StagedKeys question = new Question.StagedKeys(committed.id(), kind, 0, 1000);
-      Batch left = tables.stagedKeys(question).orElseThrow().rows();
+      Batch left = tables.stages.find(committed.id()).orElseThrow().keysOn(Arc.WHOLE, kind);
       tables.apply(piece(committed.id(), new Mutation.Delete(left, Ops.TRUE)), epoch, catalog);
     }
   }

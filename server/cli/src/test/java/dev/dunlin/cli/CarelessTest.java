@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
@@ -45,8 +46,10 @@ import org.junit.jupiter.params.provider.ValueSource;
  * clients must be served, and afterwards the view can be dropped and its table written. How long
  * the others waited depends on the machine, so it is checked only with {@code -DwaitMillis}.
  */
-@Timeout(180)
+@Timeout(CarelessTest.SECONDS_MAX)
 class CarelessTest {
+  static final int SECONDS_MAX = 180;
+
   private static final int SMALL_ROWS = 60_000;
   private static final int ROWS = Integer.getInteger("rows", SMALL_ROWS);
   private static final int WRITE_ROWS = SMALL_ROWS / 4;
@@ -70,6 +73,7 @@ class CarelessTest {
   private static int nextId;
 
   @BeforeAll
+  @Timeout(SECONDS_MAX)
   static void start() throws Exception {
     Run.start(directory, "--nodes=3", "--port=0", "--cores-per-node=1", "--memory-per-node=256m")
         .assertSuccess();
@@ -90,9 +94,16 @@ class CarelessTest {
     Run.dunlin("cluster", "stop", "--dir", directory).assertSuccess();
   }
 
-  @AfterEach
-  void nobodyElseWasHarmed(TestInfo test) throws Exception {
+  /** Once a node has died, the other cases fail at once. */
+  @BeforeEach
+  void allNodesRun() {
     assertThat(nodes).allMatch(node -> node.process().isPresent(), "is running");
+  }
+
+  @AfterEach
+  @Timeout(SECONDS_MAX)
+  void nobodyElseWasHarmed(TestInfo test) throws Exception {
+    allNodesRun();
     bystanders.awaitService();
     Duration longest = bystanders.takeLongestWait();
     persist("DROP MATERIALIZED VIEW IF EXISTS v CASCADE");
@@ -479,7 +490,10 @@ class CarelessTest {
     return plan.toString();
   }
 
+  /** A case's time-out is an interrupt, which a thread that reads a socket does not notice. */
   private static Connection connect() throws SQLException {
-    return Bystanders.connect(nodes.getFirst().address().toString());
+    Connection connection = Bystanders.connect(nodes.getFirst().address().toString());
+    connection.setNetworkTimeout(Runnable::run, SECONDS_MAX * 1000);
+    return connection;
   }
 }

@@ -1,0 +1,70 @@
+package dev.dunlin.engine.shard;
+
+import dev.dunlin.core.Arc;
+import dev.dunlin.core.NodeId;
+import dev.dunlin.engine.message.Question;
+import dev.dunlin.plan.Stage;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Sizes the steps in which a committed stage's rows move, for one shard. Nobody knows beforehand
+ * what views will make of a row, or on which shard. So the steps start small, and each follows from
+ * the bytes that the last has caused here. A step ends at the nearest of all shards' ends, so the
+ * shard that gets the most sets the pace.
+ *
+ * <p>A step is asked for at a version that has the last. Nothing here is saved: a new owner starts
+ * small again.
+ */
+final class MovePace {
+  /** The first step allows for so many copies of its table's widest row. */
+  private static final int FIRST_COPIES = 1024;
+
+  /** Each step is a sample of the next, which may have rarer and wider rows. */
+  private static final int GROWTH_MAX = 4;
+
+  /** One node's way round the circle, for one kind of rows. */
+  private record Pass(NodeId gateway, Stage.Kind kind) {}
+
+  /**
+   * @param lengthMin that of the first step. Other work counts too, and must not stop the move
+   */
+  private record Step(long from, long length, long lengthMin, long bytesBefore) {}
+
+  private final StagedRows rows;
+  private final Map<Pass, Step> lastSteps = new HashMap<>();
+
+  MovePace(StagedRows rows) {
+    this.rows = rows;
+  }
+
+  /**
+   * @param handledBytes the shard's {@linkplain Footprint#handledBytes running total}
+   * @param stepBytes what a step should add to that
+   */
+  Arc next(NodeId gateway, Question.StagedKeys question, long handledBytes, long stepBytes) {
+    Pass pass = new Pass(gateway, question.kind());
+    Step last = lastSteps.get(pass);
+    long from = question.from();
+    long lengthMin = last == null ? firstLength(stepBytes) : last.lengthMin();
+    long length = lengthMin;
+    if (last != null && from > last.from()) {
+      double growth = (double) stepBytes / (double) (1 + handledBytes - last.bytesBefore());
+      long taken = Math.min(last.length(), from - last.from());
+      length = Math.max(lengthMin, (long) (Math.min(GROWTH_MAX, growth) * (double) taken));
+    }
+    length = Math.min(length, lengthOf(question.rowsMax()));
+    lastSteps.put(pass, new Step(from, length, lengthMin, handledBytes));
+    return new Arc(from, Math.min(Arc.TURN, from + length));
+  }
+
+  private long firstLength(long stepBytes) {
+    long rowBytes = Math.max(rows.staged.widestRowBytes(), rows.target.widestRowBytes());
+    return lengthOf(Math.clamp(stepBytes / FIRST_COPIES / rowBytes, 1, Integer.MAX_VALUE));
+  }
+
+  private long lengthOf(int rowCount) {
+    long costRows = rows.searchedForKeys().rows().scanCostRows();
+    return Math.max(1, Arc.TURN * rowCount / Math.max(1, costRows));
+  }
+}
