@@ -30,21 +30,32 @@ final class HeldRows {
   /** Writes have a far lower bound of their own, so a few views may always take all of theirs. */
   private static final int TABLE_COPIES = 4;
 
+  /** Subscribers' changes may also take this part of what the revised partitions do. */
+  private static final int PARTITIONS_PART = 2;
+
+  /** A view's changes are packed in lots of at least this part of the bound. */
+  private static final int UNPACKED_PART = 16;
+
   /** Rows that go only once all these operators have halted. */
   private record Load(List<Integer> targets, long bytes) {}
 
   private final Epoch epoch;
   private final Consumer<BiFunction<Integer, Batch, Batch>> waiting;
   private final Map<RelationId, Long> shownByView = new HashMap<>(0);
+  private final Map<RelationId, Long> unpackedByView = new HashMap<>(0);
+  private final Map<Integer, Long> partitionBytesByOperator = new HashMap<>(0);
+  private final long diskBytesMax;
   private long bytesMax;
+  private long partitionBytes;
   private long shownBytes;
   private long weighedBytes;
   private long unweighedBytes;
 
   /** {@code waiting} shows the rows that have been sent and have not left, by lane. */
-  HeldRows(Epoch epoch, long bytesMax, Consumer<BiFunction<Integer, Batch, Batch>> waiting) {
+  HeldRows(Epoch epoch, long bytesMax, long diskBytesMax, Consumer<BiFunction<Integer, Batch, Batch>> waiting) {
     this.epoch = epoch;
     this.bytesMax = bytesMax;
+    this.diskBytesMax = diskBytesMax;
     this.waiting = waiting;
   }
 
@@ -66,13 +77,40 @@ final class HeldRows {
     unweighedBytes += bytesOf(rows);
   }
 
+  /**
+   * One row may revise its whole partition. That is in memory already, within a limit of its own,
+   * and its packed changes mostly take far less.
+   */
+  void allowForPartitions(Running operator) {
+    long bytes = operator.holder.bytes();
+    long before = partitionBytesByOperator.getOrDefault(operator.number, 0L);
+    if (bytes > before) {
+      partitionBytesByOperator.put(operator.number, bytes);
+      partitionBytes += bytes - before;
+    }
+  }
+
   /** Counts changes for a view's subscribers, unless they are too many. */
   boolean tryShow(RelationId view, Batch changes) {
     long bytes = bytesOf(changes);
     long own = shownByView.merge(view, bytes, Long::sum);
+    unpackedByView.merge(view, bytes, Long::sum);
     shownBytes += bytes;
+    long shownBytesMax =
+        Math.max(bytesMax, Math.min(diskBytesMax, bytesMax + partitionBytes / PARTITIONS_PART));
     // Past the bound, only the views with a small part in it go on.
-    return shownBytes <= bytesMax || own < bytesMax / UNWEIGHED_PART / shownByView.size();
+    return shownBytes <= shownBytesMax || own < bytesMax / UNWEIGHED_PART / shownByView.size();
+  }
+
+  /** Has the shard pack a view's changes if they are many, and counts what is left of them. */
+  void packShown(RelationId view, ShardFlow.Shard shard) {
+    long unpacked = unpackedByView.getOrDefault(view, 0L);
+    if (unpacked > bytesMax / UNPACKED_PART / shownByView.size()) {
+      long savedBytes = unpacked - shard.pack(view, epoch.number).orElse(unpacked);
+      unpackedByView.remove(view);
+      shownByView.merge(view, -savedBytes, Long::sum);
+      shownBytes -= savedBytes;
+    }
   }
 
   /** Rows fold while they wait, so only a weighing can tell. */

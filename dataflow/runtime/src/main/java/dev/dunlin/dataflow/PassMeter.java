@@ -155,9 +155,9 @@ final class PassMeter extends Meter {
   PassMeter(
       Epoch epoch,
       Overruns overruns,
-      long recentBytesMax,
+      ShardFlow.Shard shard,
       Consumer<BiFunction<Integer, Batch, Batch>> waiting) {
-    held = new HeldRows(epoch, host.passBytesMax(recentBytesMax), waiting);
+    held = new HeldRows(epoch, host.passBytesMax(shard.recentBytesMax()), shard.diskBytesMax(), waiting);
     this.waiting = waiting;
     this.epoch = epoch;
     this.overruns = overruns;
@@ -238,6 +238,16 @@ final class PassMeter extends Meter {
       overruns.stopView(view.id(), Overrun.Kind.FLOOD);
     }
     return !isStopped(view);
+  }
+
+  /** See {@link HeldRows#allowForPartitions}. */
+  void allowForPartitions(Running running) {
+    held.allowForPartitions(running);
+  }
+
+  /** See {@link HeldRows#packShown}. */
+  void packShown(ViewPlan view, ShardFlow.Shard shard) {
+    held.packShown(view.id(), shard);
   }
 
   /** Halts the operators with the most rows, if the pass holds more than it may. */

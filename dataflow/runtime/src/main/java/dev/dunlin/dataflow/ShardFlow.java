@@ -11,6 +11,7 @@ import dev.dunlin.store.Probe;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -43,6 +44,11 @@ public interface ShardFlow {
       return Long.MAX_VALUE / 4;
     }
 
+    /** Its part of what the disks have room for. {@link #recentBytesMax} is never more. */
+    default long diskBytesMax() {
+      return Long.MAX_VALUE / 4;
+    }
+
     /**
      * Whether the state of operators that were made under a plan version may be wrong as an open
      * epoch begins. They halt. Whatever holds for one version must hold for the earlier ones.
@@ -71,6 +77,16 @@ public interface ShardFlow {
      * view that has halted gives a row of {@link Marks#halted} in their place.
      */
     void changed(RelationId view, long epoch, Batch changes);
+
+    /**
+     * Asks it to hold a view's changes so far in less memory. All its changes in this epoch are
+     * rows of the last version or of the new one, and none of a state in between.
+     *
+     * @return what those take now that it had not packed before, unless it has left them alone
+     */
+    default OptionalLong pack(RelationId view, long epoch) {
+      return OptionalLong.empty();
+    }
 
     /** A stage has given all the changes of its views in this epoch. */
     void stageFinished(int stage, long epoch);

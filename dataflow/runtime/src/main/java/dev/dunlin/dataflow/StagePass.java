@@ -72,7 +72,7 @@ final class StagePass {
     this.halts = halts;
     this.shard = shard;
     this.stage = stage;
-    meter = new PassMeter(epoch, overruns, shard.recentBytesMax(), this::reviewHeld);
+    meter = new PassMeter(epoch, overruns, shard, this::reviewHeld);
   }
 
   Epoch epoch() {
@@ -229,7 +229,7 @@ final class StagePass {
     List<ViewPlan> views =
         handout.views().stream().filter(view -> epoch.watchers.includes(view.id())).toList();
     if (!views.isEmpty()) {
-      snapshot(operator, Arc.WHOLE, rows -> show(views, rows));
+      snapshot(operator, Arc.WHOLE, rows -> show(views, rows, false));
     }
   }
 
@@ -436,16 +436,35 @@ final class StagePass {
         bundle.fanout().send(bundle.like().arcAt(cursor).select(changes, columns), sink);
       }
     }
-    show(epoch.watchers.of(operator.number), changes);
+    List<ViewPlan> views = epoch.watchers.of(operator.number);
+    boolean mayPack = !views.isEmpty() && revisesPartitions(operator);
+    if (mayPack) {
+      meter.allowForPartitions(operator);
+    }
+    show(views, changes, mayPack);
   }
 
-  private void show(List<ViewPlan> views, Batch changes) {
+  /**
+   * Such an operator takes a partition's input at once, so it gives only rows of the last version
+   * and of the new one. A new view first gets all the rows of the last.
+   */
+  private boolean revisesPartitions(Running operator) {
+    return StateHolder.readsWholePartitions(operator.node.operator())
+        && !(operator.holder instanceof RepeatHolder)
+        && epoch.handouts(stage.number()).stream()
+            .noneMatch(one -> one.operator() == operator.number && !one.views().isEmpty());
+  }
+
+  private void show(List<ViewPlan> views, Batch changes, boolean mayPack) {
     for (ViewPlan view : views) {
       view.derive(
           changes,
           rows -> {
             if (meter.mayShow(view, rows)) {
               shard.changed(view.id(), epoch.number, rows);
+              if (mayPack) {
+                meter.packShown(view, shard);
+              }
             }
           });
       if (meter.isStopped(view)) {

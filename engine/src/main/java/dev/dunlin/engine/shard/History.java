@@ -134,19 +134,24 @@ final class History {
     }
   }
 
-  /**
-   * Returns the changes as it has encoded them. To be called at most once for a relation and an
-   * epoch, before that is {@link #finished}.
-   */
-  List<Tagged> keep(RelationId relation, long epoch, Batch changes) {
-    if (changes.isEmpty()) {
-      return List.of();
-    }
-    BatchBuilder rows = unfinished.computeIfAbsent(epoch, _ -> new BatchBuilder(TYPES, 0));
-    List<Tagged> parts = new ArrayList<>(1);
+  /** Some changes in the parts that it keeps. */
+  static List<Bytes> encode(Batch changes) {
+    List<Bytes> parts = new ArrayList<>(1);
     for (int from = 0, to; from < changes.size(); from = to) {
       to = RowBytes.endOfRun(changes, from, PART_BYTES_MAX);
-      Bytes part = BatchCodec.encode(changes.slice(from, to));
+      parts.add(BatchCodec.encode(changes.slice(from, to)));
+    }
+    return parts;
+  }
+
+  /**
+   * Takes {@linkplain #encode encoded} changes, and returns them as it would give them. To be called
+   * at most once for a relation and an epoch, before that is {@link #finished}.
+   */
+  List<Tagged> keep(RelationId relation, long epoch, List<Bytes> changes) {
+    List<Tagged> parts = new ArrayList<>(changes.size());
+    for (Bytes part : changes) {
+      BatchBuilder rows = unfinished.computeIfAbsent(epoch, _ -> new BatchBuilder(TYPES, 0));
       add(rows, relation.number(), epoch, shard.number(), parts.size(), part);
       parts.add(new Tagged(epoch, part, Optional.of(shard)));
     }

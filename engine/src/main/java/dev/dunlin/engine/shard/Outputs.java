@@ -3,6 +3,7 @@ package dev.dunlin.engine.shard;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Bytes;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
@@ -15,10 +16,11 @@ import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.Watches;
 import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** Gathers the changes of one shard's watched relations, for their subscribers' nodes. */
 final class Outputs {
@@ -27,9 +29,24 @@ final class Outputs {
 
   private record StageEpoch(int stage, long epoch) {}
 
-  private record Part(RelationId origin, Batch changes) {}
+  /** One relation's changes in one epoch. */
+  private static final class Gathered {
+    final List<Batch> unpacked = new ArrayList<>(1);
+    final List<Bytes> packed = new ArrayList<>(1);
 
-  private final Map<StageEpoch, List<Part>> gathering = new HashMap<>();
+    /** Says how many bytes that has added to the packed ones. */
+    long pack(RelationId origin, Rules rules) {
+      if (unpacked.isEmpty()) {
+        return 0;
+      }
+      List<Bytes> parts = History.encode(shortened(Batch.concat(List.copyOf(unpacked)), origin, rules));
+      unpacked.clear();
+      packed.addAll(parts);
+      return parts.stream().mapToLong(part -> part.array().length).sum();
+    }
+  }
+
+  private final Map<StageEpoch, SortedMap<RelationId, Gathered>> gathering = new HashMap<>();
 
   private final History history;
   private volatile long pushBytesMax = PUSH_BYTES_MIN;
@@ -47,13 +64,8 @@ final class Outputs {
   }
 
   void add(RelationId relation, long epoch, Batch changes, Rules rules) {
-    // Most views have never been replaced, and are their own origins.
-    RelationId origin = relation;
+    RelationId origin = originOf(relation, rules);
     Watches.Watched watched = rules.watches().byRelation().get(origin);
-    if (watched == null) {
-      origin = rules.catalog().find(relation).map(Relation::origin).orElse(relation);
-      watched = rules.watches().byRelation().get(origin);
-    }
     if (watched != null) {
       add(watched.stage(), origin, epoch, changes);
     }
@@ -61,40 +73,55 @@ final class Outputs {
 
   /** The relation of that origin is watched. */
   void add(int stage, RelationId origin, long epoch, Batch changes) {
-    gathering
-        .computeIfAbsent(new StageEpoch(stage, epoch), _ -> new ArrayList<>())
-        .add(new Part(origin, changes));
+    gathered(stage, origin, epoch).unpacked.add(changes);
+  }
+
+  /**
+   * Encodes a view's changes so far, and says how much those take that it had not yet encoded.
+   * Replaces are found only among those, so a key may have at most one old row and one new one in
+   * the whole epoch.
+   */
+  long pack(RelationId view, long epoch, Rules rules) {
+    RelationId origin = originOf(view, rules);
+    Watches.Watched watched = rules.watches().byRelation().get(origin);
+    return watched == null ? 0 : gathered(watched.stage(), origin, epoch).pack(origin, rules);
   }
 
   /** Keeps what a stage gave in an epoch, and returns it addressed to the nodes that want it. */
   List<Section> finish(int stage, long epoch, Rules rules) {
-    List<Part> gathered = gathering.remove(new StageEpoch(stage, epoch));
+    SortedMap<RelationId, Gathered> gathered = gathering.remove(new StageEpoch(stage, epoch));
     if (gathered == null) {
       return List.of();
     }
     FeedParcels parcels = new FeedParcels();
-    gathered.sort(Comparator.comparingInt(part -> part.origin().number()));
-    List<Batch> parts = new ArrayList<>();
-    for (int index = 0; index < gathered.size(); index++) {
-      RelationId relation = gathered.get(index).origin();
-      parts.add(gathered.get(index).changes());
-      if (index + 1 == gathered.size() || !gathered.get(index + 1).origin().equals(relation)) {
-        List<Tagged> kept =
-            history.keep(relation, epoch, shortened(Batch.concat(parts), relation, rules));
-        boolean areTooMany =
-            kept.stream().mapToLong(Tagged::sizeBytes).sum()
-                > MeterHost.current().pushBytesMax(pushBytesMax);
-        for (NodeId node : requireNonNull(rules.watches().byRelation().get(relation)).pushTo()) {
-          if (areTooMany) {
-            parcels.addTooMany(node, relation);
-          } else {
-            kept.forEach(part -> parcels.add(node, relation, part));
-          }
+    gathered.forEach((relation, changes) -> {
+      changes.pack(relation, rules);
+      List<Tagged> kept = history.keep(relation, epoch, changes.packed);
+      boolean areTooMany =
+          kept.stream().mapToLong(Tagged::sizeBytes).sum()
+              > MeterHost.current().pushBytesMax(pushBytesMax);
+      for (NodeId node : requireNonNull(rules.watches().byRelation().get(relation)).pushTo()) {
+        if (areTooMany) {
+          parcels.addTooMany(node, relation);
+        } else {
+          kept.forEach(part -> parcels.add(node, relation, part));
         }
-        parts = new ArrayList<>();
       }
-    }
+    });
     return parcels.sections();
+  }
+
+  private Gathered gathered(int stage, RelationId origin, long epoch) {
+    return gathering
+        .computeIfAbsent(new StageEpoch(stage, epoch), _ -> new TreeMap<>())
+        .computeIfAbsent(origin, _ -> new Gathered());
+  }
+
+  /** Most views have never been replaced, and are their own origins. */
+  private static RelationId originOf(RelationId relation, Rules rules) {
+    return rules.watches().byRelation().containsKey(relation)
+        ? relation
+        : rules.catalog().find(relation).map(Relation::origin).orElse(relation);
   }
 
   /**

@@ -38,6 +38,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -575,6 +576,11 @@ public final class ShardWorker {
       return Math.min(footprint.recentBytesMax(), diskBytesMax);
     }
 
+    @Override
+    public long diskBytesMax() {
+      return diskBytesMax;
+    }
+
     /** The upgrade throws their state away, and today's operators might misread it until then. */
     @Override
     public boolean isDistrusted(long epoch, int planVersion) {
@@ -605,6 +611,11 @@ public final class ShardWorker {
       if (!switches.include(view, epoch)) {
         outputs.add(view, epoch, changes, rulesOf(epoch));
       }
+    }
+
+    @Override
+    public OptionalLong pack(RelationId view, long epoch) {
+      return OptionalLong.of(outputs.pack(view, epoch, rulesOf(epoch)));
     }
 
     @Override
