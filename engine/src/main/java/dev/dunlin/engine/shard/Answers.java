@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Answers gateways' questions from one shard's state, at versions that it has finished. */
 final class Answers {
@@ -38,10 +39,12 @@ final class Answers {
   private final ShardFlow flow;
   private final History kept;
   private final Footprint footprint;
+  private final LongSupplier passBytesMax;
 
   private long forgottenBefore;
 
-  Answers(Shard shard, Tables tables, ShardFlow flow, History kept, KeySamples samples, Footprint footprint) {
+  Answers(Shard shard, Tables tables, ShardFlow flow, History kept, KeySamples samples, Footprint footprint, LongSupplier passBytesMax) {
+    this.passBytesMax = passBytesMax;
     this.footprint = footprint;
     this.samples = samples;
     this.shard = shard;
@@ -111,8 +114,8 @@ final class Answers {
     if (rows == null) {
       return List.of();
     }
-    // Writes stop at the limit, but a step that is on its way then comes on top.
-    long stepBytes = footprint.recentBytesMax() / 2;
+    // Steps vary, and one that passes the whole bound floods its views.
+    long stepBytes = passBytesMax.getAsLong() / 2;
     Arc arc = rows.pace.next(gateway, question, footprint.handledBytes(), stepBytes);
     return List.of(Tagged.of(arc.to(), rows.keysOn(arc, question.kind())));
   }

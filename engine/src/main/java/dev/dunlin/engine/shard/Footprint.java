@@ -26,7 +26,6 @@ public final class Footprint {
   private int unweighedTurns;
   private volatile long stateBytes;
   private volatile long recentBytes;
-  private volatile long recentBytesMax = Long.MAX_VALUE / 4;
   private long handledBytes;
 
   /** Bytes by epoch. */
@@ -58,15 +57,6 @@ public final class Footprint {
 
   public long recentBytes() {
     return recentBytes;
-  }
-
-  /** Its part of what the node may hold of recent changes. */
-  long recentBytesMax() {
-    return recentBytesMax;
-  }
-
-  void limitRecent(long bytes) {
-    recentBytesMax = bytes;
   }
 
   /** The size of all the changes that it has ever made, sent or received. */

@@ -125,6 +125,7 @@ public final class ShardWorker {
   private long firstOwnEpoch;
 
   private long offeredCut;
+  private volatile long recentBytesMax = Long.MAX_VALUE / 4;
   private volatile long diskBytesMax = Long.MAX_VALUE;
 
   public ShardWorker(
@@ -151,7 +152,7 @@ public final class ShardWorker {
     footprint = new Footprint(() -> caches.settle(tables.bytes()));
     history = new History(shard.id(), state);
     outputs = new Outputs(history);
-    answers = new Answers(shard, tables, flow, history, samples, footprint);
+    answers = new Answers(shard, tables, flow, history, samples, footprint, this::passBytesMax);
     questions = new Questions(shard.id(), answers, turns, this::reply, this::rulesIfReadable);
   }
 
@@ -378,7 +379,7 @@ public final class ShardWorker {
    */
   public void forget(long readable) {
     turns.submit(() -> {
-      if (state.memtableBytes() > footprint.recentBytesMax() / 4 * 3) {
+      if (state.memtableBytes() > recentBytesMax / 4 * 3) {
         questions.failReadsBefore(Math.min(readable, offeredCut));
       }
       footprint.flowed(flowed, flow.recentBytes());
@@ -399,7 +400,7 @@ public final class ShardWorker {
 
   /** Takes its part of what the node may hold of recent changes. It queues nothing. */
   public void limitRecent(long bytes) {
-    footprint.limitRecent(bytes);
+    recentBytesMax = bytes;
   }
 
   /** Takes its part of what the disks have room for, which bounds a pass too. It queues nothing. */
@@ -473,6 +474,10 @@ public final class ShardWorker {
       chores.queue();
       footprint.weighIfPast(caches.shareBytes() / 4);
     });
+  }
+
+  private long passBytesMax() {
+    return Math.min(recentBytesMax, diskBytesMax);
   }
 
   private void countInFlow(long epoch, Batch rows) {
@@ -573,7 +578,7 @@ public final class ShardWorker {
 
     @Override
     public long recentBytesMax() {
-      return Math.min(footprint.recentBytesMax(), diskBytesMax);
+      return passBytesMax();
     }
 
     @Override
