@@ -8,8 +8,19 @@ After the first run, one node did so again in its replay. The next start replaye
 
 **Cause.** A committed write's rows move in steps of 32,768 keys. A step was let in by the size of its keys and rows, but twelve views made two rows of each. Heap dumps showed 30 to 45 MB in parcels that are kept to be sent again, and as much in memtables, where both together may take 32 MB.
 
-**Fix.** A step has only as many rows as should cause half of that, by what rows have lately caused and by the number of views. The next one is read only at a version that has the last.
+**Fix.** The steps are sized by what they cause. Each shard counts the bytes of all changes that it makes, sends and receives. It offers the next arc so that this comes to half of its [bound for a stage](../../docs/builds.md#floods), and the shortest offer holds for all.
+The first step is a few rows, and none has over four times the keys of the last. The next is read only at a version that has the last.
 
-**Test.** `CarelessTest.everyViewEndsRightUnderACrossedLoad` failed once without the fix, and passed in several other runs. So the evidence is in figures. Before, each node had at least two full collections at the test's size, and others waited 3.1 to 5.0 s at one and two times that size. After, none had one at that size, and others waited 1.1 and 1.2 s at one and four times the size. That is one run each, on a busy machine.
+| tried | result |
+|---|---|
+| Estimate a row's cost on the gateway, from recent writes and the number of views | Built first, and replaced. It knew nothing of a row's width until some had moved, nor of a hot shard on another node. No node stopped in one run of the case, but its `UPDATE` had not ended after 300 s |
+| Let the shards choose, and move all keys that they answer with | Views still flooded. Shards that had got little offered long arcs, and their rows went to the one that had asked for a short one |
+| Grow only by the length of the arc | Argued against. A node that takes over passes the moved rows at no cost, and would meet the rest at full size |
+| Go by memory alone | `FullDiskTest` filled a disk, with a step of about 1,000 keys of 5 kB. The bound for a stage has the disks' room in it |
 
-**Cost and what is left.** Large writes under many views take longer to show: the whole case took 92 s at four times the size. The heaps were still nearly full there, since the estimate knows nothing of a row's width until some have moved. So the known issue `update_under_many_views_stops_nodes` stays.
+**Test.** `MovePaceTest`: wide rows, rows that a join makes wide, and a kill halfway. All three were seen to fail with the first fix, since their views flooded.
+The case itself ran once more on real nodes, on a busy machine. The `UPDATE` took 219 s, all twelve views were right, and none was built again. Six samples of the live heap had 85 to 126 MB.
+
+`CarelessTest` had waited for ever after two nodes had died, since its time-out could not interrupt a read of a socket. Its connections now have a time-out too, and its other cases fail at once.
+
+**Cost.** Each of a large write's three passes begins with up to seven small steps, of two or three epochs each. Other work on a shard counts as the step's own, so under a heavy load or a build the steps may stay at their first size.

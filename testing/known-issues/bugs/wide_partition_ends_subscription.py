@@ -1,8 +1,8 @@
-"""A correction that revises every row of a large running total must reach its subscriber."""
+"""A correction that revises every row of a running total over wide rows must reach its subscriber."""
 
 from rig import expect
 
-ROWS = 200_000
+ROWS = 30_000
 
 
 def test(cluster):
@@ -11,7 +11,7 @@ def test(cluster):
         "CREATE TABLE t (id INT PRIMARY KEY, note TEXT, amount INT)",
         "CREATE MATERIALIZED VIEW v AS SELECT id, note, sum(amount) OVER (ORDER BY id) AS total FROM t",
     )
-    cluster.load("t", "i, md5(i::text), 1", ROWS, 10_000)
+    cluster.load("t", "i, repeat(md5(i::text), 32), 1", ROWS, 1000)
     subscriber = cluster.session(1)
     subscriber.must("BEGIN; DECLARE c CURSOR FOR SUBSCRIBE v WITHOUT SNAPSHOT", "FETCH 1 FROM c")
     cluster.must("UPDATE t SET amount = 2 WHERE id = (SELECT min(id) FROM t)")
