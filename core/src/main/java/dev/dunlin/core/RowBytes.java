@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 public final class RowBytes {
   private static final int SAMPLE_ROWS = 16;
 
+  private static final int SAMPLE_CHARS = 8;
+
   /** A guess that allows for the objects which many cells share. */
   private static final int OBJECT_BYTES = 32;
 
@@ -24,7 +26,7 @@ public final class RowBytes {
         for (int row = 0; row < rows.size(); row += step) {
           bytes +=
               (long) Math.min(step, rows.size() - row)
-                  * (OBJECT_BYTES + length(objects.values()[row]));
+                  * (OBJECT_BYTES + heapLength(objects.values()[row]));
         }
       }
     }
@@ -37,6 +39,22 @@ public final class RowBytes {
       if (column instanceof ObjectColumn objects) {
         for (Object cell : objects.values()) {
           bytes += length(cell);
+        }
+      }
+    }
+    return bytes;
+  }
+
+  /**
+   * As {@link #of}, which counts characters, but with about the bytes that each text takes: on the
+   * heap or encoded, whichever is more.
+   */
+  public static long heldOrEncoded(Batch rows) {
+    long bytes = rows.estimatedBytes();
+    for (Column column : rows.columns()) {
+      if (column instanceof ObjectColumn objects) {
+        for (Object cell : objects.values()) {
+          bytes += (long) length(cell) * bytesPerChar(cell);
         }
       }
     }
@@ -85,6 +103,25 @@ public final class RowBytes {
       }
     }
     return end;
+  }
+
+  private static long heapLength(@Nullable Object cell) {
+    return (long) length(cell) * Math.min(Character.BYTES, bytesPerChar(cell));
+  }
+
+  /**
+   * Going by the widest of a few characters. Past Latin-1 they take two bytes on the heap, and from
+   * U+0800 on three in UTF-8. In a very short text that matters less than the object does.
+   */
+  private static int bytesPerChar(@Nullable Object cell) {
+    int bits = 0;
+    if (cell instanceof String text && text.length() >= OBJECT_BYTES) {
+      int step = text.length() / SAMPLE_CHARS;
+      for (int at = step / 2; at < text.length(); at += step) {
+        bits |= text.charAt(at);
+      }
+    }
+    return bits >= 0x800 ? 3 : bits >= 0x100 ? 2 : 1;
   }
 
   private static int length(@Nullable Object cell) {

@@ -61,7 +61,7 @@ final class HeldRows {
 
   /** It looks at every cell, since a sample would miss one huge text, or count it many times. */
   static long bytesOf(Batch rows) {
-    long bytes = RowBytes.of(rows);
+    long bytes = RowBytes.heldOrEncoded(rows);
     for (Column column : rows.columns()) {
       bytes += column instanceof ObjectColumn ? (long) OBJECT_BYTES * rows.size() : 0;
     }

@@ -1,0 +1,22 @@
+package dev.dunlin.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RowBytesTest {
+  private static final int LENGTH = 7_500;
+
+  @ParameterizedTest
+  @CsvSource({"x, 1", "ж, 2", "語, 2"})
+  void aTextWeighsWhatItTakes(String letter, int heapBytesPerChar) {
+    Batch row =
+        new BatchBuilder(List.of(Type.TEXT), 1).add(1, "12 " + letter.repeat(LENGTH)).build();
+    long encoded = BatchCodec.encode(row).array().length;
+
+    assertThat(RowBytes.onHeap(row) / LENGTH).isEqualTo(heapBytesPerChar);
+    assertThat(RowBytes.heldOrEncoded(row) / LENGTH).isEqualTo(encoded / LENGTH);
+  }
+}
