@@ -13,7 +13,7 @@ The first step is a few rows, and none has over four times the keys of the last.
 
 | tried | result |
 |---|---|
-| Estimate a row's cost on the gateway, from recent writes and the number of views | Built first, and replaced. It knew nothing of a row's width until some had moved, nor of a hot shard on another node. No node stopped in one run of the case, but its `UPDATE` had not ended after 300 s |
+| Estimate a row's cost on the gateway, from recent writes and the number of views | Built first, and replaced. It knew nothing of a row's width until some had moved, nor of a hot shard on another node. No node stopped in one run of the case, but its `UPDATE` had not ended after 300 s. An independent tester (a model) of the core then found that 1,500 views which took no row made an `UPDATE` crawl, so that small writes behind it failed |
 | Let the shards choose, and move all keys that they answer with | Views still flooded. Shards that had got little offered long arcs, and their rows went to the one that had asked for a short one |
 | Grow only by the length of the arc | Argued against. A node that takes over passes the moved rows at no cost, and would meet the rest at full size |
 | Go by memory alone | `FullDiskTest` filled a disk, with a step of about 1,000 keys of 5 kB. The bound for a stage has the disks' room in it |
