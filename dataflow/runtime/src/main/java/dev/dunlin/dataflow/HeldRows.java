@@ -52,7 +52,11 @@ final class HeldRows {
   private long unweighedBytes;
 
   /** {@code waiting} shows the rows that have been sent and have not left, by lane. */
-  HeldRows(Epoch epoch, long bytesMax, long diskBytesMax, Consumer<BiFunction<Integer, Batch, Batch>> waiting) {
+  HeldRows(
+      Epoch epoch,
+      long bytesMax,
+      long diskBytesMax,
+      Consumer<BiFunction<Integer, Batch, Batch>> waiting) {
     this.epoch = epoch;
     this.bytesMax = bytesMax;
     this.diskBytesMax = diskBytesMax;

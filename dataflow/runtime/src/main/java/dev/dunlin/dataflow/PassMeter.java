@@ -157,7 +157,9 @@ final class PassMeter extends Meter {
       Overruns overruns,
       ShardFlow.Shard shard,
       Consumer<BiFunction<Integer, Batch, Batch>> waiting) {
-    held = new HeldRows(epoch, host.passBytesMax(shard.recentBytesMax()), shard.diskBytesMax(), waiting);
+    held =
+        new HeldRows(
+            epoch, host.passBytesMax(shard.recentBytesMax()), shard.diskBytesMax(), waiting);
     this.waiting = waiting;
     this.epoch = epoch;
     this.overruns = overruns;

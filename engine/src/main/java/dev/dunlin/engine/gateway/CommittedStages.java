@@ -40,7 +40,9 @@ import java.util.stream.Collectors;
  * A row leaves its stage as it reaches its table, so several nodes may do it at once. For the hub.
  */
 final class CommittedStages {
-  /** At most about so many rows are moved at a time. Shards offer fewer if views make much of them. */
+  /**
+   * At most about so many rows are moved at a time. Shards offer fewer if views make much of them.
+   */
   private static final int STEP_ROWS = 32_768;
 
   private static final int SHARD_ROWS_MIN = 256;
@@ -242,7 +244,12 @@ final class CommittedStages {
           keys::completeExceptionally);
       then(
           keys.thenComposeAsync(
-              answers -> move(pass.stage(), MoveStep.of(pass.stage(), answers, stepKeysMax), borrows || views.isEmpty()), desk.queries),
+              answers ->
+                  move(
+                      pass.stage(),
+                      MoveStep.of(pass.stage(), answers, stepKeysMax),
+                      borrows || views.isEmpty()),
+              desk.queries),
           step -> {
             keysMax = step.nextKeysMax();
             goOnFrom(step.end());

@@ -73,8 +73,8 @@ public sealed interface Question {
 
   /**
    * The keys of one kind of a stage's rows as they are now, on an {@link dev.dunlin.core.Arc arc}
-   * that starts at {@code from}. Each shard ends it after about so many rows at most, and gives that end as
-   * its tag.
+   * that starts at {@code from}. Each shard ends it after about so many rows at most, and gives
+   * that end as its tag.
    */
   record StagedKeys(RelationId stage, Stage.Kind kind, long from, int rowsMax)
       implements Question {}

@@ -43,7 +43,14 @@ final class Answers {
 
   private long forgottenBefore;
 
-  Answers(Shard shard, Tables tables, ShardFlow flow, History kept, KeySamples samples, Footprint footprint, LongSupplier passBytesMax) {
+  Answers(
+      Shard shard,
+      Tables tables,
+      ShardFlow flow,
+      History kept,
+      KeySamples samples,
+      Footprint footprint,
+      LongSupplier passBytesMax) {
     this.passBytesMax = passBytesMax;
     this.footprint = footprint;
     this.samples = samples;

@@ -145,8 +145,8 @@ final class History {
   }
 
   /**
-   * Takes {@linkplain #encode encoded} changes, and returns them as it would give them. To be called
-   * at most once for a relation and an epoch, before that is {@link #finished}.
+   * Takes {@linkplain #encode encoded} changes, and returns them as it would give them. To be
+   * called at most once for a relation and an epoch, before that is {@link #finished}.
    */
   List<Tagged> keep(RelationId relation, long epoch, List<Bytes> changes) {
     List<Tagged> parts = new ArrayList<>(changes.size());

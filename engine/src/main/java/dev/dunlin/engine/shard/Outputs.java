@@ -39,7 +39,8 @@ final class Outputs {
       if (unpacked.isEmpty()) {
         return 0;
       }
-      List<Bytes> parts = History.encode(shortened(Batch.concat(List.copyOf(unpacked)), origin, rules));
+      List<Bytes> parts =
+          History.encode(shortened(Batch.concat(List.copyOf(unpacked)), origin, rules));
       unpacked.clear();
       packed.addAll(parts);
       return parts.stream().mapToLong(part -> part.array().length).sum();
