@@ -27,7 +27,7 @@ Seeds 100040000 to 100040059 also ran with each other kind of client, at adb0ca9
 | `--banking` | none | |
 | `--staging` | 100040054 | A named, staged write was answered with version 33, and a repeat with 35. Four nodes had a stuck disk and lost lanes. [Most likely fixed](bugs/repeat-of-a-staged-write-gets-a-later-version.md) |
 | `--expiring` | 100040009, 100040024, 100040026, 100040030 | The watcher took a version in doubt as part of the next. Fixed |
-| `--expiring` | 100040019 | **Open, in the model.** A put from before an `ADD COLUMN` replaced a row that had a value there. The engine left that value alone, as the manual says, and the model expects the default |
+| `--expiring` | 100040019 | [Mended in the model](checks-made-strict-again.md). A put from before an `ADD COLUMN` replaced a row that had a value there. The engine left that value alone, as the manual says, and the model expected the default |
 
 ## What the simulator has
 

@@ -18,9 +18,11 @@ import dev.dunlin.sim.world.NodeProcess;
 import dev.dunlin.sim.world.Rosters;
 import dev.dunlin.sim.world.Scheduler;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -42,6 +44,8 @@ final class Stage {
 
   /** Clients go on for this long into a fault. More would only make runs slow. */
   private static final long BUSY_MICROS = 6_000_000;
+
+  private record Repair(NodeProcess process, ShardId shard) {}
 
   final Scheduler scheduler;
   final Cluster cluster;
@@ -125,6 +129,7 @@ final class Stage {
 
   /** Call when a healthy cluster has just lost this one node. */
   void awaitServiceWithout(Machine victim) {
+    takeRepairs();
     Map<NodeProcess, Map<ShardId, Long>> progress = new HashMap<>();
     long deadline = scheduler.nowMicros() + FAILOVER_MICROS;
     while (!cluster.isServing() || isUp(victim)) {
@@ -204,21 +209,39 @@ final class Stage {
         () -> "it has got to " + newest());
   }
 
+  /**
+   * These reads may be the first to meet old damage, whose repair takes a roster. They are then
+   * made again, and no process may need a second repair of a shard.
+   */
   private void audit(Invariant invariant) {
+    Set<Repair> repairs = new HashSet<>();
+    takeRepairs();
+    while (!readsUnderOneRoster(invariant)) {
+      List<Repair> reasons = takeRepairs();
+      Invariant.ROSTER_COMES_TO_REST.require(
+          !reasons.isEmpty() && reasons.stream().allMatch(repairs::add),
+          () -> "for no new reason there is " + newest());
+      checker.tally("last reads that met damage");
+      awaitCalm();
+    }
+    workload.verifyExpiry();
+    checker.compareResults();
+  }
+
+  private boolean readsUnderOneRoster(Invariant invariant) {
     long roster = cluster.rosters().newest().number();
-    cluster.processes().forEach(NodeProcess::takeDamagedShards);
     workload.audit(invariant);
     awaitAnswers();
     long version = checker.versionSeen();
     await(() -> workload.behind(version).isEmpty(), () -> workload.behind(version).toString());
-    // These reads may be the first to meet a bit that was flipped long ago.
-    boolean metDamage =
-        cluster.processes().stream().anyMatch(process -> !process.takeDamagedShards().isEmpty());
-    Invariant.ROSTER_COMES_TO_REST.require(
-        metDamage || cluster.rosters().newest().number() == roster,
-        () -> "for no reason there is " + newest());
-    workload.verifyExpiry();
-    checker.compareResults();
+    return cluster.rosters().newest().number() == roster;
+  }
+
+  private List<Repair> takeRepairs() {
+    return cluster.processes().stream()
+        .flatMap(process ->
+            process.takeDamagedShards().stream().map(shard -> new Repair(process, shard)))
+        .toList();
   }
 
   private void awaitAnswers() {

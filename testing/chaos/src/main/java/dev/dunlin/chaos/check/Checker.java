@@ -23,11 +23,6 @@ import java.util.stream.LongStream;
 
 /** Holds a history against each promise. */
 public final class Checker {
-  /** A minority that has a whole group may go on for this long before it notices. */
-  private static final long NOTICE_MICROS = 5_000_000;
-
-  private static final int GROUP_SIZE = 3;
-
   /** Shards remember how a write ended for a day, however many others follow it. */
   private static final long REMEMBERED_MICROS = TimeUnit.DAYS.toMicros(1);
 
@@ -252,7 +247,6 @@ public final class Checker {
             fault.start(),
             () -> "no write was saved and shown during '" + fault.what() + "'");
       }
-      long from = fault.start() + (fault.cutOff().size() < GROUP_SIZE ? 0 : NOTICE_MICROS);
       Set<List<List<Long>>> sentBefore = new HashSet<>();
       for (Event.Write write : writes) {
         // Repeating an INSERT that did land saves nothing new.
@@ -265,7 +259,7 @@ public final class Checker {
         }
         if (!isRepeat
             && fault.cutOff().contains(write.node())
-            && write.sent() > from
+            && write.sent() > fault.start()
             && write.sent() < fault.end()) {
           verdicts.expect(
               Promise.MINORITY_SAVES_NOTHING,

@@ -254,6 +254,13 @@ class CheckerTest {
   }
 
   @Test
+  void aWriteSavedByAWholeGroupThatHasJustBeenCutOff() throws SQLException {
+    List<Integer> group = List.of(0, 1, 2);
+    events.add(new Event.Fault("cut", third.sent() - 1, third.answered() + 1, false, group));
+    assertBroken(Promise.MINORITY_SAVES_NOTHING);
+  }
+
+  @Test
   void aNodeThatReturnsSavesWhatItWasSentBefore() throws SQLException {
     events.add(new Event.Fault("pause", third.sent() + 1, third.answered() - 1, true, List.of(1)));
     assertThat(Checker.check(new History(events)).broken())

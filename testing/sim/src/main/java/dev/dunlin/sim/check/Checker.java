@@ -39,6 +39,7 @@ public final class Checker {
 
   private final Model model = new Model();
   private final QueryChanges queries = new QueryChanges(model, this);
+  private final Doubts doubts = new Doubts();
   private final Cluster cluster;
   private final Map<Machine, DiskAudit> disks = new LinkedHashMap<>();
   private final NavigableMap<Long, Roster> rosters = new TreeMap<>();
@@ -105,6 +106,10 @@ public final class Checker {
     return queries;
   }
 
+  public Doubts doubts() {
+    return doubts;
+  }
+
   public Model model() {
     return model;
   }
@@ -158,15 +163,33 @@ public final class Checker {
       holdersOfLastSaved =
           disks.keySet().stream()
               .filter(machine ->
-                  requireNonNull(disks.get(machine)).rowsOf(id, epoch).stream()
-                      .flatMap(rows -> Row.allOf(rows, table.types()).stream())
-                      .anyMatch(logged -> logged.pick(table.primaryKey()).equals(key)))
+                  requireNonNull(disks.get(machine)).piecesOf(id, epoch).stream()
+                      .anyMatch(piece -> hasKey(piece, table, key)))
               .toList();
       int copies = holdersOfLastSaved.size();
       Invariant.SAVED_MEANS_ON_THREE_DISKS.require(
           copies >= COPIES,
           () -> "key %s of %s is on %s disks at position %s".formatted(key, id, copies, position));
     }
+  }
+
+  /** Where its shard's log first has a key of an acknowledged write, at that position. */
+  public long logIndexOf(WriteId id, Relation.Table table, Row key, long position) {
+    disks.values().forEach(DiskAudit::catchUp);
+    long epoch = numbering().firstEpochFrom(position);
+    return disks.values().stream()
+        .flatMap(disk -> disk.piecesOf(id, epoch).stream())
+        .filter(piece -> hasKey(piece, table, key))
+        .mapToLong(DiskAudit.Piece::index)
+        .min()
+        .orElseThrow(() ->
+            Invariant.SAVED_MEANS_ON_THREE_DISKS.violated(
+                "key %s of %s is on no disk at position %s".formatted(key, id, position)));
+  }
+
+  private static boolean hasKey(DiskAudit.Piece piece, Relation.Table table, Row key) {
+    return Row.allOf(piece.rows(), table.types()).stream()
+        .anyMatch(logged -> logged.pick(table.primaryKey()).equals(key));
   }
 
   /** How many replaces of a view each machine has had in its synced log. */

@@ -23,16 +23,20 @@ final class DiskAudit {
   private static final int MAGIC = 0x44554E4C;
   private static final int KIND_AT = 6;
   private static final int LENGTH_AT = 12;
+  private static final int INDEX_AT = 32;
   private static final int EPOCH_AT = 40;
   private static final int CHECKSUM_AT = 56;
   private static final int INPUT = 1;
 
   private record Logged(WriteId id, long epoch) {}
 
+  /** Some rows of a write, and their record's place in its shard's log. */
+  record Piece(long index, Batch rows) {}
+
   private final Drive disk;
   private final Map<String, Long> offsets = new HashMap<>();
   private final Set<String> filesWithWrites = new TreeSet<>();
-  private final Map<Logged, List<Batch>> writes = new HashMap<>();
+  private final Map<Logged, List<Piece>> writes = new HashMap<>();
   private final List<String> replaced = new ArrayList<>();
 
   DiskAudit(Drive disk) {
@@ -44,8 +48,8 @@ final class DiskAudit {
     });
   }
 
-  /** The rows of a write that are synced here, at this position. */
-  List<Batch> rowsOf(WriteId id, long position) {
+  /** The pieces of a write that are synced here, at this position. */
+  List<Piece> piecesOf(WriteId id, long position) {
     return writes.getOrDefault(new Logged(id, position), List.of());
   }
 
@@ -87,21 +91,21 @@ final class DiskAudit {
       checksum.update(payload);
       if (header.getInt(CHECKSUM_AT) == (int) checksum.getValue()
           && header.getShort(KIND_AT) == INPUT) {
-        note(Command.decode(payload), file, header.getLong(EPOCH_AT));
+        note(Command.decode(payload), file, header.getLong(EPOCH_AT), header.getLong(INDEX_AT));
       }
       offset += HEADER_BYTES + length;
     }
     return offset;
   }
 
-  private void note(Command command, String file, long epoch) {
+  private void note(Command command, String file, long epoch, long index) {
     if (command instanceof Command.Prepare prepare) {
-      note(prepare.piece(), file, epoch);
+      note(prepare.piece(), file, epoch, index);
     } else if (command instanceof Command.Write write) {
       filesWithWrites.add(file);
       writes
           .computeIfAbsent(new Logged(write.id(), epoch), _ -> new ArrayList<>())
-          .add(write.mutation().rows());
+          .add(new Piece(index, write.mutation().rows()));
     } else if (command instanceof Command.Define(long _, long _, Definition.Replace replace)) {
       replaced.add(replace.views().getFirst().name());
     }

@@ -48,9 +48,7 @@ public final class Transcript {
 
   public void add(Changes changes) {
     if (!partial.isEmpty() && changes.version() != partialVersion) {
-      Invariant.SUBSCRIPTIONS_RESUME.require(
-          checker.numbering().isInDoubt(partialVersion),
-          () -> "%s gave no end to version %s".formatted(relation.name(), partialVersion));
+      checker.doubts().passed(partialVersion);
       checker.tally("versions in doubt that had changes");
       endVersion();
     }
@@ -69,6 +67,7 @@ public final class Transcript {
       partial.add(new Change(changes.ops().get(row), rows.get(row)));
     }
     if (changes.complete()) {
+      checker.doubts().ended(changes.version());
       endVersion();
       versions.addAll(unfinished);
       unfinished.clear();

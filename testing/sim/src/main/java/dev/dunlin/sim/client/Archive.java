@@ -267,12 +267,14 @@ final class Archive {
     Statement.Write bound = (Statement.Write) visit.bind(sql);
     Mutation mutation =
         users.oneIn(2) ? new Mutation.Put(bound.mutation().rows()) : bound.mutation();
+    // A put leaves alone the columns that are added while it is on its way.
+    int columnsSet = mutation instanceof Mutation.Put ? known : WIDTH_MAX;
     inFlight++;
     send(
         visit,
         new Database.Write(
             Optional.of(new WriteId(name, ++sequence)), bound.table(), mutation, false),
-        rows.stream().map(row -> new ExpiringTable.Input(row, deletes)).toList(),
+        rows.stream().map(row -> new ExpiringTable.Input(row, deletes, columnsSet)).toList(),
         users.begin(sql));
   }
 
@@ -315,8 +317,10 @@ final class Archive {
           }
           users.checker.tally("writes saved");
           for (int row = 0; row < inputs.size(); row++) {
-            model.saved(saved.positions().values()[row], inputs.get(row));
-            keysSaved.add(inputs.get(row).row().get(KEY));
+            long position = saved.positions().values()[row];
+            ExpiringTable.Input input = inputs.get(row);
+            model.saved(position, hasKey ? logIndexOf(write, input, position) : 0, input);
+            keysSaved.add(input.row().get(KEY));
           }
           inFlight--;
           finish.run();
@@ -334,6 +338,11 @@ final class Archive {
           inFlight--;
           finish.run();
         });
+  }
+
+  private long logIndexOf(Database.Write write, ExpiringTable.Input input, long position) {
+    return users.checker.logIndexOf(
+        write.id().orElseThrow(), write.table(), input.row().pick(KEY), position);
   }
 
   private void lookUp(Users.Visit visit) {

@@ -51,8 +51,15 @@ final class Watcher {
         visit,
         subscription.next(),
         changes -> {
+          if (!parts.isEmpty() && parts.getLast().version() != changes.version()) {
+            Invariant.VERSIONS_ONLY_GO_UP.require(
+                changes.version() > parts.getLast().version(),
+                () -> this + " went back to " + changes.version());
+            users.checker.doubts().passed(parts.getLast().version());
+          }
           parts.add(changes);
           if (changes.complete()) {
+            users.checker.doubts().ended(changes.version());
             // Versions in doubt are complete only with a later one.
             parts.stream()
                 .collect(

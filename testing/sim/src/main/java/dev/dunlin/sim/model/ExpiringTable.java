@@ -1,6 +1,7 @@
 package dev.dunlin.sim.model;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -21,11 +22,17 @@ public final class ExpiringTable {
   public static final int VALUE = 3;
   public static final int FIRST_WIDTH = 4;
 
-  /** A row, or the delete of its key at its revision. */
-  public record Input(Row row, boolean deletes) {}
+  /**
+   * A row, or the delete of its key at its revision.
+   *
+   * @param width the columns that it sets. The row that it replaces keeps any later ones
+   */
+  public record Input(Row row, boolean deletes, int width) {}
+
+  private record Saved(Input input, long logIndex) {}
 
   private final boolean hasKey;
-  private final NavigableMap<Long, List<Input>> inputs = new TreeMap<>();
+  private final NavigableMap<Long, List<Saved>> inputs = new TreeMap<>();
   private final NavigableMap<Long, List<Row>> expired = new TreeMap<>();
 
   public ExpiringTable(boolean hasKey) {
@@ -37,8 +44,11 @@ public final class ExpiringTable {
     return 100 * column;
   }
 
-  public void saved(long position, Input input) {
-    inputs.computeIfAbsent(position, _ -> new ArrayList<>()).add(input);
+  /** A key's inputs of one position take effect in the order of their shard's log. */
+  public void saved(long position, long logIndex, Input input) {
+    List<Saved> together = inputs.computeIfAbsent(position, _ -> new ArrayList<>());
+    together.add(new Saved(input, logIndex));
+    together.sort(Comparator.comparingLong(Saved::logIndex));
   }
 
   public void expired(long position, List<Row> rows) {
@@ -55,7 +65,7 @@ public final class ExpiringTable {
     positions.addAll(expired.keySet());
     List<Input> standing = new ArrayList<>();
     for (long position : positions.headSet(version, true)) {
-      inputs.getOrDefault(position, List.of()).forEach(input -> take(standing, input));
+      inputs.getOrDefault(position, List.of()).forEach(saved -> take(standing, saved.input()));
       for (Row gone : expired.getOrDefault(position, List.of())) {
         standing.stream()
             .filter(input -> fit(input.row(), FIRST_WIDTH).equals(gone))
@@ -85,8 +95,15 @@ public final class ExpiringTable {
     if (rival.isEmpty()
         || input.row().exceeds(REVISION, rival.get().row().number(REVISION).longValueExact())) {
       rival.ifPresent(standing::remove);
-      standing.add(input);
+      standing.add(
+          rival.filter(old -> !old.deletes()).map(old -> over(old.row(), input)).orElse(input));
     }
+  }
+
+  private static Input over(Row old, Input input) {
+    Row given = fit(input.row(), input.width());
+    Object[] kept = old.values().stream().skip(input.width()).toArray();
+    return new Input(given.plus(kept), input.deletes(), input.width());
   }
 
   private static Row fit(Row row, int width) {

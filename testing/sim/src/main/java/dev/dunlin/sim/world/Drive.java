@@ -35,7 +35,7 @@ public final class Drive extends ForwardingDisk {
   private long microsPerByte;
   private long unsyncedBytes;
   private boolean hadFlip;
-  private boolean hadBadSector;
+  private int failedReads;
   private Runnable grown = () -> {};
 
   private Consumer<String> watcher = _ -> {};
@@ -103,7 +103,6 @@ public final class Drive extends ForwardingDisk {
   /** From now on, every {@link Reader} fails at this byte. */
   public void spoil(String file, long offset) {
     badOffsetsOf(file).add(offset);
-    hadBadSector = true;
   }
 
   @Override
@@ -114,6 +113,7 @@ public final class Drive extends ForwardingDisk {
       @Override
       public byte[] read(long offset, int length) {
         if (!bad.isEmpty() && !bad.subSet(offset, offset + length).isEmpty()) {
+          failedReads++;
           throw new UncheckedIOException(new IOException("Input/output error"));
         }
         return reader.read(offset, length);
@@ -147,8 +147,11 @@ public final class Drive extends ForwardingDisk {
     return hadFlip;
   }
 
-  boolean hadDamage() {
-    return hadFlip || hadBadSector;
+  /** Says yes once for each read that has met a bad sector. */
+  boolean takeFailedRead() {
+    boolean hasOne = failedReads > 0;
+    failedReads -= hasOne ? 1 : 0;
+    return hasOne;
   }
 
   Map<String, byte[]> backUp() {

@@ -1,5 +1,7 @@
 package dev.dunlin.sim.world;
 
+import static dev.dunlin.core.Invariants.check;
+
 import dev.dunlin.checkpoint.Room;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.MalformedException;
@@ -414,11 +416,17 @@ public final class NodeProcess {
       scheduler.note(() -> "  " + machine + ": " + line);
       if (line.equals(Engine.DROPS_ITS_WORK)) {
         noteLoss(machine);
-      } else if (line.startsWith("shard ") && machine.checkpoints().hadDamage()) {
+      } else if (line.startsWith("shard ")) {
         progress().keySet().stream()
             .filter(shard -> line.startsWith(Engine.reopens(shard)))
-            .forEach(damagedShards::add);
+            .forEach(this::reopened);
       }
+    }
+
+    private void reopened(ShardId shard) {
+      Drive drive = machine.checkpoints();
+      check(drive.takeFailedRead() || drive.hadFlip(), "a shard reopens, though its files are sound");
+      damagedShards.add(shard);
     }
 
     @Override
