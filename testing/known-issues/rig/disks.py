@@ -11,21 +11,23 @@ PRIVATE_MOUNTS = ["unshare", "--user", "--map-root-user", "--mount"]
 
 
 class SmallDisk:
-    """A file system in memory that only one node has, from its next start until it ends."""
+    """A file system in memory that only one node has, from its next start on."""
 
     def __init__(self, cluster, node, megabytes):
         if subprocess.run([*PRIVATE_MOUNTS, "true"]).returncode:
             pytest.skip("this machine gives no user a namespace for mounts")
-        self.cluster, self.node = cluster, node
         cluster.data(node).mkdir()
-        script = 'mount -t tmpfs -o "size=$1m,mode=700" tmpfs "$2" && shift 2 && exec "$@"'
-        cluster.wrappers[node] = [*PRIVATE_MOUNTS, "sh", "-c", script, "sh", str(megabytes), cluster.data(node)]
+        script = 'mount -t tmpfs -o "size=$1m,mode=700" tmpfs "$2" && echo mounted && exec cat'
+        command = [*PRIVATE_MOUNTS, "sh", "-c", script, "sh", str(megabytes), cluster.data(node)]
+        holder = cluster.launch(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        assert holder.stdout.readline()
+        self.folder = Path(f"/proc/{holder.pid}/root{cluster.data(node)}")
+        cluster.wrappers[node] = ["nsenter", f"--target={holder.pid}", "--user", "--mount", "--preserve-credentials"]
 
     def take_all_but(self, megabytes):
         """Does what another program on that disk might."""
-        folder = Path(f"/proc/{self.cluster.processes[self.node].pid}/root{self.cluster.data(self.node)}")
-        with open(folder / "other-program", "wb", buffering=0) as file:
-            while (left := shutil.disk_usage(folder).free - (megabytes << 20)) > 0:
+        with open(self.folder / "other-program", "wb", buffering=0) as file:
+            while (left := shutil.disk_usage(self.folder).free - (megabytes << 20)) > 0:
                 os.write(file.fileno(), bytes(min(left, 1 << 20)))
 
 

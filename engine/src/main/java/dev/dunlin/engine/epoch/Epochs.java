@@ -52,6 +52,9 @@ public final class Epochs {
   /** Longer than an idle epoch, so that the last barrier to say so comes after the delete. */
   private static final long WANTS_DISK_MILLIS = 4_000;
 
+  /** For so many epochs a remedy of the last routing term counts. By then all disks are heard of. */
+  private static final int REMEDY_EPOCHS = 16;
+
   private final Ring ring;
   private final boolean isActive;
   private final Residents residents;
@@ -80,6 +83,7 @@ public final class Epochs {
   private long shortages;
   private long followersShortages;
   private long wantsDiskUntilMillis = Long.MIN_VALUE;
+  private boolean hasHadRemedy;
 
   public Epochs(
       Ring ring,
@@ -414,8 +418,7 @@ public final class Epochs {
       if (isShortOf(Shortage.DISK) && expiry.hasOldRows()) {
         wantDiskForDeletes();
       }
-      keptChanges.review(
-          ledger.rules().watches(), ledger.current() - 1, finished(), shortages, pace.nowMillis());
+      reviewKeptChanges(ledger.current() - 1);
       // Deletes wait for merges, which give room back only some cuts later.
       boolean awaitsMerges = diskRoomBytes() == 0 && !isShortOf(Shortage.DISK_FOR_DELETES);
       pace.setHurried(headroom.isTight() || awaitsMerges);
@@ -423,6 +426,19 @@ public final class Epochs {
         pace.want(ledger.current());
       }
       safeCut = Math.max(safeCut, barrier.storedCut());
+    }
+  }
+
+  /** A remedy that the last routing term left pending is announced again, for all owners. */
+  private void reviewKeptChanges(long closed) {
+    keptChanges.review(ledger.rules().watches(), closed, finished(), shortages, pace.nowMillis());
+    if (keptChanges.hasPendingRemedy(pace.nowMillis())) {
+      hasHadRemedy = true;
+      headroom.setRemedyPendingAt(closed);
+    } else if (hasHadRemedy) {
+      headroom.setRemedyPendingAt(Long.MIN_VALUE);
+    } else if (isShortOf(Shortage.DISK) && closed - REMEDY_EPOCHS < headroom.remedyPendingAt()) {
+      wantDiskForDeletes();
     }
   }
 

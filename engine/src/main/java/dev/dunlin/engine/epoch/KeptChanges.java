@@ -17,6 +17,9 @@ final class KeptChanges {
   /** Time for merges to give room back, and well under that after which deletes are refused. */
   private static final long PATIENCE_MILLIS = 10_000;
 
+  /** Time for the next cut to save that changes have gone. */
+  private static final long SAVING_MILLIS = 5_000;
+
   /** A time, and the last epoch that had closed by then. */
   private record Moment(long millis, long epoch) {}
 
@@ -24,9 +27,15 @@ final class KeptChanges {
   private @Nullable Watches watches;
   private long unwantedThrough;
   private long expendableThrough;
+  private long pendingUntilMillis = Long.MIN_VALUE;
 
   long expendableThrough() {
     return expendableThrough;
+  }
+
+  /** Whether a remedy is yet to be weighed, or the changes that it took along may come back. */
+  boolean hasPendingRemedy(long nowMillis) {
+    return !remedies.isEmpty() || nowMillis < pendingUntilMillis;
   }
 
   /** Takes the watches after the barrier of an epoch, and what that barrier says of the disks. */
@@ -37,6 +46,9 @@ final class KeptChanges {
     long remediedThrough = 0;
     while (!remedies.isEmpty() && nowMillis - remedies.getFirst().millis() >= PATIENCE_MILLIS) {
       remediedThrough = remedies.removeFirst().epoch();
+    }
+    if (remediedThrough > 0 && (shortages & Shortage.DISK.bit()) != 0) {
+      pendingUntilMillis = nowMillis + SAVING_MILLIS;
     }
     // A node that has started since the DROP has seen no remedy.
     long through =

@@ -56,6 +56,7 @@ public final class Headroom {
   private boolean hasRoomForBuilds = true;
   private long shortages;
   private long recentBytes;
+  private long remedyPendingAt = Long.MIN_VALUE;
   private double inputRows;
   private double changeBytes;
 
@@ -83,6 +84,18 @@ public final class Headroom {
   /** What more this node's shards may expire now. Writes stop earlier, so they cannot starve it. */
   public long diskBytesForExpiry() {
     return diskRoomBytes / (RECENT_IN_ROOM / 2) - recentBytes;
+  }
+
+  /**
+   * The last epoch in which a DROP or a delete had yet to show whether it frees enough disk. It is
+   * kept here since this object outlasts the routing terms.
+   */
+  public long remedyPendingAt() {
+    return remedyPendingAt;
+  }
+
+  public void setRemedyPendingAt(long epoch) {
+    remedyPendingAt = epoch;
   }
 
   /** Whether every disk has room beyond its reserve. */

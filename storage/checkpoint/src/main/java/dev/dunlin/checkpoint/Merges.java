@@ -148,12 +148,13 @@ final class Merges {
     MergePolicy.Weights weights = policy.weigh(manifest, isLive);
     replica.liveBytes = weights.outcomeBytes(0, tiling.size());
     IntPredicate isFree = place -> !taken.contains(tiling.get(place));
+    long[] pinnedBytes = replica.chain.pinnedBytes(tiling);
     LongFunction<Optional<MergePolicy.Choice>> within =
         bytesMax ->
             (host.room.isShort()
                     ? policy.forRoom(
                         weights,
-                        replica.chain.pinnedBytes(tiling),
+                        pinnedBytes,
                         isFree,
                         fitting(weights, tiling, Room.Use.MERGE_FOR_ROOM, bytesMax))
                     : Optional.<MergePolicy.Choice>empty())
@@ -162,6 +163,12 @@ final class Merges {
                         weights,
                         isFree,
                         (from, to) -> isAligned(spans, from, to),
+                        fitting(weights, tiling, Room.Use.MERGE, bytesMax)))
+                .or(() ->
+                    policy.almostFree(
+                        weights,
+                        pinnedBytes,
+                        isFree,
                         fitting(weights, tiling, Room.Use.MERGE, bytesMax)));
     MergePolicy.Choice choice = within.apply(Long.MAX_VALUE).orElse(null);
     Running large = running.stream().filter(each -> isLarge(each.inputs)).findFirst().orElse(null);

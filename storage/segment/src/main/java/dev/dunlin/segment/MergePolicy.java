@@ -142,6 +142,26 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
    */
   public Optional<Choice> forRoom(
       Weights weights, long[] pinnedBytes, IntPredicate isFree, Alignment fits) {
+    return mostGainful(weights, pinnedBytes, isFree, fits, chargeBytes, 1.0 / GARBAGE_PART_MIN);
+  }
+
+  /**
+   * The same for a disk with room, if the merge writes next to nothing, as after a DROP. Little
+   * garbage is worth that.
+   */
+  public Optional<Choice> almostFree(
+      Weights weights, long[] pinnedBytes, IntPredicate isFree, Alignment fits) {
+    return mostGainful(weights, pinnedBytes, isFree, fits, garbageBytesMin / 4, GARBAGE_PART_MIN);
+  }
+
+  /** Each byte that a merge writes must free over {@code price} bytes. */
+  private static Optional<Choice> mostGainful(
+      Weights weights,
+      long[] pinnedBytes,
+      IntPredicate isFree,
+      Alignment fits,
+      long freedBytesMin,
+      double price) {
     Choice best = null;
     long bestGain = 0;
     for (int from = 0; from < pinnedBytes.length; from++) {
@@ -149,8 +169,8 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
       for (int to = from + 1; to <= pinnedBytes.length && isFree.test(to - 1); to++) {
         pinned += pinnedBytes[to - 1];
         long freed = weights.garbageBytes(from, to) + pinned;
-        long gain = freed - weights.outcomeBytes(from, to) / GARBAGE_PART_MIN;
-        if (freed >= chargeBytes && gain > bestGain && fits.allows(from, to)) {
+        long gain = freed - (long) (price * (double) weights.outcomeBytes(from, to));
+        if (freed >= freedBytesMin && gain > bestGain && fits.allows(from, to)) {
           best = new Choice(from, to, true);
           bestGain = gain;
         }

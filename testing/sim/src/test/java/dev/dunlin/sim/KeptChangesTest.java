@@ -53,10 +53,26 @@ class KeptChangesTest {
     long late = follow("other");
     console.scheduler.runFor(60 * SECOND);
     assertThat(write("INSERT INTO other VALUES (1)")).isEqualTo(Console.DONE);
-    // Once a disk has room, merges leave some megabytes of garbage in each shard.
-    assertThat(mostUsedBytes()).isLessThan(DISK_BYTES / 2);
+    assertThat(mostUsedBytes()).isLessThan(16 << 20);
     assertThat(resume("other", early)).isEqualTo(SqlState.VERSION_TOO_OLD);
     assertThat(resume("other", late)).isEqualTo(Console.DONE);
+  }
+
+  @Test
+  void aDropFreesThemThoughANodeRestartsJustAfterIt() {
+    limitDisks();
+    follow("other");
+    follow("t");
+    fill(key -> key % ROWS_AT_ONCE);
+    console.scheduler.runFor(30 * SECOND);
+    console.define(database(), "DROP TABLE t");
+    console.scheduler.runFor(5 * SECOND);
+    cluster.stop(cluster.machines().getLast(), Cluster.Ending.KILL);
+    console.scheduler.runFor(20 * SECOND);
+    cluster.start(cluster.machines().getLast());
+    console.scheduler.runFor(60 * SECOND);
+    assertThat(write("INSERT INTO other VALUES (1)")).isEqualTo(Console.DONE);
+    assertThat(mostUsedBytes()).isLessThan(16 << 20);
   }
 
   @Test

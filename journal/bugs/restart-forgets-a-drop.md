@@ -1,0 +1,24 @@
+# A restart just after a `DROP` leaves the disks full
+
+**Found by** a fixer (a model) who read the code behind the known issue of all nodes restarting then. One node was enough.
+
+**How it showed.** In the simulator, a followed table filled the disks with its kept changes, and was dropped. One node of three was killed 5 s later. A minute after its return, writes still got `53100`.
+
+**Cause.** Such a `DROP` is [weighed after ten seconds](kept-changes-fill-the-disks.md). Only the routing term remembered it, and any change of an owner ends that on all nodes.
+
+**Fix.** Each process keeps the last epoch in which a `DROP` or a delete was pending. If a new term goes on from there, and a disk is at its reserve, its barriers announce a delete. So restarted owners hear of it too.
+
+**Test.** `KeptChangesTest.aDropFreesThemThoughANodeRestartsJustAfterIt`, which failed without the fix.
+
+**Cost.** The ten seconds start again, and the changes of the new term's first seconds go too.
+
+## What is left
+
+If all nodes restart in those seconds, nobody remembers. That is the known issue `restart_forgets_a_drop`. None of these was built:
+
+| option | why not |
+|---|---|
+| Let changes go at the `DROP` itself | Subscribers would lose them even where the drop frees enough |
+| Let them go after any start at the reserve | A restart would then end resumes, with no delete or `DROP` |
+| Take the `DROP` from the definitions that a start applies again | They do not say whether the relation was followed, and a recap drops them |
+| Log the pending `DROP`, and keep it in recaps | It would work, but changes the format of the catalog. One delete gets the room back |
