@@ -125,6 +125,11 @@ final class Desk {
     return verdict.isContested() ? SETTLE_MILLIS : 0;
   }
 
+  /** Whether a roster that is drafted now names a majority of the voters anew. */
+  boolean seatsMajority() {
+    return evidence().returnedCount() >= view.majority();
+  }
+
   boolean hasNewcomers() {
     return view.mayGrow() && filed.keySet().stream().anyMatch(from -> !view.isVoter(from));
   }

@@ -90,6 +90,11 @@ final class Evidence {
         || (!started.isEmpty() && !view.isActive);
   }
 
+  /** How many voters that are down ask to be named. */
+  int returnedCount() {
+    return returned.size();
+  }
+
   List<Terms.Loss> losses() {
     return losses;
   }

@@ -147,6 +147,11 @@ final class Proposer {
         || (!mayGrow && desk.hasNewcomers() && now < preparing.lastNewMillis + WITNESS_MILLIS)) {
       return;
     }
+    // A founder that is not named counts as wiped from then on, and a majority of those could never
+    // vote again. Their petitions may have lapsed since they promised.
+    if (view.roster.number() == 1 && preparing.highest.isEmpty() && !desk.seatsMajority()) {
+      return;
+    }
     Optional<Amendment> amendment =
         preparing
             .highest

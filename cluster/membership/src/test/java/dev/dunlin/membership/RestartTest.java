@@ -29,6 +29,25 @@ class RestartTest {
     assertThat(world.newest().number()).isEqualTo(2);
   }
 
+  /** The last promise may come when most of the others' petitions have lapsed. */
+  @Test
+  void foundersThatStandStillByTurnsAllGetTheirSeats() {
+    for (int seed = 0; seed < 200; seed++) {
+      World world = new World(seed, 3 + seed % 3);
+      for (Host host : world.hosts) {
+        world.after(world.random.nextInt(3_000), host::start);
+        for (long millis = 0; millis < 30_000; ) {
+          millis += world.random.nextInt(2_000);
+          long pauseMillis = world.random.nextInt(8_000);
+          world.after(millis, () -> host.pause(pauseMillis));
+          millis += pauseMillis;
+        }
+      }
+      world.run(40_000);
+      world.await(20_000, world::isWhole);
+    }
+  }
+
   @Test
   void aColdStartDoesWithoutNodesThatAreRemoved() {
     for (int seed = 0; seed < 20; seed++) {
