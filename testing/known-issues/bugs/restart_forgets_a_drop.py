@@ -1,4 +1,4 @@
-"""All nodes restart just after a DROP at the reserve. The dropped table's kept changes must still give their room back."""
+"""All nodes restart just after a DROP at the reserve. The dropped table's kept changes must still go."""
 
 import time
 
@@ -7,23 +7,25 @@ from rig.disks import SmallDisk
 
 
 def test(cluster):
-    SmallDisk(cluster, 2, megabytes=128)
+    disk = SmallDisk(cluster, 2, megabytes=200)
     cluster.found()
-    cluster.must("CREATE TABLE other (id INT PRIMARY KEY)", "CREATE TABLE t (id INT PRIMARY KEY, note TEXT)")
+    cluster.must("CREATE TABLE other (id INT)", "CREATE TABLE t (id INT PRIMARY KEY, note TEXT)")
     for table in ("other", "t"):
         cluster.session().must(f"DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE {table}", "FETCH 1 FROM c")
-    cluster.must("INSERT INTO t SELECT i, '' FROM generate_series(1, 200) i")
-
-    def is_full_for_good():
-        update = "UPDATE t SET note = repeat(md5(note || id), 150)"
-        return not until(lambda: cluster.ask(update).error != "53100", 20)
-
-    assert until(is_full_for_good, 300, pause=0)
+    cluster.must("INSERT INTO t SELECT i, '' FROM generate_series(1, 100) i")
+    for _ in range(60):
+        assert not cluster.insist("UPDATE t SET note = repeat(md5(note || id), 150)").error
+    # At the reserve merges leave no garbage, so only the kept changes can then give room back.
+    for _ in range(2):
+        disk.take_all_but(megabytes=20)
+        time.sleep(20)
+    assert cluster.ask("INSERT INTO other VALUES (1)").error == "53100"
     cluster.must("DROP TABLE t")
+    time.sleep(5)
     cluster.kill(0, 1, 2)
     cluster.start(0, 1, 2)
     assert until(lambda: not cluster.ask("SELECT * FROM other").error, 120)
-    time.sleep(40)
-    answer = cluster.insist("INSERT INTO other VALUES (1)", seconds=20)
+    until(lambda: not cluster.ask("INSERT INTO other VALUES (1)").error, 60)
+    answer = cluster.ask("INSERT INTO other VALUES (1)")
     expect(answer.error != "53100", f"it gives {answer}")
     assert not answer.error

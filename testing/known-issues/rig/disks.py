@@ -26,7 +26,7 @@ class SmallDisk:
 
     def take_all_but(self, megabytes):
         """Does what another program on that disk might."""
-        with open(self.folder / "other-program", "wb", buffering=0) as file:
+        with open(self.folder / "other-program", "ab", buffering=0) as file:
             while (left := shutil.disk_usage(self.folder).free - (megabytes << 20)) > 0:
                 os.write(file.fileno(), bytes(min(left, 1 << 20)))
 
