@@ -52,7 +52,9 @@ public final class Epochs {
   /** Longer than an idle epoch, so that the last barrier to say so comes after the delete. */
   private static final long WANTS_DISK_MILLIS = 4_000;
 
-  /** For so many epochs a remedy of the last routing term counts. By then all disks are heard of. */
+  /**
+   * For so many epochs a remedy of the last routing term counts. By then all disks are heard of.
+   */
   private static final int REMEDY_EPOCHS = 16;
 
   private final Ring ring;

@@ -29,6 +29,7 @@ public final class LocalCluster {
   private static final Duration POLL = Duration.ofMillis(50);
   private static final Duration PORT_WAIT = Duration.ofSeconds(3);
   private static final Duration STOP_WAIT = Duration.ofSeconds(15);
+  private static final Duration ROSTER_WAIT = Duration.ofSeconds(60);
   private static final Duration NOTICE_EVERY = Duration.ofSeconds(15);
 
   /** The first start after an upgrade may convert all the state. */
@@ -205,6 +206,7 @@ public final class LocalCluster {
     long start = System.nanoTime();
     Duration nextNotice = NOTICE_EVERY;
     while (!isReady(launched.keySet())) {
+      Duration waited = Duration.ofNanos(System.nanoTime() - start);
       for (NodeProcess node : members()) {
         Process child = launched.get(node);
         if (child == null && node.process().isEmpty()) {
@@ -212,14 +214,13 @@ public final class LocalCluster {
           try (FileChannel _ = lock(directory)) {
             launched.putAll(launchMissing());
           }
-        } else if (child != null && !child.isAlive() && !node.hasLeft()) {
+        } else if (child != null && !child.isAlive() && isMissed(node, waited)) {
           abandon(launched);
           throw new CommandFailure(
               "node %d stopped. The end of %s:%n%s"
                   .formatted(node.index(), node.logFile(), node.logTail()));
         }
       }
-      Duration waited = Duration.ofNanos(System.nanoTime() - start);
       String state =
           "after %d s the nodes are running, but do not take writes yet: see their logs in %s"
               .formatted(waited.toSeconds(), directory);
@@ -233,6 +234,26 @@ public final class LocalCluster {
       }
       Thread.sleep(POLL);
     }
+  }
+
+  /**
+   * Whether a node that has stopped is still a member. It may have been removed unnoticed, or have
+   * been started because a backup was put back. Only the others' rosters can tell.
+   */
+  private boolean isMissed(NodeProcess stopped, Duration waited) throws IOException {
+    noteMembers();
+    if (stopped.hasLeft() || !stopped.hasJoined()) {
+      return !stopped.hasLeft();
+    }
+    List<NodeProcess> running = nodes.stream().filter(n -> n.process().isPresent()).toList();
+    List<List<String>> rosters =
+        running.stream()
+            .flatMap(node -> node.ask().stream())
+            .map(NodeInfo::members)
+            .filter(members -> !members.isEmpty())
+            .toList();
+    return rosters.stream().allMatch(members -> members.contains(stopped.address().toString()))
+        && (rosters.size() == running.size() || waited.compareTo(ROSTER_WAIT) > 0);
   }
 
   /** A member that lives elsewhere would have called them by now. */

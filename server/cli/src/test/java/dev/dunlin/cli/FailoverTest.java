@@ -137,6 +137,26 @@ class FailoverTest {
   }
 
   @Test
+  void aRemovedNodesDamagedFolderThatIsPutBackStopsNoStart() throws Exception {
+    start(4);
+    traffic.abort();
+    kill(3);
+    awaitSettled(0, 3);
+    leave("remove-node", 3, 0).assertSuccess();
+    cluster.stop();
+    Path folder = cluster.nodes().get(3).folder();
+    for (String name : List.of("identity", "identity.copy")) {
+      Files.delete(folder.resolve(name));
+      Files.write(folder.resolve(name), new byte[64]);
+    }
+    assertThat(cluster.members()).hasSize(4);
+
+    startMissing();
+    assertThat(cluster.members()).hasSize(3);
+    awaitSettled(0, 3);
+  }
+
+  @Test
   void onlyANodeThatIsDownIsRemovedAndItStopsIfItIsStartedAgain() throws Exception {
     start(4);
     leave("remove-node", 3, 0).assertFailure("is up: drain it");

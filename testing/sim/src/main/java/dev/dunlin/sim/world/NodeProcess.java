@@ -425,7 +425,8 @@ public final class NodeProcess {
 
     private void reopened(ShardId shard) {
       Drive drive = machine.checkpoints();
-      check(drive.takeFailedRead() || drive.hadFlip(), "a shard reopens, though its files are sound");
+      check(
+          drive.takeFailedRead() || drive.hadFlip(), "a shard reopens, though its files are sound");
       damagedShards.add(shard);
     }
 
