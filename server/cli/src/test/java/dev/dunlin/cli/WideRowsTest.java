@@ -81,9 +81,21 @@ class WideRowsTest {
         assertThat(total).isEqualTo(400_000_000);
       }
     }
-    assertThatThrownBy(() -> sql.execute(update + "lpad(k::text, 1000000)"))
-        .isInstanceOfSatisfying(
-            SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("54000"));
+    String manyColumns =
+        IntStream.range(0, 300)
+            .mapToObj(column -> "lpad(k::text, %d)".formatted(1_000_000 - column))
+            .collect(Collectors.joining(", "));
+    for (String statement :
+        List.of(
+            update + "lpad(k::text, 1000000)",
+            update + manyColumns,
+            "BEGIN; INSERT INTO t VALUES (-1, repeat('x', 1000000)) RETURNING v"
+                + ", v".repeat(300))) {
+      assertThatThrownBy(() -> sql.execute(statement))
+          .isInstanceOfSatisfying(
+              SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("54000"));
+    }
+    sql.execute("ROLLBACK");
     try (ResultSet total = sql.executeQuery("SELECT sum(n) FROM counts")) {
       assertThat(total.next()).isTrue();
       assertThat(total.getLong(1)).isEqualTo(800);

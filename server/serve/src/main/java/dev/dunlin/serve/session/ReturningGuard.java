@@ -32,6 +32,9 @@ final class ReturningGuard {
 
   private static final int SLICE_ROWS = 16;
 
+  /** After a slice that has made more long values than this, the next has one row. */
+  private static final long SLICE_BYTES = 1 << 20;
+
   /** Only a transaction can tell whether the list fails on a row that is returned. */
   static final class CannotJudge extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -94,6 +97,10 @@ final class ReturningGuard {
   /** Throws the error of the first row that has one. */
   static Batch evaluate(List<Expr> columns, Batch input) {
     Batch rows = project(columns, input);
+    if (columns.stream().noneMatch(OpenEnded::isIn)) {
+      // A row is encoded whole, and the list may name a long value many times.
+      Meter.current().charge(RowBytes.widest(rows));
+    }
     for (int row = 0; row < rows.size(); row++) {
       if (Marks.isError(rows.worstMark(row))) {
         throw Marks.exception(rows.worstMark(row));
@@ -109,10 +116,14 @@ final class ReturningGuard {
       return projection.apply(input);
     }
     List<Batch> parts = new ArrayList<>();
-    for (int from = 0; from < input.size(); from += SLICE_ROWS) {
-      Batch part = projection.apply(input.slice(from, Math.min(input.size(), from + SLICE_ROWS)));
-      Meter.current().charge(RowBytes.onHeap(part));
-      parts.add(part);
+    for (int from = 0, count = 1; from < input.size(); ) {
+      Batch slice = input.slice(from, Math.min(input.size(), from + count));
+      try (SliceMeter meter = new SliceMeter()) {
+        parts.add(meter.during(() -> projection.apply(slice)));
+        count = meter.madeBytes() > SLICE_BYTES ? 1 : SLICE_ROWS;
+      }
+      Meter.current().charge(RowBytes.onHeap(parts.getLast()));
+      from += slice.size();
     }
     return Batch.concat(parts);
   }
