@@ -294,3 +294,4 @@ SELECT v, p, to_char(v::real, p) FROM (VALUES (0), (1234), (12345), (123456), (1
 SELECT to_timestamp('120023', 'HH24SSFMYY')::text, to_timestamp('0026', 'FMSSYY')::text, to_date('2027-1-5', 'YYYY-FMMM-FMDD') IS NULL
 SELECT ts < ANY (ARRAY['2027-01-04 10:30', DATE '2020-01-01']), x >= ALL (ARRAY[n, '1.5', NULL]), t = ANY (ARRAY['antelope', t::varchar(2)]), x = ANY (ARRAY['1', 2.5]::int[]) FROM a
 SELECT abs(stddev(f) / 4999999999.583333::float8 - 1) < 1e-15 FROM (VALUES (1e10::float8), (0), (0), (2.5)) v (f)
+SELECT n >= ANY (ARRAY[n, r]), n < ALL (ARRAY[n, r, '9e9']), 16777217 > ANY (ARRAY[16777217, r]) FROM (VALUES (0.1, 1e9::real), (0.7, 1e9)) v (n, r)

@@ -4,6 +4,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.ArrayText;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.value.Floats;
 import dev.dunlin.expr.value.Types;
 import dev.dunlin.sql.grammar.SqlParser.ArrayContext;
 import dev.dunlin.sql.grammar.SqlParser.CastContext;
@@ -31,15 +32,24 @@ record ArrayElements(ExpressionBinder binder) {
     OperandContext array = ExpressionBinder.bare(node);
     List<Expr> elements = bind(array, node);
     List<Expr> typed = elements.stream().filter(one -> !Types.isUnknown(one.type())).toList();
-    if (!(array instanceof ArrayContext) || typed.isEmpty() || typed.size() == elements.size()) {
+    if (!(array instanceof ArrayContext) || typed.isEmpty()) {
       return elements;
     }
-    // A quoted element takes the type of the others, and not that of what it is compared with.
+    // A quoted element takes the type of the others, and not that of what it is compared with. So
+    // does any element, if that may round it or place it in a time zone.
+    boolean convertsAll =
+        typed.stream()
+            .map(Expr::type)
+            .anyMatch(type -> Floats.isFloat(type) || type.kind() == Type.Kind.TIMESTAMPTZ);
     Binding binding = binder.binding;
+    Type common =
+        convertsAll || typed.size() < elements.size()
+            ? Type.of(Errors.located(node, () -> Casts.common(typed)).kind())
+            : Type.UNKNOWN;
     return elements.stream()
         .map(one ->
-            Types.isUnknown(one.type())
-                ? binding.made(node, () -> binding.coerce(one, Type.of(Casts.common(typed).kind())))
+            convertsAll || Types.isUnknown(one.type())
+                ? binding.made(node, () -> binding.coerce(one, common))
                 : one)
         .toList();
   }
