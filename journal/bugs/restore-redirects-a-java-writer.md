@@ -8,8 +8,10 @@
 
 **Fix.** Versions are never given out again, so a description also has the version at which its relation began. Writes and new subscriptions send it back, and get `42P01` if it is not that relation's. A view may have forgotten its first query version. It then checks only that the version is of this history.
 
-**Test.** `RestoredClientTest`, which was seen to fail with the check taken out. The tester's script passes.
+**A gap.** The same tester added a column after the backup, and another after the restore, which then got the first one's values. So a table's *stamp* is a hash of that version, its name and its added columns. One from before a column was added still fits.
 
-**Cost.** Up to 8 bytes a write, and one more component in `RelationInfo`. Clients of earlier releases send no version, and stay unguarded.
+**Test.** `RestoredClientTest`, which was seen to fail with the check taken out, and with the columns left out of the stamp. The tester's script passes. A `salvage` was not tried.
+
+**Cost.** Up to 10 bytes a write, and one more component in `RelationInfo`. Clients of earlier releases send no stamp, and stay unguarded.
 
 **Chosen against.** Skipping numbers at each cold start, which would guard those too. A cluster cannot know how many a lost history has used, and they have only 31 bits.

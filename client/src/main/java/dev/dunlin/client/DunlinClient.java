@@ -182,7 +182,7 @@ public final class DunlinClient implements AutoCloseable {
         new Subscriber(
             nodes,
             relation,
-            new Request.Subscribe(relation.id(), snapshot, version, relation.since()),
+            new Request.Subscribe(relation.id(), snapshot, version, relation.stamp()),
             options.deadline());
     subscriber.open();
     return subscriber;

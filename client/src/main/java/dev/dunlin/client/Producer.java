@@ -221,7 +221,7 @@ final class Producer {
                 new WriteId(WriteId.dated(name, nodes.version()), sequence),
                 table.id(),
                 rows,
-                table.since()),
+                table.stamp()),
         this::countAttempt,
         bytes -> giveRoom(-bytes));
   }

@@ -14,8 +14,8 @@ import java.util.OptionalInt;
  *
  * @param key the places of the columns that tell its rows apart, if any do
  * @param revision the place of a table's revision column, if it has one
- * @param since an early version at which it had this id, or 0 if that is not known. A cluster that
- *     is put back from a backup gives ids out again, but not versions
+ * @param stamp tells it from a relation that has the same id after the cluster was put back from a
+ *     backup, or 0 if that is not known
  */
 public record RelationInfo(
     RelationId id,
@@ -25,7 +25,7 @@ public record RelationInfo(
     Optional<List<Integer>> key,
     OptionalInt revision,
     Optional<Retention> retention,
-    long since) {
+    long stamp) {
   /** Rows leave once the time in the column at this place is longer ago than {@code length}. */
   public record Retention(int column, Duration length) {}
 

@@ -86,13 +86,13 @@ public final class Frames {
   }
 
   /** It comes last, and is left out if it is 0, as older clients always do. */
-  static void writeSince(long since, WireWriter out) {
-    if (since != 0) {
-      out.writeLong(since);
+  static void writeStamp(long stamp, WireWriter out) {
+    if (stamp != 0) {
+      out.writeLong(stamp);
     }
   }
 
-  static long readSince(WireReader in) {
+  static long readStamp(WireReader in) {
     return in.remaining() > 0 ? in.readLong() : 0;
   }
 }

@@ -51,8 +51,8 @@ public sealed interface Request {
   /** Answered as a {@link Drain} is. */
   record Remove(NodeId node, boolean force) implements Request {}
 
-  /** Older clients do not ask for {@link RelationInfo#since}, and could not read it. */
-  record Describe(String name, boolean asksSince) implements Request {
+  /** Older clients do not ask for {@link RelationInfo#stamp}, and could not read it. */
+  record Describe(String name, boolean asksStamp) implements Request {
     public Describe(String name) {
       this(name, false);
     }
@@ -60,16 +60,16 @@ public sealed interface Request {
 
   /**
    * {@code rows} is a batch in binary form, so that the client encodes it once for all attempts.
-   * {@code since} is the table's {@link RelationInfo#since}.
+   * {@code stamp} is the table's {@link RelationInfo#stamp}.
    */
-  record Write(WriteId id, RelationId table, Bytes rows, long since) implements Request {
+  record Write(WriteId id, RelationId table, Bytes rows, long stamp) implements Request {
     public Write(WriteId id, RelationId table, Bytes rows) {
       this(id, table, rows, 0);
     }
   }
 
   /** Starts with a snapshot at {@code version} or later, or else with the changes after it. */
-  record Subscribe(RelationId relation, boolean snapshot, long version, long since)
+  record Subscribe(RelationId relation, boolean snapshot, long version, long stamp)
       implements Request {
     public Subscribe(RelationId relation, boolean snapshot, long version) {
       this(relation, snapshot, version, 0);
@@ -101,21 +101,21 @@ public sealed interface Request {
           out.writeByte('R').writeInt(remove.node().number()).writeBoolean(remove.force());
       case Describe describe -> {
         out.writeByte('D').writeString(describe.name());
-        if (describe.asksSince()) {
+        if (describe.asksStamp()) {
           out.writeBoolean(true);
         }
       }
       case Write write -> {
         write.id().write(out.writeByte('W'));
         out.writeInt(write.table().number()).writeBytes(write.rows().array());
-        Frames.writeSince(write.since(), out);
+        Frames.writeStamp(write.stamp(), out);
       }
       case Subscribe subscribe -> {
         out.writeByte('S')
             .writeInt(subscribe.relation().number())
             .writeBoolean(subscribe.snapshot())
             .writeLong(subscribe.version());
-        Frames.writeSince(subscribe.since(), out);
+        Frames.writeStamp(subscribe.stamp(), out);
       }
       case Credit credit -> out.writeByte('C').writeInt(credit.bytes());
       case Cancel _ -> out.writeByte('X');
@@ -145,13 +145,13 @@ public sealed interface Request {
                   WriteId.read(in),
                   new RelationId(in.readInt()),
                   new Bytes(in.readBytes()),
-                  Frames.readSince(in));
+                  Frames.readStamp(in));
           case 'S' ->
               new Subscribe(
                   new RelationId(in.readInt()),
                   in.readBoolean(),
                   in.readLong(),
-                  Frames.readSince(in));
+                  Frames.readStamp(in));
           case 'C' -> new Credit(in.readInt());
           case 'X' -> new Cancel();
           default -> throw new MalformedException("unknown kind of request " + tag);

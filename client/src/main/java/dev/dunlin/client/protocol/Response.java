@@ -170,7 +170,7 @@ public sealed interface Response {
         .writeList(
             relation.retention().stream().toList(),
             (kept, to) -> to.writeInt(kept.column()).writeLong(kept.length().toMillis()));
-    Frames.writeSince(relation.since(), out);
+    Frames.writeStamp(relation.stamp(), out);
   }
 
   private static RelationInfo readRelation(WireReader in) {
@@ -186,7 +186,7 @@ public sealed interface Response {
                 new RelationInfo.Retention(from.readInt(), Duration.ofMillis(from.readLong())))
             .stream()
             .findFirst(),
-        Frames.readSince(in));
+        Frames.readStamp(in));
   }
 
   private static void writeChanges(Changes changes, WireWriter out) {

@@ -27,7 +27,7 @@ class RestoredClientTest {
   @TempDir Path directory;
 
   @Test
-  void itsRowsGoToNoTableThatHasTakenTheNumberOfItsOwn() throws Exception {
+  void itsRowsGoToNoTableOrColumnThatHasTakenThePlaceOfItsOwn() throws Exception {
     Path live = Files.createDirectory(directory.resolve("live"));
     Path backup = directory.resolve("backup");
     try (TestCluster cluster = TestCluster.start(live, 3);
@@ -38,6 +38,8 @@ class RestoredClientTest {
       cluster.startStopped();
       run(cluster, CREATE.formatted("payments"));
       TableWriter older = client.table("older");
+      run(cluster, "ALTER TABLE older ADD COLUMN amount INT");
+      TableWriter wider = client.table("older");
       TableWriter payments = client.table("payments");
       RelationId lostId = client.describe("payments").id();
 
@@ -49,7 +51,10 @@ class RestoredClientTest {
       assertThat(client.describe("refunds").id()).isEqualTo(lostId);
 
       assertThatThrownBy(() -> payments.upsert(1).join()).hasMessageContaining("dropped");
+      run(cluster, "ALTER TABLE older ADD COLUMN fee INT");
+      assertThatThrownBy(() -> wider.upsert(1, 100).join()).hasMessageContaining("dropped");
       older.upsert(2).join();
+      client.table("older").upsert(2, 5).join();
       client.table("refunds").upsert(3).join();
       try (Connection connection = cluster.connect(0);
           Statement sql = connection.createStatement();

@@ -326,7 +326,7 @@ public final class DirectSession {
         call,
         catalog ->
             feeds.start(
-                call, () -> find(request.relation(), request.since(), catalog.get()), request));
+                call, () -> find(request.relation(), request.stamp(), catalog.get()), request));
   }
 
   private void spend(int bytes) throws IOException, InterruptedException {
@@ -343,7 +343,7 @@ public final class DirectSession {
     }
     Catalog known = database.catalog();
     try {
-      save(call, request, find(request.table(), request.since(), known));
+      save(call, request, find(request.table(), request.stamp(), known));
     } catch (SqlException error) {
       if (error.state().startsWith("53") || error.state().equals(SqlState.UNAVAILABLE)) {
         throw error;
@@ -456,14 +456,14 @@ public final class DirectSession {
                 .map(kept ->
                     new RelationInfo.Retention(
                         kept.column(), Duration.of(kept.lagMicros(), ChronoUnit.MICROS))),
-            request.asksSince() ? RelationDates.since(relation, catalog) : 0));
+            request.asksStamp() ? RelationStamps.of(relation, catalog) : 0));
   }
 
-  private static Relation find(RelationId origin, long since, Catalog catalog) {
+  private static Relation find(RelationId origin, long stamp, Catalog catalog) {
     Relation relation = catalog.findByOrigin(origin).orElseThrow(() -> catalog.whyEnded(origin));
-    if (since != 0 && !RelationDates.isSame(relation, since, catalog)) {
+    if (stamp != 0 && !RelationStamps.fits(relation, stamp, catalog)) {
       throw Violations.dropped()
-          .withDetail("The cluster has gone back to before it was created. Describe it again.");
+          .withDetail("The cluster has gone back to before it was created or altered. Describe it again.");
     }
     Violations.checkStored(relation);
     return relation;
