@@ -23,3 +23,16 @@ The key still decides which reads fail, so `WHERE email = 'guess'` tells whether
 | Make the key an error too | A row whose key is an error fails every lookup, so one bad input would stop all users' reads of the view. It also changes stored rows |
 | Fail each of her reads while the view has any such row | Each of her lookups would scan the whole view |
 | Leave the row out for her | It may be her own, and the answer would be wrong in silence |
+
+A second look, by a fixer (a model), found the leak wider than this entry had said, and built nothing either.
+
+- Ranges work too, such as `email < 'i'`, so she can bisect the key and need not guess it. Under a plain view the same goes for each column that it selects.
+- PostgreSQL 15 gave the same outcomes as the plain view for six such queries of a `security_barrier` view.
+- A lookup of the right key must fail or be wrong. So a lookup of a wrong key must fail too, and for that it must know of every shard's rows. Views compute their last steps when they are read, so only a scan can tell.
+
+| option | why it lost |
+|---|---|
+| A scan beside each of her reads, of only those views whose condition can fail | It was priced by two queries of a view over a million rows, on three nodes of one core under `read_mode = 'latest'`: 45 ms for the scan, and 7 ms for the lookup. The scan grows with the table. It would be paid while no row fails, also under a condition that `CASE` guards. One bad row would stop all such readers, and a subscription to a view of her own would still tell |
+| Hide the key in reads that scan anyway | Lookups and `IN` lists would still tell, so keys that can be counted through would gain nothing |
+
+What would close it is a count of such rows that each view keeps up, and a step in her plans that fails while it is not 0.

@@ -463,7 +463,8 @@ public final class DirectSession {
     Relation relation = catalog.findByOrigin(origin).orElseThrow(() -> catalog.whyEnded(origin));
     if (stamp != 0 && !RelationStamps.fits(relation, stamp, catalog)) {
       throw Violations.dropped()
-          .withDetail("The cluster has gone back to before it was created or altered. Describe it again.");
+          .withDetail(
+              "The cluster has gone back to before it was created or altered. Describe it again.");
     }
     Violations.checkStored(relation);
     return relation;
