@@ -182,6 +182,11 @@ final class Run implements Cluster, Residents.Listener {
   }
 
   @Override
+  public Rules rulesAfter(long version) {
+    return residents.ledger().rulesAt(version + 1).orElseGet(this::rules);
+  }
+
+  @Override
   public long finished() {
     // With no route, a shard finishes an epoch that others may still have open to writes.
     return Math.min(epochs.finished(), residents.ledger().current() - 1);

@@ -397,10 +397,12 @@ public interface Database {
    *
    * @param stale whether the cluster could not reach, in time, a version with every saved write
    * @param more further rows. The caller must close it
+   * @param catalog as its version has left it, if shards were asked
    */
-  record Answer(long version, boolean stale, Batch rows, Optional<Spool> more) {
+  record Answer(
+      long version, boolean stale, Batch rows, Optional<Spool> more, Optional<Catalog> catalog) {
     public Answer(long version, boolean stale, Batch rows) {
-      this(version, stale, rows, Optional.empty());
+      this(version, stale, rows, Optional.empty(), Optional.empty());
     }
   }
 }

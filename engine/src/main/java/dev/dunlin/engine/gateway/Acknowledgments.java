@@ -1,6 +1,5 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.engine.api.Database;
 import dev.dunlin.overlay.Founding;
 import dev.dunlin.plan.Violations;
 import java.util.ArrayList;
@@ -15,16 +14,13 @@ import org.jspecify.annotations.Nullable;
  * the write came. The two go on side by side.
  */
 final class Acknowledgments {
-  private static final class Held {
-    final CompletableFuture<Database.Saved> saving;
-    final CompletableFuture<Database.Saved> answer;
+  private static final class Held<T> {
+    final CompletableFuture<T> saving;
+    final CompletableFuture<T> answer;
     final long sinceMillis;
     @Nullable BooleanSupplier hasReachedMajority;
 
-    Held(
-        CompletableFuture<Database.Saved> saving,
-        CompletableFuture<Database.Saved> answer,
-        long sinceMillis) {
+    Held(CompletableFuture<T> saving, CompletableFuture<T> answer, long sinceMillis) {
       this.saving = saving;
       this.answer = answer;
       this.sinceMillis = sinceMillis;
@@ -32,14 +28,14 @@ final class Acknowledgments {
   }
 
   private final Desk desk;
-  private final List<Held> held = new ArrayList<>();
+  private final List<Held<?>> held = new ArrayList<>();
 
   Acknowledgments(Desk desk) {
     this.desk = desk;
   }
 
   /** Gives the answer of a write that has just come. Any thread may call. */
-  void relay(CompletableFuture<Database.Saved> saving, CompletableFuture<Database.Saved> answer) {
+  <T> void relay(CompletableFuture<T> saving, CompletableFuture<T> answer) {
     if (desk.place().ring().roster().members().size() < 2 * Founding.GROUP_SIZE) {
       // The replicas are a majority.
       Futures.relay(saving, answer);
@@ -52,7 +48,7 @@ final class Acknowledgments {
           }
         });
     desk.hub.execute(() -> {
-      Held write = new Held(saving, answer, desk.nowMillis());
+      Held<T> write = new Held<>(saving, answer, desk.nowMillis());
       if (!leaves(write)) {
         held.add(write);
       }
@@ -64,7 +60,7 @@ final class Acknowledgments {
     held.removeIf(this::leaves);
   }
 
-  private boolean leaves(Held write) {
+  private <T> boolean leaves(Held<T> write) {
     Cluster cluster = desk.cluster();
     if (write.hasReachedMajority == null && cluster != null) {
       write.hasReachedMajority = cluster.reachMajority();

@@ -13,6 +13,11 @@ public interface Cluster {
 
   Rules rules();
 
+  /** The rules as a finished version has left them. They are kept from the safe cut on. */
+  default Rules rulesAfter(long version) {
+    return rules();
+  }
+
   /** The newest version that this node has finished, and that every shard has closed. */
   long finished();
 

@@ -269,8 +269,15 @@ public final class Gateway implements Database {
 
   @Override
   public CompletableFuture<Optional<Receipt>> claim(WriteId name, long token) {
-    return request(result ->
-        oldNames.unlessUsed(name, result, () -> writes.registrations.claim(name, token, result)));
+    CompletableFuture<Optional<Receipt>> claimed =
+        request(result ->
+            oldNames.unlessUsed(
+                name, result, () -> writes.registrations.claim(name, token, result)));
+    // A commit's receipt is what acknowledges its repeat.
+    return claimed.thenCompose(receipt ->
+        receipt.filter(first -> first.version() > 0).isEmpty()
+            ? claimed
+            : request(result -> acknowledgments.relay(claimed, result)));
   }
 
   @Override
@@ -297,7 +304,8 @@ public final class Gateway implements Database {
 
   @Override
   public CompletableFuture<Saved> recall(WriteId id, Relation.Table table, LongColumn keyHashes) {
-    return request(result -> Futures.relay(largeWrites.recall(id, table, keyHashes), result));
+    return request(
+        result -> acknowledgments.relay(largeWrites.recall(id, table, keyHashes), result));
   }
 
   @Override

@@ -14,6 +14,7 @@ import dev.dunlin.engine.shard.Conflicts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.SealPause;
 import dev.dunlin.plan.Stage;
 import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.Violations;
@@ -75,6 +76,18 @@ final class LargeWrites {
       return requests.commit(commit, Optional.empty(), caller);
     }
     Staging staging = commit.staging().get();
+    CompletableFuture<?>[] pauses =
+        SealPause.before(staging.stages(), database.catalog()).stream()
+            .map(database::awaitStaged)
+            .toArray(CompletableFuture<?>[]::new);
+    return pauses.length == 0
+        ? seal(commit, staging, caller)
+        : CompletableFuture.allOf(pauses)
+            .handle((_, _) -> staging)
+            .thenComposeAsync(_ -> seal(commit, staging, caller), desk.queries);
+  }
+
+  private CompletableFuture<Saved> seal(Database.Commit commit, Staging staging, Caller caller) {
     Database.TableChanges own =
         commit
             .tables()

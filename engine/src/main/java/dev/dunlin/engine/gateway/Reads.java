@@ -1,5 +1,7 @@
 package dev.dunlin.engine.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.LongColumn;
@@ -18,6 +20,7 @@ import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.operators.Faults;
 import dev.dunlin.operators.SplitQuery;
+import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
@@ -322,6 +325,8 @@ final class Reads {
     long version = rules.catalog().numbering().versionOf(epoch);
     SplitQuery split = split(read.query, version, rules.catalog()::require);
     Optional<LongColumn> homes = Lookup.homes(split.fragments(), rules);
+    Optional<Catalog> catalog =
+        Optional.of(requireNonNull(desk.readable()).rulesAfter(epoch).catalog());
     Consumer<List<Tagged>> done =
         parts -> {
           Optional<Spool> spool = Optional.ofNullable(read.spool);
@@ -329,7 +334,7 @@ final class Reads {
           spool.ifPresent(more -> closeIfUnwanted(more, read.result));
           gathers.hold(parts, read.result);
           Supplier<Database.Answer> answer =
-              () -> new Database.Answer(version, stale, finish(split, parts), spool);
+              () -> new Database.Answer(version, stale, finish(split, parts), spool, catalog);
           if (homes.isPresent() && split.isOnlyGathered() && areFew(parts)) {
             // This costs less than handing it on, and the pool may be busy with subscribers.
             Desk.completing(read.result, answer).run();

@@ -2,20 +2,30 @@ package dev.dunlin.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.Bytes;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Roster;
+import dev.dunlin.overlay.Shard;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Delay;
 import dev.dunlin.sim.world.Layout;
 import dev.dunlin.sim.world.Machine;
 import dev.dunlin.sim.world.Network;
 import dev.dunlin.sim.world.NodeProcess;
+import dev.dunlin.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -78,5 +88,69 @@ class FencingTest {
       answers.add(console.startWrite(database, key + 1, "INSERT INTO t VALUES (" + key + ")"));
     }
     assertThat(console.outcomes(answers)).doesNotContain(Console.DONE);
+  }
+
+  /** Barriers do not pass through such a node, so they could not show that it is in touch. */
+  @Test
+  void aGatewayWithNoShardAcknowledgesNothingOnAGridOfSeveralHops() {
+    Console console = onNarrowGrid();
+    Cluster cluster = console.cluster;
+    Database founder = cluster.processes().getFirst().database();
+    console.define(founder, "CREATE TABLE t (k INT PRIMARY KEY)");
+    Machine newcomer = cluster.addMachine();
+    console.awaitUntil(() -> cluster.isSeated(newcomer));
+    Roster roster = cluster.rosters().newest();
+    assertThat(roster.shards())
+        .noneMatch(shard -> cluster.machine(roster, shard.owner()).equals(newcomer));
+
+    Set<Machine> minority = new HashSet<>(Set.of(newcomer));
+    roster.shards().getFirst().group().forEach(id -> minority.add(cluster.machine(roster, id)));
+    cluster.network().block(new Network.Split(minority));
+    Database database = newcomer.process().orElseThrow().database();
+    List<CompletableFuture<Database.Saved>> answers = new ArrayList<>();
+    for (int key = 1; key <= WRITES; key++) {
+      answers.add(database.write(insert(founder, key)));
+    }
+    assertThat(console.outcomes(answers)).containsOnly(SqlState.UNAVAILABLE);
+  }
+
+  @Test
+  void aMinorityAcknowledgesNoRepeatOfACommit() {
+    Console console = onNarrowGrid();
+    Cluster cluster = console.cluster;
+    Roster roster = cluster.rosters().newest();
+    WriteId name = new WriteId("till", 1);
+    Shard home = roster.shards().get(new Ring(roster).indexOf(name.hash()));
+    Database database = cluster.machine(roster, home.owner()).process().orElseThrow().database();
+    console.define(database, "CREATE TABLE t (k INT PRIMARY KEY)");
+    Database.Naming naming =
+        new Database.Naming(name, OptionalLong.empty(), new Bytes(new byte[1]));
+    console.await(
+        database.commit(
+            new Database.Commit(List.of(insert(database, 1)), Optional.of(naming), false),
+            database.caller()));
+    assertThat(console.await(database.claim(name, 1))).isPresent();
+
+    cluster
+        .network()
+        .block(
+            new Network.Split(
+                home.group().stream()
+                    .map(id -> cluster.machine(roster, id))
+                    .collect(Collectors.toSet())));
+    assertThat(console.outcome(database.claim(name, 2))).isEqualTo(SqlState.OUTCOME_UNKNOWN);
+  }
+
+  private static Database.Write insert(Database binder, int key) {
+    Statement.Write write =
+        (Statement.Write) Console.bind(binder, "INSERT INTO t VALUES (" + key + ")");
+    return new Database.Write(Optional.empty(), write.table(), write.mutation(), false);
+  }
+
+  private static Console onNarrowGrid() {
+    Delay quick = new Delay(500, 1000, 10_000);
+    return new Console(
+        new Layout(7, 2, 2, 2, false, Settings.DEFAULT, quick, quick, quick, 100),
+        new SplittableRandom(1));
   }
 }

@@ -164,7 +164,7 @@ record Reads(Session session) {
     return new SettledSearch(session, query).run(() -> search(query));
   }
 
-  private Batch search(Query query) throws IOException {
+  private Database.Answer search(Query query) throws IOException {
     if (session.deferred().isDeferring()) {
       return readForTransaction(query, true);
     }
@@ -177,18 +177,18 @@ record Reads(Session session) {
         versions.wrote(answer.version());
       }
     }
-    return answer.rows();
+    return answer;
   }
 
   /** The same for a write that will wait for its commit. */
-  Batch readForTransaction(Query query, boolean fresh) throws IOException {
+  Database.Answer readForTransaction(Query query, boolean fresh) throws IOException {
     Runnable noteFresh = session.freshRead().begin();
     Database.Answer answer = fresh ? readFresh(query) : read(query, true);
     saw(query, answer);
     if (fresh && asksShards(query)) {
       noteFresh.run();
     }
-    return answer.rows();
+    return answer;
   }
 
   /**

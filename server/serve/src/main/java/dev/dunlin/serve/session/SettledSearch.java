@@ -6,65 +6,110 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
+import dev.dunlin.plan.SealPause;
 import dev.dunlin.plan.Stage;
+import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.Violations;
+import dev.dunlin.plan.access.User;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Keeps a write's search from seeing part of a large write, whose rows are committed and still on
  * their way to their tables. The rest would land after this write, even if one session sent both.
  */
 record SettledSearch(Session session, Query query) {
-  /** Large writes that are committed later still began after the statement, and could starve it. */
-  private static final int READS_MAX = 3;
+  /** After so many reads it asks for a {@link SealPause}, since later writes could starve it. */
+  private static final int READS_BEFORE_PAUSE = 2;
+
+  /** A read has chosen its version by then, however long it runs. */
+  private static final Executor AFTER_CHOICE =
+      CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS);
 
   interface Read {
-    Batch run() throws IOException;
+    Database.Answer run() throws IOException;
   }
 
   interface LookUp {
-    Batch run(boolean mustBeFresh) throws IOException;
+    Database.Answer run(boolean mustBeFresh) throws IOException;
+  }
+
+  /** Returns once all that the query wants of a committed stage is in its table. */
+  private interface Wait {
+    void on(List<Stage> committed) throws IOException;
   }
 
   /** For a query of some keys, which need not wait for the other rows of a large write. */
   Batch lookUp(Relation.Table table, Batch keys, LookUp read) throws IOException {
-    Database database = session.database();
-    for (int reads = 1; ; reads++) {
-      List<Stage> before = stages();
-      boolean waits = before.stream().anyMatch(Stage::isCommitted);
-      if (waits) {
-        var _ = session.waiter().await(HeldRows.probe(database, table, keys, Optional.empty()));
-      }
-      Batch rows = read.run(waits || reads > 1);
-      if (reads == READS_MAX
-          || stages().stream().filter(Stage::isCommitted).allMatch(before::contains)) {
-        return rows;
-      }
-    }
+    return settled(
+        _ -> {
+          var _ =
+              session
+                  .waiter()
+                  .await(HeldRows.probe(session.database(), table, keys, Optional.empty()));
+        },
+        read);
   }
 
   Batch run(Read read) throws IOException {
-    for (int reads = 1; ; reads++) {
-      for (Stage stage : stages()) {
-        if (stage.isCommitted()) {
-          await(stage);
+    return settled(
+        committed -> {
+          for (Stage stage : committed) {
+            await(stage);
+          }
+        },
+        _ -> read.run());
+  }
+
+  /** The catalog of the read's own version tells which writes that version may have in part. */
+  private Batch settled(Wait wait, LookUp read) throws IOException {
+    if (!Reads.asksShards(query)) {
+      return read.run(false).rows();
+    }
+    Database database = session.database();
+    for (int reads = 0; reads < Writes.SEARCHES_MAX; reads++) {
+      Optional<StagedName> pause =
+          reads < READS_BEFORE_PAUSE
+              ? Optional.empty()
+              : Optional.of(database.stagedNames().take());
+      Runnable endPause = () -> pause.ifPresent(database.stagedNames()::release);
+      try {
+        if (pause.isPresent()) {
+          begin(pause.get());
         }
-      }
-      List<Stage> before = stages();
-      Batch rows = read.run();
-      List<Stage> after = stages();
-      if (reads == READS_MAX
-          || (after.containsAll(before) && after.stream().noneMatch(Stage::isCommitted))) {
-        return rows;
+        List<Stage> awaited = committedIn(database.catalog());
+        if (!awaited.isEmpty()) {
+          wait.on(awaited);
+        }
+        pause.ifPresent(_ -> AFTER_CHOICE.execute(endPause));
+        Database.Answer answer = read.run(reads > 0 || !awaited.isEmpty());
+        if (answer.catalog().map(this::committedIn).map(awaited::containsAll).orElse(true)) {
+          return answer.rows();
+        }
+      } finally {
+        endPause.run();
       }
     }
+    throw unsettled("large writes keep changing a table that this one reads", "Send it again.");
+  }
+
+  private void begin(StagedName pause) throws IOException {
+    Database database = session.database();
+    Definition create =
+        new Definition.Create(SealPause.tableFor(pause, inputs(database.catalog())), false);
+    // The search can do without, and meets any outage itself.
+    var _ =
+        session.waiter().await(database.define(create, User.ADMIN.id()).handle((_, _) -> pause));
   }
 
   private void await(Stage stage) throws IOException {
@@ -74,28 +119,31 @@ record SettledSearch(Session session, Query query) {
       if (!error.state().equals(SqlState.OUTCOME_UNKNOWN)) {
         throw error;
       }
-      String why = "an earlier large write has yet to reach a table that this one reads";
-      String remedy = "That write needs the cluster to be available, and to have room.";
-      // A named transaction has asked for its earlier tries by now, but a lone write has not.
-      throw session.versions().nextWriteId().isPresent() && !session.deferred().isDeferring()
-          ? Violations.unknownOutcome(why)
-              .withDetail(remedy + " It may be an earlier try under this name.")
-          : new SqlException(SqlState.UNAVAILABLE, why).withDetail("Nothing was saved. " + remedy);
+      throw unsettled(
+          "an earlier large write has yet to reach a table that this one reads",
+          "That write needs the cluster to be available, and to have room.");
     }
   }
 
-  /** Those of the tables that the query reads, by itself or through views. */
-  private List<Stage> stages() {
-    if (!Reads.asksShards(query)) {
-      return List.of();
-    }
-    Catalog catalog = session.database().catalog();
-    List<Stage> all = Stage.allIn(catalog);
-    Set<RelationId> read = new HashSet<>();
-    if (!all.isEmpty()) {
-      Rels.relations(query.rows()).forEach(id -> addWithInputs(id, catalog, read));
-    }
+  private SqlException unsettled(String why, String remedy) {
+    // A named transaction has asked for its earlier tries by now, but a lone write has not.
+    return session.versions().nextWriteId().isPresent() && !session.deferred().isDeferring()
+        ? Violations.unknownOutcome(why)
+            .withDetail(remedy + " It may be an earlier try under this name.")
+        : new SqlException(SqlState.UNAVAILABLE, why).withDetail("Nothing was saved. " + remedy);
+  }
+
+  private List<Stage> committedIn(Catalog catalog) {
+    List<Stage> all = Stage.allIn(catalog).stream().filter(Stage::isCommitted).toList();
+    Set<RelationId> read = all.isEmpty() ? Set.of() : inputs(catalog);
     return all.stream().filter(stage -> read.contains(stage.target())).toList();
+  }
+
+  /** What the query reads, by itself or through views. */
+  private Set<RelationId> inputs(Catalog catalog) {
+    Set<RelationId> read = new HashSet<>();
+    Rels.relations(query.rows()).forEach(id -> addWithInputs(id, catalog, read));
+    return read;
   }
 
   private static void addWithInputs(RelationId id, Catalog catalog, Set<RelationId> read) {

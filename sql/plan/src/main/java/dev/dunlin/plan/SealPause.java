@@ -1,0 +1,44 @@
+package dev.dunlin.plan;
+
+import dev.dunlin.core.Field;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.Expr;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * An empty hidden table that asks large writes of some tables to put off their commits. A search
+ * makes one if such writes overlap, and so leave no version without a part of one. No answer rests
+ * on it.
+ */
+public final class SealPause {
+  private static final String MARK = " pauses tables ";
+
+  private SealPause() {}
+
+  public static Relation.Table tableFor(StagedName name, Collection<RelationId> tables) {
+    return new Relation.Table(
+        Relation.UNASSIGNED,
+        tables.stream()
+            .map(SealPause::word)
+            .collect(Collectors.joining("", name.text() + MARK, "")),
+        List.of(new Field("unused", Type.BIGINT, false)),
+        List.of(0),
+        List.of(new Expr.Literal(Type.BIGINT, null)));
+  }
+
+  /** Those that the commit of these stages is to wait for. */
+  public static List<RelationId> before(List<Stage> stages, Catalog catalog) {
+    return catalog.relations().stream()
+        .filter(one -> StagedName.of(one).isPresent() && one.name().contains(MARK))
+        .filter(one -> stages.stream().anyMatch(stage -> one.name().contains(word(stage.target()))))
+        .map(Relation::id)
+        .toList();
+  }
+
+  private static String word(RelationId table) {
+    return "[" + table.number() + "]";
+  }
+}
