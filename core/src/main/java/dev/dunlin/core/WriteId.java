@@ -19,6 +19,9 @@ public record WriteId(String producer, long sequence) {
   /** Starts the producer of a name that is one user's own. */
   public static final String SCOPE_MARK = "\0";
 
+  /** Starts the producer under which a gateway sends the writes that have no name. */
+  public static final String GATEWAY_MARK = SCOPE_MARK + "node-";
+
   private static final String DATE_MARK = "@v";
   private static final Pattern DATED =
       Pattern.compile(".*" + DATE_MARK + "(\\d{1,18})", Pattern.DOTALL);
@@ -41,6 +44,11 @@ public record WriteId(String producer, long sequence) {
     return producer.startsWith(SCOPE_MARK)
         ? new WriteId(producer.substring(producer.indexOf('/') + 1), sequence)
         : this;
+  }
+
+  /** Whether no client can repeat it. */
+  public boolean isOfGateway() {
+    return producer.startsWith(GATEWAY_MARK);
   }
 
   public OptionalLong date() {

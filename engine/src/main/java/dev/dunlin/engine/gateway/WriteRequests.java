@@ -45,7 +45,7 @@ final class WriteRequests {
     this.database = database;
     this.writes = writes;
     this.definitions = definitions;
-    producer = "node-" + Long.toString(desk.newTicket(), Character.MAX_RADIX);
+    producer = WriteId.GATEWAY_MARK + Long.toString(desk.newTicket(), Character.MAX_RADIX);
   }
 
   /** Throws if its own rows are bad. */

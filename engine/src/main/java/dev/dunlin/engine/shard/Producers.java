@@ -1,36 +1,36 @@
 package dev.dunlin.engine.shard;
 
+import static dev.dunlin.engine.shard.OutcomeStore.keyOf;
+import static dev.dunlin.engine.shard.OutcomeStore.longs;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
-import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Bytes;
-import dev.dunlin.core.Column;
-import dev.dunlin.core.LongColumn;
-import dev.dunlin.core.ObjectColumn;
+import dev.dunlin.core.Lists;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
-import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.message.Question;
+import dev.dunlin.engine.shard.OutcomeStore.Piece;
 import dev.dunlin.plan.Numbering;
+import dev.dunlin.plan.Violations;
 import dev.dunlin.segment.Layout;
 import dev.dunlin.segment.Placement;
-import dev.dunlin.segment.RowSet;
 import dev.dunlin.segment.StateTree;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -43,48 +43,54 @@ import org.jspecify.annotations.Nullable;
  * So both halves of a shard remember the same pieces that it did.
  */
 final class Producers {
-  /** Epoch, producer, sequence, the piece's start, and the outcome as bytes. */
-  private static final List<Type> TYPES =
-      List.of(Type.BIGINT, Type.TEXT, Type.BIGINT, Type.BIGINT, Type.UNKNOWN);
-
   /** Both halves of a shard keep all outcomes. A gateway takes from them what is the half's own. */
   static final Layout LAYOUT =
       Layout.keyed(List.of(1, 2)).withPlacement(Placement.everywhere()).withTime(0);
 
-  /**
-   * A longer outcome takes several rows, since the sweep that forgets them goes by a count of rows.
-   * Each starts with a tag that no outcome has, and its offset.
-   */
-  private static final int CHUNK_BYTES = 4096;
+  /** An outcome with returned rows is kept as any other up to this size. */
+  private static final int SMALL_BYTES = 256;
 
-  private static final byte CHUNK = 127;
+  /** A tag that no outcome has. The number of the table whose store has the outcome follows. */
+  private static final byte ELSEWHERE = 126;
 
-  private record Piece(int from, Bytes encodedOutcome) {
-    Outcome outcome() {
-      return Outcome.read(new WireReader(encodedOutcome.array()));
-    }
-  }
+  private static final Outcome NOT_KEPT =
+      new Outcome.Rejected(
+          new SqlException(
+              SqlState.OUTCOME_UNKNOWN, "the write's answer was lost, with its returned rows"));
 
-  private final RowSet stored;
+  private final StateTree state;
+  private final OutcomeStore outcomes;
+
+  /** The outcomes with returned rows, by table, so that their disk goes with it. */
+  private final Map<RelationId, OutcomeStore> answers = new TreeMap<>();
+
+  private final RecentAnswers recent = new RecentAnswers();
   private final Forgotten forgotten;
   private final Sweep sweep = new Sweep(0);
 
-  /** The pieces of the open epoch, which go to the tree together. */
-  private final Map<WriteId, List<Piece>> open = new HashMap<>();
-
-  private BatchBuilder changes = new BatchBuilder(TYPES, 0);
-
   Producers(StateTree state) {
-    stored = state.open(Store.OUTCOMES.number(0), LAYOUT).withoutPastVersions();
+    this.state = state;
+    outcomes = new OutcomeStore(state, Store.OUTCOMES.number(0));
     forgotten = new Forgotten(state);
   }
 
+  /** Call for each table that the tree had when it was opened. */
+  void openAnswersOf(RelationId table) {
+    if (answersOf(table).rows().rowCount() == 0) {
+      answers.remove(table);
+    }
+  }
+
+  void removeAnswersOf(Predicate<RelationId> isDropped) {
+    answers.keySet().removeIf(isDropped);
+  }
+
   boolean isEmpty() {
-    return stored.latest().rowCount() == 0;
+    return outcomes.rows().rowCount() == 0;
   }
 
   long bytes() {
-    return forgotten.bytes();
+    return forgotten.bytes() + recent.bytes();
   }
 
   /** The answer for a piece that must not be applied now, or null if it is new. */
@@ -92,7 +98,7 @@ final class Producers {
     List<Piece> pieces = piecesOf(id);
     for (Piece piece : pieces) {
       if (piece.from() == from) {
-        return piece.outcome();
+        return outcomeOf(id, piece);
       }
     }
     // The oldest are forgotten first, so what follows a remembered piece has not been forgotten.
@@ -111,21 +117,75 @@ final class Producers {
   }
 
   void remember(WriteId id, int from, long epoch, Outcome outcome) {
+    outcomes.add(id, from, epoch, encode(outcome));
+  }
+
+  /** For a piece that has a user's name. The rows that it returns last as long as its table. */
+  void rememberNamed(WriteId id, int from, long epoch, Outcome outcome, RelationId table) {
+    Bytes encoded = encode(outcome);
+    if (isLargeAnswer(outcome, encoded)) {
+      answersOf(table).add(id, from, epoch, encoded);
+      encoded =
+          new Bytes(new WireWriter(8).writeByte(ELSEWHERE).writeInt(table.number()).toBytes());
+    }
+    outcomes.add(id, from, epoch, encoded);
+  }
+
+  /** For one that its gateway has named. The rows that it returns are not stored. */
+  void rememberUnnamed(WriteId id, int from, long epoch, Outcome outcome, boolean isAwaited) {
+    Bytes encoded = encode(outcome);
+    if (isLargeAnswer(outcome, encoded)) {
+      if (isAwaited) {
+        recent.add(id, from, epoch, encoded);
+      }
+      encoded = encode(NOT_KEPT);
+    }
+    outcomes.add(id, from, epoch, encoded);
+  }
+
+  /** The same for a staged one. Nothing of that is saved yet, so it can start over. */
+  void rememberUnnamedOr(Outcome conflict, WriteId id, int from, long epoch, Outcome outcome) {
+    Bytes encoded = encode(outcome);
+    outcomes.add(id, from, epoch, isLargeAnswer(outcome, encoded) ? encode(conflict) : encoded);
+  }
+
+  private static boolean isLargeAnswer(Outcome outcome, Bytes encoded) {
+    return outcome instanceof Outcome.Applied applied
+        && applied.returned().isPresent()
+        && encoded.array().length > SMALL_BYTES;
+  }
+
+  private static Bytes encode(Outcome outcome) {
     WireWriter out = new WireWriter(32);
     outcome.write(out);
-    byte[] encoded = out.toBytes();
-    open.computeIfAbsent(id, _ -> new ArrayList<>(1)).add(new Piece(from, new Bytes(encoded)));
-    for (int at = 0; at < encoded.length; at += CHUNK_BYTES) {
-      byte[] cell =
-          encoded.length <= CHUNK_BYTES
-              ? encoded
-              : new WireWriter(CHUNK_BYTES + 8)
-                  .writeByte(CHUNK)
-                  .writeInt(at)
-                  .writeRaw(encoded, at, Math.min(CHUNK_BYTES, encoded.length - at))
-                  .toBytes();
-      changes.add(1, epoch, id.producer(), id.sequence(), (long) from, new Bytes(cell));
-    }
+    return new Bytes(out.toBytes());
+  }
+
+  private OutcomeStore answersOf(RelationId table) {
+    return answers.computeIfAbsent(
+        table, _ -> new OutcomeStore(state, Store.ANSWERS.number(table.number())));
+  }
+
+  private static Optional<RelationId> tableOf(Piece piece) {
+    WireReader in = new WireReader(piece.bytes().array());
+    return in.readByte() == ELSEWHERE
+        ? Optional.of(new RelationId(in.readInt()))
+        : Optional.empty();
+  }
+
+  private Outcome outcomeOf(WriteId id, Piece piece) {
+    Optional<RelationId> table = tableOf(piece);
+    Optional<Bytes> encoded =
+        table.isEmpty()
+            ? recent.find(id, piece.from()).or(() -> Optional.of(piece.bytes()))
+            : table.map(answers::get).stream()
+                .flatMap(store -> store.piecesOf(id, 0).stream())
+                .filter(answer -> answer.from() == piece.from())
+                .map(Piece::bytes)
+                .findAny();
+    return encoded
+        .map(bytes -> Outcome.read(new WireReader(bytes.array())))
+        .orElseGet(() -> new Outcome.Rejected(Violations.dropped()));
   }
 
   /** Whether all pieces that ever were under one name can be {@link #copy copied} to another. */
@@ -138,7 +198,10 @@ final class Producers {
   }
 
   void copy(WriteId from, WriteId to, long epoch) {
-    piecesOf(from).forEach(piece -> remember(to, piece.from(), epoch, piece.outcome()));
+    piecesOf(from).forEach(piece -> outcomes.add(to, piece.from(), epoch, piece.bytes()));
+    for (OutcomeStore store : answers.values()) {
+      store.piecesOf(from, 0).forEach(piece -> store.add(to, piece.from(), epoch, piece.bytes()));
+    }
   }
 
   /**
@@ -147,7 +210,7 @@ final class Producers {
    */
   void claim(WriteId name, long token, long epoch) {
     List<Piece> claims = claimsOf(name);
-    if (claims.stream().noneMatch(claim -> claim.outcome().equals(claimed(token)))) {
+    if (claims.stream().noneMatch(claim -> claim.bytes().equals(encode(claimed(token))))) {
       int last = claims.isEmpty() ? Command.Register.PLACE : claims.getFirst().from();
       remember(name, last - 1, epoch, claimed(token));
     }
@@ -155,7 +218,7 @@ final class Producers {
 
   boolean isClaimedBy(WriteId name, long token) {
     List<Piece> claims = claimsOf(name);
-    return !claims.isEmpty() && claims.getFirst().outcome().equals(claimed(token));
+    return !claims.isEmpty() && claims.getFirst().bytes().equals(encode(claimed(token)));
   }
 
   /** The latest comes first. */
@@ -195,8 +258,8 @@ final class Producers {
 
   private List<Long> placesBefore(long epoch, WriteId id) {
     List<Long> places = new ArrayList<>();
-    stored
-        .latest()
+    outcomes
+        .rows()
         .get(
             keyOf(id),
             1,
@@ -213,87 +276,68 @@ final class Producers {
   }
 
   ExpiryPlan.Progress sweepProgress() {
-    return sweep.progress(stored.latest().estimatedWeight(), stored.latest().meanRowBytes());
+    long rowCount = 0;
+    long bytes = 0;
+    for (OutcomeStore store : stores()) {
+      long weight = store.rows().estimatedWeight();
+      rowCount += weight;
+      bytes += weight * store.rows().meanRowBytes();
+    }
+    return sweep.progress(
+        rowCount, rowCount > 0 ? bytes / rowCount : outcomes.rows().meanRowBytes());
   }
 
   /** Nodes differ in how long they remember, so it acts only on a logged record. */
   void forget(Command.Forget forget, long epoch, Numbering numbering) {
     flush(epoch);
-    for (Batch old :
+    // A name has the same hash in every store, so an outcome and its answer go together.
+    var _ =
         sweep.take(
             forget.arc(),
             forget.through() + 1,
-            (arc, times, out) -> stored.latest().within(times).scan(arc, out))) {
-      for (int row = 0; row < old.size(); row++) {
-        forgotten.add(
-            new WriteId((String) requireNonNull(old.column(1).cell(row)), longs(old, 2)[row]),
-            numbering.versionOf(longs(old, 0)[row]));
-      }
-      stored.add(epoch, old.negate());
-    }
+            (arc, times, out) -> {
+              for (OutcomeStore store : stores()) {
+                List<Batch> found = new ArrayList<>();
+                store
+                    .rows()
+                    .within(times)
+                    .scan(
+                        arc,
+                        out.andThen(rows ->
+                            found.add(rows.where(row -> longs(rows, 0)[row] <= forget.through()))));
+                found.forEach(old -> remove(store, old, epoch, numbering));
+              }
+            });
     forgotten.limitTo(forget, epoch, numbering);
     forgotten.flush(epoch);
   }
 
+  private void remove(OutcomeStore store, Batch old, long epoch, Numbering numbering) {
+    for (int row = 0; store.equals(outcomes) && row < old.size(); row++) {
+      forgotten.add(
+          new WriteId((String) requireNonNull(old.column(1).cell(row)), longs(old, 2)[row]),
+          numbering.versionOf(longs(old, 0)[row]));
+    }
+    store.remove(epoch, old);
+  }
+
   /** Ends an epoch, and says whether it settled any piece. */
   boolean close(long epoch) {
-    boolean hasPieces = !open.isEmpty();
+    boolean hasPieces = outcomes.hasOpenPieces();
     flush(epoch);
-
+    recent.trim(epoch);
     return hasPieces;
   }
 
   private void flush(long epoch) {
-    if (!open.isEmpty()) {
-      Batch rows = changes.build();
-      stored.add(epoch, rows);
-      sweep.written(rows);
-      changes = new BatchBuilder(TYPES, rows.size());
-      open.clear();
-    }
+    stores().forEach(store -> store.flush(epoch, sweep));
+  }
+
+  private List<OutcomeStore> stores() {
+    return Lists.concat(List.of(outcomes), List.copyOf(answers.values()));
   }
 
   private List<Piece> piecesOf(WriteId id) {
-    List<Piece> pieces = new ArrayList<>(open.getOrDefault(id, List.of()));
-    Map<Integer, SortedMap<Integer, byte[]>> chunked = new TreeMap<>();
-    stored
-        .latest()
-        .get(
-            keyOf(id),
-            1,
-            rows -> {
-              for (int row = 0; row < rows.size(); row++) {
-                if (longs(rows, 0)[row] > forgotten.through()) {
-                  int from = (int) longs(rows, 3)[row];
-                  Bytes cell = (Bytes) requireNonNull(rows.column(4).cell(row));
-                  WireReader in = new WireReader(cell.array());
-                  if (in.readByte() == CHUNK) {
-                    chunked
-                        .computeIfAbsent(from, _ -> new TreeMap<>())
-                        .put(in.readInt(), in.readRaw(in.remaining()));
-                  } else {
-                    pieces.add(new Piece(from, cell));
-                  }
-                }
-              }
-            });
-    chunked.forEach((from, chunks) ->
-        pieces.add(
-            new Piece(
-                from,
-                new Bytes(
-                    WireWriter.encode(out ->
-                        chunks.values().forEach(chunk -> out.writeRaw(chunk, 0, chunk.length)))))));
-    return pieces;
-  }
-
-  private static List<Column> keyOf(WriteId id) {
-    return List.of(
-        new ObjectColumn(new Object[] {id.producer()}, null),
-        new LongColumn(new long[] {id.sequence()}));
-  }
-
-  private static long[] longs(Batch rows, int column) {
-    return ((LongColumn) rows.column(column)).values();
+    return outcomes.piecesOf(id, forgotten.through());
   }
 }

@@ -43,7 +43,9 @@ enum Store {
   /** The keys of a stage that other writes have overtaken. The id is the stage's number. */
   OVERTAKEN(12),
   /** Each power of two that a table's widest row has been within. The id is the table's number. */
-  WIDTHS(13);
+  WIDTHS(13),
+  /** The outcomes of named writes that have returned rows. The id is their table's number. */
+  ANSWERS(14);
 
   /** Of a store that is read whole, and that both halves of a shard keep. */
   static final Layout SMALL = Layout.unkeyed(Placement.everywhere());
@@ -84,7 +86,8 @@ enum Store {
         ? Ledger.isLive(number, rules)
         : switch (of(number)) {
           case OUTCOMES, FORGOTTEN, CLOCK, HISTORY, CHANGES, DATES, SPILLED_TRACES -> true;
-          case TABLE, TOMBSTONES, OVERTAKEN, WIDTHS -> !rules.catalog().isDropped(tableOf(number));
+          case TABLE, TOMBSTONES, OVERTAKEN, WIDTHS, ANSWERS ->
+              !rules.catalog().isDropped(tableOf(number));
           case OPERATOR -> !rules.plan().isDropped(idOf(number));
           case SOURCE_PLACES -> !rules.catalog().connectors().isDropped(idOf(number));
         };
@@ -109,7 +112,7 @@ enum Store {
       case TOMBSTONES -> Tombstones.layout(storedTable(number, rules));
       case OVERTAKEN -> StagedRows.overtakenLayout(storedTable(number, rules));
       case OPERATOR -> rules.plan().layoutOf(idOf(number));
-      case OUTCOMES -> Producers.LAYOUT;
+      case OUTCOMES, ANSWERS -> Producers.LAYOUT;
       case SPILLED_TRACES -> SpilledTraces.LAYOUT;
       case HISTORY, CHANGES -> History.LAYOUT;
       case FORGOTTEN, CLOCK, SOURCE_PLACES, DATES, WIDTHS -> SMALL;

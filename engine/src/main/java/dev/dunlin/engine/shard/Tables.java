@@ -22,8 +22,8 @@ import dev.dunlin.engine.message.Slice;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.overlay.Shard;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Mutation;
-import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
@@ -101,6 +101,7 @@ final class Tables {
     for (Relation relation : Lists.concat(catalog.relations(), List.of(ConnectorTables.PROGRESS))) {
       if (relation instanceof Relation.Table) {
         publishWidth(table(relation.id(), catalog));
+        producers.openAnswersOf(relation.id());
       }
     }
   }
@@ -142,7 +143,8 @@ final class Tables {
           if (piece instanceof Command.Seal seal) {
             seal(seal, epoch, catalog);
           } else if (!(piece instanceof Command.Register receipt)) {
-            var _ = apply(piece, epoch, catalog);
+            // Its gateway has had the outcome since it was prepared.
+            var _ = apply(piece, epoch, catalog, false);
           } else if (producers.earlier(receipt.id(), receipt.from()) == null) {
             producers.remember(
                 receipt.id(),
@@ -155,6 +157,11 @@ final class Tables {
   }
 
   Outcome apply(Command.OfPiece command, long epoch, CatalogVersion catalog) {
+    return apply(command, epoch, catalog, true);
+  }
+
+  private Outcome apply(
+      Command.OfPiece command, long epoch, CatalogVersion catalog, boolean isAwaited) {
     Outcome outcome = producers.earlier(command.id(), command.from());
     if (outcome != null) {
       return outcome;
@@ -185,7 +192,13 @@ final class Tables {
               throw new IllegalArgumentException("it settles no piece: " + command);
         };
     // Rejections are remembered too: a late copy must not succeed after the client was told no.
-    producers.remember(command.id(), command.from(), epoch, outcome);
+    if (!(command instanceof Command.Write write) || catalog.level() == Level.V5) {
+      producers.remember(command.id(), command.from(), epoch, outcome);
+    } else if (write.id().isOfGateway()) {
+      producers.rememberUnnamed(write.id(), write.from(), epoch, outcome, isAwaited);
+    } else {
+      producers.rememberNamed(write.id(), write.from(), epoch, outcome, write.table());
+    }
     return outcome;
   }
 
@@ -232,7 +245,13 @@ final class Tables {
     Outcome outcome = producers.earlier(pending, staged.from());
     if (outcome == null) {
       outcome = stageNew(staged, epoch, catalog);
-      producers.remember(pending, staged.from(), epoch, outcome);
+      RelationId table = staged.piece().table();
+      if (outcome instanceof Outcome.Applied && staged.id().isOfGateway()) {
+        Outcome conflict = new Outcome.Rejected(Conflicts.in(table(table, catalog).definition()));
+        producers.rememberUnnamedOr(conflict, pending, staged.from(), epoch, outcome);
+      } else {
+        producers.rememberNamed(pending, staged.from(), epoch, outcome, table);
+      }
     }
     return outcome;
   }
@@ -439,8 +458,9 @@ final class Tables {
     }
   }
 
-  void forgetOutcomes(Command.Forget forget, long epoch, Numbering numbering) {
-    prepared.inTurn(forget, () -> producers.forget(forget, epoch, numbering));
+  void forgetOutcomes(Command.Forget forget, long epoch, CatalogVersion catalog) {
+    follow(catalog);
+    prepared.inTurn(forget, () -> producers.forget(forget, epoch, catalog.numbering()));
   }
 
   /** The shard has kept changes of an epoch for subscribers. */
@@ -556,6 +576,7 @@ final class Tables {
   private void follow(CatalogVersion catalog) {
     if (catalog != followed) {
       followed = catalog;
+      producers.removeAnswersOf(catalog::isDropped);
       tables.forEach((id, table) ->
           catalog.find(id).ifPresent(now -> table.redefine((Relation.Table) now, catalog.level())));
       stages.follow(catalog, id -> table(id, catalog), state);

@@ -1,0 +1,96 @@
+package dev.dunlin.engine.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.Arc;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
+import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.message.Outcome;
+import dev.dunlin.plan.Numbering;
+import dev.dunlin.segment.StateTree;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** Where a shard keeps the rows that writes have returned, and for how long. */
+class ReturnedRowsTest {
+  private static final RelationId TABLE = new RelationId(7);
+  private static final WriteId NAME = new WriteId("till", 1);
+  private static final String TEXT = "x".repeat(10_000);
+
+  private final SavedTree saved = new SavedTree();
+  private StateTree tree = saved.tree();
+  private Producers producers = new Producers(tree);
+
+  @Test
+  void aNamedAnswerOutlastsARestartAndGoesWithItsOutcome() {
+    WriteId pending = Stages.pendingName(new RelationId(8), NAME);
+    producers.rememberNamed(pending, 0, 1, answer(), TABLE);
+    producers.copy(pending, NAME, 1);
+    restartAfter(1);
+    assertThat(textOf(NAME)).isEqualTo(TEXT);
+
+    producers.forget(new Command.Forget(1, 100, Arc.WHOLE), 2, Numbering.PLAIN);
+    assertThat(stateOf(NAME)).isEqualTo(SqlState.VERSION_TOO_OLD);
+    assertThat(rowsIn(Store.ANSWERS.number(TABLE.number()))).isZero();
+  }
+
+  @Test
+  void aNamedAnswerGoesWithItsTable() {
+    producers.rememberNamed(NAME, 0, 1, answer(), TABLE);
+    restartAfter(1);
+    assertThat(rowsIn(Store.OUTCOMES.number(0))).isOne();
+    producers.removeAnswersOf(TABLE::equals);
+    assertThat(stateOf(NAME)).isEqualTo(SqlState.UNDEFINED_TABLE);
+  }
+
+  @Test
+  void anUnnamedAnswerIsKeptOnlyInBoundedMemoryAndItsPieceNeverCountsAgain() {
+    int count = 1000;
+    for (int sequence = 1; sequence <= count; sequence++) {
+      producers.rememberUnnamed(unnamed(sequence), 0, 1, answer(), true);
+    }
+    assertThat(textOf(unnamed(count))).isEqualTo(TEXT);
+    assertThat(stateOf(unnamed(1))).isEqualTo(SqlState.OUTCOME_UNKNOWN);
+    assertThat(producers.bytes()).isLessThan(3 << 20);
+
+    restartAfter(1);
+    assertThat(rowsIn(Store.OUTCOMES.number(0))).isEqualTo(count);
+    assertThat(stateOf(unnamed(count))).isEqualTo(SqlState.OUTCOME_UNKNOWN);
+  }
+
+  private static WriteId unnamed(int sequence) {
+    return new WriteId(WriteId.GATEWAY_MARK + "a", sequence);
+  }
+
+  private static Outcome answer() {
+    Batch rows = new BatchBuilder(List.of(Type.TEXT), 1).add(1, TEXT).build();
+    return new Outcome.Applied(1, Command.Write.END, Optional.empty(), Optional.of(rows));
+  }
+
+  private void restartAfter(long epoch) {
+    var _ = producers.close(epoch);
+    tree = saved.reopenAt(epoch);
+    producers = new Producers(tree);
+    producers.openAnswersOf(TABLE);
+  }
+
+  private int rowsIn(long store) {
+    int[] count = {0};
+    tree.open(store, Producers.LAYOUT).latest().scan(Arc.WHOLE, rows -> count[0] += rows.size());
+    return count[0];
+  }
+
+  private Object textOf(WriteId id) {
+    return ((Outcome.Applied) producers.earlier(id, 0)).returned().orElseThrow().column(0).cell(0);
+  }
+
+  private String stateOf(WriteId id) {
+    return ((Outcome.Rejected) producers.earlier(id, 0)).error().state();
+  }
+}
