@@ -148,7 +148,9 @@ final class CommittedStages {
           }
         });
     registrations.register(
-        new WriteId(WriteId.SCOPE_MARK + "stage", waiter.stage().number()),
+        // Stages end in any order, so each needs a producer of its own, and a sequence over any
+        // floor.
+        new WriteId(WriteId.SCOPE_MARK + "stage " + waiter.stage().number(), Long.MAX_VALUE),
         new Bytes(WireWriter.encode(out -> out.writeLong(version))),
         first);
   }
