@@ -17,6 +17,6 @@ def test(cluster):
             break
     else:
         pytest.fail("the disk did not fill")
-    answer = cluster.ask("DELETE FROM t WHERE k LIKE '%'", seconds=120)
+    answer = cluster.ask("DELETE FROM t WHERE k ~ '.'", seconds=120)
     expect(answer.error != "53100", f"it gives {answer}")
     assert not answer.error

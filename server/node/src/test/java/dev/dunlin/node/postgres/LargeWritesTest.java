@@ -32,6 +32,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -172,13 +173,17 @@ class LargeWritesTest {
               plain,
               "INSERT INTO " + table + " SELECT i, i % 4, 'a' FROM generate_series(1, 400) i");
           for (String rest :
-              List.of("WHERE s LIKE '%a'", "WHERE id IN (SELECT id FROM t)", "RETURNING id")) {
+              List.of(
+                  "WHERE s ~ 'a$'",
+                  "WHERE s LIKE s",
+                  "WHERE id IN (SELECT id FROM t)",
+                  "RETURNING id")) {
             assertThat(stateOf(db, "DELETE FROM " + table + " " + rest)).isEqualTo("53100");
           }
           assertThat(rows(plain, count)).containsExactly("400");
 
           meanwhile.set("INSERT INTO " + table + " VALUES (1000, 0, 'a')");
-          String delete = "DELETE FROM " + table + " WHERE n % 2 = 0 AND s = 'a'";
+          String delete = "DELETE FROM " + table + " WHERE n % 2 = 0 AND upper(s) LIKE '%A'";
           run(db, "SET write_id = '" + table + ":1'");
           assertThat(run(db, delete)).isEqualTo(200);
           assertThat(rows(plain, count)).containsExactly("201");
@@ -518,6 +523,61 @@ class LargeWritesTest {
         assertThat(run(db, "DELETE FROM t WHERE id IN (1, 2)")).isEqualTo(2);
         run(db, "COMMIT");
         assertThat(rows(plain, "TABLE t")).containsExactly("3");
+      }
+    }
+  }
+
+  @Test
+  void aSearchTakesNoPartOfLargeWritesThatBeginAndEndDuringItsReads() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder, 3, new Layout(1, 32, false));
+        Connection plain = cluster.connect(0);
+        Connection small =
+            OneSession.connect(
+                new ClientServer(
+                    withSteps(cluster.database(2), (_, step) -> step.get()),
+                    new Memory(2L << 30, () -> false)));
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      run(plain, "CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE copied (id INT)");
+      run(plain, "INSERT INTO t SELECT generate_series(1, 1000)");
+      AtomicInteger wholeCount = new AtomicInteger();
+      AtomicInteger racesLeft = new AtomicInteger();
+      AtomicInteger sign = new AtomicInteger(1);
+      Database racing =
+          new ForwardingDatabase(cluster.database(1)) {
+            /** Negates all keys until an answer has both old and new ones, and gives that. */
+            @Override
+            public CompletableFuture<Answer> read(Query query, long versionMin, boolean latest) {
+              List<Answer> parts = new ArrayList<>();
+              for (boolean races = racesLeft.getAndDecrement() > 0; races && parts.isEmpty(); ) {
+                String negate =
+                    "BEGIN; DELETE FROM t; INSERT INTO t SELECT i * %d FROM generate_series(1, 1000) i; COMMIT"
+                        .formatted(sign.updateAndGet(old -> -old));
+                Future<?> large = threads.submit(() -> run(small, negate));
+                while (!large.isDone()) {
+                  Answer answer = super.read(query, versionMin, false).join();
+                  if (answer.rows().size() > wholeCount.get()) {
+                    parts.add(answer);
+                  }
+                }
+                var _ = large.resultNow();
+              }
+              return parts.isEmpty()
+                  ? super.read(query, versionMin, latest)
+                  : CompletableFuture.completedFuture(parts.getFirst());
+            }
+          };
+      try (Connection db =
+          OneSession.connect(new ClientServer(racing, new Memory(2L << 30, () -> false)))) {
+        wholeCount.set(1);
+        racesLeft.set(1);
+        run(db, "BEGIN");
+        int lookedUp = run(db, "DELETE FROM t WHERE id IN (1, -1)");
+        run(db, "ROLLBACK");
+
+        wholeCount.set(1000);
+        racesLeft.set(3);
+        int copied = run(db, "INSERT INTO copied TABLE t");
+        assertThat(List.of(lookedUp, copied)).containsExactly(1, 1000);
       }
     }
   }

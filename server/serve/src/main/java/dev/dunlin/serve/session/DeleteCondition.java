@@ -31,7 +31,24 @@ final class DeleteCondition {
           Ops.NOT_DISTINCT,
           Ops.IS_NULL,
           Ops.IN,
-          Ops.CANONICAL);
+          Ops.CANONICAL,
+          Ops.CASE,
+          Ops.COALESCE,
+          Ops.NULLIF,
+          "length",
+          "octet_length",
+          "starts_with",
+          "lower",
+          "upper",
+          "substr",
+          "left",
+          "right");
+
+  /** These take as long as reading their first argument once for each character of the others. */
+  private static final Set<String> MATCHING =
+      Set.of("like", "ilike", "strpos", "split_part", "ltrim", "rtrim", "btrim", "->", "->>", "?");
+
+  private static final int PATTERN_CHARACTERS_MAX = 100;
 
   private DeleteCondition() {}
 
@@ -65,7 +82,15 @@ final class DeleteCondition {
     boolean hasFixedSize =
         call.type().heldAsLong()
             && call.arguments().stream().allMatch(argument -> argument.type().heldAsLong());
-    return (hasFixedSize || CHEAP.contains(call.function()))
+    boolean hasShortPattern =
+        MATCHING.contains(call.function())
+            && call.arguments().stream().skip(1).allMatch(DeleteCondition::isShortConstant);
+    return (hasFixedSize || hasShortPattern || CHEAP.contains(call.function()))
         && call.arguments().stream().allMatch(DeleteCondition::isCheap);
+  }
+
+  private static boolean isShortConstant(Expr expr) {
+    return expr instanceof Expr.Literal literal
+        && !(literal.cell() instanceof String text && text.length() > PATTERN_CHARACTERS_MAX);
   }
 }
