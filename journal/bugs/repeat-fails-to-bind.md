@@ -4,8 +4,16 @@
 
 **How it showed.** A named `CREATE TABLE AS` or `INSERT ... SELECT` was saved, and its source was dropped. The repeat got `42P01`, which says that nothing was saved. Nothing is made twice.
 
-**Cause.** A statement is bound before its name is looked at.
+**Cause.** A statement was bound before its name was looked at.
 
-**Fix.** Open, and not tried. A definition's answer needs no binding, so it could be looked up after such an error. A write's needs its table and the types of its `RETURNING`, and in the extended protocol the error comes at `Parse`, before the parameters that the name stands for.
+**Fix.** After an error of class 42, other than a missing privilege, the session asks whether the name has been used. If not, the error stands and the name stays free. Otherwise it binds only the write's table and `RETURNING`, and takes the usual ways of a repeat: a transaction's saved answers, a recall, or a definition's log.
+A recall that meets an outcome with no count gives `40003`. Only a statement whose subquery was folded away could have left one, so that has no test.
 
-**Test.** `repeat_fails_to_bind`, which is expected to fail.
+**Test.** `UnboundRepeatsTest`. All its cases failed without the fix.
+
+**Cost.** A named statement that does not bind takes one logged claim more. A wrong statement under a used name now gets `22023`, as a right one does.
+
+## What is left
+
+A name stands for its parameters with their types. If the repeat is prepared anew and leaves a type to be inferred, that takes the dropped relation. It gets `40003`: the known issue `repeat_fails_to_bind`.
+A fingerprint of the parameters as they were sent would mend that, but would not match the names that are stored already.

@@ -2,12 +2,12 @@
 
 from rig import expect
 
-WRITE = "SET write_id = 'migrate:1'; INSERT INTO kept TABLE staging"
+WRITE = "SET write_id = 'migrate:1'; PREPARE p AS INSERT INTO kept SELECT id FROM staging WHERE id > $1; EXECUTE p(0)"
 
 
 def test(cluster):
     cluster.found()
     cluster.must("CREATE TABLE kept (id INT)", "CREATE TABLE staging AS SELECT 1 AS id", WRITE, "DROP TABLE staging")
-    repeat = cluster.insist(WRITE)
-    expect(repeat.error != "42P01", f"the repeat gives {repeat}")
+    repeat = cluster.ask(WRITE)
+    expect(repeat.error != "40003", f"the repeat gives {repeat}")
     assert repeat.tag == "INSERT 0 1"

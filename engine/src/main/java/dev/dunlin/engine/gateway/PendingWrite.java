@@ -343,6 +343,9 @@ final class PendingWrite {
   void applied(Strand strand, Outcome.Applied applied) {
     requireNonNull(tallies.get(strand.write.id())).applied(strand, applied);
     applied.stage().ifPresent(stagesMet::add);
+    if (strand.write.report() == Command.Report.EARLIER_OUTCOME && applied.touched().isEmpty()) {
+      rejected(Violations.unknownOutcome("its first try has left no count of its rows"));
+    }
   }
 
   boolean hasStagedRows() {

@@ -56,6 +56,14 @@ public final class Binder {
         parameters.types(), parameters.arrays(), parameters.eventTimes(), described);
   }
 
+  /** A write with only its verb, its table and its RETURNING. It must not be run. */
+  public static Statement.Write bindTarget(ParsedStatement write, BindContext context) {
+    Parameters parameters = Parameters.withValues(context.parameters());
+    return SessionZone.within(
+        context.zone(),
+        () -> new WriteBinder(write.tree().write(), new Binding(context, parameters)).bindTarget());
+  }
+
   /**
    * What a statement takes and gives.
    *

@@ -3,6 +3,7 @@ package dev.dunlin.sql;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.sql.grammar.SqlLexer;
+import dev.dunlin.sql.grammar.SqlParser.CreateTableContext;
 import dev.dunlin.sql.grammar.SqlParser.QueryContext;
 import dev.dunlin.sql.grammar.SqlParser.StatementContext;
 import dev.dunlin.sql.syntax.Errors;
@@ -174,6 +175,19 @@ public final class ParsedStatement {
   /** Whether it is an INSERT, an UPDATE, a DELETE or a TRUNCATE. */
   public boolean writes() {
     return inserts || tree().write() != null;
+  }
+
+  /** Whether it changes the catalog. */
+  public boolean defines() {
+    return !inserts
+        && (tree().definition() != null || tree().access() != null || tree().connector() != null);
+  }
+
+  /** Whether it is a CREATE TABLE AS. */
+  public boolean fillsTable() {
+    return !inserts
+        && tree().definition() instanceof CreateTableContext table
+        && table.query() != null;
   }
 
   /** Whether it starts with SHOW last_version or SET write_id. */

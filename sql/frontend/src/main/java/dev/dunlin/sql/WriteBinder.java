@@ -79,7 +79,7 @@ final class WriteBinder {
     joined = search.scope().ranges().subList(1, search.scope().ranges().size());
     Optional<Batch> keys = search.pinnedKeys();
     if (node.UPDATE() == null) {
-      Statement.Verb verb = node.DELETE() != null ? Statement.Verb.DELETE : Statement.Verb.TRUNCATE;
+      Statement.Verb verb = deleteVerb();
       Optional<Batch> revised =
           keys.flatMap(pinned -> RevisedDeletes.of(search.ownCondition(), pinned, table));
       if (revised.isPresent()) {
@@ -100,6 +100,19 @@ final class WriteBinder {
     Expr condition = search.condition();
     WrittenRows rows = rowsOf(search, keys);
     return write(Statement.Verb.UPDATE, new Mutation.Update(rows.known(), condition, newRow), rows);
+  }
+
+  Statement.Write bindTarget() {
+    Statement.Verb verb =
+        node.INSERT() != null
+            ? Statement.Verb.INSERT
+            : node.UPDATE() != null ? Statement.Verb.UPDATE : deleteVerb();
+    Mutation nothing = new Mutation.Insert(Batch.empty(table.types()), false);
+    return new Statement.Write(verb, table, nothing, Optional.empty(), returning());
+  }
+
+  private Statement.Verb deleteVerb() {
+    return node.DELETE() != null ? Statement.Verb.DELETE : Statement.Verb.TRUNCATE;
   }
 
   private WrittenRows rowsOf(RowSearch search, Optional<Batch> keys) {

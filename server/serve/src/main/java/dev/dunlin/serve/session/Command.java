@@ -70,8 +70,12 @@ public sealed interface Command {
 
     @Override
     public Prepared prepare(Session session, List<Type> declared) {
-      Binder.Description description =
-          checked(session, List.of(), context -> describe(session, context, declared));
+      Binder.Description description;
+      try {
+        description = checked(session, List.of(), context -> describe(session, context, declared));
+      } catch (SqlException error) {
+        return UnboundRepeat.inPlaceOf(error, session, parsed, List.of()).prepare(this, declared);
+      }
       Statement statement = description.statement();
       Optional<List<Field>> fixed = statement.fields();
       // A plan is not kept, since its constants can be far larger than its text.
@@ -117,12 +121,17 @@ public sealed interface Command {
       }
       Supplier<Bound> binding = () -> bindNow(session, values);
 
-      Bound first =
-          session
-              .lastInsert()
-              .flatMap(last ->
-                  last.bindAgain(parsed, values).map(write -> new Bound(write, last.context())))
-              .orElseGet(() -> remember(session, binding.get()));
+      Bound first;
+      try {
+        first =
+            session
+                .lastInsert()
+                .flatMap(last ->
+                    last.bindAgain(parsed, values).map(write -> new Bound(write, last.context())))
+                .orElseGet(() -> remember(session, binding.get()));
+      } catch (SqlException error) {
+        return UnboundRepeat.inPlaceOf(error, session, parsed, values).portal(values, formats);
+      }
       Statement statement = first.statement();
       return new Portal(
               session,

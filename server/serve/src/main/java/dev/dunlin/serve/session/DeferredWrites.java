@@ -96,6 +96,11 @@ final class DeferredWrites {
     return nameOfLoneWrite.isPresent();
   }
 
+  /** Whether the open transaction has been committed before under its name. */
+  boolean isRepeat() {
+    return named().filter(NamedTransaction::isRepeat).isPresent();
+  }
+
   boolean isNamed() {
     return naming != null && naming.name.isPresent();
   }

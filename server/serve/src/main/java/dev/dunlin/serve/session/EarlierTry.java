@@ -18,7 +18,9 @@ record EarlierTry(Writes writes, WriteId name, Statement.Write write) {
   /** Throws the error itself, unless an earlier try was saved. */
   Database.Saved answerInPlaceOf(SqlException error) throws IOException {
     Session session = writes.session();
-    boolean restsOnRead = restsOnRead(error);
+    boolean isUnbound =
+        session.versions().nextWriteId().isPresent() && UnboundRepeat.mayBeOfChange(error);
+    boolean restsOnRead = isUnbound || restsOnRead(error);
     if (!restsOnRead && !error.state().equals(SqlState.INVALID_PARAMETER)) {
       throw error;
     }

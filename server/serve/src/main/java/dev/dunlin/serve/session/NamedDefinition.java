@@ -34,25 +34,39 @@ final class NamedDefinition {
   /** Runs any other statement, and a definition with no name, as it is. */
   static Result runOnce(Session session, Statement statement, Action action) throws IOException {
     session.deferred().definitions().checkMayRun(statement);
-    Versions versions = session.versions();
-    Optional<WriteId> given = versions.nextWriteId();
     boolean fillsTable = statement instanceof Statement.CreateAs;
-    if (given.isEmpty() || !(fillsTable || statement instanceof Statement.Define)) {
-      return action.run();
-    }
+    return session.versions().nextWriteId().isPresent()
+            && (fillsTable || statement instanceof Statement.Define)
+        ? runOnce(session, fillsTable, action)
+        : action.run();
+  }
+
+  /** For a definition, while a name is set. */
+  static Result runOnce(Session session, boolean fillsTable, Action action) throws IOException {
     session.transaction().checkNotFailed();
-    // On a connection, the name is still needed for the write that follows a definition.
-    boolean usesNameUp = fillsTable || !session.hasBackend();
-    WriteId name =
-        usesNameUp
-            ? given.get()
-            : DefinitionTries.derived("definition " + versions.numberDefinition(), given.get());
+    Versions versions = session.versions();
+    WriteId name = nextName(session, versions.nextWriteId().orElseThrow(), fillsTable);
+    boolean usesNameUp = usesNameUp(session, fillsTable);
+    if (!usesNameUp) {
+      versions.countDefinition();
+    }
     NamedWrite.claim(session, name, versions.request().finish());
     Result result = new NamedDefinition(session, name).run(action);
     if (usesNameUp) {
       versions.setWriteId(Optional.empty());
     }
     return result;
+  }
+
+  static WriteId nextName(Session session, WriteId given, boolean fillsTable) {
+    return usesNameUp(session, fillsTable)
+        ? given
+        : DefinitionTries.derived("definition " + session.versions().nextDefinition(), given);
+  }
+
+  /** On a connection, the name is still needed for the write that follows a definition. */
+  private static boolean usesNameUp(Session session, boolean fillsTable) {
+    return fillsTable || !session.hasBackend();
   }
 
   /** Call just before the definition is sent. Throws if another try has made it. */

@@ -84,6 +84,10 @@ final class NamedTransaction implements AutoCloseable {
     share.take(receipt.map(found -> found.description().array().length).orElse(0));
   }
 
+  boolean isRepeat() {
+    return first.isPresent();
+  }
+
   /** Whether an earlier try was the running statement, and ran alone. */
   boolean repeatsLoneWrite(Relation.Table table) {
     return registration.isPresent()

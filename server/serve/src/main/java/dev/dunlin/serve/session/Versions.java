@@ -63,8 +63,12 @@ final class Versions {
   }
 
   /** Tells apart the definitions that are made while one name is set. */
-  int numberDefinition() {
-    return ++definitionCount;
+  int nextDefinition() {
+    return definitionCount + 1;
+  }
+
+  void countDefinition() {
+    definitionCount++;
   }
 
   /** Notes the statement that is about to run, in case it uses the name. */

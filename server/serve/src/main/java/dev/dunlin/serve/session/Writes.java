@@ -190,11 +190,26 @@ record Writes(Session session, Reads reads) {
   }
 
   Result write(Statement.Write write) throws IOException {
+    return write(write, () -> answer(write));
+  }
+
+  /** Gives the first answer of an {@link UnboundRepeat}, or else its error. */
+  Result repeat(Statement.Write target, SqlException error) throws IOException {
+    NamedTransaction.Write failing =
+        () -> {
+          throw error;
+        };
+    return write(
+        target,
+        () -> session.deferred().answer(target.table(), target.returning().isPresent(), failing));
+  }
+
+  private Result write(Statement.Write write, NamedTransaction.Write run) throws IOException {
     session.transaction().checkWritable(write.verb().name());
     Optional<WriteId> name = session.versions().nextWriteId();
     Database.Saved saved;
     try {
-      saved = answer(write);
+      saved = run.run();
     } catch (SqlException error) {
       if (name.isEmpty() || session.deferred().isDeferring()) {
         throw error;

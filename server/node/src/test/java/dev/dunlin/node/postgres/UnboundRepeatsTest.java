@@ -1,0 +1,134 @@
+package dev.dunlin.node.postgres;
+
+import static dev.dunlin.node.postgres.SqlCluster.rows;
+import static dev.dunlin.node.postgres.SqlCluster.run;
+import static dev.dunlin.node.postgres.SqlCluster.stateOf;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Types;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A named statement is repeated after the catalog has changed, so that it no longer binds. */
+@Timeout(120)
+class UnboundRepeatsTest {
+  @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
+
+  private final String name = "SET write_id = '%s:1'".formatted(UUID.randomUUID());
+  private Connection db;
+
+  @BeforeEach
+  void createTables() throws SQLException {
+    db = CLUSTER.connect(1);
+    run(db, "DROP TABLE IF EXISTS kept, staging, made CASCADE");
+    run(
+        db,
+        "CREATE TABLE kept (id INT PRIMARY KEY, n INT); INSERT INTO kept VALUES (0, 0), (1, 0)");
+    run(db, "CREATE TABLE staging AS SELECT generate_series(1, 9) AS id");
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    db.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO kept SELECT id + 10 FROM staging",
+        "UPDATE kept SET n = n + 1 WHERE id IN (TABLE staging)",
+        "DELETE FROM kept USING staging WHERE kept.id = staging.id",
+        "CREATE TABLE made AS TABLE staging",
+        "CREATE VIEW v AS TABLE staging"
+      })
+  void itGetsItsFirstCountAndVersion(String statement) throws SQLException {
+    run(db, name);
+    long count = run(db, statement);
+    List<String> version = rows(db, "SHOW last_version");
+    List<String> saved = rows(db, "TABLE kept ORDER BY id");
+    dropStaging();
+    try (Connection other = CLUSTER.connect(2)) {
+      run(other, name);
+      assertThat(run(other, statement)).isEqualTo(count);
+      assertThat(rows(other, "SHOW last_version")).isEqualTo(version);
+    }
+    assertThat(rows(db, "TABLE kept ORDER BY id")).isEqualTo(saved);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itGetsItsFirstRows(boolean inBlock) throws SQLException {
+    for (int tries = 0; tries < 2; tries++) {
+      db.setAutoCommit(!inBlock);
+      run(db, name);
+      if (inBlock) {
+        assertThat(run(db, "UPDATE kept SET n = n + 1")).isEqualTo(2);
+      }
+      assertThat(
+              rows(
+                  db,
+                  "INSERT INTO kept SELECT id + 10 FROM staging ORDER BY id DESC LIMIT 3 RETURNING id * 2"))
+          .containsExactly("38", "36", "34");
+      db.setAutoCommit(true);
+      dropStaging();
+    }
+    assertThat(rows(db, "SELECT count(*), max(n) FROM kept"))
+        .containsExactly(inBlock ? "5|1" : "5|0");
+  }
+
+  @Test
+  void itsParametersMustHaveTypes() throws SQLException {
+    assertThat(List.of(copyFrom(Types.INTEGER), copyFrom(Types.INTEGER))).containsOnly(5);
+    assertThatThrownBy(() -> copyFrom(Types.OTHER))
+        .hasFieldOrPropertyWithValue("SQLState", "40003");
+  }
+
+  @Test
+  void itsSourceMayBeBackWithOtherColumns() throws SQLException {
+    for (int tries = 0; tries < 2; tries++) {
+      run(db, name);
+      assertThat(run(db, "INSERT INTO kept SELECT id + 10 FROM staging")).isEqualTo(9);
+      dropStaging();
+      run(db, "CREATE TABLE staging (other TEXT)");
+    }
+  }
+
+  @Test
+  void aFirstTryKeepsItsErrorAndLeavesItsNameFree() throws SQLException {
+    for (String wrong :
+        List.of("INSERT INTO kept TABLE nowhere", "CREATE TABLE made AS TABLE nowhere")) {
+      assertThat(stateOf(db, name + ";" + wrong)).isEqualTo("42P01");
+    }
+    run(db, name);
+    assertThat(run(db, "INSERT INTO kept SELECT id + 10 FROM staging")).isEqualTo(9);
+    assertThat(stateOf(db, name + "; INSERT INTO kept TABLE nowhere")).isEqualTo("22023");
+  }
+
+  private int copyFrom(int type) throws SQLException {
+    run(db, name);
+    int count;
+    try (PreparedStatement copy =
+        db.prepareStatement("INSERT INTO kept SELECT id FROM staging WHERE id >= ?")) {
+      copy.setObject(1, "5", type);
+      count = copy.executeUpdate();
+    }
+    dropStaging();
+    return count;
+  }
+
+  private void dropStaging() throws SQLException {
+    run(db, "RESET write_id");
+    run(db, "DROP TABLE IF EXISTS staging CASCADE");
+  }
+}
