@@ -544,7 +544,7 @@ class LargeWritesTest {
       AtomicInteger sign = new AtomicInteger(1);
       Database racing =
           new ForwardingDatabase(cluster.database(1)) {
-            /** Negates all keys until an answer has both old and new ones, and gives that. */
+            // Negates all keys until an answer has both old and new ones, and gives that.
             @Override
             public CompletableFuture<Answer> read(Query query, long versionMin, boolean latest) {
               List<Answer> parts = new ArrayList<>();
