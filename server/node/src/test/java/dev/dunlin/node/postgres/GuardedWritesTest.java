@@ -2,6 +2,7 @@ package dev.dunlin.node.postgres;
 
 import static dev.dunlin.node.postgres.SqlCluster.rows;
 import static dev.dunlin.node.postgres.SqlCluster.run;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Batch;
@@ -21,9 +22,11 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The whole condition of a write holds for the row that it changes, whoever else writes. */
@@ -94,6 +97,53 @@ class GuardedWritesTest {
         balance += count.get();
       }
       assertThat(rows(db, "SELECT n FROM t")).containsExactly(Integer.toString(balance));
+    }
+  }
+
+  /** Its RETURNING makes longer texts than the rows' owners would try. */
+  @ParameterizedTest
+  @CsvSource({"PRIMARY KEY, true", "PRIMARY KEY, false", "'', false"})
+  void aCostlyReturningOfABusyRowGetsThrough(String key, boolean listsKeys) throws Exception {
+    AtomicBoolean isOver = new AtomicBoolean();
+    try (Connection db = CLUSTER.connect(0);
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      run(
+          db,
+          "DROP TABLE IF EXISTS busy; CREATE TABLE busy (id INT %s, n INT, hits INT)"
+              .formatted(key));
+      run(db, "INSERT INTO busy SELECT g, 0, 0 FROM generate_series(1, 40) g");
+      List<Future<Integer>> counters = new ArrayList<>();
+      for (int node = 0; node < 3; node++) {
+        Connection client = CLUSTER.connect(node);
+        counters.add(
+            threads.submit(() -> {
+              try (client) {
+                int count = 0;
+                for (; !isOver.get(); count++) {
+                  run(client, "UPDATE busy SET hits = hits + 1 WHERE id = 1");
+                }
+                return count;
+              }
+            }));
+      }
+      String keys = IntStream.rangeClosed(1, 40).mapToObj(Integer::toString).collect(joining(","));
+      String raise =
+          "UPDATE busy SET n = n + 1 WHERE %s RETURNING n * length(lpad(hits::text, 500000))"
+              .formatted(listsKeys ? "id IN (" + keys + ")" : "id > 0");
+      try {
+        assertThat(rows(db, raise)).hasSize(40).containsOnly("500000");
+        for (int tries = 0; tries < 2; tries++) {
+          run(db, "SET write_id = 'busy-%d-%s:1'".formatted(key.length(), listsKeys));
+          assertThat(rows(db, raise)).hasSize(40).containsOnly("1000000");
+        }
+      } finally {
+        isOver.set(true);
+      }
+      int hits = 0;
+      for (Future<Integer> count : counters) {
+        hits += count.get();
+      }
+      assertThat(rows(db, "SELECT sum(n), sum(hits) FROM busy")).containsExactly("80|" + hits);
     }
   }
 

@@ -22,6 +22,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -106,7 +108,10 @@ final class NamedWrite {
 
   /** Saves a statement's rows. {@code searched} is present if they come from a query. */
   Database.Saved save(
-      Mutation mutation, Writes.Returned returning, Optional<Database.Stretch> searched) {
+      Mutation mutation,
+      Writes.Returned returning,
+      Optional<Database.Stretch> searched,
+      Function<Database.Write, CompletableFuture<Database.Saved>> send) {
     Mutation filled = mutation;
     boolean isInsert = mutation instanceof Mutation.Insert || mutation instanceof Mutation.Upsert;
     if (searched.isPresent() && !isInsert) {
@@ -125,7 +130,7 @@ final class NamedWrite {
       }
       filled = first.withNewKeys(mutation, table);
     }
-    return writes.save(Optional.of(id), table, filled, returning, searched);
+    return writes.save(Optional.of(id), table, filled, returning, searched, send);
   }
 
   /** The first answer of a write that rests on a query. What it has not saved, it never will. */

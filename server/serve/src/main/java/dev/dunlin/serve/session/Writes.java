@@ -46,7 +46,7 @@ record Writes(Session session, Reads reads) {
   static final int SEARCHES_MAX = 20;
 
   /** To hold rows takes several epochs, and their other writers wait meanwhile. */
-  private static final int SEARCHES_BEFORE_HOLD = 3;
+  static final int SEARCHES_BEFORE_HOLD = 3;
 
   /** Whether a write is to give its rows, and which of their columns it need not. */
   record Returned(boolean isWanted, List<Integer> unread) {
@@ -235,7 +235,7 @@ record Writes(Session session, Reads reads) {
         throw error;
       }
     }
-    return new LoneTransaction(session, write, () -> run(write)).save();
+    return new LoneTransaction(this, write, () -> run(write)).save();
   }
 
   private Result result(Statement.Write write, Database.Saved saved) {
@@ -314,7 +314,7 @@ record Writes(Session session, Reads reads) {
     }
   }
 
-  private Mutation search(Statement.Write write) throws IOException {
+  Mutation search(Statement.Write write) throws IOException {
     Batch rows = reads.readForWrite(session.deferred().overlaid(rowsOf(write)));
     session.checkBinding();
     return write.mutation().withRows(rows);
@@ -427,22 +427,31 @@ record Writes(Session session, Reads reads) {
     return save(table, mutation, new Returned(returning, List.of()), Optional.empty());
   }
 
-  /**
-   * Once a write is with the engine, it is not canceled: it could then land after the session's
-   * next one.
-   */
   private Database.Saved save(
       Relation.Table table,
       Mutation mutation,
       Returned returning,
       Optional<Database.Stretch> searched) {
+    return save(table, mutation, returning, searched, session.database()::write);
+  }
+
+  /**
+   * Once a write is with the engine, it is not canceled: it could then land after the session's
+   * next one.
+   */
+  Database.Saved save(
+      Relation.Table table,
+      Mutation mutation,
+      Returned returning,
+      Optional<Database.Stretch> searched,
+      Function<Database.Write, CompletableFuture<Database.Saved>> send) {
     session.waiter().checkCanceled();
     Optional<WriteId> id =
         session.deferred().isDeferring() ? Optional.empty() : session.versions().takeWriteId();
     return id.isPresent()
         ? new NamedWrite(this, id.get(), session.versions().request(), table)
-            .save(mutation, returning, searched)
-        : save(id, table, mutation, returning, searched);
+            .save(mutation, returning, searched, send)
+        : save(id, table, mutation, returning, searched, send);
   }
 
   /** Rows that each stand for themselves need not wait for an epoch, as those of a statement do. */
@@ -465,7 +474,7 @@ record Writes(Session session, Reads reads) {
     return save(given, table, mutation, returning, searched, session.database()::write);
   }
 
-  private Database.Saved save(
+  Database.Saved save(
       Optional<WriteId> given,
       Relation.Table table,
       Mutation mutation,
