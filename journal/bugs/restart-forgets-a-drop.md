@@ -9,6 +9,7 @@
 **Fix.** Each process keeps the last epoch in which a `DROP` or a delete was pending. If a new term goes on from there, and a disk is at its reserve, its barriers announce a delete. So restarted owners hear of it too.
 
 **Test.** `KeptChangesTest.aDropFreesThemThoughANodeRestartsJustAfterIt`, which failed without the fix.
+On node processes, in one run each, the room came back about 30 s after the `DROP` with no restart, and after about 50 s with one.
 
 **Cost.** The ten seconds start again, and the changes of the new term's first seconds go too.
 

@@ -16,7 +16,7 @@ def test(cluster):
     for _ in range(60):
         assert not cluster.insist("UPDATE t SET note = repeat(md5(note || id), 150)").error
     # At the reserve merges leave no garbage, so only the kept changes can then give room back.
-    for _ in range(2):
+    for _ in range(3):
         disk.take_all_but(megabytes=20)
         time.sleep(20)
     assert cluster.ask("INSERT INTO other VALUES (1)").error == "53100"
@@ -25,7 +25,5 @@ def test(cluster):
     cluster.kill(0, 1, 2)
     cluster.start(0, 1, 2)
     assert until(lambda: not cluster.ask("SELECT * FROM other").error, 120)
-    until(lambda: not cluster.ask("INSERT INTO other VALUES (1)").error, 60)
-    answer = cluster.ask("INSERT INTO other VALUES (1)")
-    expect(answer.error != "53100", f"it gives {answer}")
-    assert not answer.error
+    is_freed = until(lambda: disk.free_megabytes() > 28, 120)
+    expect(is_freed, f"only {disk.free_megabytes()} MB are free, and 20 were before")

@@ -24,6 +24,9 @@ class SmallDisk:
         self.folder = Path(f"/proc/{holder.pid}/root{cluster.data(node)}")
         cluster.wrappers[node] = ["nsenter", f"--target={holder.pid}", "--user", "--mount", "--preserve-credentials"]
 
+    def free_megabytes(self):
+        return shutil.disk_usage(self.folder).free >> 20
+
     def take_all_but(self, megabytes):
         """Does what another program on that disk might."""
         with open(self.folder / "other-program", "ab", buffering=0) as file:

@@ -434,7 +434,7 @@ public final class Epochs {
   /** A remedy that the last routing term left pending is announced again, for all owners. */
   private void reviewKeptChanges(long closed) {
     keptChanges.review(ledger.rules().watches(), closed, finished(), shortages, pace.nowMillis());
-    if (keptChanges.hasPendingRemedy(pace.nowMillis())) {
+    if (keptChanges.hasPendingRemedy(safeCut)) {
       hasHadRemedy = true;
       headroom.setRemedyPendingAt(closed);
     } else if (hasHadRemedy) {

@@ -1,6 +1,7 @@
 package dev.dunlin.engine.epoch;
 
 import dev.dunlin.engine.message.Shortage;
+import dev.dunlin.engine.rules.TableDates;
 import dev.dunlin.engine.rules.Watches;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -17,8 +18,8 @@ final class KeptChanges {
   /** Time for merges to give room back, and well under that after which deletes are refused. */
   private static final long PATIENCE_MILLIS = 10_000;
 
-  /** Time for the next cut to save that changes have gone. */
-  private static final long SAVING_MILLIS = 5_000;
+  /** Within so many epochs, every shard has let go of what has become expendable. */
+  private static final int EXPENDING_EPOCHS = 2 * TableDates.EXPIRY_PERIOD_EPOCHS;
 
   /** A time, and the last epoch that had closed by then. */
   private record Moment(long millis, long epoch) {}
@@ -27,15 +28,15 @@ final class KeptChanges {
   private @Nullable Watches watches;
   private long unwantedThrough;
   private long expendableThrough;
-  private long pendingUntilMillis = Long.MIN_VALUE;
+  private long expendedBy;
 
   long expendableThrough() {
     return expendableThrough;
   }
 
   /** Whether a remedy is yet to be weighed, or the changes that it took along may come back. */
-  boolean hasPendingRemedy(long nowMillis) {
-    return !remedies.isEmpty() || nowMillis < pendingUntilMillis;
+  boolean hasPendingRemedy(long safeCut) {
+    return !remedies.isEmpty() || safeCut < expendedBy;
   }
 
   /** Takes the watches after the barrier of an epoch, and what that barrier says of the disks. */
@@ -47,8 +48,10 @@ final class KeptChanges {
     while (!remedies.isEmpty() && nowMillis - remedies.getFirst().millis() >= PATIENCE_MILLIS) {
       remediedThrough = remedies.removeFirst().epoch();
     }
-    if (remediedThrough > 0 && (shortages & Shortage.DISK.bit()) != 0) {
-      pendingUntilMillis = nowMillis + SAVING_MILLIS;
+    if ((shortages & Shortage.DISK.bit()) == 0) {
+      expendedBy = 0;
+    } else if (remediedThrough > 0) {
+      expendedBy = closed + EXPENDING_EPOCHS;
     }
     // A node that has started since the DROP has seen no remedy.
     long through =

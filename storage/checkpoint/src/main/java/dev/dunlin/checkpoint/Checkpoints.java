@@ -98,6 +98,7 @@ public final class Checkpoints {
       host.histories = roster.histories();
       replicas.values().forEach(replica -> replica.chain.dropDiscarded());
     }
+    boolean isStart = !unloaded.isEmpty();
     loadFiles();
     Set<ShardId> gone = new TreeSet<>(replicas.keySet());
     for (Shard shard : roster.shards()) {
@@ -116,6 +117,10 @@ public final class Checkpoints {
     long keptCount = replicas.values().stream().filter(Replica::isKept).count();
     host.spread.adopt(ownedCount, keptCount - ownedCount);
     merges.keep(keptCount);
+    if (isStart) {
+      replicas.values().forEach(merges::weighAtStart);
+      review();
+    }
   }
 
   /** To be called about once a second, since room comes and goes with no event. */

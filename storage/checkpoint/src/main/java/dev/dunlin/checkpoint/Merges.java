@@ -48,6 +48,9 @@ final class Merges {
    */
   private static final double GARBAGE_LATE_SHARE = 1.0 / 64;
 
+  /** A shard under this part of the spare room can do no harm before it is weighed. */
+  private static final int SPARE_PART_UNWEIGHED = 8;
+
   private static final int CUTS_WITH_RULES_MAX = 16;
 
   private final Host host;
@@ -90,6 +93,27 @@ final class Merges {
   void consider(Replica replica) {
     unjudged.add(replica);
     startDue();
+  }
+
+  /**
+   * Weighs what a start has found, since merges are first judged some cuts later. On a disk with
+   * room to spare that is soon enough, and the start need not read more.
+   */
+  void weighAtStart(Replica replica) {
+    List<Delta> tiling = replica.chain.tiling(replica.chain.inventory().end()).orElse(List.of());
+    if (bytesOf(tiling) <= host.room.spareBytes() / SPARE_PART_UNWEIGHED
+        || !Format4.nextInputs(tiling).isEmpty()) {
+      return;
+    }
+    try {
+      Manifest manifest =
+          host.open.open(replica.chain.files.shard, tiling.getLast().span().through(), tiling);
+      replica.liveBytes =
+          host.settings.merges().weigh(manifest, _ -> true).outcomeBytes(0, tiling.size());
+      manifest.release().run();
+    } catch (DamagedSegmentError _) {
+      // The chain hears of the damage, and then fetches that delta again.
+    }
   }
 
   /**

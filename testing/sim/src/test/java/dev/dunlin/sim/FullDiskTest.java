@@ -10,6 +10,7 @@ import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Machine;
+import dev.dunlin.sim.world.NodeProcess;
 import dev.dunlin.sql.Statement;
 import java.util.HexFormat;
 import java.util.Optional;
@@ -82,6 +83,19 @@ class FullDiskTest {
     console.scheduler.runFor(120 * SECOND);
     assertThat(console.countRows(database(), "SELECT k FROM t")).isZero();
     assertThat(insert("")).isEqualTo(Console.DONE);
+  }
+
+  @Test
+  void aStartKeepsTheRoomOfMergesFromDeletes() {
+    fill();
+    restart();
+    // The rows take over 24 MiB, so the largest shard has at least its even part of that.
+    long shardBytes = (24 << 20) / console.cluster.rosters().newest().shards().size();
+    for (NodeProcess process : console.cluster.processes()) {
+      long freeBytes = (48 << 20) - process.machine().usedBytes();
+      long marginBytes = 2 << 20;
+      assertThat(process.room().spareBytes()).isLessThan(freeBytes - marginBytes - shardBytes);
+    }
   }
 
   @Test

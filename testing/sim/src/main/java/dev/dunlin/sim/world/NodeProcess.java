@@ -98,6 +98,7 @@ public final class NodeProcess {
   private static final byte MEMBERSHIP_TAG = 1;
 
   private final Machine machine;
+  private final Room room;
   private final Cluster cluster;
   private final Scheduler scheduler;
   private final RandomGenerator random;
@@ -127,6 +128,7 @@ public final class NodeProcess {
 
   NodeProcess(Machine machine, Origin origin, Cluster cluster, SplittableRandom random) {
     this.machine = machine;
+    room = new Room(machine::freeBytes, machine.reserveBytes());
     this.cluster = cluster;
     this.random = random;
     scheduler = cluster.scheduler();
@@ -161,7 +163,7 @@ public final class NodeProcess {
                 machine.log(),
                 machine.checkpoints(),
                 cold,
-                new Room(machine::freeBytes, machine.reserveBytes())),
+                room),
             cluster.memoryOf(machine),
             random.split(),
             () -> cluster.calendar().plus(machine.calendarError()),
@@ -196,6 +198,10 @@ public final class NodeProcess {
     Set<ShardId> taken = damagedShards;
     damagedShards = new TreeSet<>();
     return taken;
+  }
+
+  public Room room() {
+    return room;
   }
 
   public Underway underway() {
