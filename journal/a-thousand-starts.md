@@ -27,3 +27,8 @@ The logs name eight of the 14. In the 80 s before, seven of those had logged tha
 
 So the cause is still in the code, and it is the one that was guessed: a node that gets no CPU cannot be told from one that is paused, and the busiest time is just after the roster that opens all shards.
 Nothing was changed. A longer wait after a start would leave a node that really fails then in its shards for as long, and no wait would have covered these stalls. The same density as in the first case was not run, nor more nodes.
+
+## With `SIGSTOP`
+
+Three to five founders were paused at random for up to 10 s at a time. In 24 of 25 runs the cluster was whole within 14 s of the last pause, though in 5 of them a member had been down. The other run found [a real stall](bugs/founding-names-a-minority.md).
+Three runs in which every node stood still for about two thirds of the time, in short pauses that never ended, were whole after 43 to 99 s.

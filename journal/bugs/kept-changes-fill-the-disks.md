@@ -22,3 +22,13 @@ Another independent tester (a model) dropped a followed table on roomy disks, an
 
 **Cost.** After such a `DROP` or delete, `AFTER` an earlier version may get `72000`, for any relation. No fix can spare all of them: the deleted rows either leave the disk or do not.
 The tester's `TRUNCATE` took 77 s. One more bit in the barrier.
+
+## Letting only what must go
+
+This was looked at again for the known issue `full_disk_ends_resumes`, and nothing was built.
+
+| option | why not |
+|---|---|
+| Keep the changes if their going would not lift the disk over its reserve | A large delete goes in rounds, and needs each round's room long before that. It would stop half way again |
+| Keep them after a small delete | A small delete is the only way to get the room back from a disk that updates have filled with changes |
+| Let the oldest go in steps, until there is room | Each step shows its gain only after a cut and a merge, and deletes are refused after 20 s with no gain. The oldest versions would be lost all the same |

@@ -90,10 +90,10 @@ class FullDiskTest {
     fill();
     restart();
     // The rows take over 24 MiB, so the largest shard has at least its even part of that.
-    long shardBytes = (24 << 20) / console.cluster.rosters().newest().shards().size();
+    long shardBytes = (24L << 20) / console.cluster.rosters().newest().shards().size();
     for (NodeProcess process : console.cluster.processes()) {
-      long freeBytes = (48 << 20) - process.machine().usedBytes();
-      long marginBytes = 2 << 20;
+      long freeBytes = (48L << 20) - process.machine().usedBytes();
+      long marginBytes = 2L << 20;
       assertThat(process.room().spareBytes()).isLessThan(freeBytes - marginBytes - shardBytes);
     }
   }

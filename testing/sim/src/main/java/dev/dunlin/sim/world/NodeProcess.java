@@ -159,11 +159,7 @@ public final class NodeProcess {
             this::offload,
             new Wires(),
             new Environment.Disks(
-                machine.roster(),
-                machine.log(),
-                machine.checkpoints(),
-                cold,
-                room),
+                machine.roster(), machine.log(), machine.checkpoints(), cold, room),
             cluster.memoryOf(machine),
             random.split(),
             () -> cluster.calendar().plus(machine.calendarError()),
