@@ -1,6 +1,6 @@
 # A long run with all kinds of fault
 
-The aim was 20,000 seeds. It had two hours of a busy machine's idle time, and got through 11,250. It moved to newer code four times, with new seeds.
+The aim was 20,000 seeds. They ran in a busy machine's idle time, and moved to newer code five times, with new seeds.
 
 | commit | seeds | count | failed |
 |---|---|---|---|
@@ -9,6 +9,7 @@ The aim was 20,000 seeds. It had two hours of a busy machine's idle time, and go
 | 32525db3 | 100007000 to 100009749 | 2,750 | none |
 | 77bebfc1 | 100009750 to 100011749 | 2,000 | none |
 | adb0ca9c | 100011750 to 100013249 | 1,500 | none |
+| 758e67ce | 100013250 to 100021999 | 8,750 | none |
 
 Each of the four passes at its own commit with the fixes applied.
 

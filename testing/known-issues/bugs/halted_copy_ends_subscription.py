@@ -21,7 +21,7 @@ def test(cluster):
     assert until(lambda: cluster.ask(SECOND_QUERY).rows, 60, pause=0.02)
     # An author that is still there cancels its replace on a full disk.
     cluster.kill(3)
-    disk.take_all_but(megabytes=12)
+    disk.take_all_but(megabytes=24)
     assert until(lambda: cluster.ask(SECOND_QUERY).rows == [("live",)], 300)
     disk.take_all_but(megabytes=600)
     replaced = 0

@@ -16,4 +16,4 @@ def test(cluster):
     answer = cluster.ask(f"INSERT INTO t SELECT i, {BODY} FROM generate_series(1, {ROWS}) i", seconds=600)
     assert cluster.must("SELECT count(*) FROM t") == [(0 if answer.error else ROWS,)]
     counts = [cluster.ask(f"SELECT count(*) FROM v{view}", seconds=20) for view in range(8)]
-    expect(not any(count.error for count in counts), f"its views give {counts[-1]}")
+    expect(not any(count.error for count in counts), f"its views give {[count.error for count in counts]}")

@@ -1,9 +1,12 @@
 """Another program takes nearly all of one node's disk. Inserts are refused, and a DELETE must go on."""
 
+import pytest
 from rig import expect, until
 from rig.disks import SmallDisk
 
 
+# A merge that ends meanwhile may give the room back.
+@pytest.mark.race
 def test(cluster):
     disk = SmallDisk(cluster, 2, megabytes=128)
     cluster.found()

@@ -16,7 +16,7 @@ def test(cluster, kafka):
 
     def is_compacted():
         send(2, "c", "other", "")
-        return not any(b"new terms" in record.value() for record in kafka.read("shop"))
+        return not any(b"new terms" in (record.value() or b"") for record in kafka.read("shop"))
 
     cluster.found()
     kafka.create("shop", **COMPACTED)
