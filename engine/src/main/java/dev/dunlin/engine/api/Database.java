@@ -180,6 +180,12 @@ public interface Database {
   }
 
   /**
+   * A fresh read of any size, for a query that scans a table once, and makes each of its rows from
+   * one key of that. Unless it is stale, its answer has {@link Answer#pages} in place of rows.
+   */
+  CompletableFuture<Answer> readInPages(Query query, RelationId table, long versionMin);
+
+  /**
    * Follows a table or view: from a snapshot, from the changes {@code after} a version, or with
    * neither from now. No version below {@code versionMin} is given as the snapshot.
    */
@@ -398,11 +404,12 @@ public interface Database {
    * @param stale whether the cluster could not reach, in time, a version with every saved write
    * @param more further rows. The caller must close it
    * @param catalog as its version has left it, if shards were asked
+   * @param pages they last until {@code more} is closed, which is then not to be read
    */
   record Answer(
-      long version, boolean stale, Batch rows, Optional<Spool> more, Optional<Catalog> catalog) {
+      long version, boolean stale, Batch rows, Optional<Spool> more, Optional<Catalog> catalog, Optional<Pages> pages) {
     public Answer(long version, boolean stale, Batch rows) {
-      this(version, stale, rows, Optional.empty(), Optional.empty());
+      this(version, stale, rows, Optional.empty(), Optional.empty(), Optional.empty());
     }
   }
 }

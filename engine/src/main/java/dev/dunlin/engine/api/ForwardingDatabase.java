@@ -161,6 +161,11 @@ public abstract class ForwardingDatabase implements Database {
   }
 
   @Override
+  public CompletableFuture<Answer> readInPages(Query query, RelationId table, long versionMin) {
+    return inner.readInPages(query, table, versionMin);
+  }
+
+  @Override
   public Subscription subscribe(
       Relation relation, OptionalLong after, boolean snapshot, long versionMin) {
     return inner.subscribe(relation, after, snapshot, versionMin);

@@ -66,7 +66,12 @@ public final class Spool implements AutoCloseable {
   }
 
   /** Throws an error for the client if the rows are damaged, or it has been closed. */
-  public synchronized Batch next() {
+  public Batch next() {
+    return BatchCodec.read(new WireReader(nextEncoded().array()));
+  }
+
+  /** The same, as it was added. */
+  public synchronized Bytes nextEncoded() {
     if (file == null) {
       throw new SqlException(SqlState.CANCELED, "the result is closed");
     }
@@ -82,7 +87,7 @@ public final class Spool implements AutoCloseable {
       throw damaged();
     }
     readBytes += HEADER_BYTES + length;
-    return BatchCodec.read(new WireReader(rows));
+    return new Bytes(rows);
   }
 
   @Override

@@ -338,6 +338,11 @@ public final class Gateway implements Database {
   }
 
   @Override
+  public CompletableFuture<Answer> readInPages(Query query, RelationId table, long versionMin) {
+    return request(result -> desk.hub.execute(() -> reads.startInPages(query, table, versionMin, result)));
+  }
+
+  @Override
   public Subscription subscribe(
       Relation relation, OptionalLong after, boolean snapshot, long versionMin) {
     Subscriber first = follow(relation, after, snapshot, versionMin);

@@ -136,7 +136,7 @@ final class Gathers {
     return ticket;
   }
 
-  /** Asks for rows of any size. {@code done} gets those that did not go to {@code overflow}. */
+  /** Asks for rows of any size, each marked with its shard. {@code done} gets those that did not go to {@code overflow}. */
   long askInParts(
       long version,
       List<Rel> fragments,
@@ -188,7 +188,7 @@ final class Gathers {
       putAway(answer, gather);
       return;
     }
-    gather.answers.put(answer.shard(), answer.rows());
+    gather.answers.put(answer.shard(), gather.overflow == null ? answer.rows() : withMaker(answer));
     try {
       for (Tagged rows : answer.rows()) {
         held.add(rows.heapBytes());
@@ -207,11 +207,15 @@ final class Gathers {
   private void putAway(Message.Answered part, Gather gather) {
     int count = gather.partsReceived.merge(part.shard(), 1, Integer::sum);
 
-    CompletableFuture<?> taken = requireNonNull(gather.overflow).take(part.rows());
+    CompletableFuture<?> taken = requireNonNull(gather.overflow).take(withMaker(part));
     hold(part.rows(), taken);
     var _ =
         taken.whenComplete(
             (_, failure) -> desk.hub.execute(() -> goOn(part, gather, count, failure)));
+  }
+
+  private static List<Tagged> withMaker(Message.Answered answer) {
+    return answer.rows().stream().map(rows -> rows.madeBy(answer.shard())).toList();
   }
 
   private void goOn(
@@ -243,7 +247,8 @@ final class Gathers {
         .forEach(ticket -> failed(ticket, Desk.unavailable()));
   }
 
-  private Allowance newAllowance() {
+  /** Any thread may call. */
+  Allowance newAllowance() {
     Memory memory = desk.memory;
     return new Allowance(
         memory.answerBytesMax(),

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.overlay.Shard;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
@@ -61,6 +62,9 @@ final class Reads {
     final Claim claim;
     long versionMin;
 
+    /** The table by whose shards its answer is to be finished, if it is read in pages. */
+    Optional<RelationId> paged = Optional.empty();
+
     /** 0 until the cluster is live. */
     long versionWanted;
 
@@ -116,7 +120,16 @@ final class Reads {
       boolean latest,
       boolean anySize,
       CompletableFuture<Database.Answer> result) {
-    Read read = new Read(query, versionMin, latest, anySize, desk.nowMillis(), result);
+    start(new Read(query, versionMin, latest, anySize, desk.nowMillis(), result));
+  }
+
+  void startInPages(Query query, RelationId table, long versionMin, CompletableFuture<Database.Answer> result) {
+    Read read = new Read(query, versionMin, false, true, desk.nowMillis(), result);
+    read.paged = Optional.of(table);
+    start(read);
+  }
+
+  private void start(Read read) {
     if (!leaves(read)) {
       waiting.add(read);
     }
@@ -327,6 +340,14 @@ final class Reads {
     Optional<LongColumn> homes = Lookup.homes(split.fragments(), rules);
     Optional<Catalog> catalog =
         Optional.of(requireNonNull(desk.readable()).rulesAfter(epoch).catalog());
+    if (read.paged.isPresent() && stale) {
+      read.result.complete(new Database.Answer(version, true, Batch.empty(List.of())));
+      return;
+    }
+    if (read.paged.isPresent()) {
+      askInPages(read, epoch, rules.catalog(), catalog);
+      return;
+    }
     Consumer<List<Tagged>> done =
         parts -> {
           Optional<Spool> spool = Optional.ofNullable(read.spool);
@@ -334,7 +355,7 @@ final class Reads {
           spool.ifPresent(more -> closeIfUnwanted(more, read.result));
           gathers.hold(parts, read.result);
           Supplier<Database.Answer> answer =
-              () -> new Database.Answer(version, stale, finish(split, parts), spool, catalog);
+              () -> new Database.Answer(version, stale, finish(split, parts), spool, catalog, Optional.empty());
           if (homes.isPresent() && split.isOnlyGathered() && areFew(parts)) {
             // This costs less than handing it on, and the pool may be busy with subscribers.
             Desk.completing(read.result, answer).run();
@@ -349,6 +370,36 @@ final class Reads {
             ? gathers.askInParts(
                 epoch, split.fragments(), homes, part -> putAway(read, split, part), done, failed)
             : gathers.ask(epoch, new Question.Rows(split.fragments()), homes, done, failed));
+  }
+
+  private void askInPages(Read read, long epoch, CatalogVersion names, Optional<Catalog> catalog) {
+    long version = names.numbering().versionOf(epoch);
+    Function<Query, SplitQuery> splits = query -> split(query, version, names::require);
+    Spool spool = desk.newSpool();
+    read.spool = spool;
+    SpooledPages pages = new SpooledPages(desk, gathers, spool, read.paged.orElseThrow(), version, splits);
+    Gathers.Overflow putAway =
+        part -> {
+          read.movedAtMillis = desk.nowMillis();
+          return CompletableFuture.runAsync(() -> pages.add(part), desk.queries);
+        };
+    Consumer<List<Tagged>> done =
+        last -> {
+          List<Shard> ring = desk.place().ring().roster().shards();
+          read.spool = null;
+          closeIfUnwanted(spool, read.result);
+          gathers.hold(last, read.result);
+          desk.compute(
+              read.result,
+              () -> {
+                pages.add(last);
+                pages.endWith(ring);
+                return new Database.Answer(version, false, Batch.empty(List.of()), Optional.of(spool), catalog, Optional.of(pages));
+              });
+        };
+    asked.put(
+        read,
+        gathers.askInParts(epoch, splits.apply(read.query).fragments(), Optional.empty(), putAway, done, error -> failed(read, error)));
   }
 
   private static boolean areFew(List<Tagged> parts) {

@@ -231,6 +231,52 @@ class LargeWritesTest {
   }
 
   @Test
+  void allPagesHaveOneVersionOfEveryTable() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder, 3, new Layout(1, 32, false));
+        Connection plain = cluster.connect(0)) {
+      run(plain, "CREATE TABLE t (id INT PRIMARY KEY, n INT); CREATE TABLE rates AS SELECT 0 AS rate");
+      int rowCount = ROWS / 2 + 1;
+      run(plain, "INSERT INTO t SELECT i, 0 FROM generate_series(1, %d) i".formatted(rowCount));
+      AtomicReference<String> meanwhile = new AtomicReference<>();
+      Database racing =
+          withSteps(
+              cluster.database(1),
+              (_, step) -> {
+                assertThatCode(() -> run(plain, meanwhile.getAndSet(""))).doesNotThrowAnyException();
+                return step.get();
+              });
+      try (Connection limited = withSmallReads(racing)) {
+        meanwhile.set("UPDATE rates SET rate = 7");
+        assertThat(run(limited, "UPDATE t SET n = (SELECT rate FROM rates)")).isEqualTo(rowCount);
+        List<String> values = rows(plain, "SELECT DISTINCT n FROM t");
+
+        meanwhile.set("INSERT INTO t SELECT -i, 0 FROM generate_series(1, 100) i");
+        run(limited, "DELETE FROM t");
+        assertThat(Lists.concat(values, rows(plain, "SELECT count(*) FROM t"))).containsExactly("0", "100");
+      }
+    }
+  }
+
+  @Test
+  void withNoDiskForItsPagesOnlyADeleteOfOneTableGoesOn() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder, 3, new Layout(1, 32, false));
+        Connection db =
+            withSmallReads(
+                new ForwardingDatabase(cluster.database(1)) {
+                  @Override
+                  public CompletableFuture<Answer> readInPages(Query query, RelationId table, long versionMin) {
+                    return CompletableFuture.failedFuture(new SqlException(SqlState.DISK_FULL, "no room"));
+                  }
+                });
+        Connection plain = cluster.connect(0)) {
+      run(plain, "CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE bounds AS SELECT 0 AS low");
+      run(plain, "INSERT INTO t SELECT generate_series(0, %d)".formatted(ROWS / 2 + 1));
+      assertThat(stateOf(db, "DELETE FROM t USING bounds WHERE id > low")).isEqualTo("53100");
+      assertThat(run(db, "DELETE FROM t WHERE id > 0")).isEqualTo(ROWS / 2 + 1);
+    }
+  }
+
+  @Test
   void aLargeUpdateWithASubqueryOfABusyColumnGetsThrough() throws Exception {
     AtomicBoolean isOver = new AtomicBoolean();
     try (TestCluster cluster = TestCluster.start(folder, 3, new Layout(1, 32, false));

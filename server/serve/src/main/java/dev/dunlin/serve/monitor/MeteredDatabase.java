@@ -1,5 +1,6 @@
 package dev.dunlin.serve.monitor;
 
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.api.Caller;
@@ -52,6 +53,11 @@ final class MeteredDatabase extends ForwardingDatabase {
   @Override
   public CompletableFuture<Answer> readAnySize(Query query, long versionMin, boolean latest) {
     return traffic.read(() -> super.readAnySize(query, versionMin, latest));
+  }
+
+  @Override
+  public CompletableFuture<Answer> readInPages(Query query, RelationId table, long versionMin) {
+    return traffic.read(() -> super.readInPages(query, table, versionMin));
   }
 
   @Override

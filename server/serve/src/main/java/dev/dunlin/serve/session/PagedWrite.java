@@ -1,5 +1,7 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.engine.api.Spool;
+import dev.dunlin.engine.api.Pages;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
@@ -25,8 +27,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * An UPDATE or a DELETE that finds more keys than one read may give. It is read and written for a
- * few shards at a time. Each shard gets its whole part at once, under the statement's one name, so
+ * An UPDATE or a DELETE that finds more keys than one read may give. It is read at one version onto
+ * this node's disk, and written for a few shards at a time. Each shard gets its whole part at once, under the statement's one name, so
  * a repeat counts once however it is paged. The pages are {@linkplain Database#stage staged}, and
  * saved together.
  */
@@ -39,6 +41,11 @@ final class PagedWrite {
   /** Takes the keys that were found on a stretch of the ring. */
   private interface Page {
     void take(Mutation found, Database.Stretch stretch);
+  }
+
+  /** Gives the keys that a query finds on some shards. */
+  private interface Source {
+    Batch read(Query query, List<Shard> shards) throws IOException;
   }
 
   private final Writes writes;
@@ -170,10 +177,33 @@ final class PagedWrite {
   }
 
   private void forEachPage(Page action) throws IOException {
-    divide(writes.session().database().status().roster().shards(), action);
+    Reads reads = writes.reads();
+    Database.Answer all;
+    try {
+      all = reads.readInPages(within(Database.Stretch.WHOLE), write.table().id());
+    } catch (SqlException error) {
+      if (!error.state().equals(SqlState.DISK_FULL) || !mayReadApart()) {
+        throw error;
+      }
+      divide(writes.session().database().status().roster().shards(), (query, _) -> reads.readForWrite(query), action);
+      return;
+    }
+    try (Spool _ = all.more().orElseThrow()) {
+      Pages pages = all.pages().orElseThrow();
+      divide(pages.shards(), (query, page) -> reads.finishPage(pages, query, page), action);
+    }
   }
 
-  private void divide(List<Shard> shards, Page action) throws IOException {
+  /**
+   * Deletes are how room is made. If each row decides for itself, their pages may do without the
+   * disk, and have a version each.
+   */
+  private boolean mayReadApart() {
+    return write.mutation() instanceof Mutation.Delete
+        && Rels.relations(search.rows()).stream().allMatch(write.table().id()::equals);
+  }
+
+  private void divide(List<Shard> shards, Source source, Page action) throws IOException {
     int step = Math.ceilDiv(shards.size(), PAGES_FOR_EACH);
     for (int from = 0; from < shards.size(); from += step) {
       List<Shard> page = shards.subList(from, Math.min(shards.size(), from + step));
@@ -181,12 +211,12 @@ final class PagedWrite {
           new Database.Stretch(page.getFirst().first(), page.getLast().last());
       Batch rows;
       try {
-        rows = writes.reads().readForWrite(within(stretch));
+        rows = source.read(within(stretch), page);
       } catch (SqlException error) {
         if (page.size() == 1 || !isTooLarge(error)) {
           throw error;
         }
-        divide(page, action);
+        divide(page, source, action);
         continue;
       }
       action.take(write.mutation().withRows(rows), stretch);

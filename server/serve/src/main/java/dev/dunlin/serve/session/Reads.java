@@ -1,5 +1,9 @@
 package dev.dunlin.serve.session;
 
+import java.util.List;
+import dev.dunlin.overlay.Shard;
+import dev.dunlin.engine.api.Pages;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.SqlException;
@@ -161,7 +165,25 @@ record Reads(Session session) {
 
   /** The rows that a write is made from. Stale ones would leave out rows that it should change. */
   Batch readForWrite(Query query) throws IOException {
-    return new SettledSearch(session, query).run(() -> search(query));
+    return new SettledSearch(session, query).run(() -> search(query)).rows();
+  }
+
+  /** The same for any number of rows. The caller must close the answer's spool. */
+  Database.Answer readInPages(Query query, RelationId table) throws IOException {
+    SettledSearch.Read read = () -> await(query, session.database().readInPages(query, table, session.versions().floor()));
+    Database.Answer answer = new SettledSearch(session, query).run(() -> untilFresh(read));
+    if (session.deferred().isDeferring() || session.versions().nextWriteId().isEmpty()) {
+      saw(query, answer);
+    }
+    return answer;
+  }
+
+  Batch finishPage(Pages pages, Query query, List<Shard> shards) throws IOException {
+    Database.Answer answer = await(query, pages.finish(query, shards));
+    if (!session.deferred().isDeferring()) {
+      noteSearch(query, answer);
+    }
+    return answer.rows();
   }
 
   private Database.Answer search(Query query) throws IOException {
@@ -169,6 +191,11 @@ record Reads(Session session) {
       return readForTransaction(query, true);
     }
     Database.Answer answer = readFresh(query);
+    noteSearch(query, answer);
+    return answer;
+  }
+
+  private void noteSearch(Query query, Database.Answer answer) {
     // A named write is logged even with no rows, and its repeats must tell only of that version.
     Versions versions = session.versions();
     if (versions.nextWriteId().isEmpty()) {
@@ -177,7 +204,6 @@ record Reads(Session session) {
         versions.wrote(answer.version());
       }
     }
-    return answer;
   }
 
   /** The same for a write that will wait for its commit. */
@@ -205,9 +231,13 @@ record Reads(Session session) {
   }
 
   private Database.Answer readFresh(Query query) throws IOException {
-    Database.Answer answer = read(query, false);
+    return untilFresh(() -> read(query, false));
+  }
+
+  private static Database.Answer untilFresh(SettledSearch.Read read) throws IOException {
+    Database.Answer answer = read.run();
     for (int tries = 1; answer.stale() && tries < FRESH_TRIES_MAX; tries++) {
-      answer = read(query, false);
+      answer = read.run();
     }
     if (answer.stale()) {
       throw new SqlException(

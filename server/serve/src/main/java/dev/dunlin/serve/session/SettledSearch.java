@@ -1,5 +1,6 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.engine.api.Spool;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
@@ -58,10 +59,10 @@ record SettledSearch(Session session, Query query) {
                   .waiter()
                   .await(HeldRows.probe(session.database(), table, keys, Optional.empty()));
         },
-        read);
+        read).rows();
   }
 
-  Batch run(Read read) throws IOException {
+  Database.Answer run(Read read) throws IOException {
     return settled(
         committed -> {
           for (Stage stage : committed) {
@@ -72,9 +73,9 @@ record SettledSearch(Session session, Query query) {
   }
 
   /** The catalog of the read's own version tells which writes that version may have in part. */
-  private Batch settled(Wait wait, LookUp read) throws IOException {
+  private Database.Answer settled(Wait wait, LookUp read) throws IOException {
     if (!Reads.asksShards(query)) {
-      return read.run(false).rows();
+      return read.run(false);
     }
     Database database = session.database();
     for (int reads = 0; reads < Writes.SEARCHES_MAX; reads++) {
@@ -94,8 +95,9 @@ record SettledSearch(Session session, Query query) {
         pause.ifPresent(_ -> AFTER_CHOICE.execute(endPause));
         Database.Answer answer = read.run(reads > 0 || !awaited.isEmpty());
         if (answer.catalog().map(this::committedIn).map(awaited::containsAll).orElse(true)) {
-          return answer.rows();
+          return answer;
         }
+        answer.more().ifPresent(Spool::close);
       } finally {
         endPause.run();
       }

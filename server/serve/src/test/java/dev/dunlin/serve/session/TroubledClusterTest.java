@@ -265,6 +265,11 @@ class TroubledClusterTest {
     }
 
     @Override
+    public CompletableFuture<Answer> readInPages(Query query, RelationId paged, long versionMin) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public Subscription subscribe(
         Relation relation, OptionalLong after, boolean snapshot, long versionMin) {
       return this;
