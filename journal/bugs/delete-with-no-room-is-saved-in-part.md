@@ -17,7 +17,7 @@ The statement still searches and sends its pieces, which give the count and the 
 | Any condition | Shards compute it for logged writes, where nothing can stop a slow one |
 
 **Test.** `FullDiskTest.aDeleteWhoseKeysDoNotFitIsRefusedWholeAndGoesOnByItsConditionThroughAKill`, `MatchedRowsTest` and `LargeWritesTest.aDeleteWithNoRoomForItsKeysRemovesJustTheRowsThatItCounts`.
-They were seen to fail later, with parts of the fix taken out. With a `giveWay` that does nothing, four cases of `MatchedRowsTest` failed, and the fifth without `forgetOvertaking`.
+They were seen to fail later, with parts of the fix taken out. With a `giveWay` that does nothing, four cases of `MatchedRowsTest` failed, and the fifth without `forgetOvertaking`. The case of `FullDiskTest` failed with a `move` that does nothing, and that of `LargeWritesTest` with no fall-back to the condition.
 
 **Cost.** Such a delete searches twice, and its shards scan the table once more. Writers of the matching rows wait until it ends. Not measured. A stage's definition may now have a condition.
 A delete with a join, a subquery, a costly condition or `RETURNING` now gets `53100` if its keys do not fit, where it went in pieces. So does a named one with no room for 16 bytes a row.

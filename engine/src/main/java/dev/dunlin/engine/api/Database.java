@@ -407,7 +407,12 @@ public interface Database {
    * @param pages they last until {@code more} is closed, which is then not to be read
    */
   record Answer(
-      long version, boolean stale, Batch rows, Optional<Spool> more, Optional<Catalog> catalog, Optional<Pages> pages) {
+      long version,
+      boolean stale,
+      Batch rows,
+      Optional<Spool> more,
+      Optional<Catalog> catalog,
+      Optional<Pages> pages) {
     public Answer(long version, boolean stale, Batch rows) {
       this(version, stale, rows, Optional.empty(), Optional.empty(), Optional.empty());
     }

@@ -339,7 +339,8 @@ public final class Gateway implements Database {
 
   @Override
   public CompletableFuture<Answer> readInPages(Query query, RelationId table, long versionMin) {
-    return request(result -> desk.hub.execute(() -> reads.startInPages(query, table, versionMin, result)));
+    return request(
+        result -> desk.hub.execute(() -> reads.startInPages(query, table, versionMin, result)));
   }
 
   @Override

@@ -136,7 +136,10 @@ final class Gathers {
     return ticket;
   }
 
-  /** Asks for rows of any size, each marked with its shard. {@code done} gets those that did not go to {@code overflow}. */
+  /**
+   * Asks for rows of any size, each marked with its shard. {@code done} gets those that did not go
+   * to {@code overflow}.
+   */
   long askInParts(
       long version,
       List<Rel> fragments,

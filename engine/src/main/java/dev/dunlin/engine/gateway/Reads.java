@@ -1,6 +1,5 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.overlay.Shard;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
@@ -21,6 +20,7 @@ import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.operators.Faults;
 import dev.dunlin.operators.SplitQuery;
+import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
@@ -123,7 +123,8 @@ final class Reads {
     start(new Read(query, versionMin, latest, anySize, desk.nowMillis(), result));
   }
 
-  void startInPages(Query query, RelationId table, long versionMin, CompletableFuture<Database.Answer> result) {
+  void startInPages(
+      Query query, RelationId table, long versionMin, CompletableFuture<Database.Answer> result) {
     Read read = new Read(query, versionMin, false, true, desk.nowMillis(), result);
     read.paged = Optional.of(table);
     start(read);
@@ -355,7 +356,9 @@ final class Reads {
           spool.ifPresent(more -> closeIfUnwanted(more, read.result));
           gathers.hold(parts, read.result);
           Supplier<Database.Answer> answer =
-              () -> new Database.Answer(version, stale, finish(split, parts), spool, catalog, Optional.empty());
+              () ->
+                  new Database.Answer(
+                      version, stale, finish(split, parts), spool, catalog, Optional.empty());
           if (homes.isPresent() && split.isOnlyGathered() && areFew(parts)) {
             // This costs less than handing it on, and the pool may be busy with subscribers.
             Desk.completing(read.result, answer).run();
@@ -377,7 +380,8 @@ final class Reads {
     Function<Query, SplitQuery> splits = query -> split(query, version, names::require);
     Spool spool = desk.newSpool();
     read.spool = spool;
-    SpooledPages pages = new SpooledPages(desk, gathers, spool, read.paged.orElseThrow(), version, splits);
+    SpooledPages pages =
+        new SpooledPages(desk, gathers, spool, read.paged.orElseThrow(), version, splits);
     Gathers.Overflow putAway =
         part -> {
           read.movedAtMillis = desk.nowMillis();
@@ -394,12 +398,24 @@ final class Reads {
               () -> {
                 pages.add(last);
                 pages.endWith(ring);
-                return new Database.Answer(version, false, Batch.empty(List.of()), Optional.of(spool), catalog, Optional.of(pages));
+                return new Database.Answer(
+                    version,
+                    false,
+                    Batch.empty(List.of()),
+                    Optional.of(spool),
+                    catalog,
+                    Optional.of(pages));
               });
         };
     asked.put(
         read,
-        gathers.askInParts(epoch, splits.apply(read.query).fragments(), Optional.empty(), putAway, done, error -> failed(read, error)));
+        gathers.askInParts(
+            epoch,
+            splits.apply(read.query).fragments(),
+            Optional.empty(),
+            putAway,
+            done,
+            error -> failed(read, error)));
   }
 
   private static boolean areFew(List<Tagged> parts) {

@@ -1,6 +1,5 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.core.Bytes;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.api.Database;
@@ -33,7 +32,13 @@ final class SpooledPages implements Pages {
   private final List<Part> parts = new ArrayList<>();
   private List<Shard> shards = List.of();
 
-  SpooledPages(Desk desk, Gathers gathers, Spool spool, RelationId table, long version, Function<Query, SplitQuery> splits) {
+  SpooledPages(
+      Desk desk,
+      Gathers gathers,
+      Spool spool,
+      RelationId table,
+      long version,
+      Function<Query, SplitQuery> splits) {
     this.desk = desk;
     this.gathers = gathers;
     this.spool = spool;
@@ -50,7 +55,10 @@ final class SpooledPages implements Pages {
     }
   }
 
-  /** Takes the shards that have answered. A split has a question asked again, so they are the ring's. */
+  /**
+   * Takes the shards that have answered. A split has a question asked again, so they are the
+   * ring's.
+   */
   synchronized void endWith(List<Shard> ring) {
     shards = ring;
     if (!idsOf(ring).containsAll(parts.stream().map(Part::shard).toList())) {
@@ -69,13 +77,18 @@ final class SpooledPages implements Pages {
     List<Tagged> rows = load(split, idsOf(page));
     CompletableFuture<Database.Answer> result = new CompletableFuture<>();
     gathers.hold(rows, result);
-    desk.queries.execute(new LastStep<>(rows, () -> new Database.Answer(version, false, Reads.finish(split, rows)), result));
+    desk.queries.execute(
+        new LastStep<>(
+            rows, () -> new Database.Answer(version, false, Reads.finish(split, rows)), result));
     return result;
   }
 
   /** Throws as a read would whose answer is too large. */
   private synchronized List<Tagged> load(SplitQuery split, Set<ShardId> page) {
-    List<Boolean> isOfTable = split.fragments().stream().map(fragment -> Rels.relations(fragment).contains(table)).toList();
+    List<Boolean> isOfTable =
+        split.fragments().stream()
+            .map(fragment -> Rels.relations(fragment).contains(table))
+            .toList();
     Allowance allowance = gathers.newAllowance();
     List<Tagged> rows = new ArrayList<>();
     for (Part part : parts) {

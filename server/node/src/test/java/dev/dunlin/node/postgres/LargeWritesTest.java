@@ -234,7 +234,9 @@ class LargeWritesTest {
   void allPagesHaveOneVersionOfEveryTable() throws Exception {
     try (TestCluster cluster = TestCluster.start(folder, 3, new Layout(1, 32, false));
         Connection plain = cluster.connect(0)) {
-      run(plain, "CREATE TABLE t (id INT PRIMARY KEY, n INT); CREATE TABLE rates AS SELECT 0 AS rate");
+      run(
+          plain,
+          "CREATE TABLE t (id INT PRIMARY KEY, n INT); CREATE TABLE rates AS SELECT 0 AS rate");
       int rowCount = ROWS / 2 + 1;
       run(plain, "INSERT INTO t SELECT i, 0 FROM generate_series(1, %d) i".formatted(rowCount));
       AtomicReference<String> meanwhile = new AtomicReference<>();
@@ -242,7 +244,8 @@ class LargeWritesTest {
           withSteps(
               cluster.database(1),
               (_, step) -> {
-                assertThatCode(() -> run(plain, meanwhile.getAndSet(""))).doesNotThrowAnyException();
+                assertThatCode(() -> run(plain, meanwhile.getAndSet("")))
+                    .doesNotThrowAnyException();
                 return step.get();
               });
       try (Connection limited = withSmallReads(racing)) {
@@ -252,7 +255,8 @@ class LargeWritesTest {
 
         meanwhile.set("INSERT INTO t SELECT -i, 0 FROM generate_series(1, 100) i");
         run(limited, "DELETE FROM t");
-        assertThat(Lists.concat(values, rows(plain, "SELECT count(*) FROM t"))).containsExactly("0", "100");
+        assertThat(Lists.concat(values, rows(plain, "SELECT count(*) FROM t")))
+            .containsExactly("0", "100");
       }
     }
   }
@@ -264,8 +268,10 @@ class LargeWritesTest {
             withSmallReads(
                 new ForwardingDatabase(cluster.database(1)) {
                   @Override
-                  public CompletableFuture<Answer> readInPages(Query query, RelationId table, long versionMin) {
-                    return CompletableFuture.failedFuture(new SqlException(SqlState.DISK_FULL, "no room"));
+                  public CompletableFuture<Answer> readInPages(
+                      Query query, RelationId table, long versionMin) {
+                    return CompletableFuture.failedFuture(
+                        new SqlException(SqlState.DISK_FULL, "no room"));
                   }
                 });
         Connection plain = cluster.connect(0)) {

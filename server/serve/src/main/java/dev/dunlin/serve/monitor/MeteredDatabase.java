@@ -1,7 +1,7 @@
 package dev.dunlin.serve.monitor;
 
-import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Changes;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;

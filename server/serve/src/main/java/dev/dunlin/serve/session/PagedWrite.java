@@ -1,7 +1,5 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.engine.api.Spool;
-import dev.dunlin.engine.api.Pages;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
@@ -9,6 +7,8 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Pages;
+import dev.dunlin.engine.api.Spool;
 import dev.dunlin.engine.shard.Conflicts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
@@ -28,9 +28,9 @@ import java.util.Optional;
 
 /**
  * An UPDATE or a DELETE that finds more keys than one read may give. It is read at one version onto
- * this node's disk, and written for a few shards at a time. Each shard gets its whole part at once, under the statement's one name, so
- * a repeat counts once however it is paged. The pages are {@linkplain Database#stage staged}, and
- * saved together.
+ * this node's disk, and written for a few shards at a time. Each shard gets its whole part at once,
+ * under the statement's one name, so a repeat counts once however it is paged. The pages are
+ * {@linkplain Database#stage staged}, and saved together.
  */
 final class PagedWrite {
   private static final int PAGES_FOR_EACH = 4;
@@ -185,7 +185,10 @@ final class PagedWrite {
       if (!error.state().equals(SqlState.DISK_FULL) || !mayReadApart()) {
         throw error;
       }
-      divide(writes.session().database().status().roster().shards(), (query, _) -> reads.readForWrite(query), action);
+      divide(
+          writes.session().database().status().roster().shards(),
+          (query, _) -> reads.readForWrite(query),
+          action);
       return;
     }
     try (Spool _ = all.more().orElseThrow()) {

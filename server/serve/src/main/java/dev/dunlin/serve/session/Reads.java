@@ -1,21 +1,21 @@
 package dev.dunlin.serve.session;
 
-import java.util.List;
-import dev.dunlin.overlay.Shard;
-import dev.dunlin.engine.api.Pages;
-import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Pages;
 import dev.dunlin.engine.api.Spool;
+import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.wire.Formats;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -170,7 +170,9 @@ record Reads(Session session) {
 
   /** The same for any number of rows. The caller must close the answer's spool. */
   Database.Answer readInPages(Query query, RelationId table) throws IOException {
-    SettledSearch.Read read = () -> await(query, session.database().readInPages(query, table, session.versions().floor()));
+    SettledSearch.Read read =
+        () ->
+            await(query, session.database().readInPages(query, table, session.versions().floor()));
     Database.Answer answer = new SettledSearch(session, query).run(() -> untilFresh(read));
     if (session.deferred().isDeferring() || session.versions().nextWriteId().isEmpty()) {
       saw(query, answer);

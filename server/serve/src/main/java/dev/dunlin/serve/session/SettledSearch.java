@@ -1,11 +1,11 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.engine.api.Spool;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Spool;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Query;
@@ -53,13 +53,14 @@ record SettledSearch(Session session, Query query) {
   /** For a query of some keys, which need not wait for the other rows of a large write. */
   Batch lookUp(Relation.Table table, Batch keys, LookUp read) throws IOException {
     return settled(
-        _ -> {
-          var _ =
-              session
-                  .waiter()
-                  .await(HeldRows.probe(session.database(), table, keys, Optional.empty()));
-        },
-        read).rows();
+            _ -> {
+              var _ =
+                  session
+                      .waiter()
+                      .await(HeldRows.probe(session.database(), table, keys, Optional.empty()));
+            },
+            read)
+        .rows();
   }
 
   Database.Answer run(Read read) throws IOException {
