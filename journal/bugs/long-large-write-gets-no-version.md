@@ -8,6 +8,6 @@
 
 **Fix.** Each stage has a producer of its own.
 
-**Test.** `StageVersionsTest`, which failed before.
+**Test.** `StageVersionsTest`, which failed before. The tester's script passes too, but proves nothing now: its write no longer takes a minute.
 
 **Cost.** Each large write leaves the trace of one more producer.

@@ -14,7 +14,7 @@
 | Keep only the other tables' rows | Pages would still see part of a commit to the table itself |
 | Have the shards keep the version | They would hold all that is staged meanwhile in memory |
 
-**Tests.** `LargeWritesTest.allPagesHaveOneVersionOfEveryTable`, which failed before, and `withNoDiskForItsPagesOnlyADeleteOfOneTableGoesOn`.
+**Tests.** `LargeWritesTest.allPagesHaveOneVersionOfEveryTable`, which failed before, and `withNoDiskForItsPagesOnlyADeleteOfOneTableGoesOn`. Both of the tester's scripts now pass.
 
 **Cost.** Such a write needs disk on its node for the keys that it finds, and gets `53100` without. Not measured.
 

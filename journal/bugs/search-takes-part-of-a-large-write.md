@@ -17,6 +17,7 @@ Large writes that overlap leave no version without a part of one. So from its th
 | Read a table together with its stages | Views have no such rows |
 
 **Tests.** `LargeWritesTest.aSearchTakesNoPartOfLargeWritesThatBeginAndEndDuringItsReads` failed with those counts before the fix. The first case of `SealPauseTest` failed too.
+On three real nodes, three sessions loaded and deleted 40,000 rows each for 90 s. All 43 searches beside them succeeded, and saved a multiple of 40,000. The slowest took 9 s, on a busy machine.
 
 **Cost.** A pause takes two definitions, and holds up a large write's commit until the earlier ones have moved, for 60 s at most. After 20 reads the search fails with `57P03`. Not measured.
 A long search no longer reads again for a stage that was committed after its version.
