@@ -2,52 +2,112 @@ package dev.dunlin.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dunlin.membership.Tenure;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.embedded.EmbeddedChannel;
+import dev.dunlin.serve.ClientConnection;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.Optional;
+import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
+@Timeout(60)
 class ClientChannelTest {
-  private static final int PART_BYTES = 64 << 10;
-
-  private final UnreadInput unread = new UnreadInput(3 * PART_BYTES);
+  private final List<Address> addresses = Address.freeLoopbackRange(3);
 
   @Test
-  void aCrowdSharesTheRoomForUnreadInputAndEachCanStillGoOn() throws IOException {
-    EmbeddedChannel first = new EmbeddedChannel();
-    EmbeddedChannel second = new EmbeddedChannel();
-    ClientChannel idle = admitted(first);
-    ClientChannel busy = admitted(second);
-    assertThat(readsOnAfterAPart(first)).isTrue();
-    assertThat(readsOnAfterAPart(first)).isTrue();
-    assertThat(readsOnAfterAPart(first)).isFalse();
-    assertThat(readsOnAfterAPart(second)).isFalse();
-
-    assertThat(busy.input().readNBytes(PART_BYTES)).hasSize(PART_BYTES);
-    second.runPendingTasks();
-    assertThat(second.config().isAutoRead()).isTrue();
-
-    idle.close();
-    idle.close();
-    assertThat(readsOnAfterAPart(second)).isTrue();
-    assertThat(readsOnAfterAPart(second)).isTrue();
-    assertThat(readsOnAfterAPart(second)).isFalse();
+  void everyByteFromTheFirstIsEchoedEvenAfterTheClientHasFinishedSending() throws Exception {
+    byte[] sent = new byte[20 << 20];
+    new Random(3).nextBytes(sent);
+    try (Peer _ = node(ClientChannelTest::echo);
+        Socket socket = connect()) {
+      Thread.startVirtualThread(() -> {
+        try {
+          socket.getOutputStream().write(sent, 0, 3);
+          socket.getOutputStream().write(sent, 3, sent.length - 3);
+          socket.shutdownOutput();
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      });
+      assertThat(Arrays.mismatch(socket.getInputStream().readAllBytes(), sent)).isEqualTo(-1);
+    }
   }
 
-  private ClientChannel admitted(EmbeddedChannel channel) {
-    Lobby lobby = new Lobby(1, Duration.ofMinutes(1));
-    ClientChannel client =
-        new ClientChannel(channel, Optional.empty(), lobby, Tenure.FIRST, unread);
-    channel.pipeline().addLast(client);
-    client.admit();
-    return client;
+  @Test
+  void aClientThatNeverReadsIsSoonUnableToWrite() throws Exception {
+    AtomicLong written = new AtomicLong();
+    try (Peer _ = node(ClientChannelTest::echo);
+        Socket socket = connect()) {
+      Thread.startVirtualThread(() -> {
+        try {
+          byte[] chunk = new byte[1 << 16];
+          while (written.addAndGet(chunk.length) < 1L << 30) {
+            socket.getOutputStream().write(chunk);
+          }
+        } catch (IOException _) {
+          // The test has ended.
+        }
+      });
+      long before;
+      do {
+        before = written.get();
+        Thread.sleep(300);
+      } while (written.get() > before || before == 0);
+      // Most of this is the kernel's socket buffers.
+      assertThat(before).isLessThan(200 << 20);
+    }
   }
 
-  private static boolean readsOnAfterAPart(EmbeddedChannel channel) {
-    channel.writeInbound(Unpooled.wrappedBuffer(new byte[PART_BYTES]));
-    return channel.config().isAutoRead();
+  @Test
+  void closingUnblocksBothStreams() throws Exception {
+    CompletableFuture<ClientConnection> accepted = new CompletableFuture<>();
+    CompletableFuture<IOException> writeFailure = new CompletableFuture<>();
+    Consumer<ClientConnection> writeForever =
+        connection -> {
+          accepted.complete(connection);
+          try {
+            while (true) {
+              connection.output().write(new byte[1 << 20]);
+            }
+          } catch (IOException e) {
+            writeFailure.complete(e);
+          }
+        };
+    try (Peer _ = node(writeForever);
+        Socket socket = connect();
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      socket.getOutputStream().write(new byte[8]);
+      ClientConnection connection = accepted.get();
+      connection.input().skipNBytes(8);
+      Future<Integer> read = threads.submit(() -> connection.input().read());
+      connection.close();
+      assertThat(read.get()).isEqualTo(-1);
+      assertThat(writeFailure.get()).hasMessageContaining("ended");
+    }
+  }
+
+  private Peer node(Consumer<ClientConnection> clients) {
+    return new Peer(addresses.get(1), Peer.PATIENT, clients);
+  }
+
+  private Socket connect() throws IOException {
+    return new Socket(addresses.get(1).host(), addresses.get(1).port());
+  }
+
+  private static void echo(ClientConnection connection) {
+    try {
+      connection.input().transferTo(connection.output());
+      connection.output().flush();
+    } catch (IOException _) {
+      // The client has gone.
+    }
   }
 }
