@@ -104,6 +104,44 @@ class UnboundRepeatsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN; INSERT INTO kept SELECT id + 10 FROM staging; DELETE FROM staging; COMMIT",
+        "INSERT INTO kept SELECT id + 10 FROM staging; TRUNCATE staging",
+        "BEGIN; TABLE staging; INSERT INTO kept VALUES (5); COMMIT"
+      })
+  void aSavedTransactionThatCannotGoOnIsNotToldThatNothingIsSaved(String statements)
+      throws SQLException {
+    run(db, name + ";" + statements);
+    dropStaging();
+    try (Connection other = CLUSTER.connect(2)) {
+      assertThat(stateOf(other, name + ";" + statements)).isEqualTo("40003");
+    }
+  }
+
+  @Test
+  void norIsOneWhoseConstantNoLongerFitsItsColumn() throws SQLException {
+    String copy = name + "; INSERT INTO kept SELECT 10 FROM staging WHERE id = '5'";
+    run(db, copy);
+    dropStaging();
+    run(db, "CREATE TABLE staging (id UUID)");
+    assertThat(stateOf(db, copy)).isEqualTo("40003");
+  }
+
+  @Test
+  void aStatementThatNeverBoundFailsAgainUnderItsSavepoint() throws SQLException {
+    for (int tries = 0; tries < 2; tries++) {
+      run(db, "BEGIN;" + name + "; UPDATE kept SET n = n + 1; SAVEPOINT s");
+      assertThatThrownBy(() -> run(db, "INSERT INTO kept TABLE nowhere"))
+          .hasFieldOrPropertyWithValue("SQLState", "42P01");
+      run(db, "ROLLBACK TO s");
+      assertThat(run(db, "UPDATE kept SET n = n + 10")).isEqualTo(2);
+      run(db, "COMMIT");
+    }
+    assertThat(rows(db, "SELECT DISTINCT n FROM kept")).containsExactly("11");
+  }
+
   @Test
   void aFirstTryKeepsItsErrorAndLeavesItsNameFree() throws SQLException {
     for (String wrong :

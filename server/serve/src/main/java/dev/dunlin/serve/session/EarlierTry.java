@@ -14,14 +14,12 @@ import java.util.stream.Stream;
  * Finds the first answer of a named write that has run alone, and has failed before any shard could
  * say that it is a repeat. Its error would tell the client that nothing is saved.
  */
-record EarlierTry(Writes writes, WriteId name, Statement.Write write) {
+record EarlierTry(Writes writes, WriteId name, Statement.Write write, boolean isUnbound) {
   /** Throws the error itself, unless an earlier try was saved. */
   Database.Saved answerInPlaceOf(SqlException error) throws IOException {
     Session session = writes.session();
-    boolean isUnbound =
-        session.versions().nextWriteId().isPresent() && UnboundRepeat.mayBeOfChange(error);
-    boolean restsOnRead = isUnbound || restsOnRead(error);
-    if (!restsOnRead && !error.state().equals(SqlState.INVALID_PARAMETER)) {
+    boolean restsOnRead = restsOnRead(error) || missesRelation(error);
+    if (!restsOnRead && !isUnbound && !error.state().equals(SqlState.INVALID_PARAMETER)) {
       throw error;
     }
     long token = ThreadLocalRandom.current().nextLong();
@@ -39,7 +37,7 @@ record EarlierTry(Writes writes, WriteId name, Statement.Write write) {
       throw NamedWrite.usedForAnother(name);
     }
     if (!restsOnRead) {
-      throw error;
+      throw isUnbound ? UnboundRepeat.inDoubt(error) : error;
     }
     session.versions().setWriteId(Optional.empty());
     try {
@@ -47,6 +45,13 @@ record EarlierTry(Writes writes, WriteId name, Statement.Write write) {
     } catch (SqlException unsaved) {
       throw unsaved.state().equals(SqlState.INVALID_PARAMETER) ? error : unsaved;
     }
+  }
+
+  /** Only a write that reads another relation can lose one of its names. */
+  private boolean missesRelation(SqlException error) {
+    return writes.session().versions().nextWriteId().isPresent()
+        && error.state().startsWith("42")
+        && UnboundRepeat.mayBeOfChange(error);
   }
 
   /** Whether the rows that it has read may be at fault, which were others at the first try. */

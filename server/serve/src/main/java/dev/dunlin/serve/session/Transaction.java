@@ -49,6 +49,10 @@ final class Transaction {
     this.settings = settings;
   }
 
+  boolean hasSavepoint() {
+    return !savepoints.isEmpty();
+  }
+
   boolean inBlock() {
     return state != State.IDLE;
   }

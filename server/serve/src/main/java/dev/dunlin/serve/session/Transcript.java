@@ -49,16 +49,17 @@ final class Transcript {
 
   /** Gives the entries of a saved one, as a repeat comes to them. */
   static final class Reader {
-    private final WireReader in;
+    private WireReader unread;
 
     Reader(Bytes encoded) {
-      in = new WireReader(encoded.array());
+      unread = new WireReader(encoded.array());
     }
 
     /**
      * The next entry of this statement. A repeat may leave out those that failed or were undone.
      */
     Optional<Entry> next(Bytes statement) {
+      WireReader in = unread.fork();
       while (in.remaining() > 0) {
         Bytes next = new Bytes(in.readBytes());
         Entry entry =
@@ -66,6 +67,7 @@ final class Transcript {
                 ? new Done(next, in.readLong(), BatchCodec.read(in))
                 : new Failed(next, SqlException.read(in));
         if (next.equals(statement)) {
+          unread = in;
           return Optional.of(entry);
         }
       }

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 
 /**
  * A named statement that does not bind, and whose name has been used. It may repeat one that was
@@ -24,17 +25,28 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 record UnboundRepeat(
     Session session, ParsedStatement parsed, SqlException error, Optional<Statement.Write> write) {
+  /** What an earlier try has made of the name. */
+  private enum Use {
+    NONE,
+    ALONE,
+    COMMITTED
+  }
+
   /** Throws the error itself, unless the statement could be a repeat. */
   static UnboundRepeat inPlaceOf(
       SqlException error, Session session, ParsedStatement parsed, List<Expr.Literal> values) {
-    if (!mayBeOfChange(error)
-        || session.versions().nextWriteId().isEmpty()
-        || !(parsed.writes() || parsed.defines())) {
+    if (!mayBeOfChange(error) || session.versions().nextWriteId().isEmpty()) {
+      throw error;
+    }
+    boolean changes = parsed.writes() || parsed.defines();
+    boolean isInTransaction = session.transaction().inBlock() || session.deferred().isNamed();
+    if (!changes && !isInTransaction) {
       throw error;
     }
     session.saveHeld();
-    if (session.versions().nextWriteId().isEmpty() || !isNameUsed(session, parsed)) {
-      throw error;
+    Use use = useOfName(session, parsed);
+    if (use == Use.NONE || !changes) {
+      throw withNoAnswer(error, use, session);
     }
     if (parsed.defines()) {
       return new UnboundRepeat(session, parsed, error, Optional.empty());
@@ -45,35 +57,49 @@ record UnboundRepeat(
               session, () -> Binder.bindTarget(parsed, new SessionContext(session, values)));
       return new UnboundRepeat(session, parsed, error, Optional.of(target));
     } catch (SqlException other) {
-      // If its own table is gone, so is all that it has saved.
-      throw mayBeOfChange(other) && !other.state().equals(SqlState.UNDEFINED_TABLE)
+      // If a lone write's own table is gone, so is all that it has saved.
+      throw use == Use.ALONE
+              && mayBeOfChange(other)
+              && !other.state().equals(SqlState.UNDEFINED_TABLE)
           ? inDoubt(error)
-          : error;
+          : withNoAnswer(error, use, session);
     }
   }
 
   /** Whether a change of the catalog could give this error to a statement that once was right. */
   static boolean mayBeOfChange(SqlException error) {
-    return error.state().startsWith("42") && !error.state().equals(SqlState.PERMISSION_DENIED);
+    return Stream.of("0A", "22", "42").anyMatch(error.state()::startsWith)
+        && !error.state().equals(SqlState.PERMISSION_DENIED);
   }
 
-  private static SqlException inDoubt(SqlException error) {
+  /**
+   * The error would end a transaction that is saved. Under a savepoint it need not, and the first
+   * try may have had it too.
+   */
+  private static SqlException withNoAnswer(SqlException error, Use use, Session session) {
+    return use == Use.COMMITTED && !session.transaction().hasSavepoint() ? inDoubt(error) : error;
+  }
+
+  static SqlException inDoubt(SqlException error) {
     return Violations.unknownOutcome(
         "this try was not run, and an earlier one under its name may be saved: "
             + error.getMessage());
   }
 
-  private static boolean isNameUsed(Session session, ParsedStatement parsed) {
-    if (session.deferred().isNamed()) {
+  private static Use useOfName(Session session, ParsedStatement parsed) {
+    Optional<WriteId> given = session.versions().nextWriteId();
+    if (given.isEmpty() || session.deferred().isNamed()) {
       // A new claim would take the name from this very transaction.
-      return parsed.writes() && session.deferred().isRepeat();
+      return !parsed.defines() && session.deferred().isRepeat() ? Use.COMMITTED : Use.NONE;
     }
-    WriteId given = session.versions().nextWriteId().orElseThrow();
     WriteId name =
-        parsed.writes() ? given : NamedDefinition.nextName(session, given, parsed.fillsTable());
+        parsed.defines()
+            ? NamedDefinition.nextName(session, given.get(), parsed.fillsTable())
+            : given.get();
     long token = ThreadLocalRandom.current().nextLong();
     return Waiter.outcome(session.database().claim(session.principal().scoped(name), token))
-        .isPresent();
+        .map(receipt -> receipt.version() > 0 ? Use.COMMITTED : Use.ALONE)
+        .orElse(Use.NONE);
   }
 
   /** A name stands for its parameters with their types, which only a whole binding can infer. */
@@ -115,6 +141,13 @@ record UnboundRepeat(
     writes.checkAllowed(write.get());
     session.saveHeld();
     session.deferred().prepareFor(write.get());
-    return writes.repeat(write.get(), error).withFields(write.get().fields());
+    try {
+      return writes.repeat(write.get(), error).withFields(write.get().fields());
+    } catch (SqlException other) {
+      // A statement that did not bind at the first try has left no answer.
+      throw session.transaction().hasSavepoint() && other.state().equals(SqlState.INVALID_PARAMETER)
+          ? error
+          : other;
+    }
   }
 }

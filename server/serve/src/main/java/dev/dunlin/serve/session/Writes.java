@@ -190,7 +190,7 @@ record Writes(Session session, Reads reads) {
   }
 
   Result write(Statement.Write write) throws IOException {
-    return write(write, () -> answer(write));
+    return write(write, false, () -> answer(write));
   }
 
   /** Gives the first answer of an {@link UnboundRepeat}, or else its error. */
@@ -201,10 +201,12 @@ record Writes(Session session, Reads reads) {
         };
     return write(
         target,
+        true,
         () -> session.deferred().answer(target.table(), target.returning().isPresent(), failing));
   }
 
-  private Result write(Statement.Write write, NamedTransaction.Write run) throws IOException {
+  private Result write(Statement.Write write, boolean isUnbound, NamedTransaction.Write run)
+      throws IOException {
     session.transaction().checkWritable(write.verb().name());
     Optional<WriteId> name = session.versions().nextWriteId();
     Database.Saved saved;
@@ -214,7 +216,7 @@ record Writes(Session session, Reads reads) {
       if (name.isEmpty() || session.deferred().isDeferring()) {
         throw error;
       }
-      saved = new EarlierTry(this, name.get(), write).answerInPlaceOf(error);
+      saved = new EarlierTry(this, name.get(), write, isUnbound).answerInPlaceOf(error);
     }
     return result(write, saved);
   }
