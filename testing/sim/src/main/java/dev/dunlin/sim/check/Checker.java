@@ -106,8 +106,17 @@ public final class Checker {
     return queries;
   }
 
-  public Doubts doubts() {
-    return doubts;
+  /** A subscriber was told that this version is complete. */
+  public void ended(long version) {
+    doubts.ended(version);
+  }
+
+  /** A subscriber got changes of this version, and then a later version. */
+  public void gaveNoEnd(Relation relation, long version) {
+    Invariant.SUBSCRIPTIONS_RESUME.require(
+        numbering().isInDoubt(version),
+        () -> "%s gave no end to version %s".formatted(relation.name(), version));
+    doubts.passed(version);
   }
 
   public Model model() {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Only the last versions before a skip may come so, since {@code AFTER} one of them is refused.
  * No subscriber of any relation may therefore rest at such a version, or between it and the skip.
  */
-public final class Doubts {
+final class Doubts {
   /** Versions skip by about a million at least, and no run has this many epochs. */
   private static final long SKIP_MIN = 500_000;
 
@@ -18,13 +18,13 @@ public final class Doubts {
   private final NavigableSet<Long> unended = new TreeSet<>();
 
   /** A subscriber was told that this version is complete. */
-  public void ended(long version) {
+  void ended(long version) {
     ended.add(version);
     requireSkipBetween(unended.floor(version), version);
   }
 
   /** A subscriber got changes of this version, and then a later version. */
-  public void passed(long version) {
+  void passed(long version) {
     unended.add(version);
     requireSkipBetween(version, ended.ceiling(version));
   }

@@ -48,7 +48,7 @@ public final class Transcript {
 
   public void add(Changes changes) {
     if (!partial.isEmpty() && changes.version() != partialVersion) {
-      checker.doubts().passed(partialVersion);
+      checker.gaveNoEnd(relation, partialVersion);
       checker.tally("versions in doubt that had changes");
       endVersion();
     }
@@ -67,7 +67,7 @@ public final class Transcript {
       partial.add(new Change(changes.ops().get(row), rows.get(row)));
     }
     if (changes.complete()) {
-      checker.doubts().ended(changes.version());
+      checker.ended(changes.version());
       endVersion();
       versions.addAll(unfinished);
       unfinished.clear();

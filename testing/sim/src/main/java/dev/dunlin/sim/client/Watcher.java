@@ -55,11 +55,11 @@ final class Watcher {
             Invariant.VERSIONS_ONLY_GO_UP.require(
                 changes.version() > parts.getLast().version(),
                 () -> this + " went back to " + changes.version());
-            users.checker.doubts().passed(parts.getLast().version());
+            users.checker.gaveNoEnd(relation, parts.getLast().version());
           }
           parts.add(changes);
           if (changes.complete()) {
-            users.checker.doubts().ended(changes.version());
+            users.checker.ended(changes.version());
             // Versions in doubt are complete only with a later one.
             parts.stream()
                 .collect(
