@@ -9,9 +9,10 @@
 **Fix.** After an error of class 42, other than a missing privilege, the session asks whether the name has been used. If not, the error stands and the name stays free. Otherwise it binds only the write's table and `RETURNING`, and takes the usual ways of a repeat: a transaction's saved answers, a recall, or a definition's log.
 A recall that meets an outcome with no count gives `40003`. Only a statement whose subquery was folded away could have left one, so that has no test.
 
-**Test.** `UnboundRepeatsTest`. All its cases failed without the fix.
+**Test.** `UnboundRepeatsTest`. All its cases of repeats failed without the fix.
 
-**Cost.** A named statement that does not bind takes one logged claim more. A wrong statement under a used name now gets `22023`, as a right one does.
+**Cost.** A named statement that does not bind takes one logged claim more.
+At first a wrong statement under a used name got `22023`, which `StatementsTest.aNamedWriteCountsOnceOnAnyNode` caught. It keeps its own error.
 
 ## What is left
 

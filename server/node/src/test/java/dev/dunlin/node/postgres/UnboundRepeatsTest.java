@@ -150,7 +150,7 @@ class UnboundRepeatsTest {
     }
     run(db, name);
     assertThat(run(db, "INSERT INTO kept SELECT id + 10 FROM staging")).isEqualTo(9);
-    assertThat(stateOf(db, name + "; INSERT INTO kept TABLE nowhere")).isEqualTo("22023");
+    assertThat(stateOf(db, name + "; INSERT INTO kept TABLE nowhere")).isEqualTo("42P01");
   }
 
   private int copyFrom(int type) throws SQLException {

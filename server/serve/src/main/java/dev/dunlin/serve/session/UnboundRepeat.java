@@ -119,7 +119,12 @@ record UnboundRepeat(
         _ -> {
           session.show(parsed.text());
           session.versions().describeRequest(parsed.text(), values);
-          return answer();
+          try {
+            return answer();
+          } catch (SqlException other) {
+            // It is another request, or one that did not bind at the first try either.
+            throw other.state().equals(SqlState.INVALID_PARAMETER) ? error : other;
+          }
         });
   }
 
@@ -141,13 +146,6 @@ record UnboundRepeat(
     writes.checkAllowed(write.get());
     session.saveHeld();
     session.deferred().prepareFor(write.get());
-    try {
-      return writes.repeat(write.get(), error).withFields(write.get().fields());
-    } catch (SqlException other) {
-      // A statement that did not bind at the first try has left no answer.
-      throw session.transaction().hasSavepoint() && other.state().equals(SqlState.INVALID_PARAMETER)
-          ? error
-          : other;
-    }
+    return writes.repeat(write.get(), error).withFields(write.get().fields());
   }
 }
