@@ -262,7 +262,7 @@ final class DebeziumDecoder {
   private List<String> sentFields(ConsumerRecord<byte[], byte[]> record) {
     JsonNode value = JsonMapper.shared().readTree(record.value());
     JsonNode before = (value.has("payload") ? value.path("payload") : value).path("before");
-    return ReplicaIdentity.sentFields(before, valueEnvelope.defaults());
+    return ReplicaIdentity.sentFields(before, valueEnvelope.defaults(), valueEnvelope.nullable());
   }
 
   /**

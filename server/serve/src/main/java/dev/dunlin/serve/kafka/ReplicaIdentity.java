@@ -4,6 +4,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
@@ -27,11 +28,14 @@ final class ReplicaIdentity {
           + "|AQMAAAABAAAABA{33}DwPwA{28}DwPwA{21}="
           + "|AQMAAAABAAAABQA{43}PA/A{8}8D8A{7}DwPwA{7}PA/A{32}";
 
-  /** The fillers of types that come in parts: shapes, and times in the mode {@code structured}. */
+  /**
+   * The fillers of types that come in parts: shapes, and times in the mode {@code structured}. Each
+   * has a part that a user's own JSON is unlikely to.
+   */
   private static final Pattern BLANK_PARTS =
       Pattern.compile(
           """
-          \\{(?:(?:
+          \\{(?=.*"(?:srid":|precision":|specialValue":|b":1\\.0,"c":))(?:(?:
             "(?:x|y|a|c|radius|years|months|days|hours?|minutes?|seconds?|nanos|offsetSeconds)":0(?:\\.0)?
             | "(?:srid|zoneId|specialValue)":null | "year":1970 | "(?:month|day)":1 | "b":1\\.0
             | "precision":\\d | "wkb":"(?:%s)" | "extensions":\\{"type":"\\w+" | "center":\\{
@@ -44,16 +48,19 @@ final class ReplicaIdentity {
 
   /** {@code defaults} are the schema's, by name. */
   static boolean isFiller(String name, String text, Map<String, String> defaults) {
-    return text.equals(defaults.get(name))
-        || ZERO.matcher(text).matches()
-        || BLANK_PARTS.matcher(text).matches();
+    return text.equals(defaults.get(name)) || isZero(text);
   }
 
-  /** The fields of a row that the database must have sent. */
-  static List<String> sentFields(JsonNode row, Map<String, String> defaults) {
+  private static boolean isZero(String text) {
+    return ZERO.matcher(text).matches() || BLANK_PARTS.matcher(text).matches();
+  }
+
+  /** The fields of a row that the database must have sent. Only NOT NULL ones get a zero. */
+  static List<String> sentFields(JsonNode row, Map<String, String> defaults, Set<String> nullable) {
     return row.properties().stream()
         .filter(field -> !field.getValue().isNull())
-        .filter(field -> !isFiller(field.getKey(), text(field.getValue()), defaults))
+        .filter(field -> !text(field.getValue()).equals(defaults.get(field.getKey())))
+        .filter(field -> nullable.contains(field.getKey()) || !isZero(text(field.getValue())))
         .filter(field -> !Placeholder.is(text(field.getValue())))
         .map(Map.Entry::getKey)
         .toList();
