@@ -6,7 +6,7 @@
 
 **Cause.** That fix took a write whose own table is gone to have saved nothing, which holds only for a lone one. It looked at no read, and only at errors of class 42.
 
-**Fix.** In the repeat of a committed transaction, a statement that does not bind and has no answer gets `40003`. Errors of the classes 22 and 0A count too. A lone write gets `40003` for those, since it may not have read a relation, and then cannot be recalled.
+**Fix.** In the repeat of a committed transaction, a statement that does not bind and has no answer gets `40003`. That includes a read before its first write outside a block, which the tester found missing at first. Errors of the classes 22 and 0A count too. A lone write gets `40003` for those, since it may not have read a relation, and then cannot be recalled.
 
 **A regression,** which that tester and the fixer both found. A statement that did not bind at the first try either, under a savepoint, got `22023`. The search for its answer also used up those of all later statements. It now gets its own error again, and a search that finds nothing passes over nothing.
 

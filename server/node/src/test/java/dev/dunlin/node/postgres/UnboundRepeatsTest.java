@@ -109,6 +109,7 @@ class UnboundRepeatsTest {
       strings = {
         "BEGIN; INSERT INTO kept SELECT id + 10 FROM staging; DELETE FROM staging; COMMIT",
         "INSERT INTO kept SELECT id + 10 FROM staging; TRUNCATE staging",
+        "TABLE staging; INSERT INTO kept VALUES (5); UPDATE kept SET n = 1",
         "BEGIN; TABLE staging; INSERT INTO kept VALUES (5); COMMIT"
       })
   void aSavedTransactionThatCannotGoOnIsNotToldThatNothingIsSaved(String statements)

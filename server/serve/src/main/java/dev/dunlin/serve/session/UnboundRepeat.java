@@ -39,10 +39,6 @@ record UnboundRepeat(
       throw error;
     }
     boolean changes = parsed.writes() || parsed.defines();
-    boolean isInTransaction = session.transaction().inBlock() || session.deferred().isNamed();
-    if (!changes && !isInTransaction) {
-      throw error;
-    }
     session.saveHeld();
     Use use = useOfName(session, parsed);
     if (use == Use.NONE || !changes) {
