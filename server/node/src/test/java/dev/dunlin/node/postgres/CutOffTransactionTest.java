@@ -52,7 +52,7 @@ class CutOffTransactionTest {
   void aRepeatThatWasGivenOtherAnswersDoesNotCommit(@TempDir Path folder) throws Exception {
     try (TestCluster cluster = TestCluster.start(folder, 3);
         Connection plain = cluster.connect(0);
-        Connection repeat = withRegistration(withOneSavedRow(cluster.database(0)))) {
+        Connection repeat = withRegistration(withSavedRows(cluster.database(0), 1))) {
       run(plain, "CREATE TABLE t (id UUID PRIMARY KEY DEFAULT gen_random_uuid(), n INT)");
       for (String write :
           List.of("INSERT INTO t (n) VALUES (1) RETURNING id", "DELETE FROM t WHERE n = 1")) {
@@ -66,8 +66,29 @@ class CutOffTransactionTest {
     }
   }
 
-  /** Every registration seems to be the first, and the first try seems to have saved one row. */
-  private static Database withOneSavedRow(Database real) {
+  /** Format 5 numbered the tables that only got inserts last. */
+  @Test
+  void countsAreComparedInTheOrderOfFormat5(@TempDir Path folder) throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder, 3);
+        Connection plain = cluster.connect(0);
+        Connection repeat = withRegistration(withSavedRows(cluster.database(0), 2, 1))) {
+      run(plain, "CREATE TABLE ledger (n INT); CREATE TABLE t (id INT PRIMARY KEY, n INT)");
+      run(plain, "INSERT INTO t VALUES (1, 0), (2, 0)");
+      run(repeat, NAME);
+      run(repeat, "BEGIN; INSERT INTO ledger VALUES (1); UPDATE t SET n = 1; COMMIT");
+      for (String writes :
+          List.of(
+              "INSERT INTO ledger VALUES (1), (2); UPDATE t SET n = 1 WHERE id = 1",
+              "INSERT INTO ledger VALUES (1); DELETE FROM t WHERE id = 3; UPDATE t SET n = 1")) {
+        run(repeat, NAME);
+        run(repeat, "BEGIN; " + writes);
+        assertThat(stateOf(repeat, "COMMIT")).as(writes).isEqualTo("40003");
+      }
+    }
+  }
+
+  /** Every registration seems to be the first, and the first try's tables to have these counts. */
+  private static Database withSavedRows(Database real, long... counts) {
     return new ForwardingDatabase(real) {
       @Override
       public CompletableFuture<Bytes> register(WriteId id, Bytes description) {
@@ -76,7 +97,8 @@ class CutOffTransactionTest {
 
       @Override
       public CompletableFuture<Saved> recall(WriteId id, Relation.Table table, LongColumn keys) {
-        return CompletableFuture.completedFuture(new Saved(1, 1, keys, Batch.empty(List.of())));
+        long count = counts[id.producer().contains("table 0 of") ? 0 : 1];
+        return CompletableFuture.completedFuture(new Saved(1, count, keys, Batch.empty(List.of())));
       }
     };
   }

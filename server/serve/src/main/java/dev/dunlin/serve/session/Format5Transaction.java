@@ -9,11 +9,15 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 
 /**
  * A transaction whose name is registered, and has no commit. A single statement may have used the
@@ -27,8 +31,11 @@ final class Format5Transaction {
   private final Fingerprint statements = new Fingerprint();
   private final SequencedMap<RelationId, Relation.Table> tables = new LinkedHashMap<>();
 
-  /** How many rows this try's statements have said that they wrote, in each table. */
-  private final Map<RelationId, Long> rowCounts = new HashMap<>();
+  /** For each table, how many rows each of this try's statements has said that it wrote. */
+  private final Map<RelationId, List<Long>> rowCounts = new HashMap<>();
+
+  /** The tables that have had another write than an insert. Format 5 numbered them first. */
+  private final Set<RelationId> changed = new HashSet<>();
 
   private boolean hasReturnedRows;
 
@@ -46,8 +53,12 @@ final class Format5Transaction {
     statements.add(text.array());
     tables.put(table.id(), table);
     try {
+      long insertCount = session.deferred().insertCount();
       Database.Saved answer = write.run();
-      rowCounts.merge(table.id(), answer.rowCount(), Long::sum);
+      if (session.deferred().insertCount() == insertCount) {
+        changed.add(table.id());
+      }
+      rowCounts.computeIfAbsent(table.id(), _ -> new ArrayList<>()).add(answer.rowCount());
       hasReturnedRows |= !answer.returned().isEmpty();
       return answer;
     } catch (SqlException error) {
@@ -64,7 +75,8 @@ final class Format5Transaction {
     Relation.Table table = tables.firstEntry().getValue();
     new NamedWrite(new Writes(session, new Reads(session)), name, statements, table)
         .registerSearch();
-    List<RelationId> parts = List.copyOf(tables.keySet());
+    List<RelationId> parts =
+        tables.keySet().stream().sorted(Comparator.comparing(id -> !changed.contains(id))).toList();
     boolean hasOtherAnswers = hasReturnedRows;
     for (int part = 0; part < parts.size(); part++) {
       WriteId id = new WriteId("table " + part + " of " + name.producer(), name.sequence());
@@ -72,7 +84,8 @@ final class Format5Transaction {
         Database.Saved first =
             Waiter.outcome(session.database().recall(session.principal().scoped(id), table));
         session.versions().wrote(first.version());
-        hasOtherAnswers |= first.rowCount() != rowCounts.getOrDefault(parts.get(part), 0L);
+        hasOtherAnswers |=
+            !fit(rowCounts.getOrDefault(parts.get(part), List.of()), first.rowCount());
       } catch (SqlException error) {
         // Format 5 sent a table only once those before it were saved.
         if (part == 0 && error.state().equals(SqlState.INVALID_PARAMETER)) {
@@ -89,6 +102,12 @@ final class Format5Transaction {
               "That release kept no answers. Do not send it again, and look at the tables for what it did.");
     }
     return true;
+  }
+
+  /** Only a table's sum is remembered. A statement with no row may have had another's at first. */
+  private static boolean fit(List<Long> counts, long sum) {
+    return counts.stream().mapToLong(Long::longValue).sum() == sum
+        && (sum == 0 || !counts.contains(0L));
   }
 
   private static SqlException unknown(SqlException cause) {
