@@ -102,6 +102,9 @@ public interface Planner {
   /** Suspends every view that an operator's rows reach, and frees all that only they need. */
   void suspend(int operator, Suspension suspension);
 
+  /** Adds the next query version of a suspended view, with the same suspension and last rows. */
+  void addWithLastRows(Relation.View view, RelationId last);
+
   /** Suspends one view, with no rows, and the views over it. */
   void suspendView(RelationId view, Suspension suspension);
 

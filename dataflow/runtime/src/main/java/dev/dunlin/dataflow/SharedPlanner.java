@@ -331,6 +331,14 @@ public final class SharedPlanner implements Planner {
   }
 
   @Override
+  public void addWithLastRows(Relation.View view, RelationId last) {
+    ViewPlan frozen = graph.views().get(last.number());
+    inputs.put(view.id(), Rels.relations(view.query()));
+    suspend(view.id(), frozen.tail(), frozen.suspension().orElseThrow());
+    plan = null;
+  }
+
+  @Override
   public void suspendView(RelationId id, Suspension suspension) {
     suspendAll(
         view -> view.id().equals(id) && view.suspension().isEmpty(), suspension.withoutRows());

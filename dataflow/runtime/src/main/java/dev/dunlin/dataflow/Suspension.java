@@ -82,6 +82,14 @@ public record Suspension(String reason, long lastVersion, long since, boolean ke
     return DEFERRED.contains(reason);
   }
 
+  /**
+   * Whether its last version is one that a view had whose query version is live from this epoch.
+   * One that came after the suspension has that from the query version before.
+   */
+  public boolean hasLastVersionFor(long firstVersion) {
+    return firstVersion <= lastVersion || (keepsRows && !isPassing() && firstVersion > since);
+  }
+
   public boolean isForCorrection() {
     return reason.equals(LARGE_CORRECTION);
   }

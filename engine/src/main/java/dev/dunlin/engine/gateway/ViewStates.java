@@ -25,7 +25,7 @@ final class ViewStates {
       Suspension suspension = rules.plan().suspension(relation.id()).orElse(null);
       if (suspension != null && relation instanceof Relation.View view) {
         long last = suspension.lastVersion();
-        boolean lived = last >= rules.catalog().firstVersion(view.id());
+        boolean lived = suspension.hasLastVersionFor(rules.catalog().firstVersion(view.id()));
         states.add(
             new ViewState.Suspended(
                 view,
@@ -102,7 +102,7 @@ final class ViewStates {
             || relations.stream()
                 .anyMatch(other ->
                     !rules.plan().suspension(other).equals(Optional.of(suspension))
-                        || rules.catalog().firstVersion(other) > suspension.lastVersion())) {
+                        || !suspension.hasLastVersionFor(rules.catalog().firstVersion(other)))) {
           throw error;
         } else if (!latest) {
           throw error.withDetail(

@@ -226,6 +226,7 @@ final class ViewChanges {
       views
           .get(place)
           .refusal()
+          .filter(_ -> !hasRowsToKeep(last, catalog))
           .map(why ->
               new Suspension("its text is no longer accepted: " + why, version - 1, version, false))
           .ifPresent(suspension -> planner.addSuspended(last, suspension));
@@ -297,8 +298,13 @@ final class ViewChanges {
     }
     for (int place = 0; place < change.views().size(); place++) {
       Relation.View view = change.views().get(place);
+      Relation.View last = change.replaced().get(place);
+      if (view.origin().equals(last.origin()) && hasRowsToKeep(last, catalog)) {
+        planner.addWithLastRows(view, last.id());
+        continue;
+      }
       Stream.concat(
-              planner.suspension(change.replaced().get(place).id()).stream()
+              planner.suspension(last.id()).stream()
                   .filter(why -> !why.isPassing() && !why.isDeferred()),
               Rels.relations(view.query()).stream()
                   .flatMap(input -> planner.suspension(input).stream()))
@@ -307,6 +313,15 @@ final class ViewChanges {
               why -> planner.addSuspended(view, why),
               () -> add.accept(change.prepare(view, catalog, planner)));
     }
+  }
+
+  /** Whether a view is suspended for good, with last rows that can be read. */
+  private boolean hasRowsToKeep(Relation.View view, CatalogVersion catalog) {
+    return planner
+        .suspension(view.id())
+        .filter(why -> why.keepsRows() && !why.isPassing() && !why.isDeferred())
+        .filter(why -> why.hasLastVersionFor(catalog.firstVersion(view.id())))
+        .isPresent();
   }
 
   /** The ticket of the change that begins with this view, if a passing suspension holds it up. */

@@ -193,9 +193,9 @@ final class Answers {
   }
 
   private void requireKept(RelationId relation, long version, CatalogVersion catalog) {
-    // A suspended view has only one version, and keeps it.
-    long oldest = flow.endsAt(relation, version) ? 0 : forgottenBefore;
-    if (version < Math.max(oldest, catalog.firstVersion(relation))) {
+    // A suspended view has only one version, and keeps it, also under its next query version.
+    if (version < Math.max(forgottenBefore, catalog.firstVersion(relation))
+        && !flow.endsAt(relation, version)) {
       throw Violations.notKept();
     }
   }

@@ -35,6 +35,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(240)
 final class UpgradesTest {
   private static final List<Address> ADDRESSES = Address.loopbackRange(24_441, 4);
+  private static final List<Address> SMALL = Address.loopbackRange(27_451, 3);
 
   @TempDir Path directory;
 
@@ -130,13 +131,47 @@ final class UpgradesTest {
     }
   }
 
+  /** They get new query versions when the view that they read is built again. */
+  @Test
+  void suspendedViewsOverALiveOneKeepTheirLastRows() throws Exception {
+    ReleasedFolders.unzip("upgrades/over-live-5.zip", directory);
+    try (FileChannel _ = ReleasedFolders.lockPorts("small");
+        TestCluster cluster = TestCluster.open(directory, SMALL)) {
+      Map<String, List<String>> answers = ReleasedFolders.answers("upgrades/over-live-5.txt");
+      for (int node = 0; node < 2; node++) {
+        try (Connection connection = cluster.connect(node);
+            Statement sql = connection.createStatement()) {
+          sql.execute("INSERT INTO crowd VALUES (%d, 7)".formatted(-4 - node));
+          assertThat(rows(sql, "SELECT count(*) FROM base")).containsExactly("600" + (4 + node));
+          assertFails(sql, "TABLE pairs", "55000");
+          sql.execute("SET read_mode = 'latest'");
+          for (String query : answers.keySet()) {
+            assertThat(rows(sql, query))
+                .as(query)
+                .containsExactlyInAnyOrderElementsOf(answers.get(query));
+          }
+          assertThat(rows(sql, "SELECT _version, gap FROM gaps WHERE k = 7"))
+              .containsExactly("18|1");
+          assertThat(rows(sql, "SELECT name FROM dunlin.queries WHERE last_version > 0"))
+              .containsExactlyInAnyOrder("pairs", "gaps");
+        }
+        cluster.restart(node);
+      }
+      try (Connection connection = cluster.connect(2);
+          Statement sql = connection.createStatement()) {
+        sql.execute("CREATE OR REPLACE MATERIALIZED VIEW gaps AS SELECT 7 AS k, 0 AS gap");
+        assertThat(rows(sql, "TABLE gaps")).containsExactly("7|0");
+      }
+    }
+  }
+
   /** Both releases saved the good lines under a name that was made from the bad lines' numbers. */
   @ParameterizedTest
   @CsvSource({"bad-lines-4, 72000", "bad-lines-5, 22P02"})
   void aPostThatHadBadLinesCountsOnce(String name, String state) throws Exception {
     ReleasedFolders.unzip("upgrades/" + name + ".zip", directory);
-    try (FileChannel _ = ReleasedFolders.lockPorts("bad-lines");
-        TestCluster cluster = TestCluster.open(directory, Address.loopbackRange(27_451, 3));
+    try (FileChannel _ = ReleasedFolders.lockPorts("small");
+        TestCluster cluster = TestCluster.open(directory, SMALL);
         Connection connection = cluster.connect(0);
         Statement sql = connection.createStatement()) {
       for (int node = 0; node < 2; node++) {

@@ -154,6 +154,12 @@ def make_mixed(launcher_4, launcher_5):
         shutil.make_archive(HERE / "mixed-tables", "zip", cluster.folder / "node-0")
 
 
+def note_last_rows(name):
+    queries = ["SELECT _version, * FROM pairs", "SELECT _version, * FROM gaps"]
+    latest = "SET read_mode = 'latest'"
+    (HERE / f"{name}.txt").write_text("".join(f"# {query}\n{sql(latest, query)}" for query in queries))
+
+
 def make_unfinished(name, launcher):
     """A cluster with a suspended view's last rows, and with replaces that are under way."""
     with tempfile.TemporaryDirectory() as scratch:
@@ -165,9 +171,7 @@ def make_unfinished(name, launcher):
             time.sleep(10)
             cluster.kill()
             cluster.start(launcher, FOUNDERS, "--build-slices", "100000")
-            queries = ["SELECT _version, * FROM pairs", "SELECT _version, * FROM gaps"]
-            latest = "SET read_mode = 'latest'"
-            (HERE / f"{name}.txt").write_text("".join(f"# {query}\n{sql(latest, query)}" for query in queries))
+            note_last_rows(name)
             builds = [
                 subprocess.Popen(
                     psql(f"CREATE OR REPLACE MATERIALIZED VIEW {view} AS {query}"), stderr=subprocess.DEVNULL
@@ -206,6 +210,21 @@ def make_bad_lines(name, launcher):
         shutil.make_archive(HERE / name, "zip", scratch)
 
 
+def make_over_live(name, launcher):
+    """A cluster in which views that are suspended with rows read a live one."""
+    with tempfile.TemporaryDirectory() as scratch:
+        cluster = Cluster(Path(scratch))
+        try:
+            cluster.start(launcher, FOUNDERS)
+            run_script("over-live.sql")
+            wait_for("SELECT count(*) = 2 FROM dunlin.queries WHERE state = 'suspended'")
+            time.sleep(10)
+            note_last_rows(name)
+        finally:
+            cluster.kill()
+        shutil.make_archive(HERE / name, "zip", scratch)
+
+
 def main(launcher_4, launcher_5, brokers):
     four, five = (launcher_4, "format-4.sql"), (launcher_5, "format-5.sql")
     fixtures = {
@@ -228,6 +247,8 @@ def main(launcher_4, launcher_5, brokers):
     for name, launcher in {"bad-lines-4": launcher_4, "bad-lines-5": launcher_5}.items():
         if not (HERE / f"{name}.zip").exists():
             make_bad_lines(name, launcher)
+    if not (HERE / "over-live-5.zip").exists():
+        make_over_live("over-live-5", launcher_5)
 
 
 if __name__ == "__main__":
