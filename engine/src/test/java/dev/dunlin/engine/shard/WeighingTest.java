@@ -14,15 +14,19 @@ import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.rules.CatalogVersion;
+import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.segment.SegmentSettings;
 import dev.dunlin.segment.StateTree;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -75,6 +79,27 @@ class WeighingTest {
     tables = new Tables(shard, saved.reopenAt(2));
     tables.opened(2, catalog);
     assertThat(tables.widestRowBytes(TABLE)).isGreaterThan(ROW_BYTES);
+  }
+
+  @Test
+  void aTableOfAnEarlierReleaseTakesNoUntriedPieceBeforeItIsMeasured() {
+    Executor idle = _ -> {};
+    ShardWorker worker =
+        new ShardWorker(
+            shard,
+            new WorkerThread(idle, idle),
+            new CacheBudget(() -> 0),
+            SegmentSettings.TINY,
+            idle,
+            null);
+    long created = catalog.firstVersion(TABLE);
+    assertThat(worker.takesUntried(TABLE, ROW_BYTES, upgradedAt(created))).isTrue();
+    assertThat(worker.takesUntried(TABLE, ROW_BYTES, upgradedAt(created + 1))).isFalse();
+  }
+
+  private Rules upgradedAt(long epoch) {
+    Rules rules = script.newLedger().rules();
+    return new Rules(catalog, rules.plan(), rules.watches(), List.of(), Map.of(), 0, epoch);
   }
 
   @Test
