@@ -10,7 +10,7 @@ Found by reading, by the model that [fixed the direct upgrade](forgotten-old-nam
 So does a name that may be among its own producer's forgotten ones, on any shard. A user's name in its plain form, which format 4 kept with no credentials, counts while it is remembered.
 Once forgotten, it counts only on a shard that has a floor of epochs, which only format 4 raised.
 
-**Test.** `UpgradesTest` with the fixture `format-4-then-5`. With `format-5` it checks that a user can still take a name that `admin` has used. The case on real nodes passes too.
+**Test.** `UpgradesTest` with the fixture `format-4-then-5`. With `format-5` it checks that a user can still take a name that `admin` has used. The case on real nodes passes too. With the shards asked only where the roster names format 4, the first was seen to fail.
 
 **Cost.** After any upgrade, each named write asks all shards until they have forgotten the earlier release's writes, and again from a restart until each has swept its outcomes once. After that a producer asks once on each node.
 That was not measured. A true repeat of a lone write of format 4 now gets `72000` here too, where 89464723 gave its first answer, and lost another write under that name.

@@ -9,7 +9,7 @@
 **Fix.** A table from before the upgrade takes no untried piece until its shard has seen all its rows. Each piece that is weighed meanwhile looks at about 4,096 more.
 The result is not stored, since a shard's stores must follow from its log alone. The lengths of blocks were the other option, but they say nothing of rows under 20 kB, and the whole index would have to be read at each start.
 
-**Test.** `WeighingTest.aFewWideRowsOfAnEarlierReleaseAreFoundWhilePiecesAreWeighed`.
+**Test.** `WeighingTest.aFewWideRowsOfAnEarlierReleaseAreFoundWhilePiecesAreWeighed`, which was seen to fail with no measuring. The gate itself had no test. It now has `aTableOfAnEarlierReleaseTakesNoUntriedPieceBeforeItIsMeasured`, which was seen to fail without it.
 
 **Cost.** After each start of a shard, the first puts into such a table take a round trip more, and scan it once. Not measured.
 

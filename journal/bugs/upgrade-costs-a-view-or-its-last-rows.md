@@ -15,7 +15,7 @@ A later replace of that view, or a drop of anything that it names, ends it. A su
 | Keep it among the waiting changes | It conflicts with the rebuild of its own view, and of any that it reads |
 | Make it live, and fall back if it fails | By then other views may rest on its columns |
 
-**Test.** `UpgradesTest.anUpgradeCostsNoViewThatWorkedAndNoLastRows`, on folders of both releases.
+**Test.** `UpgradesTest.anUpgradeCostsNoViewThatWorkedAndNoLastRows`, on folders of both releases. It was seen to fail with either half of the fix taken out.
 
 **Cost.** Such a view is built twice, and reads give its last query version in between. The recap of format 6 has one more list. Nothing was measured.
 

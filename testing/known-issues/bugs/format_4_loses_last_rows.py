@@ -6,7 +6,7 @@ from rig import expect, until
 from rig.releases import released_launcher
 
 VIEW = "CREATE MATERIALIZED VIEW v AS SELECT a.id FROM t a JOIN t b USING (k) WHERE a.id + b.id < 0"
-LAST_ROWS = "SET read_mode = 'latest'; SELECT id, _version > 0 FROM v"
+LAST_ROWS = "SET read_mode = 'latest'; SELECT id, _version FROM v"
 
 
 def test(cluster):
