@@ -27,6 +27,7 @@ public final class Footprint {
   private volatile long stateBytes;
   private volatile long recentBytes;
   private long handledBytes;
+  private long inputBytes;
 
   /** Bytes by epoch. */
   private static final class Tally {
@@ -64,6 +65,11 @@ public final class Footprint {
     return handledBytes;
   }
 
+  /** The part of those that are changes of its tables. */
+  long inputBytes() {
+    return inputBytes;
+  }
+
   void addSent(Batch rows) {
     handledBytes += RowBytes.onHeap(rows);
   }
@@ -88,7 +94,9 @@ public final class Footprint {
   /** The state tree counts these as recent for as long as it holds them. */
   void addChanges(Batch rows) {
     newInputRows.addAndGet(rows.size());
-    add(RowBytes.onHeap(rows));
+    long bytes = RowBytes.onHeap(rows);
+    inputBytes += bytes;
+    add(bytes);
   }
 
   void addInFlow(long epoch, long bytes) {

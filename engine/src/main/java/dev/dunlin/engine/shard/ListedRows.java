@@ -69,7 +69,7 @@ final class ListedRows extends StagedRows {
   }
 
   @Override
-  void move(Batch keys, long epoch, List<StagedRows> onTarget) {
+  void moveRows(Batch keys, long epoch, List<StagedRows> onTarget) {
     // A moved row could otherwise come under the condition of another stage.
     onTarget.stream()
         .filter(MatchedRows.class::isInstance)

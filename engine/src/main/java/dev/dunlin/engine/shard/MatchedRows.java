@@ -60,7 +60,7 @@ final class MatchedRows extends StagedRows {
   }
 
   @Override
-  void move(Batch keys, long epoch, List<StagedRows> onTarget) {
+  void moveRows(Batch keys, long epoch, List<StagedRows> onTarget) {
     delete(keys, epoch);
   }
 

@@ -23,38 +23,58 @@ final class MovePace {
   /** Each step is a sample of the next, which may have rarer and wider rows. */
   private static final int GROWTH_MAX = 4;
 
+  /**
+   * What views make cannot be traced to its input. So it is shared out by the bytes of input, and a
+   * moved byte is taken to cost this many of another write's.
+   */
+  private static final int MOVED_WEIGHT = 32;
+
+  /** Running totals of the shard's bytes: all, its tables' changes, and the moves among those. */
+  private record Totals(long handled, long input, long moved) {
+    double causedByMovesSince(Totals before) {
+      long own = moved - before.moved;
+      long others = input - before.input - own;
+      double weight = (double) MOVED_WEIGHT * (double) own;
+      return (double) (handled - before.handled) * (others > 0 ? weight / (weight + (double) others) : 1);
+    }
+  }
+
   /** One node's way round the circle, for one kind of rows. */
   private record Pass(NodeId gateway, Stage.Kind kind) {}
 
   /**
-   * @param lengthMin that of the first step. Other work counts too, and must not stop the move
+   * @param lengthMin that of the first step. A build's work counts as the move's, and must not stop it
    */
-  private record Step(long from, long length, long lengthMin, long bytesBefore) {}
+  private record Step(long from, long length, long lengthMin, Totals before) {}
 
   private final StagedRows rows;
   private final Map<Pass, Step> lastSteps = new HashMap<>();
+  private long movedBytes;
 
   MovePace(StagedRows rows) {
     this.rows = rows;
   }
 
-  /**
-   * @param handledBytes the shard's {@linkplain Footprint#handledBytes running total}
-   * @param stepBytes what a step should add to that
-   */
-  Arc next(NodeId gateway, Question.StagedKeys question, long handledBytes, long stepBytes) {
+  /** A move has made so many bytes of changes in a table. */
+  void addMoved(long bytes) {
+    movedBytes += bytes;
+  }
+
+  /** {@code stepBytes} is how much a step should cause on this shard. */
+  Arc next(NodeId gateway, Question.StagedKeys question, Footprint footprint, long stepBytes) {
+    Totals now = new Totals(footprint.handledBytes(), footprint.inputBytes(), movedBytes);
     Pass pass = new Pass(gateway, question.kind());
     Step last = lastSteps.get(pass);
     long from = question.from();
     long lengthMin = last == null ? firstLength(stepBytes) : last.lengthMin();
     long length = lengthMin;
     if (last != null && from > last.from()) {
-      double growth = (double) stepBytes / (double) (1 + handledBytes - last.bytesBefore());
+      double growth = (double) stepBytes / (1 + now.causedByMovesSince(last.before()));
       long taken = Math.min(last.length(), from - last.from());
       length = Math.max(lengthMin, (long) (Math.min(GROWTH_MAX, growth) * (double) taken));
     }
     length = Math.min(length, lengthOf(question.rowsMax()));
-    lastSteps.put(pass, new Step(from, length, lengthMin, handledBytes));
+    lastSteps.put(pass, new Step(from, length, lengthMin, now));
     return new Arc(from, Math.min(Arc.TURN, from + length));
   }
 

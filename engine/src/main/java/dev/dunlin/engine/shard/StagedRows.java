@@ -96,7 +96,13 @@ abstract sealed class StagedRows permits ListedRows, MatchedRows {
   abstract void giveWay(Batch rows, long epoch);
 
   /** Once it is committed, brings some keys' changes to their table, which has these stages. */
-  abstract void move(Batch keys, long epoch, List<StagedRows> onTarget);
+  final void move(Batch keys, long epoch, List<StagedRows> onTarget) {
+    pace.addMoved(
+        staged.bytesChangedBy(
+            () -> pace.addMoved(target.bytesChangedBy(() -> moveRows(keys, epoch, onTarget)))));
+  }
+
+  abstract void moveRows(Batch keys, long epoch, List<StagedRows> onTarget);
 
   abstract Table searchedForKeys();
 

@@ -189,6 +189,13 @@ final class Table {
     }
   }
 
+  /** Runs some work, and says about how many bytes of changes that has made in this table. */
+  long bytesChangedBy(Runnable work) {
+    int before = openChanges.size();
+    work.run();
+    return openChanges.stream().skip(before).mapToLong(RowBytes::onHeap).sum();
+  }
+
   /** Ends the open epoch, and gives its changes, if it had any. */
   @Nullable Batch close() {
     Batch changes = openChanges.isEmpty() ? null : Batch.concat(List.copyOf(openChanges));

@@ -13,6 +13,7 @@ import dev.dunlin.sql.Statement;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +54,25 @@ class MovePaceTest {
     shop.console.cluster.stop(author, Cluster.Ending.KILL);
     shop.console.cluster.start(author);
     shop.console.awaitUntil(() -> Stage.allIn(shop.database().catalog()).isEmpty());
+    assertNoViewWasFlooded();
+  }
+
+  /** Each other write causes more on a shard than a step may. */
+  @Test
+  void otherWritesDoNotKeepItsStepsSmall() {
+    shop.define("CREATE TABLE notes (id INT PRIMARY KEY, note TEXT)");
+    for (String view : VIEWS) {
+      shop.view("of_" + view, "SELECT id, note, '%s' AS own FROM notes".formatted(view));
+    }
+    CompletableFuture<?> commit = startInsertUnderViews(shop.database(), "''");
+    for (int writes = 0; !commit.isDone(); writes++) {
+      assertThat(writes).as("the other writes that have passed it").isLessThan(100);
+      int first = writes * 120;
+      shop.write(
+          IntStream.range(first, first + 120)
+              .mapToObj("(%d, repeat('y', 3000))"::formatted)
+              .collect(Collectors.joining(", ", "INSERT INTO notes VALUES ", "")));
+    }
     assertNoViewWasFlooded();
   }
 
