@@ -9,7 +9,7 @@ After the first run, one node did so again in its replay. The next start replaye
 **Cause.** A committed write's rows move in steps of 32,768 keys. A step was let in by the size of its keys and rows, but twelve views made two rows of each. Heap dumps showed 30 to 45 MB in parcels that are kept to be sent again, and as much in memtables, where both together may take 32 MB.
 
 **Fix.** The steps are sized by what they cause. Each shard counts the bytes of all changes that it makes, sends and receives. It offers the next arc so that this comes to half of its [bound for a stage](../../docs/builds.md#floods), and the shortest offer holds for all.
-Other writes' part is left out by their share of the shard's input, with a moved byte counted 32 times.
+Other writes' part is left out by their share of the shard's input, with a moved byte counted 16 times.
 The first step is a few rows, and none has over four times the keys of the last. The next is read only at a version that has the last.
 
 | tried | result |
@@ -17,7 +17,7 @@ The first step is a few rows, and none has over four times the keys of the last.
 | Estimate a row's cost on the gateway, from recent writes and the number of views | Built first, and replaced. It knew nothing of a row's width until some had moved, nor of a hot shard on another node. No node stopped in one run of the case, but its `UPDATE` had not ended after 300 s. An independent tester (a model) of the core then found that 1,500 views which took no row made an `UPDATE` crawl, so that small writes behind it failed |
 | Let the shards choose, and move all keys that they answer with | Views still flooded. Shards that had got little offered long arcs, and their rows went to the one that had asked for a short one |
 | Grow only by the length of the arc | Argued against. A node that takes over passes the moved rows at no cost, and would meet the rest at full size |
-| Count all work on a shard as the step's | Landed, and mended. An independent tester (a model) of the fix had a steady load on another table. The steps stayed at one row a shard, an `UPDATE` of 60,000 rows took about 100 s where it had taken 25, and writes behind it got `57P03` |
+| Count all work on a shard as the step's | Landed, and mended. An independent tester (a model) of the fix had a steady load on another table. The steps stayed at one row a shard, and an `UPDATE` moved 12 rows a second where it had moved 400 |
 | Go by memory alone | `FullDiskTest` filled a disk, with a step of about 1,000 keys of 5 kB. The bound for a stage has the disks' room in it |
 
 **Test.** `MovePaceTest`: wide rows, rows that a join makes wide, and a kill halfway. All three were seen to fail with the first fix, since their views flooded. A fourth has other writes beside it, and was seen to fail while those counted as the step's.
@@ -25,4 +25,4 @@ The case itself ran once more on real nodes, on a busy machine. The `UPDATE` too
 
 `CarelessTest` had waited for ever after two nodes had died, since its time-out could not interrupt a read of a socket. Its connections now have a time-out too, and its other cases fail at once.
 
-**Cost.** Each of a large write's three passes begins with up to seven small steps, of two or three epochs each. A build's work counts as the step's own, so the steps may stay at their first size while one runs. Beside a heavy load, rows that cost far over 32 times as much as that load's may still flood their views, which are then built again.
+**Cost.** Each of a large write's three passes begins with up to seven small steps, of two or three epochs each. A build's work counts as the step's own, so the steps may stay at their first size while one runs. Beside a heavy load, rows that cost far over 16 times as much as that load's may still flood their views, which are then built again.

@@ -27,7 +27,7 @@ final class MovePace {
    * What views make cannot be traced to its input. So it is shared out by the bytes of input, and a
    * moved byte is taken to cost this many of another write's.
    */
-  private static final int MOVED_WEIGHT = 32;
+  private static final int MOVED_WEIGHT = 16;
 
   /** Running totals of the shard's bytes: all, its tables' changes, and the moves among those. */
   private record Totals(long handled, long input, long moved) {
