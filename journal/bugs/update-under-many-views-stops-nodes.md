@@ -21,7 +21,7 @@ The first step is a few rows, and none has over four times the keys of the last.
 | Go by memory alone | `FullDiskTest` filled a disk, with a step of about 1,000 keys of 5 kB. The bound for a stage has the disks' room in it |
 
 **Test.** `MovePaceTest`: wide rows, rows that a join makes wide, and a kill halfway. All three were seen to fail with the first fix, since their views flooded. A fourth has other writes beside it, and was seen to fail while those counted as the step's.
-The case itself ran once more on real nodes, on a busy machine. The `UPDATE` took 219 s, all twelve views were right, and none was built again. Six samples of the live heap had 85 to 126 MB. That tester's `UPDATE` took 4.3 s, and no small write failed.
+The case itself ran once more on real nodes, on a busy machine. The `UPDATE` took 219 s, all twelve views were right, and none was built again. Six samples of the live heap had 85 to 126 MB. That tester's `UPDATE` took 4.3 s, and no small write failed. Beside the steady load, the other tester's `UPDATE` of 60,000 rows took 79 s, and one-row writes waited up to 58 s for it.
 
 `CarelessTest` had waited for ever after two nodes had died, since its time-out could not interrupt a read of a socket. Its connections now have a time-out too, and its other cases fail at once.
 

@@ -35,7 +35,8 @@ final class MovePace {
       long own = moved - before.moved;
       long others = input - before.input - own;
       double weight = (double) MOVED_WEIGHT * (double) own;
-      return (double) (handled - before.handled) * (others > 0 ? weight / (weight + (double) others) : 1);
+      return (double) (handled - before.handled)
+          * (others > 0 ? weight / (weight + (double) others) : 1);
     }
   }
 
@@ -43,7 +44,8 @@ final class MovePace {
   private record Pass(NodeId gateway, Stage.Kind kind) {}
 
   /**
-   * @param lengthMin that of the first step. A build's work counts as the move's, and must not stop it
+   * @param lengthMin that of the first step. A build's work counts as the move's, and must not stop
+   *     it
    */
   private record Step(long from, long length, long lengthMin, Totals before) {}
 
