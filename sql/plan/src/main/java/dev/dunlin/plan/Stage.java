@@ -93,7 +93,7 @@ public record Stage(
     return new SqlException(SqlState.DISK_FULL, NO_ROOM)
         .withDetail(
             "Nothing was saved. Delete fewer rows at a time, or DROP something. A TRUNCATE, or a DELETE"
-                + " that only compares the row's own columns, needs no such room if it is sent"
+                + " with a simple WHERE over the row's own columns, needs no such room if it is sent"
                 + " alone, outside a transaction, with no name and no RETURNING.");
   }
 
