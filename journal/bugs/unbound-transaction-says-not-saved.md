@@ -15,3 +15,5 @@
 **Cost.** While a name is set, more kinds of error take a logged claim.
 
 **What is left.** Under a savepoint such a statement keeps its error, since nothing tells whether the first try had it too. A write to a table that was created again gets `22023`, as a name is for the same table.
+If it no longer binds there, it gets that error, such as `42883`, as an independent tester (a model) found. Its saved answer is under the old table's number, so it looks like another request. No fix was tried.
+The known issues are `repeat_fails_under_savepoint` and `repeat_meets_remade_table`.
