@@ -13,3 +13,5 @@
 **Cost.** That node is launched once after each restore. The failure of a real member is reported once the others have their rosters, or after a minute.
 
 **A first fix** asked only about nodes with the mark. The test, which stops the cluster just after the removal, still failed.
+
+**Left.** An independent tester (a model) of the fix put the node folders into a new `--dir`. The marks are not in them, so the damaged node passes for a new one that failed to start, and the start fails as before. No fix was tried. `removed_node_stops_a_restore` is expected to fail.

@@ -26,3 +26,5 @@ The case itself ran once more on real nodes, on a busy machine. The `UPDATE` too
 `CarelessTest` had waited for ever after two nodes had died, since its time-out could not interrupt a read of a socket. Its connections now have a time-out too, and its other cases fail at once.
 
 **Cost.** Each of a large write's three passes begins with up to seven small steps, of two or three epochs each. A build's work counts as the step's own, so the steps may stay at their first size while one runs. Beside a heavy load, rows that cost far over 16 times as much as that load's may still flood their views, which are then built again.
+
+**Left.** A move that takes over 60 s makes other writes of its rows fail with `57P03`, as it did before this fix. `write_times_out_behind_a_move` is expected to fail.
