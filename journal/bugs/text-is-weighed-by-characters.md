@@ -8,7 +8,7 @@
 
 **Fix.** That bound counts a text by the larger of those two sizes, and the estimates of the heap by the first. Both go by the widest of eight characters, since Java does not tell a string's size and a scan of every text would be slow.
 
-**Test.** `RowBytesTest`. Half of it calls a new method, so it was not run without the fix. In one run of the tester's script with the fix, each write flooded the view, the subscriber crossed all three rebuilds, and no node stopped.
+**Test.** `RowBytesTest`. With each character counted as one byte again, its two cases beyond Latin-1 fail. In one run of the tester's script with the fix, each write flooded the view, the subscriber crossed all three rebuilds, and no node stopped.
 
 **Cost and what is left.** Such text floods a view, and fills a session's memory, with fewer rows than before. A text with only a few wide characters may still count as narrow, and then takes twice its weight on the heap.
 The limits on a write's own rows still count characters. Replays and repeats must cut and judge a write as its first try did.

@@ -1,0 +1,38 @@
+# The checks after the last fix
+
+All ran at `7bf87161`, once each, on one machine of 32 cores. Later commits change only documents.
+
+## Promises
+
+An independent tester (a model) recorded clients while nodes failed, on eight cores, and checked the records.
+
+| check | size | result |
+|---|---|---|
+| Writes, reads, transactions, subscribers and grants | 30,834 writes, 5,163 reads, 14 faults | All 39 checks held. The p99 from acknowledgment to subscriber was 0.52 s between faults. The longest time with no acknowledgment was 24 s, while a disk was rolled back |
+| Large writes | 873 writes, 13 faults | Held |
+| Views against PostgreSQL | 1,049,988 rows, 304 comparisons, through three growths, two kills and a cold start | Held |
+| Named `UPDATE`s of 320,000 rows | Six, through four kills and two pauses | Each counted once |
+
+| [promises](../docs/promises.md) | |
+|---|---|
+| checked | B2 to B11, G1 to G6, G9, G12 to G14, G16 to G20, W1 to W3, W5, T1 to T9, S1, S2, O1, A2, A3 |
+| only in part | B1, B12, B13, G7, G10, G11, G21, W4, Q1, Q2, R1 to R3, O2, O5 |
+| not by these records | G8, G15, W6, Q3, Q4, R4, O3, O4, A1, A4, K1 to K4, M1 to M4, U1, U2 |
+
+## The main job
+
+Each had all 3,000 queries, and the seed 5309. The first five rows had five nodes on the other 24 cores, with a million cards and a million payments of history.
+
+| scenario | events/s | for | revision to result, p99 in ms | refused | answers |
+|---|---|---|---|---|---|
+| `steady` | 150,000 | 35 s | 230 | none | right |
+| `hot-root` | 150,000 | 35 s | 214 | none | right |
+| `storm`, with a great one | 150,000 | 75 s | 204 | none | right |
+| `faults`, one kill | 150,000 | 62 s | 559 | none | right |
+| `faults`, five kills | 192,000 | 12 minutes | **[It fell behind](bugs/falls-behind-after-five-kills.md)** | 90,301 times | not checked |
+| `churn` on 100 node processes, with two kills of five in a replace | 2,000 | 85 s | 9,768 | none | right |
+
+```sh
+./dunlin bench --set full --scenario churn --nodes 100 --cores-per-node 1 --shards-per-node 1 --memory-per-node 800m --epoch-millis 350 \
+  --java-option=-XX:TieredStopAtLevel=1 --rate 2000 --batch 100ms --cards 50000 --history 100000 --change-every 5s --kill-every 40s --for 85s --p99 60s
+```
