@@ -234,6 +234,16 @@ public final class LocalCluster {
       }
       Thread.sleep(POLL);
     }
+    awaitLeavers(launched);
+  }
+
+  /** A node that learns only now that it has left keeps its port and folder for a moment. */
+  private static void awaitLeavers(Map<NodeProcess, Process> launched) throws InterruptedException {
+    for (Map.Entry<NodeProcess, Process> entry : launched.entrySet()) {
+      if (entry.getKey().hasLeft() && !entry.getValue().waitFor(STOP_WAIT)) {
+        entry.getValue().destroyForcibly();
+      }
+    }
   }
 
   /**

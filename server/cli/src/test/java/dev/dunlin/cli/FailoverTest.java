@@ -175,6 +175,24 @@ class FailoverTest {
   }
 
   @Test
+  void aStartThatLaunchesARemovedNodeReturnsOnlyOnceThatHasEnded() throws Exception {
+    start(4);
+    traffic.abort();
+    kill(3);
+    awaitSettled(0, 3);
+    leave("remove-node", 3, 0).assertSuccess();
+    // Without this mark the start cannot tell beforehand, as when no node is ready to be asked.
+    Files.delete(directory.resolve("node-3.joined"));
+
+    startMissing();
+    NodeProcess removed = cluster.nodes().get(3);
+    assertThat(removed.process()).isEmpty();
+    assertThat(removed.logTail()).contains("has been removed");
+
+    assertThat(removed.launch(List.of(Address.parse(address(0)))).waitFor()).isZero();
+  }
+
+  @Test
   void nodesThatMayHaveTheOnlyCopyAreRemovedOnlyByForce() throws Exception {
     start(6);
     assertThat(
