@@ -1,5 +1,6 @@
 package dev.dunlin.serve.kafka;
 
+import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
@@ -18,13 +19,13 @@ import org.jspecify.annotations.Nullable;
 final class KeyLookup implements StoredRows.Lookup {
   private static final int EVENTS_MAX = 256;
 
-  private final Shift shift;
+  private final SettledReads reads;
   private final Relation.Table table;
   private final ReadPace pace = new ReadPace(EVENTS_MAX);
 
-  KeyLookup(Shift shift, Relation.Table table) {
-    this.shift = shift;
-    this.table = table;
+  KeyLookup(SettledReads reads) {
+    this.reads = reads;
+    table = reads.table();
   }
 
   @Override
@@ -43,8 +44,22 @@ final class KeyLookup implements StoredRows.Lookup {
     List<Expr> choices = keys.stream().map(this::hasKey).toList();
     Expr any =
         choices.size() == 1 ? choices.getFirst() : new Expr.Call(Ops.OR, choices, Type.BOOLEAN);
-    return shift.read(
-        new Query(new Rel.Filter(table.scan(), any), table.fields(), List.of(), 0, Long.MAX_VALUE));
+    return reads.lookUp(
+        new Query(new Rel.Filter(table.scan(), any), table.fields(), List.of(), 0, Long.MAX_VALUE),
+        rowsOf(keys));
+  }
+
+  /** Their other cells are NULL. */
+  private Batch rowsOf(List<List<@Nullable Object>> keys) {
+    BatchBuilder rows = new BatchBuilder(table.types(), keys.size());
+    for (List<@Nullable Object> key : keys) {
+      @Nullable Object[] cells = new Object[table.fields().size()];
+      for (int k = 0; k < key.size(); k++) {
+        cells[table.primaryKey().get(k)] = key.get(k);
+      }
+      rows.add(1, cells);
+    }
+    return rows.build();
   }
 
   private Expr hasKey(List<@Nullable Object> key) {

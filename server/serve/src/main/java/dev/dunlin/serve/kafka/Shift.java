@@ -107,11 +107,15 @@ final class Shift {
 
   /** The rows of a query, with every write that has been saved. */
   Batch read(Query query) {
+    return answer(query).rows();
+  }
+
+  Database.Answer answer(Query query) {
     while (true) {
       checkRunning();
       Database.Answer answer = await(database.read(query, 0, false));
       if (!answer.stale()) {
-        return answer.rows();
+        return answer;
       }
     }
   }

@@ -44,13 +44,15 @@ final class SourceWrites {
 
   private final Shift shift;
   private final Relation.Table table;
+  private final SettledReads reads;
   private final KeyLookup lookup;
   private Optional<Sent> sent = Optional.empty();
 
   SourceWrites(Shift shift) {
     this.shift = shift;
     table = find(shift.connector.relation());
-    lookup = new KeyLookup(shift, table);
+    reads = SettledReads.of(shift, table);
+    lookup = new KeyLookup(reads);
   }
 
   Relation.Table table() {
@@ -152,7 +154,7 @@ final class SourceWrites {
         <= offset) {
       Batch rows =
           pace.read(
-              count -> shift.read(new Query(table.scan(), table.fields(), List.of(), 0, count)));
+              count -> reads.scan(new Query(table.scan(), table.fields(), List.of(), 0, count)));
       if (rows.isEmpty()) {
         return;
       }

@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
  * Keeps other writers off some rows, for a statement whose rows keep changing between its search
  * and its write. A {@linkplain Database#stage stage} holds their keys.
  */
-final class HeldRows implements AutoCloseable {
+public final class HeldRows implements AutoCloseable {
   private final Database database;
   private final Relation.Table table;
   private final Database.Staging staging;
@@ -29,7 +29,7 @@ final class HeldRows implements AutoCloseable {
   }
 
   /** A trial that changes nothing, and waits while a large write has a key of these stored rows. */
-  static CompletableFuture<Database.Saved> probe(
+  public static CompletableFuture<Database.Saved> probe(
       Database database, Relation.Table table, Batch rows, Optional<Database.Staging> own) {
     Relation.Table stored = RowIds.stored(table);
     List<Column> cells = new ArrayList<>(Batch.nulls(stored.types(), rows.size()));

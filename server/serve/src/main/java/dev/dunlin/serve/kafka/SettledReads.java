@@ -1,0 +1,57 @@
+package dev.dunlin.serve.kafka;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.plan.Query;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Stage;
+import dev.dunlin.serve.session.HeldRows;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * A source's reads of its table. They give no row that a committed large write has yet to change,
+ * since a record would be judged by it.
+ *
+ * @param reader reads with every write that has been saved
+ */
+record SettledReads(
+    Database database,
+    Relation.Table table,
+    Function<Query, Database.Answer> reader,
+    Consumer<Future<?>> waiter) {
+  static SettledReads of(Shift shift, Relation.Table table) {
+    return new SettledReads(shift.database, table, shift::answer, shift::await);
+  }
+
+  /** For a query of the keys of these rows, which need not wait for the write's other rows. */
+  Batch lookUp(Query query, Batch keys) {
+    return settled(
+        query, _ -> waiter.accept(HeldRows.probe(database, table, keys, Optional.empty())));
+  }
+
+  Batch scan(Query query) {
+    return settled(
+        query, stages -> stages.forEach(stage -> waiter.accept(database.awaitStaged(stage.id()))));
+  }
+
+  /** The catalog of the read's own version tells which writes that version may have in part. */
+  private Batch settled(Query query, Consumer<List<Stage>> wait) {
+    List<Stage> awaited = List.of();
+    while (true) {
+      Database.Answer answer = reader.apply(query);
+      List<Stage> committed =
+          answer.catalog().map(Stage::allIn).orElse(List.of()).stream()
+              .filter(stage -> stage.isCommitted() && stage.target().equals(table.id()))
+              .toList();
+      if (awaited.containsAll(committed)) {
+        return answer.rows();
+      }
+      wait.accept(committed);
+      awaited = committed;
+    }
+  }
+}
