@@ -61,6 +61,15 @@ public final class RowBytes {
     return bytes;
   }
 
+  /** The same for one row that is not in a batch yet. */
+  public static long heldOrEncoded(@Nullable Object[] cells) {
+    long bytes = Long.BYTES * (cells.length + 1L);
+    for (Object cell : cells) {
+      bytes += (long) length(cell) * bytesPerChar(cell);
+    }
+    return bytes;
+  }
+
   /** No row is wider than this. */
   public static long widest(Batch rows) {
     long bytes = Long.BYTES * (rows.width() + 1L);

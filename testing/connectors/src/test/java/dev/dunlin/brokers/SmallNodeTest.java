@@ -1,6 +1,7 @@
 package dev.dunlin.brokers;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -76,6 +77,25 @@ class SmallNodeTest {
       rig.createSource("wide", ", format = 'debezium'");
       rig.awaitRead("wide");
       assertThat(rig.sql("SELECT count(*) FROM wide")).containsExactly("0");
+    }
+  }
+
+  @Test
+  void shortRecordsCountAsTheWideRowsThatTheyBecome() throws Exception {
+    try (Rig rig = new Rig(folder, 3, 384, "--cores-per-node=1")) {
+      rig.createTopic("sparse", 2);
+      for (int n = 0; n < 40_000; n++) {
+        var _ = rig.producer.send(new ProducerRecord<>("sparse", n % 2, null, "{\"n\":" + n + "}"));
+      }
+      rig.producer.flush();
+      String unsent =
+          IntStream.range(0, 600).mapToObj(c -> "c" + c + " BIGINT").collect(joining(", "));
+      rig.sql("CREATE TABLE sparse (n INT, " + unsent + ")");
+      rig.createSource("sparse", "");
+      rig.awaitRead("sparse");
+      assertThat(rig.sql("SELECT count(*), count(DISTINCT n) FROM sparse"))
+          .containsExactly("40000|40000");
+      assertThat(rig.cluster.nodes()).allMatch(node -> node.process().isPresent());
     }
   }
 

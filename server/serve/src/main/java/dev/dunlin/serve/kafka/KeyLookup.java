@@ -1,7 +1,7 @@
 package dev.dunlin.serve.kafka;
 
-import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.kafka;
 
+import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.meter.RequestMemory;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Connectors;
@@ -16,6 +17,7 @@ import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The memory that all of a node's sources share: one part for what they have fetched, which may be
@@ -34,6 +36,7 @@ final class SourceBudget {
 
   private static final int RECORD_OVERHEAD_BYTES = 400;
   private static final int HEADER_OVERHEAD_BYTES = 100;
+  private static final int OMISSION_BYTES = 20;
   private static final long WAIT_MILLIS = 10;
 
   private final RequestMemory.Account unpacked;
@@ -65,10 +68,15 @@ final class SourceBudget {
     return bytes;
   }
 
+  private static long bytesOf(@Nullable Object @Nullable [] row) {
+    return row == null ? 0 : RowBytes.heldOrEncoded(row);
+  }
+
   /** One reader's part: the batch that it gathers, and the one that is being saved. */
   final class Account implements AutoCloseable {
     private long gatheredBytes;
     private long sentBytes;
+    private long grownInPollBytes;
     private int keysInPoll;
     private int valuesInPoll;
 
@@ -87,6 +95,7 @@ final class SourceBudget {
     }
 
     ConsumerRecords<byte[], byte[]> poll(KafkaConsumer<byte[], byte[]> consumer, Duration wait) {
+      grownInPollBytes = 0;
       keysInPoll = 0;
       valuesInPoll = 0;
       ConsumerRecords<byte[], byte[]> records = consumer.poll(wait);
@@ -99,11 +108,33 @@ final class SourceBudget {
       return records;
     }
 
-    /** The readers that are busy have equal shares, each of two batches. */
+    /** A record's rows may be far larger than it is, by the columns that it leaves out. */
+    void decoded(ConsumerRecord<byte[], byte[]> record, Decoder.Effect effect) {
+      long recordBytes =
+          Math.max(0L, record.serializedKeySize()) + Math.max(0, record.serializedValueSize());
+      long moreBytes =
+          COPIES * (bytesOf(effect.deleted()) + bytesOf(effect.stored()) - recordBytes)
+              + (long) OMISSION_BYTES * effect.needs().omitted().size();
+      if (moreBytes > 0) {
+        grownInPollBytes += moreBytes;
+        hold(gatheredBytes + moreBytes, sentBytes);
+      }
+    }
+
+    /**
+     * Whether the rest of a poll must go back. It is then fetched again, so there is some slack.
+     */
+    boolean isOverdrawn() {
+      return grownInPollBytes > shareBytes() / 2 && !hasRoom();
+    }
+
     boolean hasRoom() {
-      long share = UNPACKED_BYTES_MAX / (2L * Math.max(1, holders.get()));
-      return gatheredBytes < Math.min(share, BATCH_BYTES_MAX)
-          && unpacked.heldBytes() < UNPACKED_BYTES_MAX;
+      return gatheredBytes < shareBytes() && unpacked.heldBytes() < UNPACKED_BYTES_MAX;
+    }
+
+    /** The readers that are busy have equal shares, each of two batches. */
+    private long shareBytes() {
+      return Math.min(UNPACKED_BYTES_MAX / (2L * Math.max(1, holders.get())), BATCH_BYTES_MAX);
     }
 
     /** Only a reader that holds nothing may wait, or readers could wait for each other. */

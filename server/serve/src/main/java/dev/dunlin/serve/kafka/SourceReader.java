@@ -191,6 +191,11 @@ final class SourceReader {
           return Optional.of(new Stop(record, effect));
         }
         taken.computeIfAbsent(record.partition(), _ -> new Taken()).add(record, effect);
+        account.decoded(record, effect);
+        if (account.isOverdrawn() && !batch.endsInMove()) {
+          putBack(records, taken);
+          return Optional.empty();
+        }
       }
       if (records.isEmpty()
           && !writes.isBusy()
