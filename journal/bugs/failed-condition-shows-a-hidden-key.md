@@ -14,9 +14,9 @@
 
 **Cost.** Such a user is no longer told the key of a row that does belong and has a failed value, since a cell does not say where its error began. A copy that is resumed after she has gained or lost the tables may keep an old `error`.
 
-## What is left
+## Which reads fail
 
-The key still decides which reads fail, so `WHERE email = 'guess'` tells whether a guess is right. `failed_condition_tells_key` shows it. Three ways to close that were worked through, and none was built.
+The key still decided which reads failed, so `WHERE email = 'guess'` told whether a guess was right. Three ways to close that were worked through at first, and none was built.
 
 | option | why it lost |
 |---|---|
@@ -35,4 +35,17 @@ A second look, by a fixer (a model), found the leak wider than this entry had sa
 | A scan beside each of her reads, of only those views whose condition can fail | It was priced by two queries of a view over a million rows, on three nodes of one core under `read_mode = 'latest'`: 45 ms for the scan, and 7 ms for the lookup. The scan grows with the table. It would be paid while no row fails, also under a condition that `CASE` guards. One bad row would stop all such readers, and a subscription to a view of her own would still tell |
 | Hide the key in reads that scan anyway | Lookups and `IN` lists would still tell, so keys that can be counted through would gain nothing |
 
-What would close it is a count of such rows that each view keeps up, and a step in her plans that fails while it is not 0.
+**Fix.** A third look took the first option, but only in her plans. Where a text names a view, the binder puts a `RowMask` over it if the text's author may not read its tables, and `FailingConditions` finds a condition or key that can fail.
+Above that step every cell of a row in doubt is an error, so nothing is left for her conditions to ask. The author of a stored text is its owner, whoever binds it again. So her plain and materialized views are masked too, and their subscriptions tell nothing.
+The step is a new function, `masked`, so stored plans keep their meaning. An upgrade binds old views again, which masks them.
+
+A first version used `unless_error` with one argument as the mark. SQL can call that, so an old plan could have held it. Keeping a count of such rows in each view would have kept her lookups, but changes what every view stores.
+
+**Tests.** `MaskedRowsTest` and `UsersTest.whichQueriesFailTellsNothingOfARowWhoseConditionFails`, both seen to fail without the mask. The known issue's own test passed, and is gone.
+Once, with that first version and on three nodes, 72 views of hers over 8 granted ones agreed with the administrator's queries while no row failed, failed while one did, and did so across a kill of all nodes.
+
+**Cost.** Her lookups of such a view are scans. Over a table of 200,000 rows, on three nodes that shared three cores, under `read_mode = 'latest'`, the median of 40 was 35 ms for her and 6 ms for the administrator.
+One row in doubt fails all such readers of that view. Under a materialized view with such a condition, so does a failed value, since a cell does not say where its error began. Her conditions no longer move into such a plain view, so a large one can reach the limits of a one-off query.
+Nobody else pays, and neither do views whose errors can be only in selected values.
+
+**Its bounds.** She still learns that a row is in doubt, and its SQLSTATE. A materialized view that she made while she could read the tables is not bound again at a revoke. Reads of it are masked, but its own conditions still see those rows.

@@ -28,6 +28,7 @@ public final class Failures {
           Ops.GREATEST,
           Ops.LEAST,
           Ops.UNLESS_ERROR,
+          Ops.MASKED,
           Ops.KEY_HASH,
           Ops.KEY_AMONG,
           Ops.CANONICAL ->

@@ -25,6 +25,7 @@ public final class OpenEnded {
           Ops.IS_NULL,
           Ops.IS_ERROR,
           Ops.UNLESS_ERROR,
+          Ops.MASKED,
           Ops.IN,
           Ops.CASE,
           Ops.COALESCE,

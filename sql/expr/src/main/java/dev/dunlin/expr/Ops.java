@@ -54,6 +54,9 @@ public final class Ops {
   /** Its first argument, unless another argument is an error: then the largest such error. */
   public static final String UNLESS_ERROR = "unless_error";
 
+  /** Its argument. It marks a column of the step that hides the cells of rows in doubt. */
+  public static final String MASKED = "masked";
+
   /** Its BIGINT argument, which is a count of a scalar subquery's rows, or an error if above 1. */
   public static final String AT_MOST_ONE = "at_most_one";
 

@@ -1,6 +1,7 @@
 package dev.dunlin.sql;
 
 import dev.dunlin.core.Field;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Catalog;
@@ -79,6 +80,11 @@ public interface BindContext {
 
   /** Throws unless the session may read a relation that the statement's own text names. */
   default void checkRead(Relation relation) {}
+
+  /** Whether the session may read every table that these relations are computed from. */
+  default boolean readsTablesOf(List<RelationId> relations) {
+    return true;
+  }
 
   /** The session's user. */
   default String user() {

@@ -75,10 +75,9 @@ final class DeclaredTypes {
   }
 
   private boolean isDeclared(Relation.View view, int column) {
-    Relation.View.Text text = view.text();
     Rel plan = views.get(view.id());
     if (plan == null) {
-      plan = binding.plainViews().bindAgain(text.sql(), text.zone(), text.inputs());
+      plan = binding.plainViews().bindAgain(view);
       views.put(view.id(), plan);
     }
     return columns(plan).get(column);
@@ -90,7 +89,7 @@ final class DeclaredTypes {
       case Expr.Call(String function, List<Expr> arguments, Type _) ->
           switch (function) {
             case Ops.CAST -> binding.writtenCasts().mayInclude(value);
-            case Ops.CANONICAL, Ops.NULLIF, Ops.UNLESS_ERROR ->
+            case Ops.CANONICAL, Ops.NULLIF, Ops.UNLESS_ERROR, Ops.MASKED ->
                 isDeclared(arguments.getFirst(), inputs);
             case Ops.COALESCE, Ops.GREATEST, Ops.LEAST ->
                 arguments.stream().allMatch(part -> isDeclared(part, inputs));

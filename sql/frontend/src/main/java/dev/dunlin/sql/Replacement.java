@@ -15,6 +15,7 @@ import dev.dunlin.plan.Rebinder;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
+import dev.dunlin.plan.access.Access;
 import dev.dunlin.sql.query.Binding;
 import dev.dunlin.sql.query.PlainViews;
 import dev.dunlin.sql.syntax.Errors;
@@ -90,6 +91,11 @@ final class Replacement implements Catalog {
     return before.relations().stream().map(this::newest).toList();
   }
 
+  @Override
+  public Access access() {
+    return before.access();
+  }
+
   private Relation newest(Relation relation) {
     return views.containsKey(relation.id()) ? views.get(relation.id()) : relation;
   }
@@ -109,7 +115,7 @@ final class Replacement implements Catalog {
     List<Relation.PlainView> plainReaders = Readers.plainOver(replaced, before);
     for (Relation.PlainView plain : plainReaders) {
       PlainViews texts = statement.over(this).plainViews();
-      check(plain, last, () -> texts.bindAgain(plain.sql(), plain.zone(), plain.inputs()));
+      check(plain, last, () -> texts.bindAgain(plain));
     }
     return new Definition.Replace(
         List.copyOf(views.values()), plainReaders.stream().map(Relation::id).toList());
@@ -122,9 +128,7 @@ final class Replacement implements Catalog {
   private static Relation.View fromText(
       Relation.View view, Function<Supplier<Rel>, Rel> checking, Binding binding) {
     Relation.View.Text text = view.text();
-    Rel rows =
-        checking.apply(
-            () -> binding.plainViews().bindAgain(text.sql(), text.zone(), text.inputs()));
+    Rel rows = checking.apply(() -> binding.plainViews().bindAgain(view));
     return Definitions.view(
         view.name(), view.fields().stream().map(Field::name).toList(), rows, text, binding);
   }

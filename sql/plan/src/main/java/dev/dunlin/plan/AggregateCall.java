@@ -32,4 +32,12 @@ public record AggregateCall(
     return new AggregateCall(
         kind, change.apply(argument), distinct, change.apply(filter), type, reading);
   }
+
+  /** Whether it can give an error from rows that have none. */
+  public boolean mayOverflow() {
+    if (reading != null) {
+      return reading.form() == Reading.Form.JOINED;
+    }
+    return kind == Kind.SUM && !(type.kind() == Type.Kind.NUMERIC && type.precision() == Type.ANY);
+  }
 }

@@ -5,9 +5,13 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.AggregateCall;
 import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.RowMask;
 import java.util.List;
 
-/** A run of filters and projections as one of each, over the step below them. */
+/**
+ * A run of filters and projections as one of each, over the step below them. A {@link RowMask} ends
+ * a run, since it must stay a step of its own.
+ */
 record Chain(Rel source, List<Expr> conditions, List<Expr> columns) {
   static Chain of(Rel rel) {
     return switch (rel) {
@@ -17,7 +21,7 @@ record Chain(Rel source, List<Expr> conditions, List<Expr> columns) {
         yield new Chain(
             below.source, Lists.concat(below.conditions, Ops.conjuncts(condition)), below.columns);
       }
-      case Rel.Project project -> {
+      case Rel.Project project when !RowMask.is(project) -> {
         Chain below = of(project.input());
         yield new Chain(below.source, below.conditions, below.through(project.columns()));
       }
@@ -29,7 +33,7 @@ record Chain(Rel source, List<Expr> conditions, List<Expr> columns) {
   static Rel sourceOf(Rel rel) {
     return switch (rel) {
       case Rel.Filter filter -> sourceOf(filter.input());
-      case Rel.Project project -> sourceOf(project.input());
+      case Rel.Project project when !RowMask.is(project) -> sourceOf(project.input());
       default -> rel;
     };
   }

@@ -7,10 +7,10 @@ import dev.dunlin.expr.Failures;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.AggregateCall;
 import dev.dunlin.plan.FilterPushdown;
-import dev.dunlin.plan.Reading;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
+import dev.dunlin.plan.RowMask;
 import dev.dunlin.plan.SortKey;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -87,6 +87,7 @@ public final class FaultCarrier {
       }
       case Rel.Values values -> values(values);
       case Rel.Filter filter -> filter(candidates(filter), filter.condition());
+      case Rel.Project mask when RowMask.is(mask) -> masked(carry(mask.input()), mask.columns());
       case Rel.Project project -> carry(project.input()).project(project.columns(), List.of());
       case Rel.Join join -> join(join, carry(join.left()), carry(join.right()));
       case Rel.Aggregate aggregate -> aggregate(carry(aggregate.input()), aggregate);
@@ -106,6 +107,20 @@ public final class FaultCarrier {
           .forEach(fallible::set);
     }
     return new Carried(values, values.types().size(), new BitSet(), fallible, new BitSet());
+  }
+
+  private static Carried masked(Carried input, List<Expr> mask) {
+    List<Expr> columns = mask.stream().map(RowMask::unmasked).toList();
+    if (input.faults().isEmpty()) {
+      return input.project(columns, List.of());
+    }
+    // One column stands for all faults, or a wide row would name each of them in each cell.
+    Carried flagged = input.plain().project(columns, List.of(ErrorExprs.any(input.faultColumns())));
+    return flagged.project(
+        flagged.visibleColumns().stream()
+            .map(column -> ErrorExprs.unless(column, flagged.faultColumns()))
+            .toList(),
+        List.of());
   }
 
   private Carried candidates(Rel.Filter filter) {
@@ -174,7 +189,7 @@ public final class FaultCarrier {
     BitSet fallible = (BitSet) faults.clone();
     for (int at = keys.size(); at < width; at++) {
       AggregateCall call = calls.get(at - keys.size());
-      if (input.risks(call.argument()) || input.risks(call.filter()) || mayOverflow(call)) {
+      if (input.risks(call.argument()) || input.risks(call.filter()) || call.mayOverflow()) {
         fallible.set(at);
       }
     }
@@ -190,15 +205,6 @@ public final class FaultCarrier {
         .subList(keys.size(), width)
         .replaceAll(call -> ErrorExprs.unless(call, carried.faultColumns()));
     return carried.project(columns, List.of());
-  }
-
-  private static boolean mayOverflow(AggregateCall call) {
-    Reading reading = call.reading();
-    if (reading != null) {
-      return reading.form() == Reading.Form.JOINED;
-    }
-    return call.kind() == AggregateCall.Kind.SUM
-        && !(call.type().kind() == Type.Kind.NUMERIC && call.type().precision() == Type.ANY);
   }
 
   private Carried rank(Carried input, Rel.Rank rank) {

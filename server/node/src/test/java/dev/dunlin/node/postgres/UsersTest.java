@@ -229,6 +229,50 @@ class UsersTest {
   }
 
   @Test
+  void whichQueriesFailTellsNothingOfARowWhoseConditionFails() throws Exception {
+    String query = "SELECT * FROM revised WHERE tenant::int = 5";
+    run(admin, "CREATE TABLE revised (email TEXT PRIMARY KEY, tenant TEXT)");
+    run(admin, "INSERT INTO revised VALUES ('own', '5'), ('hidden', 'six')");
+    run(admin, "CREATE MATERIALIZED VIEW kept AS " + query + "; CREATE VIEW plain AS " + query);
+    run(admin, "GRANT SELECT ON kept, plain TO ann, bob; GRANT SELECT ON revised TO bob");
+    run(admin, "GRANT CREATE ON SCHEMA public TO ann");
+    String guess = "SELECT * FROM %s WHERE email <> 'hidden'";
+    run(ann, "CREATE VIEW her_plain AS " + guess.formatted("kept"));
+    run(ann, "CREATE MATERIALIZED VIEW her_kept AS " + guess.formatted("kept"));
+    run(ann, "CREATE MATERIALIZED VIEW her_other AS " + guess.formatted("plain"));
+    // This binds her view again, in the administrator's session.
+    run(admin, "CREATE OR REPLACE MATERIALIZED VIEW kept AS " + query + " AND email <> ''");
+    List<String> views = List.of("kept", "plain", "her_plain", "her_kept", "her_other");
+    String lookup = "SELECT email FROM %s WHERE email = 'own'";
+    for (String view : views) {
+      assertThatThrownBy(() -> run(ann, lookup.formatted(view)), view)
+          .hasMessageContaining("A row is in error");
+    }
+    assertThat(rows(bob, lookup.formatted("kept"))).containsExactly("own");
+    run(ann, "DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE her_kept");
+    assertThat(nextChanges(ann)).containsExactlyInAnyOrder("insert|own|5", "error|null|null");
+
+    run(admin, "UPDATE revised SET tenant = CASE email WHEN 'own' THEN '05' ELSE '6' END");
+    assertThat(nextChanges(ann)).containsExactlyInAnyOrder("replace|own|05", "clear|null|null");
+    for (String view : views) {
+      assertThat(rows(ann, lookup.formatted(view))).as(view).containsExactly("own");
+    }
+  }
+
+  @Test
+  void aTransactionsOwnWritesLetNoExpressionFailOnARowThatAViewLeavesOut() throws Exception {
+    run(admin, "INSERT INTO pay VALUES (8, 10), (9, 90)");
+    run(
+        admin,
+        "CREATE MATERIALIZED VIEW kept AS SELECT amount FROM pay GROUP BY 1 HAVING count(*) > 1");
+    run(admin, "CREATE MATERIALIZED VIEW other AS SELECT id FROM secret");
+    run(admin, "GRANT SELECT ON kept, other TO ann; GRANT INSERT ON pay TO ann");
+    run(ann, "BEGIN; INSERT INTO pay VALUES (2, 20)");
+    String probe = "SELECT 1 FROM kept WHERE 1 / (amount - 90) = 0 UNION ALL TABLE other";
+    assertThat(rows(ann, probe)).containsExactly("1", "1");
+  }
+
+  @Test
   void aResumeShowsNoFailedRowOfAQueryThatWasReplaced() throws Exception {
     String query = "MATERIALIZED VIEW kept AS SELECT id, id + 1 AS n FROM %s WHERE %s";
     run(admin, "CREATE " + query.formatted("secret", "word::int = 5"));

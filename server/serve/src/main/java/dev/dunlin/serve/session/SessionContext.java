@@ -11,6 +11,7 @@ import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.access.Access;
 import dev.dunlin.plan.access.Privilege;
 import dev.dunlin.plan.connect.Connectors;
 import dev.dunlin.serve.kafka.Progress;
@@ -80,6 +81,11 @@ final class SessionContext implements BindContext, Catalog {
   }
 
   @Override
+  public Access access() {
+    return fetched().access();
+  }
+
+  @Override
   public Connectors connectors() {
     return fetched().connectors();
   }
@@ -142,6 +148,11 @@ final class SessionContext implements BindContext, Catalog {
   public void checkRead(Relation relation) {
     session.principal().check(Privilege.SELECT, relation);
     read.add(relation);
+  }
+
+  @Override
+  public boolean readsTablesOf(List<RelationId> relations) {
+    return session.principal().readsTablesFrom(relations).isPresent();
   }
 
   @Override

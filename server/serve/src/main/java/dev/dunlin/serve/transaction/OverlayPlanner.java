@@ -37,8 +37,9 @@ final class OverlayPlanner {
     Map<RelationId, Overlay> overlays = new HashMap<>();
     pinned.forEach(
         (id, keys) -> overlays.put(id, new DraftOverlay(requireNonNull(drafts.get(id)), keys)));
+    // An inlined view leaves rows out as a plain one does.
     return new Query(rows, query.fields(), query.order(), query.offset(), query.limit(), overlays)
-        .hidingRows(query.hidesRows());
+        .hidingRows(query.hidesRows() || !rows.equals(query.rows()));
   }
 
   /**

@@ -53,6 +53,7 @@ public final class Kernels {
       case Ops.IS_NULL -> Conditionals.isNull(compile(arguments.getFirst()));
       case Ops.IS_ERROR -> Conditionals.isError(compile(arguments.getFirst()));
       case Ops.UNLESS_ERROR -> Conditionals.unlessError(call);
+      case Ops.MASKED -> compile(arguments.getFirst());
       case Ops.NOT_DISTINCT -> Comparisons.notDistinct(arguments.get(0), arguments.get(1));
       case Ops.IN -> Comparisons.in(arguments.getFirst(), arguments.subList(1, arguments.size()));
       case Ops.CASE -> Conditionals.choose(call);

@@ -97,9 +97,11 @@ final class FromBinder {
     if (relation.isPresent()) {
       PlainViews views = binding.plainViews();
       Rel rows =
-          relation.get() instanceof Relation.PlainView view
-              ? views.rows(view, name)
-              : relation.get().scan();
+          switch (relation.get()) {
+            case Relation.Table table -> table.scan();
+            case Relation.View view -> views.forAuthor(view.scan());
+            case Relation.PlainView view -> views.forAuthor(views.rows(view, name));
+          };
       Range range =
           Range.of(relation.get(), rows.types(), parts.getLast(), new Expr.ReadVersion(), symbols);
       return leaf(

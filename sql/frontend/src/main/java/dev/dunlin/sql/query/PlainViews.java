@@ -6,8 +6,13 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.SessionZone;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Rels;
+import dev.dunlin.plan.RowMask;
+import dev.dunlin.plan.access.Access;
+import dev.dunlin.plan.access.Permissions;
 import dev.dunlin.sql.grammar.SqlParser.NameContext;
 import dev.dunlin.sql.grammar.SqlParser.QueryContext;
+import dev.dunlin.sql.relational.FailingConditions;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.StatementParser;
 import dev.dunlin.sql.syntax.Tokens;
@@ -28,6 +33,9 @@ public final class PlainViews {
 
   /** What the view whose text is being bound could see, if the text is not the statement's own. */
   private @Nullable List<Relation.PlainView.Input> inside;
+
+  /** The name of that view. */
+  private @Nullable String insideName;
 
   PlainViews(Binding binding) {
     this.binding = binding;
@@ -84,17 +92,50 @@ public final class PlainViews {
   }
 
   /** Binds a stored SELECT again, as it was meant when it was defined. */
-  public Rel bindAgain(String sql, ZoneId zone, List<Relation.PlainView.Input> visible) {
+  public Rel bindAgain(Relation.View view) {
+    return bindAgain(view.name(), view.sql(), view.text().zone(), view.text().inputs());
+  }
+
+  public Rel bindAgain(Relation.PlainView view) {
+    return bindAgain(view.name(), view.sql(), view.zone(), view.inputs());
+  }
+
+  private Rel bindAgain(
+      String name, String sql, ZoneId zone, List<Relation.PlainView.Input> visible) {
     QueryContext query = StatementParser.parse(Tokens.of(sql)).query();
     List<Relation.PlainView.Input> outside = inside;
+    String outsideName = insideName;
     inside = visible;
+    insideName = name;
     try {
       return SessionZone.within(
           zone,
           () -> binding.nested(() -> QueryBinder.bind(query, Scope.EMPTY, binding).rows(binding)));
     } finally {
       inside = outside;
+      insideName = outsideName;
     }
+  }
+
+  /** A view's rows, as the author of the text being bound may put conditions on them. */
+  Rel forAuthor(Rel rows) {
+    return authorReadsTablesOf(Rels.relations(rows))
+            || !FailingConditions.areIn(rows, binding.catalog())
+        ? rows
+        : RowMask.over(rows);
+  }
+
+  /** A stored text is its owner's, whoever binds it again. */
+  private boolean authorReadsTablesOf(List<RelationId> relations) {
+    if (insideName == null) {
+      return binding.context().readsTablesOf(relations);
+    }
+    Access access = binding.catalog().access();
+    return access
+        .user(access.rights(insideName).owner())
+        .filter(owner ->
+            new Permissions(owner, binding.catalog()).readsTablesFrom(relations).isPresent())
+        .isPresent();
   }
 
   /** Whether a stored SELECT still gives the columns that its view has. */
@@ -105,7 +146,7 @@ public final class PlainViews {
   Rel rows(Relation.PlainView view, NameContext name) {
     expanded.add(view.id());
     try {
-      Rel rows = bindAgain(view.sql(), view.zone(), view.inputs());
+      Rel rows = bindAgain(view);
       if (!fits(rows, view)) {
         throw new SqlException(INVALID_DEFINITION, "the columns that the view reads have changed")
             .withDetail("Drop the view and create it again.");

@@ -5,6 +5,7 @@ import dev.dunlin.plan.AggregateCall;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rels;
+import dev.dunlin.plan.RowMask;
 import dev.dunlin.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -65,7 +66,7 @@ public final class Nullability {
 
   /** Whether an expression may be NULL, given whether each of its inputs may. */
   public static boolean mayBeNull(Expr expression, List<Boolean> inputs) {
-    return switch (expression) {
+    return switch (RowMask.unmasked(expression)) {
       case Expr.Input input -> inputs.get(input.index());
       case Expr.Literal literal -> literal.cell() == null;
       case Expr.ReadVersion _ -> false;

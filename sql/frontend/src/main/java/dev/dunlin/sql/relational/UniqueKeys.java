@@ -9,6 +9,7 @@ import dev.dunlin.plan.AggregateCall;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.RowMask;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -199,7 +200,7 @@ public final class UniqueKeys {
   }
 
   private int attribute(Expr expression, List<Integer> columns) {
-    if (expression instanceof Expr.Input input) {
+    if (RowMask.unmasked(expression) instanceof Expr.Input input) {
       return columns.get(input.index());
     }
     int computed = count++;

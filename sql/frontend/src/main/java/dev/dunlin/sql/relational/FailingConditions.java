@@ -1,0 +1,111 @@
+package dev.dunlin.sql.relational;
+
+import dev.dunlin.core.RelationId;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Failures;
+import dev.dunlin.plan.AggregateCall;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Rels;
+import dev.dunlin.plan.SortKey;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Finds whether an error can leave it open if a row belongs to a plan, or to a view that it reads.
+ * An error that is only in a selected value cannot. When unsure, this says yes.
+ */
+public final class FailingConditions {
+  private final Catalog catalog;
+  private final Map<RelationId, BitSet> views = new HashMap<>();
+  private boolean isFound;
+
+  private FailingConditions(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  public static boolean areIn(Rel plan, Catalog catalog) {
+    FailingConditions search = new FailingConditions(catalog);
+    search.fallible(plan);
+    return search.isFound;
+  }
+
+  /** The columns that may hold an error, as long as no such condition has been found. */
+  private BitSet fallible(Rel plan) {
+    List<BitSet> inputs = Rels.inputs(plan).stream().map(this::fallible).toList();
+    BitSet input = inputs.isEmpty() ? new BitSet() : inputs.getFirst();
+    BitSet columns = new BitSet();
+    int width = plan.types().size();
+    switch (plan) {
+      case Rel.Scan scan -> columns.or(ofRelation(scan.relation()));
+      case Rel.Values values -> values.rows().forEach(row -> columns.or(risky(row, input)));
+      case Rel.Filter filter -> {
+        judge(List.of(filter.condition()), input);
+        columns.or(input);
+      }
+      case Rel.Project project -> columns.or(risky(project.columns(), input));
+      case Rel.Join join -> {
+        judge(join.keys().stream().map(Rel.JoinKey::left).toList(), input);
+        judge(join.keys().stream().map(Rel.JoinKey::right).toList(), inputs.getLast());
+        int leftWidth = join.left().types().size();
+        columns.or(input);
+        inputs.getLast().stream().forEach(column -> columns.set(leftWidth + column));
+        judge(List.of(join.condition()), columns);
+      }
+      case Rel.Aggregate groups -> {
+        judge(groups.keys(), input);
+        for (int at = 0; at < groups.calls().size(); at++) {
+          AggregateCall call = groups.calls().get(at);
+          columns.set(
+              groups.keys().size() + at,
+              call.mayOverflow()
+                  || !risky(List.of(call.argument(), call.filter()), input).isEmpty());
+        }
+      }
+      case Rel.Window window -> {
+        judge(window.partition(), input);
+        judge(window.order().stream().map(SortKey::value).toList(), input);
+        columns.or(input);
+        columns.set(window.input().types().size(), width);
+      }
+      case Rel.Partitioned step -> {
+        judge(step.expressions(), input);
+        columns.or(input);
+      }
+      case Rel.Union _ -> inputs.forEach(columns::or);
+    }
+    return columns.get(0, width);
+  }
+
+  private BitSet ofRelation(RelationId id) {
+    BitSet columns = views.get(id);
+    if (columns == null) {
+      columns = new BitSet();
+      if (catalog.find(id).orElse(null) instanceof Relation.View view) {
+        columns.or(fallible(view.query()));
+        // An error anywhere in a row of a view that it reads spreads over its own row.
+        if (Rels.relations(view.query()).stream().anyMatch(read -> !ofRelation(read).isEmpty())) {
+          columns.set(0, view.fields().size());
+        }
+      }
+      views.put(id, columns);
+    }
+    return columns;
+  }
+
+  private void judge(List<Expr> deciding, BitSet fallible) {
+    isFound |= !risky(deciding, fallible).isEmpty();
+  }
+
+  private static BitSet risky(List<Expr> expressions, BitSet fallible) {
+    BitSet places = new BitSet();
+    for (int at = 0; at < expressions.size(); at++) {
+      Expr expression = expressions.get(at);
+      places.set(at, Failures.mayFail(expression) || expression.inputs().intersects(fallible));
+    }
+    return places;
+  }
+}
