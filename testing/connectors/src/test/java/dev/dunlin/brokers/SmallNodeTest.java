@@ -83,13 +83,13 @@ class SmallNodeTest {
   @Test
   void shortRecordsCountAsTheWideRowsThatTheyBecome() throws Exception {
     try (Rig rig = new Rig(folder, 3, 384, "--cores-per-node=1")) {
-      rig.createTopic("sparse", 2);
+      rig.createTopic("sparse", 1);
       for (int n = 0; n < 40_000; n++) {
-        var _ = rig.producer.send(new ProducerRecord<>("sparse", n % 2, null, "{\"n\":" + n + "}"));
+        var _ = rig.producer.send(new ProducerRecord<>("sparse", "{\"n\":" + n + "}"));
       }
       rig.producer.flush();
       String unsent =
-          IntStream.range(0, 600).mapToObj(c -> "c" + c + " BIGINT").collect(joining(", "));
+          IntStream.range(0, 1000).mapToObj(c -> "c" + c + " BIGINT").collect(joining(", "));
       rig.sql("CREATE TABLE sparse (n INT, " + unsent + ")");
       rig.createSource("sparse", "");
       rig.awaitRead("sparse");

@@ -15,8 +15,10 @@ import org.junit.jupiter.api.Test;
 
 class SimulationTest {
   /** A seed takes a core about a second. */
+  private static final int SEEDS_MAX = 400;
+
   private static final int SEEDS =
-      Math.clamp(40L * Runtime.getRuntime().availableProcessors(), 100, 400);
+      Math.clamp(40L * Runtime.getRuntime().availableProcessors(), 100, SEEDS_MAX);
 
   @Test
   void everySeedKeepsThePromises() {
@@ -103,7 +105,8 @@ class SimulationTest {
     Simulation.Options options =
         new Simulation.Options(
             Optional.empty(), Optional.empty(), Optional.of(Workload.Mix.STAGING));
-    Seeds seeds = Seeds.run(0, SEEDS / 5, options, System.out);
+    // Few seeds have an unknown outcome, so a small machine runs as many as a large one.
+    Seeds seeds = Seeds.run(0, SEEDS_MAX / 5, options, System.out);
 
     assertThat(seeds.failures()).isEmpty();
     assertThat(seeds.tallies())
