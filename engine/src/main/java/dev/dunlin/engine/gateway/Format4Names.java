@@ -8,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -42,12 +41,12 @@ final class Format4Names {
       if (desk.hasNoOldWrites() || (first != null && first <= name.sequence())) {
         use.run();
       } else {
-        ask(name, result, use);
+        ask(name, result, use, desk.nowMillis());
       }
     });
   }
 
-  private void ask(WriteId name, CompletableFuture<?> result, Runnable use) {
+  private void ask(WriteId name, CompletableFuture<?> result, Runnable use, long sinceMillis) {
     CompletableFuture<List<Long>> answers = new CompletableFuture<>();
     lookout.oldUses(Stream.of(name, name.unscoped()).distinct().toList(), answers);
     var _ =
@@ -55,6 +54,12 @@ final class Format4Names {
             desk.hub.execute(() -> {
               if (failure != null) {
                 result.completeExceptionally(failure);
+              } else if (has(tags, OldUses.SCANNING) && !has(tags, OldUses.REGISTERED)) {
+                if (Writes.hasWaitedTooLong(desk, sinceMillis)) {
+                  result.completeExceptionally(Desk.unavailable());
+                } else {
+                  ask(name, result, use, sinceMillis);
+                }
               } else if (wasUsed(tags)) {
                 result.completeExceptionally(used(name.unscoped()));
               } else {
@@ -71,12 +76,15 @@ final class Format4Names {
    * is most likely an administrator's, and must not keep another user from her own.
    */
   private boolean wasUsed(List<Long> tags) {
-    LongPredicate found = bit -> tags.stream().anyMatch(tag -> (tag & bit) != 0);
     boolean isOfFormat4 = desk.place().ring().roster().histories().lastOfFormat4() > 0;
-    return !found.test(OldUses.REGISTERED)
-        && (found.test(OldUses.USED)
-            || (found.test(OldUses.PLAIN_REMEMBERED) && !found.test(OldUses.PLAIN_REGISTERED))
-            || (found.test(OldUses.PLAIN_FORGOTTEN) && isOfFormat4));
+    return !has(tags, OldUses.REGISTERED)
+        && (has(tags, OldUses.USED)
+            || (has(tags, OldUses.PLAIN_REMEMBERED) && !has(tags, OldUses.PLAIN_REGISTERED))
+            || (has(tags, OldUses.PLAIN_FORGOTTEN) && isOfFormat4));
+  }
+
+  private static boolean has(List<Long> tags, long bit) {
+    return tags.stream().anyMatch(tag -> (tag & bit) != 0);
   }
 
   /** All that is older than the upgrade is forgotten, and had lower sequences than this name. */

@@ -69,6 +69,9 @@ public sealed interface Question {
 
     /** The shard may remember other names from before the upgrade. */
     public static final long OTHERS = 32;
+
+    /** It has not looked through all of those yet. Each such question takes it a step further. */
+    public static final long SCANNING = 64;
   }
 
   /**

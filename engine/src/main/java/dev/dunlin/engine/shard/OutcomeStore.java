@@ -128,6 +128,10 @@ final class OutcomeStore {
         new LongColumn(new long[] {id.sequence()}));
   }
 
+  static WriteId nameOf(Batch rows, int row) {
+    return new WriteId((String) requireNonNull(rows.column(1).cell(row)), longs(rows, 2)[row]);
+  }
+
   static long[] longs(Batch rows, int column) {
     return ((LongColumn) rows.column(column)).values();
   }

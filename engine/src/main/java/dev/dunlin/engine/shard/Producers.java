@@ -2,7 +2,6 @@ package dev.dunlin.engine.shard;
 
 import static dev.dunlin.engine.shard.OutcomeStore.keyOf;
 import static dev.dunlin.engine.shard.OutcomeStore.longs;
-import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Bytes;
@@ -67,6 +66,7 @@ final class Producers {
   private final RecentAnswers recent = new RecentAnswers();
   private final Forgotten forgotten;
   private final Sweep sweep = new Sweep(0);
+  private Format4Posts oldPosts = new Format4Posts();
 
   Producers(StateTree state) {
     this.state = state;
@@ -90,7 +90,7 @@ final class Producers {
   }
 
   long bytes() {
-    return forgotten.bytes() + recent.bytes();
+    return forgotten.bytes() + recent.bytes() + oldPosts.bytes();
   }
 
   /** The answer for a piece that must not be applied now, or null if it is new. */
@@ -238,15 +238,22 @@ final class Producers {
     WriteId own = names.getFirst();
     WriteId plain = names.getLast();
     long found = earliestEpoch() < upgraded ? Question.OldUses.OTHERS : 0;
+    // Until the upgrade has its epoch, the earlier release's log may not all be applied.
+    if (found != 0 && (upgraded == Long.MAX_VALUE || !oldPosts.advance(outcomes.rows(), upgraded))) {
+      found |= Question.OldUses.SCANNING;
+    }
     if (piecesOf(own).stream().anyMatch(piece -> piece.from() < 0)) {
       found |= Question.OldUses.REGISTERED;
     }
-    if (forgotten.mayInclude(own) || !placesBefore(upgraded, own).isEmpty()) {
+    if (forgotten.mayInclude(own) || oldPosts.includes(own) || !placesBefore(upgraded, own).isEmpty()) {
       found |= Question.OldUses.USED;
     }
     if (!plain.equals(own)) {
       for (long place : placesBefore(upgraded, plain)) {
         found |= place < 0 ? Question.OldUses.PLAIN_REGISTERED : Question.OldUses.PLAIN_REMEMBERED;
+      }
+      if (oldPosts.includes(plain)) {
+        found |= Question.OldUses.PLAIN_REMEMBERED;
       }
       if (forgotten.mayInclude(plain)) {
         // Only format 4 forgot whole epochs, so such a shard has been through it.
@@ -288,8 +295,10 @@ final class Producers {
   }
 
   /** Nodes differ in how long they remember, so it acts only on a logged record. */
-  void forget(Command.Forget forget, long epoch, Numbering numbering) {
+  void forget(Command.Forget forget, long epoch, Numbering numbering, long upgraded) {
     flush(epoch);
+    // The replay of an earlier release's record must leave just the traces that it left.
+    long postsBefore = forget.spills() ? upgraded : 0;
     // A name has the same hash in every store, so an outcome and its answer go together.
     var _ =
         sweep.take(
@@ -305,18 +314,25 @@ final class Producers {
                         arc,
                         out.andThen(rows ->
                             found.add(rows.where(row -> longs(rows, 0)[row] <= forget.through()))));
-                found.forEach(old -> remove(store, old, epoch, numbering));
+                found.forEach(old -> remove(store, old, epoch, numbering, postsBefore));
               }
             });
     forgotten.limitTo(forget, epoch, numbering);
     forgotten.flush(epoch);
+    if (earliestEpoch() >= upgraded && oldPosts.bytes() > 0) {
+      oldPosts = new Format4Posts();
+    }
   }
 
-  private void remove(OutcomeStore store, Batch old, long epoch, Numbering numbering) {
+  /** A trace is only a hash of its producer, so the key of an old {@code POST} needs its own. */
+  private void remove(OutcomeStore store, Batch old, long epoch, Numbering numbering, long postsBefore) {
     for (int row = 0; store.equals(outcomes) && row < old.size(); row++) {
-      forgotten.add(
-          new WriteId((String) requireNonNull(old.column(1).cell(row)), longs(old, 2)[row]),
-          numbering.versionOf(longs(old, 0)[row]));
+      WriteId name = OutcomeStore.nameOf(old, row);
+      long version = numbering.versionOf(longs(old, 0)[row]);
+      forgotten.add(name, version);
+      if (longs(old, 0)[row] < postsBefore) {
+        Format4Posts.keyOf(name).ifPresent(key -> forgotten.add(key, version));
+      }
     }
     store.remove(epoch, old);
   }

@@ -458,9 +458,9 @@ final class Tables {
     }
   }
 
-  void forgetOutcomes(Command.Forget forget, long epoch, CatalogVersion catalog) {
+  void forgetOutcomes(Command.Forget forget, long epoch, CatalogVersion catalog, long upgraded) {
     follow(catalog);
-    prepared.inTurn(forget, () -> producers.forget(forget, epoch, catalog.numbering()));
+    prepared.inTurn(forget, () -> producers.forget(forget, epoch, catalog.numbering(), upgraded));
   }
 
   /** The shard has kept changes of an epoch for subscribers. */

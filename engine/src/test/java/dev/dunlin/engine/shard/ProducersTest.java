@@ -54,6 +54,59 @@ class ProducersTest {
     assertThat(oldUses(List.of(late), upgraded) & Question.OldUses.REGISTERED).isNotZero();
   }
 
+  @Test
+  void theKeyOfAnOldPostWithBadLinesStaysUsed() {
+    WriteId key = new WriteId("till", 5);
+    WriteId usersKey = new WriteId("a/desk", 5).scopedTo(7);
+    WriteId laterKey = new WriteId("shop", 5);
+    producers.remember(goodRowsOf(key), 0, epoch, applied(Command.Write.END));
+    producers.remember(
+        goodRowsOf(usersKey.unscoped()).scopedTo(7), 0, epoch, applied(Command.Write.END));
+    closeEpoch();
+    long upgraded = epoch;
+    producers.remember(goodRowsOf(laterKey), 0, epoch, applied(Command.Write.END));
+    closeEpoch();
+    assertThat(oldUses(List.of(key.scopedTo(1), key), upgraded))
+        .isEqualTo(Question.OldUses.PLAIN_REMEMBERED);
+
+    for (int round = 0; round < 2; round++) {
+      assertThat(oldUses(List.of(key), upgraded)).isEqualTo(Question.OldUses.USED);
+      assertThat(oldUses(List.of(usersKey), upgraded)).isEqualTo(Question.OldUses.USED);
+      assertThat(oldUses(List.of(usersKey.unscoped()), upgraded)).isZero();
+      assertThat(oldUses(List.of(new WriteId("till", 6)), upgraded)).isZero();
+      assertThat(oldUses(List.of(laterKey), upgraded)).isZero();
+      producers.forget(
+          new Command.Forget(epoch, PRODUCERS_MAX, Arc.WHOLE), epoch, Numbering.PLAIN, upgraded);
+      var _ = producers.close(epoch);
+      producers = new Producers(saved.reopenAt(epoch++));
+    }
+  }
+
+  /** Format 5 has registered names and saved good rows too, after format 4. */
+  @Test
+  void manyOutcomesAreScannedInStepsForTheKeysOfFormat4() {
+    int count = 60_000;
+    for (int n = 0; n < count; n++) {
+      producers.remember(goodRowsOf(new WriteId("four", n)), 0, epoch, applied(1));
+    }
+    closeEpoch();
+    for (int n = 0; n < count; n++) {
+      producers.claim(new WriteId("five", n), 1, epoch);
+    }
+    closeEpoch();
+    List<WriteId> unused = List.of(new WriteId("four", count));
+    assertThat(oldUses(unused, Long.MAX_VALUE)).isEqualTo(Question.OldUses.SCANNING);
+    assertThat(oldUses(unused, epoch)).isEqualTo(Question.OldUses.SCANNING);
+    assertThat(oldUses(unused, epoch)).isZero();
+    for (int n = 0; n < count; n += 100) {
+      assertThat(oldUses(List.of(new WriteId("four", n)), epoch)).isEqualTo(Question.OldUses.USED);
+    }
+  }
+
+  private static WriteId goodRowsOf(WriteId key) {
+    return new WriteId("975835de1c9756ce/" + key.producer(), key.sequence());
+  }
+
   private long oldUses(List<WriteId> names, long upgraded) {
     return producers.oldUses(names, upgraded).orElse(0) & ~Question.OldUses.OTHERS;
   }
@@ -122,7 +175,7 @@ class ProducersTest {
       producers.remember(new WriteId("p" + producer, 1), 0, epoch, applied(Command.Write.END));
     }
     Command old = Command.decode(new Command.Forget(epoch, 8, Arc.WHOLE, false).encode());
-    producers.forget((Command.Forget) old, epoch, Numbering.PLAIN);
+    producers.forget((Command.Forget) old, epoch, Numbering.PLAIN, 0);
     assertTooOld(producers.earlier(new WriteId("new", 1), 0));
   }
 
@@ -173,7 +226,7 @@ class ProducersTest {
   }
 
   private void forgetThrough(long through) {
-    producers.forget(new Command.Forget(through, PRODUCERS_MAX, Arc.WHOLE), epoch, Numbering.PLAIN);
+    producers.forget(new Command.Forget(through, PRODUCERS_MAX, Arc.WHOLE), epoch, Numbering.PLAIN, 0);
   }
 
   private static void assertTooOld(Outcome outcome) {

@@ -35,7 +35,7 @@ class ReturnedRowsTest {
     restartAfter(1);
     assertThat(textOf(NAME)).isEqualTo(TEXT);
 
-    producers.forget(new Command.Forget(1, 100, Arc.WHOLE), 2, Numbering.PLAIN);
+    producers.forget(new Command.Forget(1, 100, Arc.WHOLE), 2, Numbering.PLAIN, 0);
     assertThat(stateOf(NAME)).isEqualTo(SqlState.VERSION_TOO_OLD);
     assertThat(rowsIn(Store.ANSWERS.number(TABLE.number()))).isZero();
   }

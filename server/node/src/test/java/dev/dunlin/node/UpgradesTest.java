@@ -183,7 +183,26 @@ final class UpgradesTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"bad-lines-4, 72000", "bad-lines-5, 22023"})
+  void theKeyOfSuchAPostIsRefusedWhateverLinesAreBadNow(String name, String state) throws Exception {
+    ReleasedFolders.unzip("upgrades/" + name + ".zip", directory);
+    try (FileChannel _ = ReleasedFolders.lockPorts("small");
+        TestCluster cluster = TestCluster.open(directory, SMALL);
+        Connection connection = cluster.connect(0);
+        Statement sql = connection.createStatement()) {
+      assertThat(post(cluster.port(0), "feed", "till:1", "{\"n\": 1}\n")).contains(state);
+      assertThat(post(cluster.port(1), "admin", "desk:1", "?\n{\"n\": 2}\n")).contains(state);
+      assertThat(rows(sql, "TABLE notes")).containsExactlyInAnyOrder("1", "2");
+    }
+  }
+
   private static String postWithBadLine(int port, String user, String key, int good)
+      throws IOException, InterruptedException {
+    return post(port, user, key, "{\"n\": " + good + "}\n{\"n\": \"bad\"}\n");
+  }
+
+  private static String post(int port, String user, String key, String lines)
       throws IOException, InterruptedException {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/v1/tables/notes/rows"))
@@ -192,7 +211,7 @@ final class UpgradesTest {
             .header(
                 "Authorization",
                 "Basic " + Base64.getEncoder().encodeToString((user + ":").getBytes(UTF_8)))
-            .POST(BodyPublishers.ofString("{\"n\": " + good + "}\n{\"n\": \"bad\"}\n"))
+            .POST(BodyPublishers.ofString(lines))
             .build();
     try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       return client.send(request, BodyHandlers.ofString()).body();

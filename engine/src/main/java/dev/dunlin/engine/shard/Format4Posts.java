@@ -1,0 +1,76 @@
+package dev.dunlin.engine.shard;
+
+import static dev.dunlin.engine.shard.OutcomeStore.longs;
+
+import com.carrotsearch.hppc.LongHashSet;
+import dev.dunlin.core.Arc;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.WriteId;
+import dev.dunlin.segment.Snapshot;
+import dev.dunlin.segment.TimeRange;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The keys of the {@code POST}s that had bad lines under format 4. Their good rows were saved under
+ * the key and a hash of those lines' numbers, and nothing was saved under the key alone. A repeat
+ * may have other bad lines, so only a scan of a shard's outcomes finds them.
+ *
+ * <p>It is only a cache. Format 4 kept all outcomes in memory, so these fit.
+ */
+final class Format4Posts {
+  private static final int STEP_ROWS = 100_000;
+
+  /** A user's scope if it has one, the hash, and the key's producer. */
+  private static final Pattern PRODUCER =
+      Pattern.compile("(" + WriteId.SCOPE_MARK + "\\d+/|)[0-9a-f]{10,16}/(.*)", Pattern.DOTALL);
+
+  private final LongHashSet keyHashes = new LongHashSet();
+  private long scannedTo;
+
+  /** Format 4 registered no name, so none of its outcomes is later than any registration. */
+  private long firstRegistration = Long.MAX_VALUE;
+
+  /** The request's key, if this is the name of the good rows among bad ones. */
+  static Optional<WriteId> keyOf(WriteId name) {
+    Matcher parts = PRODUCER.matcher(name.producer());
+    return parts.matches()
+        ? Optional.of(new WriteId(parts.group(1) + parts.group(2), name.sequence()))
+        : Optional.empty();
+  }
+
+  /** Scans a step of the outcomes from before an epoch, and says whether it has seen them all. */
+  boolean advance(Snapshot outcomes, long upgraded) {
+    if (scannedTo < Arc.TURN) {
+      Snapshot old =
+          outcomes.within(new TimeRange(Long.MIN_VALUE, Math.min(upgraded - 1, firstRegistration)));
+      long length = Math.ceilDiv(Arc.TURN, 1 + old.rowCount() / STEP_ROWS);
+      Arc arc = new Arc(scannedTo, Math.min(Arc.TURN, scannedTo + length));
+      old.scan(arc, this::add);
+      scannedTo = arc.to();
+    }
+    return scannedTo == Arc.TURN;
+  }
+
+  boolean includes(WriteId key) {
+    return keyHashes.contains(key.hash());
+  }
+
+  long bytes() {
+    return keyHashes.isEmpty() ? 0 : keyHashes.ramBytesAllocated();
+  }
+
+  private void add(Batch rows) {
+    for (int row = 0; row < rows.size(); row++) {
+      if (longs(rows, 3)[row] < 0) {
+        firstRegistration = Math.min(firstRegistration, longs(rows, 0)[row]);
+      }
+    }
+    for (int row = 0; row < rows.size(); row++) {
+      if (longs(rows, 0)[row] <= firstRegistration) {
+        keyOf(OutcomeStore.nameOf(rows, row)).ifPresent(key -> keyHashes.add(key.hash()));
+      }
+    }
+  }
+}
