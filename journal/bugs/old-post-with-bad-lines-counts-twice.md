@@ -12,7 +12,25 @@ Found by reading, by the model that [fixed other old names](name-counts-twice-af
 
 **Cost.** One more logged record for a named `POST` that has bad lines, which was not measured. For a day after an upgrade from format 5, a user gets `72000` if `admin` had used her very key with the same bad lines.
 
+## A repeat with other bad lines
+
+The model that made that fix saw that it misses a repeat whose bad lines are now others, or none, as after an `ADD COLUMN`. On real nodes its good row was saved twice. Nothing in such a repeat leads to the old name, and outcomes are found by the hash of the whole name.
+
+**Fix.** Each shard scans its old outcomes once, and keeps the keys of such names in memory (`Format4Posts`). Each question about a name takes the scan about 100,000 rows further, and the gateway asks until all shards are done.
+Format 4 registered no name, so the scan leaves out all that is later than a registration. That bounds the memory by what format 4 held. When format 6 forgets such a name from before the upgrade, it leaves a trace of the key too. The repeat gets `72000`.
+
+**Tests.** `ProducersTest.theKeyOfAnOldPostWithBadLinesStaysUsed` and `manyOutcomesAreScannedInStepsForTheKeysOfFormat4`, and `UpgradesTest.theKeyOfSuchAPostIsRefusedWhateverLinesAreBadNow`. SEEN
+The case on real nodes now passes.
+
+**Cost.** While a shard remembers writes of an earlier release, the first named write after it is opened waits for that scan, which was not measured. A producer from before the upgrade whose name is 10 to 16 hex digits, a slash and another producer's name bars that one's sequences too.
+
+| option | why not |
+|---|---|
+| Scan for each named `POST` | A shard remembers a day of writes |
+| Add a row for each key while converting the folder | It misses the log's tail, and clusters that `89464723` has converted. A replayed record that forgets would also leave other traces than it did |
+
 ## What is left
 
-If the repeat has other bad lines than the first try had, nothing in it leads to the old name. It then counts twice, as it did under format 4. `old_post_has_other_bad_lines` shows it.
-Outcomes are found by the hash of the whole name. To match only a name's end, every shard would have to scan all that it remembers, for each named `POST` in the day after any upgrade. That was not built.
+If format 4 or 5 has itself forgotten the name, only a trace is left: a 64-bit hash of the producer with the lines' hash before it, and its highest sequence. The lines' hash has 64 bits too, so nearly any trace fits any key, and refusing on that would refuse every named `POST` for good.
+Such a repeat counts twice, as it did under that release. `forgotten_post_has_other_bad_lines` shows it.
+One could guess the old bad lines from the table's earlier widths. That was not built: it costs a question for each width on every named `POST`, for good, and misses lines that today's parser judges in another way.

@@ -7,7 +7,7 @@ from rig.releases import released_launcher
 
 POST = ("/v1/tables/notes/rows", '{"n": 1}\n{"n": 2, "later": 2}\n')
 NAME = {"Idempotency-Key": "till:1"}
-WIDE_ANSWER = "INSERT INTO filler SELECT i, repeat('x', 20000) FROM generate_series(1, 100) i"
+WIDE_ANSWER = "INSERT INTO filler SELECT i, i || repeat('x', 20000) FROM generate_series(1, 100) i"
 OVERWRITE = " ON CONFLICT (id) DO UPDATE SET text = excluded.text RETURNING text"
 
 
