@@ -19,7 +19,7 @@ The model that made that fix saw that it misses a repeat whose bad lines are now
 **Fix.** Each shard scans its old outcomes once, and keeps the keys of such names in memory (`Format4Posts`). Each question about a name takes the scan about 100,000 rows further, and the gateway asks until all shards are done.
 Format 4 registered no name, so the scan leaves out all that is later than a registration. That bounds the memory by what format 4 held. When format 6 forgets such a name from before the upgrade, it leaves a trace of the key too. The repeat gets `72000`.
 
-**Tests.** `ProducersTest.theKeyOfAnOldPostWithBadLinesStaysUsed` and `manyOutcomesAreScannedInStepsForTheKeysOfFormat4`, and `UpgradesTest.theKeyOfSuchAPostIsRefusedWhateverLinesAreBadNow`. SEEN
+**Tests.** `ProducersTest.theKeyOfAnOldPostWithBadLinesStaysUsed` and `manyOutcomesAreScannedInStepsForTheKeysOfFormat4`, and `UpgradesTest.theKeyOfSuchAPostIsRefusedWhateverLinesAreBadNow`. The last was seen to fail on the folders of format 4.
 The case on real nodes now passes.
 
 **Cost.** While a shard remembers writes of an earlier release, the first named write after it is opened waits for that scan, which was not measured. A producer from before the upgrade whose name is 10 to 16 hex digits, a slash and another producer's name bars that one's sequences too.

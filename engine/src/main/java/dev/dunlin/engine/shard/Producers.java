@@ -239,13 +239,16 @@ final class Producers {
     WriteId plain = names.getLast();
     long found = earliestEpoch() < upgraded ? Question.OldUses.OTHERS : 0;
     // Until the upgrade has its epoch, the earlier release's log may not all be applied.
-    if (found != 0 && (upgraded == Long.MAX_VALUE || !oldPosts.advance(outcomes.rows(), upgraded))) {
+    if (found != 0
+        && (upgraded == Long.MAX_VALUE || !oldPosts.advance(outcomes.rows(), upgraded))) {
       found |= Question.OldUses.SCANNING;
     }
     if (piecesOf(own).stream().anyMatch(piece -> piece.from() < 0)) {
       found |= Question.OldUses.REGISTERED;
     }
-    if (forgotten.mayInclude(own) || oldPosts.includes(own) || !placesBefore(upgraded, own).isEmpty()) {
+    if (forgotten.mayInclude(own)
+        || oldPosts.includes(own)
+        || !placesBefore(upgraded, own).isEmpty()) {
       found |= Question.OldUses.USED;
     }
     if (!plain.equals(own)) {
@@ -325,7 +328,8 @@ final class Producers {
   }
 
   /** A trace is only a hash of its producer, so the key of an old {@code POST} needs its own. */
-  private void remove(OutcomeStore store, Batch old, long epoch, Numbering numbering, long postsBefore) {
+  private void remove(
+      OutcomeStore store, Batch old, long epoch, Numbering numbering, long postsBefore) {
     for (int row = 0; store.equals(outcomes) && row < old.size(); row++) {
       WriteId name = OutcomeStore.nameOf(old, row);
       long version = numbering.versionOf(longs(old, 0)[row]);

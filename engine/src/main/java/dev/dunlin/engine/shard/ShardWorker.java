@@ -298,7 +298,8 @@ public final class ShardWorker {
 
   /** Lets go of the outcomes of the writes up to an epoch, as a record in its log says. */
   public void forgetOutcomes(Command.Forget forget, Rules rules) {
-    turns.submit(() -> tables.forgetOutcomes(forget, openEpoch, rules.catalog(), rules.endOfOldWrites()));
+    turns.submit(
+        () -> tables.forgetOutcomes(forget, openEpoch, rules.catalog(), rules.endOfOldWrites()));
   }
 
   /** No subscriber need resume from before this version, if the changes take so many bytes. */

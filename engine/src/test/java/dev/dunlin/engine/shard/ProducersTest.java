@@ -226,7 +226,8 @@ class ProducersTest {
   }
 
   private void forgetThrough(long through) {
-    producers.forget(new Command.Forget(through, PRODUCERS_MAX, Arc.WHOLE), epoch, Numbering.PLAIN, 0);
+    producers.forget(
+        new Command.Forget(through, PRODUCERS_MAX, Arc.WHOLE), epoch, Numbering.PLAIN, 0);
   }
 
   private static void assertTooOld(Outcome outcome) {

@@ -185,7 +185,8 @@ final class UpgradesTest {
 
   @ParameterizedTest
   @CsvSource({"bad-lines-4, 72000", "bad-lines-5, 22023"})
-  void theKeyOfSuchAPostIsRefusedWhateverLinesAreBadNow(String name, String state) throws Exception {
+  void theKeyOfSuchAPostIsRefusedWhateverLinesAreBadNow(String name, String state)
+      throws Exception {
     ReleasedFolders.unzip("upgrades/" + name + ".zip", directory);
     try (FileChannel _ = ReleasedFolders.lockPorts("small");
         TestCluster cluster = TestCluster.open(directory, SMALL);

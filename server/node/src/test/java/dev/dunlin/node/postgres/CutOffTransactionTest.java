@@ -87,6 +87,42 @@ class CutOffTransactionTest {
     }
   }
 
+  /** Format 5 remembers only how many keys of a table were written: here 3, and then none. */
+  @Test
+  void countsThatMayCancelOutAreNotTakenForTheFirst(@TempDir Path folder) throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder, 3);
+        Connection plain = cluster.connect(0);
+        Connection repeat = withRegistration(withSavedRows(cluster.database(0), 3, 0))) {
+      run(plain, "CREATE TABLE ledger (n INT); CREATE TABLE t (id INT PRIMARY KEY, n INT)");
+      run(plain, "INSERT INTO t VALUES (1, 0), (2, 0), (3, 1)");
+      String undo = "SAVEPOINT s; %s; ROLLBACK TO s";
+      for (String writes :
+          List.of(
+              "DELETE FROM t WHERE n = 0; DELETE FROM t WHERE n = 1",
+              "DELETE FROM t WHERE id IN (1, 2, 4); DELETE FROM t WHERE id IN (3, 5)",
+              undo.formatted("DELETE FROM t WHERE n = 0") + "; DELETE FROM t WHERE n = 1")) {
+        run(repeat, NAME);
+        run(repeat, "BEGIN; " + writes);
+        assertThat(stateOf(repeat, "COMMIT")).as(writes).isEqualTo("40003");
+      }
+      for (String writes :
+          List.of(
+              "DELETE FROM t WHERE id IN (1, 2); INSERT INTO t VALUES (4, 0)",
+              "DELETE FROM t WHERE n < 2; " + undo.formatted("INSERT INTO ledger VALUES (1)"))) {
+        run(repeat, NAME);
+        run(repeat, "BEGIN; " + writes + "; COMMIT");
+      }
+
+      // A write that fails moves its table ahead of those that only get inserts.
+      run(repeat, NAME);
+      run(repeat, "BEGIN; INSERT INTO ledger VALUES (1), (2), (3); SAVEPOINT s");
+      assertThat(stateOf(repeat, "UPDATE t SET n = 1 / n WHERE id = 1")).isEqualTo("22012");
+      run(repeat, "ROLLBACK TO s");
+      assertThat(stateOf(repeat, "COMMIT")).isEqualTo("40003");
+      assertThat(rows(repeat, "TABLE t")).hasSize(3);
+    }
+  }
+
   /** Every registration seems to be the first, and the first try's tables to have these counts. */
   private static Database withSavedRows(Database real, long... counts) {
     return new ForwardingDatabase(real) {

@@ -59,7 +59,6 @@ final class DeferredWrites {
   private @Nullable Workspace workspace;
   private @Nullable Naming naming;
   private boolean isDeferring;
-  private long insertCount;
 
   /** Whether the statements that were sent along with the running one have had a write_id. */
   private boolean requestHasName;
@@ -257,15 +256,14 @@ final class DeferredWrites {
     return naming;
   }
 
-  /** How many {@link Mutation.Insert}s have run in this session's workspaces. */
-  long insertCount() {
-    return insertCount;
+  /** Present if the open transaction may repeat one of format 5. */
+  Optional<Format5Transaction> format5() {
+    return named().flatMap(NamedTransaction::format5);
   }
 
   /** Runs a write in the workspace. Under a name, call it only from within {@link #answer}. */
   Database.Saved save(Relation.Table table, Mutation mutation, boolean returning) {
     Naming names = naming();
-    insertCount += mutation instanceof Mutation.Insert ? 1 : 0;
     Mutation filled =
         NewRows.prepare(
             TextGrowth.limit(mutation), table, Optional.empty(), session.transaction().start());

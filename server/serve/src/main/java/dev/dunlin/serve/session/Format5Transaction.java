@@ -6,16 +6,16 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
 
@@ -26,18 +26,34 @@ import java.util.Set;
  * saved only if nothing of the first try was, and under another name.
  */
 final class Format5Transaction {
+  /**
+   * How many rows a write has said that it wrote.
+   *
+   * @param isMost whether no try could write more, since it lists its rows or keys and wrote all
+   */
+  private record Count(RelationId table, long rows, boolean isMost) {}
+
   private final Session session;
   private final WriteId name;
   private final Fingerprint statements = new Fingerprint();
   private final SequencedMap<RelationId, Relation.Table> tables = new LinkedHashMap<>();
 
-  /** For each table, how many rows each of this try's statements has said that it wrote. */
-  private final Map<RelationId, List<Long>> rowCounts = new HashMap<>();
+  /** One for each write that has succeeded, and is not undone. */
+  private final List<Count> counts = new ArrayList<>();
+
+  /** The tables with a write that failed or was undone. The first try may have saved that one. */
+  private final Set<RelationId> withUnsaved = new HashSet<>();
 
   /** The tables that have had another write than an insert. Format 5 numbered them first. */
   private final Set<RelationId> changed = new HashSet<>();
 
   private boolean hasReturnedRows;
+
+  /** Whether the running write has come as far as its rows. Format 5 noted nothing before that. */
+  private boolean hasRows;
+
+  /** How many rows or keys the running write lists. Empty if it reads to find them. */
+  private OptionalLong listedRows = OptionalLong.empty();
 
   Format5Transaction(Session session, WriteId name) {
     this.session = session;
@@ -50,21 +66,42 @@ final class Format5Transaction {
 
   Database.Saved run(Bytes text, Relation.Table table, NamedTransaction.Write write)
       throws IOException {
-    statements.add(text.array());
-    tables.put(table.id(), table);
+    hasRows = false;
     try {
-      long insertCount = session.deferred().insertCount();
       Database.Saved answer = write.run();
-      if (session.deferred().insertCount() == insertCount) {
-        changed.add(table.id());
-      }
-      rowCounts.computeIfAbsent(table.id(), _ -> new ArrayList<>()).add(answer.rowCount());
+      counts.add(
+          new Count(
+              table.id(),
+              answer.rowCount(),
+              hasRows && listedRows.equals(OptionalLong.of(answer.rowCount()))));
       hasReturnedRows |= !answer.returned().isEmpty();
       return answer;
     } catch (SqlException error) {
+      withUnsaved.add(table.id());
       // It may have met the first try's rows.
       throw error.state().startsWith("23") ? unknown(error) : error;
+    } finally {
+      if (hasRows) {
+        statements.add(text.array());
+      }
     }
+  }
+
+  /** The running write is about to change these rows. */
+  void note(Relation.Table table, Mutation mutation, boolean hasSearched) {
+    listedRows =
+        hasSearched || hasRows ? OptionalLong.empty() : OptionalLong.of(mutation.rows().size());
+    hasRows = true;
+    tables.put(table.id(), table);
+    if (!(mutation instanceof Mutation.Insert)) {
+      changed.add(table.id());
+    }
+  }
+
+  void rollBackTo(int writeCount) {
+    List<Count> undone = counts.subList(writeCount, counts.size());
+    undone.forEach(count -> withUnsaved.add(count.table()));
+    undone.clear();
   }
 
   /**
@@ -72,9 +109,19 @@ final class Format5Transaction {
    * this try's answers may not be those of the one that is saved.
    */
   boolean wasSaved() {
+    if (tables.isEmpty()) {
+      throw unknown(NamedWrite.usedForAnother(name));
+    }
     Relation.Table table = tables.firstEntry().getValue();
-    new NamedWrite(new Writes(session, new Reads(session)), name, statements, table)
-        .registerSearch();
+    try {
+      new NamedWrite(new Writes(session, new Reads(session)), name, statements, table)
+          .registerSearch();
+    } catch (SqlException error) {
+      // A write that has failed may have come further in the first try.
+      throw !withUnsaved.isEmpty() && error.state().equals(SqlState.INVALID_PARAMETER)
+          ? unknown(error)
+          : error;
+    }
     List<RelationId> parts =
         tables.keySet().stream().sorted(Comparator.comparing(id -> !changed.contains(id))).toList();
     boolean hasOtherAnswers = hasReturnedRows;
@@ -84,8 +131,7 @@ final class Format5Transaction {
         Database.Saved first =
             Waiter.outcome(session.database().recall(session.principal().scoped(id), table));
         session.versions().wrote(first.version());
-        hasOtherAnswers |=
-            !fit(rowCounts.getOrDefault(parts.get(part), List.of()), first.rowCount());
+        hasOtherAnswers |= !hasFirstCounts(parts.get(part), first.rowCount());
       } catch (SqlException error) {
         // Format 5 sent a table only once those before it were saved.
         if (part == 0 && error.state().equals(SqlState.INVALID_PARAMETER)) {
@@ -104,10 +150,17 @@ final class Format5Transaction {
     return true;
   }
 
-  /** Only a table's sum is remembered. A statement with no row may have had another's at first. */
-  private static boolean fit(List<Long> counts, long sum) {
-    return counts.stream().mapToLong(Long::longValue).sum() == sum
-        && (sum == 0 || !counts.contains(0L));
+  /**
+   * Only the number of a table's written keys is remembered, and the first counts add up to at
+   * least that. So several writes are known to have their first counts only if none could have
+   * more.
+   */
+  private boolean hasFirstCounts(RelationId table, long keyCount) {
+    List<Count> own = counts.stream().filter(count -> count.table().equals(table)).toList();
+    return own.stream().mapToLong(Count::rows).sum() == keyCount
+        && (withUnsaved.contains(table)
+            ? own.isEmpty()
+            : own.size() == 1 || own.stream().allMatch(Count::isMost));
   }
 
   private static SqlException unknown(SqlException cause) {

@@ -119,6 +119,11 @@ final class NamedTransaction implements AutoCloseable {
 
   void rollBackTo(int savepoint) {
     statements.subList(savepoint, statements.size()).clear();
+    registered.ifPresent(old -> old.rollBackTo(savepoint));
+  }
+
+  Optional<Format5Transaction> format5() {
+    return registered;
   }
 
   void commit(Commit commit, Workspace workspace) {

@@ -488,6 +488,10 @@ record Writes(Session session, Reads reads) {
       checkMayInsert(table);
     }
     if (session.deferred().isDeferring()) {
+      session
+          .deferred()
+          .format5()
+          .ifPresent(old -> old.note(table, mutation, searched.isPresent()));
       return SessionMeter.running(
           session, () -> session.deferred().save(table, mutation, returning.isWanted()));
     }
