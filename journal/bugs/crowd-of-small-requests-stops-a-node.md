@@ -15,7 +15,7 @@
 | the same, beside 240 over HTTP | 256 KiB of unread bytes for each connection | All connections share a sixteenth of the heap, and past that each has 16 KiB |
 | sends a statement of 900 kB that fails, and stays idle | That message, in a variable of the session's loop | No frame holds it |
 
-**Tests.** `CountedMemoryTest` and `UnreadInputTest`, each case of which was seen to fail without its fix. The HTTP buffer and the idle message have no test. All six crowds were run again, and the node lived. After the last, 29 MB were in use.
+**Tests.** `CountedMemoryTest`, `UnreadInputTest` and `JsonTest`, each case of which was seen to fail without its fix. All six crowds were run again, and the node lived. After the last, 29 MB were in use.
 
 A test of a whole crowd was written and left out: it passed once on a build that such a crowd had ended.
 

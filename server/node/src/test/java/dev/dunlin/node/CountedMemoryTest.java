@@ -1,5 +1,6 @@
 package dev.dunlin.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,7 +8,10 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.ForwardingDatabase;
+import dev.dunlin.engine.api.Memory;
 import dev.dunlin.plan.Query;
+import dev.dunlin.serve.ClientConnection;
+import dev.dunlin.serve.ClientServer;
 import dev.dunlin.serve.login.Logins;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.session.Attempt;
@@ -19,7 +23,9 @@ import dev.dunlin.serve.wire.Frontend;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -130,6 +136,47 @@ class CountedMemoryTest {
       }
       assertThat(holdsLong()).isFalse();
     }
+  }
+
+  @Test
+  void anIdleSessionLetsGoOfItsLastMessage() throws IOException {
+    byte[] startUp = "user\0admin\0\0".getBytes(UTF_8);
+    byte[] query = ("nonsense" + " ".repeat(1_000) + "\0").getBytes(UTF_8);
+    ByteBuffer sent = ByteBuffer.allocate(8 + startUp.length + 5 + query.length);
+    sent.putInt(8 + startUp.length).putInt(3 << 16).put(startUp);
+    sent.put((byte) 'Q').putInt(4 + query.length).put(query);
+    // A body this short is read straight into the array that its message keeps.
+    List<WeakReference<byte[]>> bodies = new ArrayList<>();
+    List<Boolean> held = new ArrayList<>();
+    InputStream client =
+        new ByteArrayInputStream(sent.array()) {
+          @Override
+          public synchronized int read(byte[] into, int offset, int length) {
+            if (into.length == query.length) {
+              bodies.add(new WeakReference<>(into));
+            }
+            return super.read(into, offset, length);
+          }
+
+          @Override
+          public synchronized int read() {
+            if (available() == 0) {
+              System.gc();
+              bodies.forEach(body -> held.add(!body.refersTo(null)));
+            }
+            return super.read();
+          }
+        };
+    ByteArrayOutputStream answers = new ByteArrayOutputStream();
+    new ClientServer(cluster.database(0), new Memory(2L << 30, () -> false))
+        .serve(new Streams(client, answers));
+    assertThat(answers.toString(UTF_8)).contains(SqlState.SYNTAX_ERROR);
+    assertThat(held).containsOnly(false);
+  }
+
+  private record Streams(InputStream input, OutputStream output) implements ClientConnection {
+    @Override
+    public void close() {}
   }
 
   private boolean holdsLong() {

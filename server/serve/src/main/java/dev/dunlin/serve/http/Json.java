@@ -23,6 +23,10 @@ final class Json {
       super.reset();
       buf = buf.length > 2 * PART_BYTES ? new byte[0] : buf;
     }
+
+    synchronized int capacity() {
+      return buf.length;
+    }
   }
 
   private final Buffer open = new Buffer();
@@ -32,6 +36,11 @@ final class Json {
 
   boolean isFull() {
     return open.size() >= PART_BYTES;
+  }
+
+  /** The memory that it holds, and that nothing counts. */
+  int bufferBytes() {
+    return open.capacity();
   }
 
   /** What has been written since the last call. */
