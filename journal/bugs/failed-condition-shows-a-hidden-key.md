@@ -48,4 +48,13 @@ Once, with that first version and on three nodes, 72 views of hers over 8 grante
 One row in doubt fails all such readers of that view. Under a materialized view with such a condition, so does a failed value, since a cell does not say where its error began. Her conditions no longer move into such a plain view, so a large one can reach the limits of a one-off query.
 Nobody else pays, and neither do views whose errors can be only in selected values.
 
-**Its bounds.** She still learns that a row is in doubt, and its SQLSTATE. A materialized view that she made while she could read the tables is not bound again at a revoke. Reads of it are masked, but its own conditions still see those rows.
+## What is left
+
+She still learns that a row is in doubt, and its SQLSTATE.
+
+A materialized view that she made while she could read the tables is not bound again at a revoke. Reads of it are masked, but its own conditions still see those rows. `view_from_before_a_revoke_tells_key` shows it. Neither way to close it was built.
+
+| option | why it lost |
+|---|---|
+| Mask the views of all owners but administrators | Owners who may read the tables would lose their lookups and the keys of failed rows |
+| Refuse reads of such a view until it is replaced | A plain revoke would stop views in which nothing fails. Open subscriptions, resumes and `error_rows` would each need the rule too |
