@@ -28,12 +28,16 @@ final class Format5Check {
     try (LoopThread loop = new LoopThread("upgrade", guard);
         FileDisk rosters = new FileDisk(roster, loop, guard);
         FileDisk disk = new FileDisk(checkpoints, loop, guard)) {
-      loop.execute(() ->
-          found.complete(
-              keepsNumbers(rosters, format)
-                  ? List.of()
-                  : MisnumberedTables.in(StoredRows.peek(disk, loop, Ledger::isOfNotices))));
-      List<String> tables = found.join();
+      List<String> tables;
+      // The loop must end before its disks, since it closes files after it has given its answer.
+      try (loop) {
+        loop.execute(() ->
+            found.complete(
+                keepsNumbers(rosters, format)
+                    ? List.of()
+                    : MisnumberedTables.in(StoredRows.peek(disk, loop, Ledger::isOfNotices))));
+        tables = found.join();
+      }
       if (!tables.isEmpty()) {
         throw new NodeException(
             "the last release mixed up tables when it upgraded or salvaged %s from format 4, so these may be empty or hold each other's rows: %s. The folder is unchanged. If that release never ran on most nodes, move this folder aside and start this node again with --join. Otherwise put back copies of all folders from before that, and start this version on them. Or start all nodes once with -D%s=true in DUNLIN_JAVA_OPTIONS, and load those tables again"
