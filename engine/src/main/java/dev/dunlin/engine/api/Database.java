@@ -116,8 +116,9 @@ public interface Database {
 
   /**
    * The same for a delete of all the rows that match a condition, which takes no disk for their
-   * keys. Its parts must still bring every such key, from a search that begins afterwards. Shards
-   * compute the condition with no meter, so it must be cheap on any row.
+   * keys. Its parts must still bring every such key, from searches that begin afterwards. It leaves
+   * the rows that come to match after its start. Shards compute the condition with no meter, so it
+   * must be cheap on any row. It gives a conflict while a large write's rows move to the table.
    */
   CompletableFuture<Staging> stageDelete(
       RelationId table, Expr condition, Optional<WriteId> id, Caller caller);

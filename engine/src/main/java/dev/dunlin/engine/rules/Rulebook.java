@@ -18,6 +18,7 @@ import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.OldChecks;
 import dev.dunlin.plan.OldDefaults;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Stage;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.plan.access.AccessChanges;
@@ -352,6 +353,7 @@ public final class Rulebook {
       checkNoInputIsChanging(view);
       PlainViews.checkInputs(view, catalog);
     }
+    Stage.of(relation).ifPresent(stage -> stage.checkMayBegin(catalog));
     catalog = catalog.with(relation, version);
     listener.defined(ticket, version, true);
   }

@@ -42,17 +42,17 @@ final class KeyByKey {
   }
 
   Outcome apply(Shard shard, long epoch) {
-    return apply(shard, epoch, (judge, effects) -> table.apply(epoch, judge, effects));
+    Batch rows = rowsOn(shard);
+    return apply(rows, rows, epoch, (judge, effects) -> table.apply(epoch, judge, effects));
   }
 
-  /** The same, but the effects go elsewhere than into the table. */
-  Outcome apply(Shard shard, long epoch, BiConsumer<Judge, Effects> out) {
+  /** The same for only some of its {@link #rowsOn rows}, whose effects go elsewhere. */
+  Outcome apply(Batch rows, Batch some, long epoch, BiConsumer<Judge, Effects> out) {
     Batch all = write.mutation().rows();
-    Batch rows = rowsOn(shard);
-    if (rows.isEmpty()) {
+    if (some.isEmpty()) {
       return untouched(epoch);
     }
-    apply(rows, table.judgeFor(rows), out);
+    apply(some, table.judgeFor(some), out);
     if (error != null) {
       return new Outcome.Rejected(all.size() == 1 ? error : Violations.inPart(error));
     }

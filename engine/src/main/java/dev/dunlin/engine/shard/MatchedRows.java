@@ -21,7 +21,8 @@ import java.util.Optional;
  *
  * <p>So a row that it deletes has either been unchanged since before its write's search, which has
  * then found it, or has been judged by one of that write's pieces after its last change. Those are
- * the rows that the write counts.
+ * the rows that the write counts. A piece leaves out a key that has come to match only since the
+ * stage began. So it does not matter at which later version each piece's keys were found.
  */
 final class MatchedRows extends StagedRows {
   private final Evaluator condition;
@@ -34,6 +35,18 @@ final class MatchedRows extends StagedRows {
   @Override
   boolean hasAny(Batch rows) {
     return !toDelete(rows).isEmpty();
+  }
+
+  /** A listed key did match at the start if, and only if, its first write has overtaken it. */
+  @Override
+  Batch takenOf(Batch rows) {
+    if (!stage.isAsOfStart() || rows.isEmpty()) {
+      return rows;
+    }
+    Batch listed = staged.judgeFor(rows).rows().lookup(rows).stored();
+    return listed.isEmpty()
+        ? rows
+        : new KnownRows(key, notOvertaken(listed)).lookup(rows).missingOf(rows);
   }
 
   @Override

@@ -81,6 +81,11 @@ abstract sealed class StagedRows permits ListedRows, MatchedRows {
 
   abstract boolean hasAny(Batch rows);
 
+  /** Those of the rows of one of its own pieces that are to be judged. */
+  Batch takenOf(Batch rows) {
+    return rows;
+  }
+
   /** Those of the rows that it leaves for a stage to take, which may be this one. */
   abstract Batch freeFor(StagedRows wanting, Batch rows);
 
@@ -132,9 +137,25 @@ abstract sealed class StagedRows permits ListedRows, MatchedRows {
   }
 
   void forgetOvertaking(Batch rows, long epoch) {
+    overtakenKeys(rows).forEach(keys -> overtaken.add(epoch, keys.negate()));
+  }
+
+  /** Those of the rows whose keys have not been overtaken. */
+  Batch notOvertaken(Batch rows) {
+    List<Batch> found = overtakenKeys(rows);
+    if (found.isEmpty()) {
+      return rows;
+    }
+    List<Integer> all = IntStream.range(0, key.size()).boxed().toList();
+    return new KnownRows(all, Batch.concat(found))
+        .lookup(rows.withColumns(rows.columns(key)))
+        .missingOf(rows);
+  }
+
+  private List<Batch> overtakenKeys(Batch rows) {
     List<Batch> found = new ArrayList<>();
     overtaken.latest().get(rows.columns(key), rows.size(), found::add);
-    found.forEach(keys -> overtaken.add(epoch, keys.negate()));
+    return found;
   }
 
   boolean isOvertaken() {

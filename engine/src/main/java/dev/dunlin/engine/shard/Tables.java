@@ -270,14 +270,15 @@ final class Tables {
     if (into == null) {
       return conflict;
     }
-    Batch all = new KeyByKey(table, write, clockMicros).rowsOn(shard);
+    KeyByKey piece = new KeyByKey(table, write, clockMicros);
+    Batch rows = piece.rowsOn(shard);
+    Batch all = into.takenOf(rows);
     Batch free = all;
     for (StagedRows stage : stages.on(write.table())) {
       free = stage.freeFor(into, free);
     }
     Outcome outcome =
-        new KeyByKey(table, write.with(write.mutation().withRows(free)), clockMicros)
-            .apply(shard, epoch, (judge, effects) -> into.add(epoch, judge, effects));
+        piece.apply(rows, free, epoch, (judge, effects) -> into.add(epoch, judge, effects));
     // Its rows have passed a trial, so only another write can have made one fail.
     return outcome instanceof Outcome.Applied applied && free.size() == all.size()
         ? applied.in(staged.stage())

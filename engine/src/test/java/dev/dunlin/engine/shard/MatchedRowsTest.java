@@ -86,13 +86,37 @@ class MatchedRowsTest {
 
   @Test
   void aRowThatIsCountedAfterItsLastWriteIsDeleted() {
+    put(0, "new");
     put(0, "old");
-    put(2, "old");
-    stageDeleteOf(0);
-    stageDeleteOf(2);
+    assertThat(stageDeleteOf(0)).isTrue();
     assertThat(seal(stage, EPOCH)).isInstanceOf(Outcome.Prepared.class);
     finish(stage, EPOCH);
     assertThat(storedKeys(EPOCH)).containsExactly(keys[1]);
+  }
+
+  @Test
+  void aPieceLeavesTheRowsThatHaveComeToMatchSinceTheStart() {
+    put(0, "old");
+    put(1, "old");
+    put(2, "old");
+    assertThat(IntStream.range(0, 3).filter(this::stageDeleteOf).toArray()).containsExactly(0);
+    assertThat(seal(stage, EPOCH)).isInstanceOf(Outcome.Prepared.class);
+    finish(stage, EPOCH);
+    assertThat(storedKeys(EPOCH)).containsExactlyInAnyOrder(keys[1], keys[2]);
+  }
+
+  @Test
+  void noneBeginsWhileTheRowsOfACommittedWriteMove() {
+    Stage load = create(Stage.tableFor(new StagedName(1, 2), table));
+    define(new Definition.ChangeTables(List.of(), List.of(load.committing())));
+    Relation.Table next = Stage.tableFor(new StagedName(1, 3), table, IS_OLD);
+    define(new Definition.Create(next, false));
+    assertThat(catalog.find(next.name())).isEmpty();
+
+    define(
+        new Definition.Drop(
+            List.of(catalog.require(load.id()).name()), Relation.Kind.TABLE, false, false));
+    assertThat(create(next).condition()).isPresent();
   }
 
   @Test
@@ -118,20 +142,26 @@ class MatchedRowsTest {
   }
 
   private Stage create(Relation.Table hidden) {
-    script.notice(new Command.Define(1000 + ++sequence, new Definition.Create(hidden, false)));
+    define(new Definition.Create(hidden, false));
+    return Stage.of(catalog.find(hidden.name()).orElseThrow()).orElseThrow();
+  }
+
+  private void define(Definition definition) {
+    script.notice(new Command.Define(1000 + ++sequence, definition));
     script.closeEpoch();
     catalog = script.newLedger().rules().catalog();
-    return Stage.of(catalog.find(hidden.name()).orElseThrow()).orElseThrow();
   }
 
   private void put(int key, String text) {
     tables.apply(piece(TABLE, new Mutation.Put(row(keys[key], text))), EPOCH, catalog);
   }
 
-  private void stageDeleteOf(int key) {
+  /** Says whether the row is counted. */
+  private boolean stageDeleteOf(int key) {
     Command.Write delete = piece(TABLE, new Mutation.Delete(row(keys[key], ""), IS_OLD));
-    assertThat(tables.apply(new Command.StagedWrite(stage.id(), delete), EPOCH, catalog))
-        .isInstanceOf(Outcome.Applied.class);
+    Outcome.Applied applied =
+        (Outcome.Applied) tables.apply(new Command.StagedWrite(stage.id(), delete), EPOCH, catalog);
+    return applied.touched().map(hashes -> hashes.size() > 0).orElse(true);
   }
 
   /** Commits it too, if it passes. */

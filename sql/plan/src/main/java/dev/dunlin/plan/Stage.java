@@ -2,6 +2,7 @@ package dev.dunlin.plan;
 
 import dev.dunlin.core.Field;
 import dev.dunlin.core.Lists;
+import dev.dunlin.core.Marks;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -40,6 +41,7 @@ public record Stage(
   }
 
   private static final String NO_ROOM = "a node's disk has no room for the keys of this delete";
+  private static final String AT_START = "deleted at the start";
   private static final String COMMITTED = ", committed";
   private static final Pattern ENDING = Pattern.compile(" for table (\\d+)(" + COMMITTED + ")?");
 
@@ -85,7 +87,7 @@ public record Stage(
                 OptionalInt.empty(),
                 Optional.empty(),
                 List.of(),
-                List.of(new TableOptions.Check("deleted", overStored))));
+                List.of(new TableOptions.Check(AT_START, overStored))));
   }
 
   /** For a delete whose keys do not fit on the disks. */
@@ -107,6 +109,24 @@ public record Stage(
    */
   public Optional<Expr> condition() {
     return table.options().checks().stream().map(TableOptions.Check::condition).findAny();
+  }
+
+  /**
+   * Whether it deletes only rows that matched its condition as it began, which is at one version on
+   * all shards. A logged one whose condition has another name takes any row that a piece brings.
+   */
+  public boolean isAsOfStart() {
+    return table.options().checks().stream().anyMatch(check -> check.name().equals(AT_START));
+  }
+
+  /** Throws a conflict if it would begin at a version that has only a part of a large write. */
+  public void checkMayBegin(Catalog catalog) {
+    if (isAsOfStart()
+        && allIn(catalog).stream()
+            .anyMatch(other -> other.isCommitted && other.target.equals(target))) {
+      throw new SqlException(SqlState.OUTDATED_PLAN, Marks.CONFLICT)
+          .withDetail("Large writes keep changing its table. Nothing was saved.");
+    }
   }
 
   public RelationId id() {

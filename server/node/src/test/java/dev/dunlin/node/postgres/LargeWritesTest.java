@@ -264,21 +264,40 @@ class LargeWritesTest {
   @Test
   void withNoDiskForItsPagesOnlyADeleteOfOneTableGoesOn() throws Exception {
     try (TestCluster cluster = TestCluster.start(folder, 3, new Layout(1, 32, false));
-        Connection db =
-            withSmallReads(
-                new ForwardingDatabase(cluster.database(1)) {
-                  @Override
-                  public CompletableFuture<Answer> readInPages(
-                      Query query, RelationId table, long versionMin) {
-                    return CompletableFuture.failedFuture(
-                        new SqlException(SqlState.DISK_FULL, "no room"));
-                  }
-                });
+        Connection db = withSmallReads(withNoDiskForPages(cluster.database(1)));
         Connection plain = cluster.connect(0)) {
       run(plain, "CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE bounds AS SELECT 0 AS low");
       run(plain, "INSERT INTO t SELECT generate_series(0, %d)".formatted(ROWS / 2 + 1));
       assertThat(stateOf(db, "DELETE FROM t USING bounds WHERE id > low")).isEqualTo("53100");
+      assertThat(stateOf(db, "DELETE FROM t WHERE id::text ~ '.'")).isEqualTo("53100");
+      assertThat(stateOf(db, "DELETE FROM t; DELETE FROM bounds")).isEqualTo("53100");
       assertThat(run(db, "DELETE FROM t WHERE id > 0")).isEqualTo(ROWS / 2 + 1);
+    }
+  }
+
+  @Test
+  void withNoDiskForItsPagesADeleteTakesNoPartOfALaterCommit() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder, 3, new Layout(1, 32, false));
+        Connection plain = cluster.connect(0)) {
+      run(plain, "CREATE TABLE t (id INT PRIMARY KEY)");
+      run(plain, "INSERT INTO t SELECT generate_series(1, %d)".formatted(ROWS / 2 + 1));
+      AtomicReference<String> afterFirstPage =
+          new AtomicReference<>("INSERT INTO t SELECT -i FROM generate_series(1, 100) i");
+      Database racing =
+          withSteps(
+              cluster.database(1),
+              (isCommit, step) -> {
+                Database.Saved saved = step.get().join();
+                if (!isCommit) {
+                  assertThatCode(() -> run(plain, afterFirstPage.getAndSet("")))
+                      .doesNotThrowAnyException();
+                }
+                return CompletableFuture.completedFuture(saved);
+              });
+      try (Connection db = withSmallReads(withNoDiskForPages(racing))) {
+        assertThat(run(db, "DELETE FROM t WHERE id <> 0")).isEqualTo(ROWS / 2 + 1);
+      }
+      assertThat(rows(plain, "SELECT count(*), max(id) FROM t")).containsExactly("100|-1");
     }
   }
 
@@ -749,6 +768,15 @@ class LargeWritesTest {
       @Override
       public CompletableFuture<Saved> commit(Commit commit, Caller caller) {
         return steps.apply(true, () -> super.commit(commit, caller));
+      }
+    };
+  }
+
+  private static Database withNoDiskForPages(Database database) {
+    return new ForwardingDatabase(database) {
+      @Override
+      public CompletableFuture<Answer> readInPages(Query query, RelationId table, long versionMin) {
+        return CompletableFuture.failedFuture(new SqlException(SqlState.DISK_FULL, "no room"));
       }
     };
   }

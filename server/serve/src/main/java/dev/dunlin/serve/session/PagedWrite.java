@@ -20,6 +20,7 @@ import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.RowIds;
+import dev.dunlin.plan.Stage;
 import dev.dunlin.plan.TextGrowth;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
@@ -182,9 +183,14 @@ final class PagedWrite {
     try {
       all = reads.readInPages(within(Database.Stretch.WHOLE), write.table().id());
     } catch (SqlException error) {
-      if (!error.state().equals(SqlState.DISK_FULL) || !mayReadApart()) {
+      if (!error.state().equals(SqlState.DISK_FULL)
+          || !(write.mutation() instanceof Mutation.Delete)) {
         throw error;
       }
+      if (condition.isEmpty()) {
+        throw Stage.noRoom();
+      }
+      // The stage of a condition has fixed its rows, so each page may have a version of its own.
       divide(
           writes.session().database().status().roster().shards(),
           (query, _) -> reads.readForWrite(query),
@@ -195,15 +201,6 @@ final class PagedWrite {
       Pages pages = all.pages().orElseThrow();
       divide(pages.shards(), (query, page) -> reads.finishPage(pages, query, page), action);
     }
-  }
-
-  /**
-   * Deletes are how room is made. If each row decides for itself, their pages may do without the
-   * disk, and have a version each.
-   */
-  private boolean mayReadApart() {
-    return write.mutation() instanceof Mutation.Delete
-        && Rels.relations(search.rows()).stream().allMatch(write.table().id()::equals);
   }
 
   private void divide(List<Shard> shards, Source source, Page action) throws IOException {
