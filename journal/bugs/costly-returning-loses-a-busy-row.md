@@ -12,6 +12,20 @@
 
 **Cost.** The rows' other writers wait while the list is computed. Not measured.
 
-**Left.** A row that comes to match after the hold is not held. If it then changes so that the list fails, the write is saved and gives `40003`. If a fault ends a named try between its registration and its write, each repeat gets `54000`, and saves nothing. An independent tester (a model) saw that once, after a kill. `held_repeat_gets_54000` kills a node until it shows, and is expected to fail. A held try for the repeat would mend it, but would try the list on rows that a saved first try has already changed. The rest is from reading the code. An upsert takes no hold.
+**Left.** A row that comes to match after the hold is not held. If it then changes so that the list fails, the write is saved and gives `40003`. That is from reading the code. An upsert takes no hold.
 
 **Chosen against.** Sending it unguarded with no hold, once a transaction had passed the list. Any row that changed in between could then fail the list after the save.
+
+## The repeat of a held try
+
+**Found by** an independent tester (a model), after a kill.
+
+**How it showed.** A fault ended a held try between its registration and its write. Each repeat got `54000`, and saved nothing.
+
+**Cause.** A registered name cannot be committed, so the repeat ran alone, with the guard that is too costly.
+
+**Fix.** Such a repeat is a held try too. If the first was saved, the list may fail on the rows that it has left. The write is then sent with its guard, and the shards give the first answer.
+
+**Test.** `GuardedWritesTest.theRepeatOfAHeldWriteIsSavedOnce`. Its two cases with an unsaved first try failed before.
+
+**Cost.** Such a repeat holds its rows, also if it is saved already. Not measured.

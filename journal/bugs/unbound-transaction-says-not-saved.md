@@ -14,6 +14,23 @@
 
 **Cost.** While a name is set, more kinds of error take a logged claim.
 
-**What is left.** Under a savepoint such a statement keeps its error, since nothing tells whether the first try had it too. A write to a table that was created again gets `22023`, as a name is for the same table.
-If it no longer binds there, it gets that error, such as `42883`, as an independent tester (a model) found. Its saved answer is under the old table's number, so it looks like another request. No fix was tried.
-The known issues are `repeat_fails_under_savepoint` and `repeat_meets_remade_table`.
+## The cases that this missed
+
+All were found by independent testers (models) of that fix. Each was told that nothing is saved, and now gets `40003`.
+
+| the repeat | cause | fix |
+|---|---|---|
+| fails under a savepoint | Nothing told whether the first try had that error too | A commit's answers list its statements that did not bind, and its reads that failed: up to 256. Only those keep their errors |
+| writes to a table that was created again | Its answer is under the old table's number, so it looked like another request | An answer's key also has 4 bytes of the text's fingerprint |
+| has a read that fails as it runs, as by `::regclass` or by the first try's rows | Only errors of binding were looked at | Reads' errors of the classes 0A, 21, 22 and 42 count too |
+| has a read before its only write | Only a committed name counted | Any used name does |
+| is of a transaction that `89464723` saved | That left only a registration. Its writes run again, and only their errors of class 23 gave `40003` | A registration with no rows and no secret counts as a commit, for reads and for writes |
+
+A client may roll back past such a `40003`, and commit. It then lacks a write, and gets `40003` again, not `22023`.
+
+**Chosen against.** The first answer for a table that was created again. A loader that makes its table anew and keeps its names would be told of rows that the table lacks.
+
+**Tests.** In `UnboundRepeatsTest`: `norIsOneWhoseTableWasCreatedAgain`, `norIsOneThatRollsBackPastTheDoubtAndCommits`, and five more cases of `aSavedTransactionThatCannotGoOnIsNotToldThatNothingIsSaved`.
+`norIsOneThatFormat5HasSaved` has the last row. All were seen to fail without the fixes.
+
+**Cost.** 4 bytes more for each write of a named transaction. A read that fails while a name is set takes a logged claim, and under a used name gives `40003` even if it never was right.

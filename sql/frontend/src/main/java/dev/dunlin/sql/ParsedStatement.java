@@ -177,6 +177,11 @@ public final class ParsedStatement {
     return inserts || tree().write() != null;
   }
 
+  /** Whether it is a COPY FROM. */
+  public boolean copiesIn() {
+    return !inserts && tree().copy() != null && tree().copy().FROM() != null;
+  }
+
   /** Whether it changes the catalog. */
   public boolean defines() {
     return !inserts

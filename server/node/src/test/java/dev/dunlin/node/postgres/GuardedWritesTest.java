@@ -2,11 +2,18 @@ package dev.dunlin.node.postgres;
 
 import static dev.dunlin.node.postgres.SqlCluster.rows;
 import static dev.dunlin.node.postgres.SqlCluster.run;
+import static dev.dunlin.node.postgres.SqlCluster.stateOf;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.ForwardingDatabase;
+import dev.dunlin.engine.api.Memory;
+import dev.dunlin.engine.shard.Conflicts;
+import dev.dunlin.plan.Violations;
+import dev.dunlin.serve.ClientServer;
 import dev.dunlin.sql.Binder;
 import dev.dunlin.sql.Sql;
 import dev.dunlin.sql.Statement;
@@ -16,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
@@ -144,6 +152,49 @@ class GuardedWritesTest {
         hits += count.get();
       }
       assertThat(rows(db, "SELECT sum(n), sum(hits) FROM busy")).containsExactly("80|" + hits);
+    }
+  }
+
+  /** Its first try loses every commit, and is cut off once a held try has registered its name. */
+  @ParameterizedTest
+  @CsvSource({"'id IN (%s)', false", "id > 0, false", "id > 0, true"})
+  void theRepeatOfAHeldWriteIsSavedOnce(String where, boolean isFirstSaved) throws Exception {
+    Database cutOff =
+        new ForwardingDatabase(CLUSTER.nodes().database(0)) {
+          @Override
+          public CompletableFuture<Saved> commit(Commit commit, Caller caller) {
+            return commit.isTrial()
+                ? super.commit(commit, caller)
+                : CompletableFuture.failedFuture(Conflicts.in(commit.writes().getFirst().table()));
+          }
+
+          @Override
+          public CompletableFuture<Saved> write(Write write, Caller caller) {
+            return (isFirstSaved
+                    ? super.write(write, caller)
+                    : CompletableFuture.completedFuture(write))
+                .thenApply(_ -> {
+                  throw Violations.unknownOutcome("its node is gone");
+                });
+          }
+        };
+    try (Connection db = CLUSTER.connect(1);
+        Connection first =
+            OneSession.connect(new ClientServer(cutOff, new Memory(2L << 30, () -> false)))) {
+      run(db, "DROP TABLE IF EXISTS busy; CREATE TABLE busy (id INT PRIMARY KEY, n INT, s TEXT)");
+      run(db, "INSERT INTO busy SELECT g, 0, 'a' FROM generate_series(1, 40) g");
+      String keys = IntStream.rangeClosed(1, 40).mapToObj(Integer::toString).collect(joining(","));
+      // The list fails on the rows that the write leaves, if it is tried on them again.
+      String raise =
+          "UPDATE busy SET n = n + 1 WHERE %s RETURNING length(lpad(s, 500000)) / (2 - n)"
+              .formatted(where.formatted(keys));
+      String name = "SET write_id = '%s:1'".formatted(UUID.randomUUID());
+      assertThat(stateOf(first, name + ";" + raise)).isEqualTo("40003");
+      for (int tries = 0; tries < 2; tries++) {
+        run(db, name);
+        assertThat(rows(db, raise)).hasSize(40).containsOnly("500000");
+      }
+      assertThat(rows(db, "SELECT sum(n) FROM busy")).containsExactly("40");
     }
   }
 

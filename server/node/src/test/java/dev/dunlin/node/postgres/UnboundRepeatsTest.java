@@ -6,19 +6,31 @@ import static dev.dunlin.node.postgres.SqlCluster.stateOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dunlin.core.Bytes;
+import dev.dunlin.core.WireWriter;
+import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.ForwardingDatabase;
+import dev.dunlin.serve.ClientServer;
+import java.io.IOException;
+import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 /** A named statement is repeated after the catalog has changed, so that it no longer binds. */
 @Timeout(120)
@@ -110,7 +122,12 @@ class UnboundRepeatsTest {
         "BEGIN; INSERT INTO kept SELECT id + 10 FROM staging; DELETE FROM staging; COMMIT",
         "INSERT INTO kept SELECT id + 10 FROM staging; TRUNCATE staging",
         "TABLE staging; INSERT INTO kept VALUES (5); UPDATE kept SET n = 1",
-        "BEGIN; TABLE staging; INSERT INTO kept VALUES (5); COMMIT"
+        "BEGIN; TABLE staging; INSERT INTO kept VALUES (5); COMMIT",
+        "BEGIN; SAVEPOINT s; INSERT INTO kept VALUES (5); DELETE FROM staging; COMMIT",
+        "TABLE staging; INSERT INTO kept VALUES (5)",
+        "BEGIN; SELECT 'staging'::regclass; INSERT INTO kept VALUES (5); COMMIT",
+        "BEGIN; SELECT 1 / (id - 5) FROM kept; INSERT INTO kept VALUES (5); COMMIT",
+        "BEGIN; SAVEPOINT s; TABLE staging; INSERT INTO kept VALUES (5); COMMIT"
       })
   void aSavedTransactionThatCannotGoOnIsNotToldThatNothingIsSaved(String statements)
       throws SQLException {
@@ -118,6 +135,62 @@ class UnboundRepeatsTest {
     dropStaging();
     try (Connection other = CLUSTER.connect(2)) {
       assertThat(stateOf(other, name + ";" + statements)).isEqualTo("40003");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INT", "TEXT"})
+  void norIsOneWhoseTableWasCreatedAgain(String type) throws SQLException {
+    String move = name + "; INSERT INTO kept VALUES (5); DELETE FROM staging WHERE id > 0";
+    run(db, move);
+    dropStaging();
+    run(db, "CREATE TABLE staging AS SELECT 1::%s AS id".formatted(type));
+    assertThat(stateOf(db, move)).isEqualTo("40003");
+    assertThat(stateOf(db, name + "; INSERT INTO kept VALUES (5); DELETE FROM staging"))
+        .isEqualTo("22023");
+    assertThat(rows(db, "TABLE staging")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIsOneThatRollsBackPastTheDoubtAndCommits(boolean isMadeAgain) throws SQLException {
+    String start = "BEGIN;" + name + "; INSERT INTO kept VALUES (5); SAVEPOINT s";
+    run(db, start + "; DELETE FROM staging; COMMIT");
+    dropStaging();
+    if (isMadeAgain) {
+      run(db, "CREATE TABLE staging (id INT)");
+    }
+    run(db, start);
+    assertThatThrownBy(() -> run(db, "DELETE FROM staging"))
+        .hasFieldOrPropertyWithValue("SQLState", "40003");
+    assertThat(stateOf(db, "ROLLBACK TO s; COMMIT")).isEqualTo("40003");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM nowhere",
+        "INSERT INTO kept TABLE nowhere",
+        "INSERT INTO kept VALUES (5); TABLE nowhere",
+        "UPDATE kept SET n = (SELECT id FROM staging)",
+        "UPDATE kept SET n = 1 / n"
+      })
+  void norIsOneThatFormat5HasSaved(String statements) throws Exception {
+    // That left a fingerprint, no hash of rows and no refusals.
+    Bytes description =
+        new Bytes(WireWriter.encode(out -> out.writeBytes(new byte[16]).writeLong(0).writeInt(0)));
+    Database upgraded =
+        new ForwardingDatabase(CLUSTER.nodes().database(1)) {
+          @Override
+          public CompletableFuture<Optional<Receipt>> claim(WriteId id, long token) {
+            return id.producer().equals("till")
+                ? CompletableFuture.completedFuture(Optional.of(new Receipt(0, description)))
+                : super.claim(id, token);
+          }
+        };
+    try (Connection repeat = OneSession.connect(new ClientServer(upgraded, upgraded.memory()))) {
+      assertThat(stateOf(repeat, "BEGIN; SET write_id = 'till:1';" + statements))
+          .isEqualTo("40003");
     }
   }
 
@@ -133,14 +206,42 @@ class UnboundRepeatsTest {
   @Test
   void aStatementThatNeverBoundFailsAgainUnderItsSavepoint() throws SQLException {
     for (int tries = 0; tries < 2; tries++) {
-      run(db, "BEGIN;" + name + "; UPDATE kept SET n = n + 1; SAVEPOINT s");
-      assertThatThrownBy(() -> run(db, "INSERT INTO kept TABLE nowhere"))
-          .hasFieldOrPropertyWithValue("SQLState", "42P01");
-      run(db, "ROLLBACK TO s");
+      run(db, "BEGIN;" + name);
+      failUnderSavepoint("TABLE nowhere");
+      run(db, "UPDATE kept SET n = n + 1");
+      failUnderSavepoint("INSERT INTO kept TABLE nowhere");
+      failUnderSavepoint("DELETE FROM nowhere");
+      failUnderSavepoint("SELECT 'nowhere'::regclass");
       assertThat(run(db, "UPDATE kept SET n = n + 10")).isEqualTo(2);
       run(db, "COMMIT");
     }
     assertThat(rows(db, "SELECT DISTINCT n FROM kept")).containsExactly("11");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'', '5\t1/6\t2/', false",
+    "'', '5\t1/6\t2/', true",
+    "'(FORMAT csv, HEADER)', 'title/5,1/6,2/', false",
+    "'(FORMAT csv, HEADER MATCH)', 'id,n/5,1/6,2/', false"
+  })
+  void aCopyGetsItsFirstCountOnceItsTableIsWider(String options, String lines, boolean inBlock)
+      throws Exception {
+    String data = lines.replace('/', '\n');
+    for (int tries = 0; tries < 3; tries++) {
+      db.setAutoCommit(!inBlock);
+      run(db, name);
+      assertThat(copyIn(options, data)).isEqualTo(2);
+      db.setAutoCommit(true);
+      run(db, "ALTER TABLE kept ADD COLUMN extra%d INT".formatted(tries));
+    }
+    run(db, name);
+    assertThatThrownBy(() -> copyIn(options, data.replace('5', '7')))
+        .hasFieldOrPropertyWithValue("SQLState", "22023");
+    run(db, name.replace(":1", ":2"));
+    assertThatThrownBy(() -> copyIn(options, data.replace('5', '7')))
+        .hasFieldOrPropertyWithValue("SQLState", "22P04");
+    assertThat(rows(db, "SELECT id FROM kept ORDER BY id")).containsExactly("0", "1", "5", "6");
   }
 
   @Test
@@ -152,6 +253,18 @@ class UnboundRepeatsTest {
     run(db, name);
     assertThat(run(db, "INSERT INTO kept SELECT id + 10 FROM staging")).isEqualTo(9);
     assertThat(stateOf(db, name + "; INSERT INTO kept TABLE nowhere")).isEqualTo("42P01");
+  }
+
+  private void failUnderSavepoint(String statement) throws SQLException {
+    run(db, "SAVEPOINT s");
+    assertThatThrownBy(() -> run(db, statement)).hasFieldOrPropertyWithValue("SQLState", "42P01");
+    run(db, "ROLLBACK TO s");
+  }
+
+  private long copyIn(String options, String data) throws SQLException, IOException {
+    return db.unwrap(PGConnection.class)
+        .getCopyAPI()
+        .copyIn("COPY kept FROM STDIN " + options, new StringReader(data));
   }
 
   private int copyFrom(int type) throws SQLException {

@@ -16,6 +16,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
 /**
  * Turns the data of one COPY FROM into checked rows of its table. The caller's thread finds the
@@ -30,14 +32,18 @@ public final class CopyLoader {
 
   private record Paid(Batch rows, long bytes) {}
 
-  private final List<Field> columns;
+  private final List<Integer> places;
+  private final ZoneId zone;
   private final CopyOptions options;
   private final Relation.Table table;
-  private final Cells cells;
-  private final Projection toTableRow;
   private final Deque<Converting> converting = new ArrayDeque<>();
   private final Deque<Paid> chunks = new ArrayDeque<>();
   private final Overflow overflow;
+  private List<Field> columns;
+  private Cells cells;
+  private Projection toTableRow;
+  private BooleanSupplier mayBeRepeat = () -> false;
+  private boolean hasRow;
   private RawRow row = new RawRow();
   private boolean isOverflowing;
 
@@ -54,14 +60,41 @@ public final class CopyLoader {
   public CopyLoader(Statement.CopyIn copy, ZoneId zone, Overflow overflow) {
     this.overflow = overflow;
     table = copy.table();
-    columns = copy.columns().stream().map(table.fields()::get).toList();
+    this.zone = zone;
+    places = copy.columns();
+    columns = places.stream().map(table.fields()::get).toList();
     options = CopyOptions.of(copy.options(), columns, true);
+    cells = new Cells(table, columns, options.encoding(), zone);
+    toTableRow = withDefaults();
+  }
+
+  /**
+   * The table may have gained columns since an earlier try of this COPY. So if the first row is
+   * short, and it may repeat one, all rows fill only so many columns. The caller must refuse them
+   * if it is another request.
+   */
+  public void takeFewerColumnsIf(BooleanSupplier isNameUsed) {
+    mayBeRepeat = isNameUsed;
+  }
+
+  private void fitToFirstRow() {
+    if (!hasRow
+        && row.count() < columns.size()
+        && places.equals(IntStream.range(0, table.fields().size()).boxed().toList())
+        && mayBeRepeat.getAsBoolean()) {
+      columns = columns.subList(0, row.count());
+      cells = new Cells(table, columns, options.encoding(), zone);
+      toTableRow = withDefaults();
+    }
+    hasRow = true;
+  }
+
+  private Projection withDefaults() {
     List<Expr> values = new ArrayList<>(table.defaults());
     for (int c = 0; c < columns.size(); c++) {
-      values.set(copy.columns().get(c), new Expr.Input(c, columns.get(c).type()));
+      values.set(places.get(c), new Expr.Input(c, columns.get(c).type()));
     }
-    cells = new Cells(table, columns, options.encoding(), zone);
-    toTableRow = Projection.compile(values);
+    return Projection.compile(values);
   }
 
   public boolean isBinary() {
@@ -78,6 +111,9 @@ public final class CopyLoader {
     try {
       row.chargeTo(memory, RawRow.WITH_TEXT);
       if (options.header() != CopyOptions.Header.NONE && reader.next(row)) {
+        if (options.header() == CopyOptions.Header.MATCH) {
+          fitToFirstRow();
+        }
         new CopyHeader(table, columns, options).check(row);
       }
       while (fillChunk(reader, memory)) {
@@ -126,6 +162,7 @@ public final class CopyLoader {
         if (!reader.next(row)) {
           return false;
         }
+        fitToFirstRow();
         row.keep(reader.line());
       }
       return true;

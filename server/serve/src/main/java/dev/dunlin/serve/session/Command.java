@@ -140,8 +140,15 @@ public sealed interface Command {
               checkFields -> {
                 session.show(parsed.text());
                 session.versions().describeRequest(parsed.text(), values);
-                return NamedDefinition.runOnce(
-                    session, statement, () -> run(session, first, binding, checkFields));
+                try {
+                  return NamedDefinition.runOnce(
+                      session, statement, () -> run(session, first, binding, checkFields));
+                } catch (SqlException error) {
+                  throw statement instanceof Statement.Select
+                          || statement instanceof Statement.Inspect
+                      ? UnboundRepeat.ofRead(error, session, parsed)
+                      : error;
+                }
               })
           .as(Portal.Kind.of(statement));
     }

@@ -35,6 +35,7 @@ record Copies(Session session, ClientMemory memory, Writes writes) {
           versions.nextWriteId().isPresent()
               ? versions.request().over(this::nextPiece)
               : this::nextPiece;
+      loader.takeFewerColumnsIf(() -> NameUse.of(session, name -> name).isUsed());
       Batch rows = loader.load(new CopyInput(data), share);
       if (!isDeferring && !session.isLastAfterCopy()) {
         session.deferred().decide(false);

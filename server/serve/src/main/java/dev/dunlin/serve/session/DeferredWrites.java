@@ -55,6 +55,7 @@ final class DeferredWrites {
 
   private final Session session;
   private final DeferredDefinitions definitions;
+  private final OtherFailures otherFailures = new OtherFailures();
 
   private @Nullable Workspace workspace;
   private @Nullable Naming naming;
@@ -96,9 +97,13 @@ final class DeferredWrites {
     return nameOfLoneWrite.isPresent();
   }
 
-  /** Whether the open transaction has been committed before under its name. */
-  boolean isRepeat() {
-    return named().filter(NamedTransaction::isRepeat).isPresent();
+  /** What earlier tries have made of the open transaction's name, once a write has claimed it. */
+  NameUse earlierUse() {
+    return named().map(NamedTransaction::earlierUse).orElse(NameUse.NONE);
+  }
+
+  OtherFailures otherFailures() {
+    return otherFailures;
   }
 
   boolean isNamed() {
@@ -353,6 +358,7 @@ final class DeferredWrites {
     }
     named().ifPresent(NamedTransaction::close);
     naming = null;
+    otherFailures.clear();
     definitions.discard();
     if (workspace != null) {
       workspace.close();

@@ -12,7 +12,7 @@ import java.util.Arrays;
  * depend on the time and on the table's columns, which may differ when it is repeated.
  */
 public final class Fingerprint {
-  private static final int BYTES = 16;
+  static final int BYTES = 16;
 
   private final MessageDigest digest;
 

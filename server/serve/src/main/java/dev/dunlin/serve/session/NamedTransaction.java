@@ -84,8 +84,12 @@ final class NamedTransaction implements AutoCloseable {
     share.take(receipt.map(found -> found.description().array().length).orElse(0));
   }
 
-  boolean isRepeat() {
-    return first.isPresent();
+  /** What its earlier tries have made of the name. */
+  NameUse earlierUse() {
+    return first
+        .map(earlier -> NameUse.committed(earlier.answers()))
+        .or(() -> registration.filter(NamedWrite::mayBeOfFormat5Commit).map(_ -> NameUse.FORMAT_5))
+        .orElse(NameUse.NONE);
   }
 
   /** Whether an earlier try was the running statement, and ran alone. */
@@ -102,9 +106,11 @@ final class NamedTransaction implements AutoCloseable {
     // A table that is dropped and created again is another, which the first try never reached.
     Bytes statement =
         new Fingerprint().add(text.array()).add(Integer.toString(table.id().number())).finish();
-    Write own = registered.isEmpty() ? write : () -> registered.get().run(text, table, write);
+    Write own = registered.isEmpty() ? write : () -> runAgain(text, table, write);
     Transcript.Done done =
-        first.isPresent() ? repeat(first.get(), statement) : run(statement, returning, own);
+        first.isPresent()
+            ? repeat(first.get(), statement, text, table)
+            : run(statement, text, returning, own);
     statements.add(new Standing(statement, done.fingerprint()));
     return new Database.Saved(
         0,
@@ -138,6 +144,7 @@ final class NamedTransaction implements AutoCloseable {
     }
     Bytes request = all.finish();
     if (first.isEmpty()) {
+      session.deferred().otherFailures().saveIn(transcript);
       try {
         commit.run(
             workspace,
@@ -149,7 +156,7 @@ final class NamedTransaction implements AutoCloseable {
         throw unlessOvertaken(error);
       }
     } else if (!first.get().record().request().equals(request)) {
-      throw NamedWrite.usedForAnother(name);
+      throw otherRequest();
     } else if (!first.get().record().standing().equals(answers.finish())) {
       throw new SqlException(
               SqlState.OUTCOME_UNKNOWN,
@@ -166,27 +173,40 @@ final class NamedTransaction implements AutoCloseable {
     share.close();
   }
 
-  private Transcript.Done run(Bytes statement, boolean returning, Write write) throws IOException {
+  /** Format 5 kept no answers, so the write runs, and may meet what its first try has left. */
+  private Database.Saved runAgain(Bytes text, Relation.Table table, Write write)
+      throws IOException {
+    try {
+      return registered.orElseThrow().run(text, table, write);
+    } catch (SqlException error) {
+      throw earlierUse().isUsed() && UnboundRepeat.mayBeOfRowsOrChange(error)
+          ? UnboundRepeat.inDoubt(error)
+          : error;
+    }
+  }
+
+  private Transcript.Done run(Bytes statement, Bytes text, boolean returning, Write write)
+      throws IOException {
     Database.Saved saved;
     try {
       saved = write.run();
     } catch (SqlException error) {
       // Such a statement is bound again, and its client sees no error.
       if (!error.state().equals(SqlState.OUTDATED_PLAN)) {
-        note(new Transcript.Failed(statement, error));
+        note(new Transcript.Failed(statement, error), text);
       }
       throw unlessOvertaken(error);
     }
     Transcript.Done done =
         new Transcript.Done(
             statement, saved.rowCount(), returning ? saved.returned() : Batch.empty(List.of()));
-    note(done);
+    note(done, text);
     return done;
   }
 
-  private void note(Transcript.Entry entry) {
+  private void note(Transcript.Entry entry, Bytes text) {
     int before = transcript.bytes();
-    transcript.add(entry);
+    transcript.add(entry, text);
     share.growAnyway(2L * (transcript.bytes() - before) + 128);
     checkKept(session, transcript.bytes());
   }
@@ -203,14 +223,28 @@ final class NamedTransaction implements AutoCloseable {
     }
   }
 
-  private Transcript.Done repeat(First earlier, Bytes statement) {
-    return switch (earlier
-        .answers()
-        .next(statement)
-        .orElseThrow(() -> NamedWrite.usedForAnother(name))) {
+  private Transcript.Done repeat(First earlier, Bytes statement, Bytes text, Relation.Table table) {
+    Optional<Transcript.Entry> entry = earlier.answers().next(statement);
+    if (entry.isEmpty() && earlier.answers().hasText(text)) {
+      // Its first answer would tell of rows that this table does not have.
+      session.deferred().otherFailures().noteDoubt();
+      throw new SqlException(
+              SqlState.OUTCOME_UNKNOWN,
+              "the transaction has been saved, but \"%s\" was another table then"
+                  .formatted(table.name()))
+          .withDetail("Nothing of this try was saved. To write to this table, use a new name.");
+    }
+    return switch (entry.orElseThrow(this::otherRequest)) {
       case Transcript.Failed failed -> throw failed.error();
       case Transcript.Done done -> done;
     };
+  }
+
+  private SqlException otherRequest() {
+    SqlException error = NamedWrite.usedForAnother(name);
+    return session.deferred().otherFailures().hasCausedDoubt()
+        ? UnboundRepeat.inDoubt(error)
+        : error;
   }
 
   /**

@@ -159,6 +159,13 @@ final class NamedWrite {
     return requestOf(description).equals(request);
   }
 
+  /** Format 5 registered a transaction as it did a search: with no rows, and no secret. */
+  static boolean mayBeOfFormat5Commit(Bytes description) {
+    return new Try(requestOf(description), 0, List.of(), Optional.empty(), NO_ORDER)
+        .encode()
+        .equals(description);
+  }
+
   /** A transaction's description starts in the same way, and goes on in another. */
   private static Bytes requestOf(Bytes description) {
     return new Bytes(new WireReader(description.array()).readBytes());

@@ -49,10 +49,6 @@ final class Transaction {
     this.settings = settings;
   }
 
-  boolean hasSavepoint() {
-    return !savepoints.isEmpty();
-  }
-
   boolean inBlock() {
     return state != State.IDLE;
   }

@@ -6,7 +6,9 @@ import dev.dunlin.core.Bytes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * What each write of a named transaction gave, in order. It is saved with the commit, so that a
@@ -28,11 +30,17 @@ final class Transcript {
 
   record Failed(Bytes statement, SqlException error) implements Entry {}
 
+  /** A false match of so many bytes of a text's fingerprint only leaves a repeat in doubt. */
+  private static final int TEXT_BYTES = 4;
+
   /** It is kept encoded, which takes a small part of the memory. */
   private final WireWriter entries = new WireWriter();
 
-  void add(Entry entry) {
-    entries.writeBytes(entry.statement().array()).writeBoolean(entry instanceof Done);
+  /** {@code text} is the statement's fingerprint without its table. */
+  void add(Entry entry, Bytes text) {
+    byte[] key = Arrays.copyOf(entry.statement().array(), Fingerprint.BYTES + TEXT_BYTES);
+    System.arraycopy(text.array(), 0, key, Fingerprint.BYTES, TEXT_BYTES);
+    entries.writeBytes(key).writeBoolean(entry instanceof Done);
     switch (entry) {
       case Done done -> BatchCodec.write(done.returned(), entries.writeLong(done.rowCount()));
       case Failed failed -> failed.error().write(entries);
@@ -49,10 +57,12 @@ final class Transcript {
 
   /** Gives the entries of a saved one, as a repeat comes to them. */
   static final class Reader {
+    private final WireReader all;
     private WireReader unread;
 
     Reader(Bytes encoded) {
-      unread = new WireReader(encoded.array());
+      all = new WireReader(encoded.array());
+      unread = all;
     }
 
     /**
@@ -60,18 +70,39 @@ final class Transcript {
      */
     Optional<Entry> next(Bytes statement) {
       WireReader in = unread.fork();
+      Optional<Entry> entry = find(in, key -> statementOf(key).equals(statement));
+      entry.ifPresent(_ -> unread = in);
+      return entry;
+    }
+
+    boolean has(Bytes statement) {
+      return find(all.fork(), key -> statementOf(key).equals(statement)).isPresent();
+    }
+
+    /** Whether an unread entry has this text, for whatever table. A saved key may lack that. */
+    boolean hasText(Bytes text) {
+      return find(
+              unread.fork(),
+              key -> Arrays.equals(key, Fingerprint.BYTES, key.length, text.array(), 0, TEXT_BYTES))
+          .isPresent();
+    }
+
+    private static Optional<Entry> find(WireReader in, Predicate<byte[]> isWanted) {
       while (in.remaining() > 0) {
-        Bytes next = new Bytes(in.readBytes());
+        byte[] key = in.readBytes();
         Entry entry =
             in.readBoolean()
-                ? new Done(next, in.readLong(), BatchCodec.read(in))
-                : new Failed(next, SqlException.read(in));
-        if (next.equals(statement)) {
-          unread = in;
+                ? new Done(statementOf(key), in.readLong(), BatchCodec.read(in))
+                : new Failed(statementOf(key), SqlException.read(in));
+        if (isWanted.test(key)) {
           return Optional.of(entry);
         }
       }
       return Optional.empty();
+    }
+
+    private static Bytes statementOf(byte[] key) {
+      return new Bytes(Arrays.copyOf(key, Fingerprint.BYTES));
     }
   }
 }

@@ -3,7 +3,6 @@ package dev.dunlin.serve.session;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
-import dev.dunlin.core.WriteId;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.serve.wire.Formats;
@@ -13,7 +12,6 @@ import dev.dunlin.sql.Statement;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 
 /**
@@ -25,24 +23,20 @@ import java.util.stream.Stream;
  */
 record UnboundRepeat(
     Session session, ParsedStatement parsed, SqlException error, Optional<Statement.Write> write) {
-  /** What an earlier try has made of the name. */
-  private enum Use {
-    NONE,
-    ALONE,
-    COMMITTED
-  }
-
   /** Throws the error itself, unless the statement could be a repeat. */
   static UnboundRepeat inPlaceOf(
       SqlException error, Session session, ParsedStatement parsed, List<Expr.Literal> values) {
     if (!mayBeOfChange(error) || session.versions().nextWriteId().isEmpty()) {
       throw error;
     }
-    boolean changes = parsed.writes() || parsed.defines();
     session.saveHeld();
-    Use use = useOfName(session, parsed);
-    if (use == Use.NONE || !changes) {
-      throw withNoAnswer(error, use, session);
+    session.deferred().otherFailures().add(parsed, error);
+    NameUse use = useOfName(session, parsed);
+    boolean mayHaveAnswer = parsed.defines() ? !session.deferred().isNamed() : parsed.writes();
+    if (!use.isUsed() || !mayHaveAnswer) {
+      throw use.equals(NameUse.ALONE) && parsed.copiesIn()
+          ? error
+          : withNoAnswer(error, use, session, parsed);
     }
     if (parsed.defines()) {
       return new UnboundRepeat(session, parsed, error, Optional.empty());
@@ -54,12 +48,24 @@ record UnboundRepeat(
       return new UnboundRepeat(session, parsed, error, Optional.of(target));
     } catch (SqlException other) {
       // If a lone write's own table is gone, so is all that it has saved.
-      throw use == Use.ALONE
-              && mayBeOfChange(other)
-              && !other.state().equals(SqlState.UNDEFINED_TABLE)
-          ? inDoubt(error)
-          : withNoAnswer(error, use, session);
+      throw use.equals(NameUse.ALONE)
+              && (!mayBeOfChange(other) || other.state().equals(SqlState.UNDEFINED_TABLE))
+          ? error
+          : withNoAnswer(error, use, session, parsed);
     }
+  }
+
+  /** What to tell of a read that has failed as it ran, on tables that may have changed. */
+  static SqlException ofRead(SqlException error, Session session, ParsedStatement parsed) {
+    if (!mayBeOfRowsOrChange(error) || session.versions().nextWriteId().isEmpty()) {
+      return error;
+    }
+    session.deferred().otherFailures().add(parsed, error);
+    return withNoAnswer(error, useOfName(session, parsed), session, parsed);
+  }
+
+  static boolean mayBeOfRowsOrChange(SqlException error) {
+    return mayBeOfChange(error) || error.state().equals(SqlState.CARDINALITY_VIOLATION);
   }
 
   /** Whether a change of the catalog could give this error to a statement that once was right. */
@@ -68,12 +74,15 @@ record UnboundRepeat(
         && !error.state().equals(SqlState.PERMISSION_DENIED);
   }
 
-  /**
-   * The error would end a transaction that is saved. Under a savepoint it need not, and the first
-   * try may have had it too.
-   */
-  private static SqlException withNoAnswer(SqlException error, Use use, Session session) {
-    return use == Use.COMMITTED && !session.transaction().hasSavepoint() ? inDoubt(error) : error;
+  /** The error would end a request that may be saved, unless that had it too, and went on. */
+  private static SqlException withNoAnswer(
+      SqlException error, NameUse use, Session session, ParsedStatement parsed) {
+    if (!use.isUsed()
+        || use.answers().filter(first -> OtherFailures.isIn(first, parsed, error)).isPresent()) {
+      return error;
+    }
+    session.deferred().otherFailures().noteDoubt();
+    return inDoubt(error);
   }
 
   static SqlException inDoubt(SqlException error) {
@@ -82,20 +91,13 @@ record UnboundRepeat(
             + error.getMessage());
   }
 
-  private static Use useOfName(Session session, ParsedStatement parsed) {
-    Optional<WriteId> given = session.versions().nextWriteId();
-    if (given.isEmpty() || session.deferred().isNamed()) {
-      // A new claim would take the name from this very transaction.
-      return !parsed.defines() && session.deferred().isRepeat() ? Use.COMMITTED : Use.NONE;
-    }
-    WriteId name =
-        parsed.defines()
-            ? NamedDefinition.nextName(session, given.get(), parsed.fillsTable())
-            : given.get();
-    long token = ThreadLocalRandom.current().nextLong();
-    return Waiter.outcome(session.database().claim(session.principal().scoped(name), token))
-        .map(receipt -> receipt.version() > 0 ? Use.COMMITTED : Use.ALONE)
-        .orElse(Use.NONE);
+  private static NameUse useOfName(Session session, ParsedStatement parsed) {
+    return NameUse.of(
+        session,
+        given ->
+            parsed.defines()
+                ? NamedDefinition.nextName(session, given, parsed.fillsTable())
+                : given);
   }
 
   /** A name stands for its parameters with their types, which only a whole binding can infer. */
