@@ -212,11 +212,9 @@ final class Balance {
   }
 
   private void moveReplica(Draft.Group group) {
-    if (!group.isSettled()) {
-      return;
-    }
     List<NodeId> followers =
         group.followers().stream()
+            .filter(follower -> canSpare(group, follower))
             .sorted(
                 Comparator.comparing(draft::isDraining).thenComparingInt(draft::kept).reversed())
             .toList();
@@ -234,6 +232,18 @@ final class Balance {
         return;
       }
     }
+  }
+
+  /**
+   * A draining node's copy may never end, as when it has no room. The group loses no complete
+   * replica by not waiting for it, and the node keeps what it has as a former.
+   */
+  private boolean canSpare(Draft.Group group, NodeId follower) {
+    return group.isSettled()
+        || (group.complete.contains(group.owner())
+            && !group.complete.contains(follower)
+            && group.nodes.stream()
+                .allMatch(node -> group.complete.contains(node) || draft.isDraining(node)));
   }
 
   private boolean mayMove(Draft.Group group, NodeId leaving) {

@@ -153,6 +153,38 @@ class PlacementTest {
     assertThat(roster.members()).hasSize(3).noneMatch(Member::draining);
   }
 
+  /** As when their disks have no room. */
+  @ParameterizedTest
+  @CsvSource({"3, 1", "3, 2", "5, 1", "5, 3"})
+  void joinersWhoseCopiesNeverEndAreDrained(int founders, int joiners) {
+    List<Integer> numbers = IntStream.range(founders, founders + joiners).boxed().toList();
+    Set<NodeId> full = numbers.stream().map(NodeId::new).collect(Collectors.toSet());
+    List<Facts.Started> started = numbers.stream().map(node -> start(node, 9)).toList();
+    Roster stuck = settle(next(founded(founders, 4, 9, false), Set.of(), started), full);
+    assertThat(stuck.shards()).anyMatch(shard -> shard.complete().size() == 2);
+
+    Roster draining = Placement.next(stuck, draining(full)).orElseThrow();
+    for (Shard was : stuck.shards()) {
+      Shard shard = new Ring(draining).shard(was.id());
+      assertThat(shard.complete()).containsAll(was.complete());
+      assertThat(shard.holders()).containsAll(was.holders());
+    }
+    Roster after = settle(draining, full);
+    assertThat(after.members()).hasSize(founders);
+    assertThat(after.shards()).allMatch(shard -> shard.complete().size() == 3);
+  }
+
+  @Test
+  void aDrainingReplicaKeepsItsPlaceWhileOneThatStaysIsNotComplete() {
+    Roster whole = founded(4, 4, 4, false);
+    Shard shard = whole.shards().getFirst();
+    List<NodeId> followers = shard.group().subList(1, 3);
+    Roster restarted =
+        next(whole, Set.of(), followers.stream().map(id -> start(id.number(), 4)).toList());
+    Roster after = Placement.next(restarted, draining(Set.of(followers.getLast()))).orElseThrow();
+    assertThat(after.shards().getFirst().hasGroupOf(shard)).isTrue();
+  }
+
   @Test
   void threeNodesWaitForTheThirdAndASalvagedOneForTwoNewOnes() {
     Roster roster = next(founded(3, 2, 3, false), Set.of(new NodeId(0)), List.of());
@@ -473,19 +505,21 @@ class PlacementTest {
   }
 
   private static Roster drained(Roster roster, Set<NodeId> leaving) {
-    Facts facts =
-        new Facts(
-            List.of(),
-            Set.of(),
-            leaving,
-            Set.of(),
-            Map.of(),
-            Map.of(),
-            Set.of(),
-            Set.of(),
-            OptionalLong.empty(),
-            false);
-    return settle(Placement.next(roster, facts).orElseThrow());
+    return settle(Placement.next(roster, draining(leaving)).orElseThrow());
+  }
+
+  private static Facts draining(Set<NodeId> leaving) {
+    return new Facts(
+        List.of(),
+        Set.of(),
+        leaving,
+        Set.of(),
+        Map.of(),
+        Map.of(),
+        Set.of(),
+        Set.of(),
+        OptionalLong.empty(),
+        false);
   }
 
   private static Roster remove(Roster roster, NodeId node, boolean force) {
@@ -507,9 +541,13 @@ class PlacementTest {
   }
 
   private static Roster settle(Roster start) {
+    return settle(start, Set.of());
+  }
+
+  private static Roster settle(Roster start, Set<NodeId> full) {
     Roster roster = start;
     for (int step = 0; step < STEPS_MAX; step++) {
-      Optional<Roster> next = Placement.next(roster, reports(roster));
+      Optional<Roster> next = Placement.next(roster, reports(roster, full));
       if (next.isEmpty()) {
         return roster;
       }
@@ -518,8 +556,12 @@ class PlacementTest {
     throw new AssertionError("still changing after " + STEPS_MAX + " rosters");
   }
 
-  /** Every copy and every warm-up finishes. */
   private static Facts reports(Roster roster) {
+    return reports(roster, Set.of());
+  }
+
+  /** Every copy and every warm-up finishes, but for the copies of full nodes. */
+  private static Facts reports(Roster roster, Set<NodeId> full) {
     Set<Facts.Replica> complete = new HashSet<>();
     Set<Facts.Replica> warm = new HashSet<>();
     for (Shard shard : roster.shards()) {
@@ -529,6 +571,7 @@ class PlacementTest {
       }
       shard.successor().ifPresent(node -> warm.add(new Facts.Replica(shard.id(), node)));
     }
+    complete.removeIf(replica -> full.contains(replica.node()));
     return new Facts(
         List.of(),
         Set.of(),
