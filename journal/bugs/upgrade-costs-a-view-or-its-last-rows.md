@@ -26,5 +26,8 @@ In these cases the read gives `55000`.
 - **Format 4.** I tried to keep those rows too, and the test found none: the conversion leaves out all operators' stores. It could take those that are frozen at its cut. But a view that the log's tail suspends at that very cut would then read as empty,
   with no error, and the rules cannot know which cut a shard opened. Converting all would lengthen every upgrade for state that is thrown away. `format_4_loses_last_rows` shows it.
 - **A suspension after the last checkpoint.** Old operators do not run in the replay, so the last version is never reached. Running them would bring back the faults for which they are halted. `late_suspension_loses_last_rows` shows it.
+  A later fixer (a model) tried letting the operators of format 5 run. That case then passed, and so did `UpgradesTest`, in one run each. It was not kept, for reasons from reading: every upgrade would run state that may be damaged, which has stopped nodes,
+  and today's functions would compute the tail, so the rows could differ from those that were read before under the same version. Running only the operators that the tail will suspend narrows that to such upgrades, and was not built.
+  Giving the rows of the last checkpoint instead would take back a version that readers have seen.
 
 A view over a live view lost its rows too, which [is fixed](rebuild-costs-a-suspended-reader-its-rows.md).
