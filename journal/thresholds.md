@@ -74,4 +74,5 @@ A window's cache was also dropped at 256 MB, to bound the pause in which it grow
 - A threshold does not share the rows of the join on the same key, which has other columns and another order.
 - A view that comes later gets no place behind an existing threshold, unless it shares an aggregate there.
 - A card with 90 payments an hour passes 64 rows in an hourly cell. So under the customer's steady load the rules on distinct partners still leave their threshold, once, in the first hour. Holding those rows would take more memory than their groups do.
+- Cells of nearly 64 rows, and the way out that follows, cost more than either side. A cluster with too little spare CPU [falls behind there](bugs/falls-behind-after-five-kills.md).
 - A key that turns hot does not fold until its aggregates have come out.
