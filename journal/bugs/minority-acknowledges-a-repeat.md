@@ -9,7 +9,7 @@ But only an owner has a `Run`, which any change of owners ends, and with none th
 
 **Cause.** Only writes and commits waited for a majority. A claim takes only its home shard.
 
-**Fix.** A commit's receipt waits as they do. So does a recall, which has no test: it asks every shard, and no roster of the simulator had all their replicas in a minority.
+**Fix.** A commit's receipt waits as they do. So does a recall, which has no test: it asks every shard, and no roster of the simulator had all their replicas in a minority. Three founders that four nodes have just joined do not either: replicas have moved by the time that they serve again.
 
 **Test.** `FencingTest.aMinorityAcknowledgesNoRepeatOfACommit`, which failed before.
 

@@ -33,6 +33,6 @@ Both rules hang on the name of the stage's `CHECK`, so a logged stage replays as
 
 The first build left the right rows, and still counted them: an outcome lists its keys only if they are fewer than the piece's, and the piece had been cut first.
 
-**Tests.** `LargeWritesTest.withNoDiskForItsPagesADeleteTakesNoPartOfALaterCommit` and `MatchedRowsTest.aPieceLeavesTheRowsThatHaveComeToMatchSinceTheStart` failed before. `MatchedRowsTest.noneBeginsWhileTheRowsOfACommittedWriteMove` has the catalog's rule.
+**Tests.** `LargeWritesTest.withNoDiskForItsPagesADeleteTakesNoPartOfALaterCommit` and `MatchedRowsTest.aPieceLeavesTheRowsThatHaveComeToMatchSinceTheStart` failed before. `MatchedRowsTest.noneBeginsWhileTheRowsOfACommittedWriteMove` failed without the catalog's rule.
 
 **Cost.** With no disk for its pages, a delete with a costly condition or in a transaction gets `53100` at once. Its keys would need that disk too, unless the cluster is large.

@@ -7,7 +7,7 @@
 **Cause.** A statement was bound before its name was looked at.
 
 **Fix.** After an error of class 42, other than a missing privilege, the session asks whether the name has been used. If not, the error stands and the name stays free. Otherwise it binds only the write's table and `RETURNING`, and takes the usual ways of a repeat: a transaction's saved answers, a recall, or a definition's log.
-A recall that meets an outcome with no count gives `40003`. Only a statement whose subquery was folded away could have left one, so that has no test.
+A recall that meets an outcome with no count gives `40003`. Only a statement whose subquery was folded away could have left one. `NamesTest.aRecallMakesUpNoCountForAWriteThatLeftNone` fails without that check.
 
 **Test.** `UnboundRepeatsTest`. All its cases of repeats failed without the fix.
 
@@ -17,4 +17,4 @@ At first a wrong statement under a used name got `22023`, which `StatementsTest.
 ## What is left
 
 A name stands for its parameters with their types. If the repeat is prepared anew and leaves a type to be inferred, that takes the dropped relation. It gets `40003`: the known issue `repeat_fails_to_bind`.
-A fingerprint of the parameters as they were sent would mend that, but would not match the names that are stored already.
+A fingerprint of the parameters as they were sent would mend that, but would not match the names that are stored already. Logging the types with the name was not tried.

@@ -71,6 +71,13 @@ class NamesTest {
     assertThat(console.outcome(recall(2))).isEqualTo(SqlState.OUTCOME_UNKNOWN);
   }
 
+  /** It has reached every shard, but was not sent as a search, so its outcomes list no rows. */
+  @Test
+  void aRecallMakesUpNoCountForAWriteThatLeftNone() {
+    assertThat(console.await(insert(1, 500, Optional.empty())).rowCount()).isEqualTo(500);
+    assertThat(console.outcome(recall(1))).isEqualTo(SqlState.OUTCOME_UNKNOWN);
+  }
+
   private Database node(int index) {
     return console.cluster.processes().get(index).database();
   }
@@ -82,6 +89,11 @@ class NamesTest {
 
   private CompletableFuture<Database.Saved> insert(
       long sequence, int rowCount, Database.Stretch searched) {
+    return insert(sequence, rowCount, Optional.of(searched));
+  }
+
+  private CompletableFuture<Database.Saved> insert(
+      long sequence, int rowCount, Optional<Database.Stretch> searched) {
     String values =
         IntStream.range(0, rowCount).mapToObj(k -> "(" + k + ")").collect(Collectors.joining(","));
     Statement.Write write =
@@ -93,7 +105,7 @@ class NamesTest {
                 write.table(),
                 write.mutation(),
                 false,
-                Optional.of(searched),
+                searched,
                 false));
   }
 
