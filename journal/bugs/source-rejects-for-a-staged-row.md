@@ -10,4 +10,6 @@
 
 **Test.** `SettledReadsTest`, of which two cases failed with the wait left out. The tester's script then saved 20 of 20.
 
+**A regression.** An independent tester (a model) of the fix sent a record with no key. Its trial got `23502`, which stalled the source until the large write had ended. Such keys are no longer looked up. `aKeyWithANullIsNotWaitedFor` failed before that.
+
 **Cost.** While a large write moves rows of its table, each of a source's lookups takes a trial and a second read. It was not timed.

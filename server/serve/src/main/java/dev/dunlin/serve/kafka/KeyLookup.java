@@ -11,6 +11,7 @@ import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -35,12 +36,17 @@ final class KeyLookup implements StoredRows.Lookup {
         pace.read(count -> {
           keys.clear();
           keys.addAll(keysOfEvents.apply(count));
-          return read(keys);
+          // No row has a NULL in its key, and a trial would refuse one.
+          return read(
+              keys.stream().filter(key -> key.stream().allMatch(Objects::nonNull)).toList());
         });
     return new StoredRows.Found(keys, rows);
   }
 
   private Batch read(List<List<@Nullable Object>> keys) {
+    if (keys.isEmpty()) {
+      return Batch.empty(table.types());
+    }
     List<Expr> choices = keys.stream().map(this::hasKey).toList();
     Expr any =
         choices.size() == 1 ? choices.getFirst() : new Expr.Call(Ops.OR, choices, Type.BOOLEAN);

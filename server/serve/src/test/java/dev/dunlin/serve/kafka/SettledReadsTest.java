@@ -17,6 +17,7 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Stage;
 import dev.dunlin.plan.StagedName;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +53,16 @@ class SettledReadsTest {
     KeyLookup lookup = new KeyLookup(beside(committed(stageFor(TABLE))));
 
     assertThat(lookup.find(_ -> List.of(List.of(5L))).rows().size()).isZero();
+    assertThat(awaited).containsExactly(5L);
+  }
+
+  @Test
+  void aKeyWithANullIsNotWaitedFor() {
+    KeyLookup lookup = new KeyLookup(beside(committed(stageFor(TABLE))));
+    List<Object> missing = Collections.singletonList(null);
+
+    var _ = lookup.find(_ -> List.of(missing));
+    var _ = lookup.find(_ -> List.of(missing, List.of(5L)));
     assertThat(awaited).containsExactly(5L);
   }
 
