@@ -20,7 +20,9 @@ The model that made that fix saw that it misses a repeat whose bad lines are now
 Format 4 registered no name, so the scan leaves out all that is later than a registration. That bounds the memory by what format 4 held. When format 6 forgets such a name from before the upgrade, it leaves a trace of the key too. The repeat gets `72000`.
 
 **Tests.** `ProducersTest.theKeyOfAnOldPostWithBadLinesStaysUsed` and `manyOutcomesAreScannedInStepsForTheKeysOfFormat4`, and `UpgradesTest.theKeyOfSuchAPostIsRefusedWhateverLinesAreBadNow`. The last was seen to fail on the folders of format 4.
-The case on real nodes now passes.
+The case on real nodes now passes, also through `89464723`, and once format 6 has forgotten the name.
+
+**A regression,** which the fixer found in those runs. The keys were kept by their place on the ring, which `a0:2` and `a1:1` share, so a new write got `72000`. They now have a hash of all 64 bits. The first test has such a pair, and was seen to fail.
 
 **Cost.** While a shard remembers writes of an earlier release, the first named write after it is opened waits for that scan, which was not measured. A producer from before the upgrade whose name is 10 to 16 hex digits, a slash and another producer's name bars that one's sequences too.
 

@@ -160,7 +160,7 @@ final class Forgotten {
   }
 
   /** Two names with one hash can only make a write seem too old. */
-  private static long hash(WriteId id) {
+  static long hash(WriteId id) {
     return id.producer().chars().asLongStream().reduce(0, Hashing::combine);
   }
 

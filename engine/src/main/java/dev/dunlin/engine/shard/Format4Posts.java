@@ -5,6 +5,7 @@ import static dev.dunlin.engine.shard.OutcomeStore.longs;
 import com.carrotsearch.hppc.LongHashSet;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Hashing;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.segment.Snapshot;
 import dev.dunlin.segment.TimeRange;
@@ -54,11 +55,16 @@ final class Format4Posts {
   }
 
   boolean includes(WriteId key) {
-    return keyHashes.contains(key.hash());
+    return keyHashes.contains(hash(key));
   }
 
   long bytes() {
     return keyHashes.isEmpty() ? 0 : keyHashes.ramBytesAllocated();
+  }
+
+  /** A name's place on the ring will not do, since similar names often share it. */
+  private static long hash(WriteId key) {
+    return Hashing.combine(Forgotten.hash(key), key.sequence());
   }
 
   private void add(Batch rows) {
@@ -69,7 +75,7 @@ final class Format4Posts {
     }
     for (int row = 0; row < rows.size(); row++) {
       if (longs(rows, 0)[row] <= firstRegistration) {
-        keyOf(OutcomeStore.nameOf(rows, row)).ifPresent(key -> keyHashes.add(key.hash()));
+        keyOf(OutcomeStore.nameOf(rows, row)).ifPresent(key -> keyHashes.add(hash(key)));
       }
     }
   }

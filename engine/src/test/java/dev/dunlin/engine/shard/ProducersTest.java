@@ -59,6 +59,8 @@ class ProducersTest {
     WriteId key = new WriteId("till", 5);
     WriteId usersKey = new WriteId("a/desk", 5).scopedTo(7);
     WriteId laterKey = new WriteId("shop", 5);
+    WriteId neighbour = new WriteId("tilk", 6);
+    assertThat(neighbour.hash()).isEqualTo(key.hash());
     producers.remember(goodRowsOf(key), 0, epoch, applied(Command.Write.END));
     producers.remember(
         goodRowsOf(usersKey.unscoped()).scopedTo(7), 0, epoch, applied(Command.Write.END));
@@ -75,6 +77,7 @@ class ProducersTest {
       assertThat(oldUses(List.of(usersKey.unscoped()), upgraded)).isZero();
       assertThat(oldUses(List.of(new WriteId("till", 6)), upgraded)).isZero();
       assertThat(oldUses(List.of(laterKey), upgraded)).isZero();
+      assertThat(oldUses(List.of(neighbour), upgraded)).isZero();
       producers.forget(
           new Command.Forget(epoch, PRODUCERS_MAX, Arc.WHOLE), epoch, Numbering.PLAIN, upgraded);
       var _ = producers.close(epoch);
