@@ -32,6 +32,7 @@ record CreateTableAs(Session session, Writes writes) {
     }
     Query query = deferred.overlaid(statement.rows());
     Batch rows = writes.reads().readForWrite(query);
+    session.checkBinding();
     stage(wanted, rows, readsUncommitted(query));
     return Result.done(tag(rows));
   }

@@ -174,6 +174,12 @@ record Reads(Session session) {
         () ->
             await(query, session.database().readInPages(query, table, session.versions().floor()));
     Database.Answer answer = new SettledSearch(session, query).run(() -> untilFresh(read));
+    try {
+      session.checkBinding();
+    } catch (SqlException outdated) {
+      answer.more().ifPresent(Spool::close);
+      throw outdated;
+    }
     if (session.deferred().isDeferring() || session.versions().nextWriteId().isEmpty()) {
       saw(query, answer);
     }

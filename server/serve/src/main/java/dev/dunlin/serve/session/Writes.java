@@ -373,6 +373,8 @@ record Writes(Session session, Reads reads) {
         if (!PagedWrite.mayRescue(write, error, session.database().catalog())) {
           throw error;
         }
+        // With no room on the disk, its pages are read apart, and none of those reads checks this.
+        session.checkBinding();
         return Optional.empty();
       }
     }
