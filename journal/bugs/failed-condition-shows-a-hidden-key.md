@@ -41,11 +41,18 @@ The step is a new function, `masked`, so stored plans keep their meaning. An upg
 
 A first version used `unless_error` with one argument as the mark. SQL can call that, so an old plan could have held it. Keeping a count of such rows in each view would have kept her lookups, but changes what every view stores.
 
-**Tests.** `MaskedRowsTest` and `UsersTest.whichQueriesFailTellsNothingOfARowWhoseConditionFails`, both seen to fail without the mask. The known issue's own test passed, and is gone.
+**Two gaps.** An independent tester (a model) of that fix bisected hidden keys in two more ways.
+
+| view | cause | now |
+|---|---|---|
+| `HAVING count(*) > 1`, `LIMIT`, `NOT EXISTS` or `EXCEPT` over a materialized view with a failed value | It got no mask, as no condition read that value. But any error in a view's row puts it in doubt for its readers | Such a row spoils groups, ranks and outer joins in `FailingConditions` too |
+| A plain view with a left join on a key, or a scalar subquery, whose condition fails | The left row is not in doubt, so the mask did nothing. But which left row had the error told its partner's key | The mask acts on any error in the row |
+
+**Tests.** `MaskedRowsTest` and `UsersTest.whichQueriesFailTellsNothingOfARowWhoseConditionFails`, both seen to fail without the mask, and the first also for each gap. The known issue's own test passed, and is gone.
 Once, with that first version and on three nodes, 72 views of hers over 8 granted ones agreed with the administrator's queries while no row failed, failed while one did, and did so across a kill of all nodes.
 
 **Cost.** Her lookups of such a view are scans. Over a table of 200,000 rows, on three nodes that shared three cores, under `read_mode = 'latest'`, the median of 40 was 35 ms for her and 6 ms for the administrator.
-One row in doubt fails all such readers of that view. Under a materialized view with such a condition, so does a failed value, since a cell does not say where its error began. Her conditions no longer move into such a plain view, so a large one can reach the limits of a one-off query.
+One row in doubt fails all such readers of that view. In a view with such a condition, so does a failed value, since a cell does not say where its error began. Her conditions no longer move into such a plain view, so a large one can reach the limits of a one-off query.
 Nobody else pays, and neither do views whose errors can be only in selected values.
 
 ## What is left

@@ -19,7 +19,7 @@ final class MaskedRowsTest {
           "CREATE TABLE q (id INT PRIMARY KEY, n INT)",
           "CREATE MATERIALIZED VIEW kept AS SELECT id FROM q WHERE false",
           "INSERT INTO p VALUES (7, 2, '5', '2027-01-04')",
-          "INSERT INTO q VALUES (5, 2), (9, 2)");
+          "INSERT INTO q VALUES (5, 2), (9, 2), (11, 2)");
 
   /** Each asks for the card 9. */
   private static final List<String> QUERIES =
@@ -54,6 +54,9 @@ final class MaskedRowsTest {
         "SELECT card, p.n FROM p JOIN q ON tenant::int = q.id",
         "SELECT card, p.n FROM p JOIN q ON q.id = 5 AND tenant::int <= q.id",
         "SELECT card, n FROM p WHERE tenant::int IN (SELECT id FROM q)",
+        "SELECT id, p.n FROM q LEFT JOIN p ON card = id AND tenant::int = 5",
+        "SELECT id, s.n FROM q LEFT JOIN (SELECT * FROM p WHERE tenant::int = 5) s ON card = id",
+        "SELECT id, (SELECT count(*) FROM p WHERE card = id AND tenant::int = 5) FROM q",
         "SELECT card, n FROM p ORDER BY tenant::int LIMIT 1",
         "SELECT card, n FROM p, generate_series(5, tenant::int)",
         "SELECT id + 20, n FROM q UNION ALL SELECT card, n FROM p WHERE tenant::int = 5",
@@ -84,6 +87,14 @@ final class MaskedRowsTest {
           SELECT card, total FROM sums WHERE total > 5 | true
           SELECT card, one FROM over_sums WHERE one = 1 | true
           SELECT card, n FROM doubtful | true
+          SELECT card, count(*) FROM sums GROUP BY 1 | false
+          SELECT card, n FROM sums LEFT JOIN q ON id = card | false
+          SELECT card, count(*) FROM sums GROUP BY 1 HAVING count(*) > 1 | true
+          SELECT card FROM sums ORDER BY card LIMIT 1 | true
+          SELECT id FROM q WHERE NOT EXISTS (SELECT FROM sums WHERE card = id) | true
+          SELECT id FROM q LEFT JOIN sums ON card = id WHERE card IS NULL | true
+          SELECT id FROM sums FULL JOIN q ON card = id | true
+          SELECT id FROM q EXCEPT SELECT card FROM sums | true
           """)
   void onlyAViewWithAConditionThatCanFailIsMasked(String view, boolean isMasked) {
     TestDatabase database = new TestDatabase();

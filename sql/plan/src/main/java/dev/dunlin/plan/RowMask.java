@@ -5,7 +5,7 @@ import dev.dunlin.expr.Ops;
 import java.util.List;
 
 /**
- * A step that turns every cell of a row in doubt into that row's error, also its key.
+ * A step that turns every cell of a row in error into that error, also its key.
  *
  * <p>A row whose condition has failed may be one that its view is there to hide. If a reader's
  * conditions could rule it out by its cells, then which of her queries fail would tell those cells.

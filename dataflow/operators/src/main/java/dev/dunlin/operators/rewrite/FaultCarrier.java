@@ -111,11 +111,13 @@ public final class FaultCarrier {
 
   private static Carried masked(Carried input, List<Expr> mask) {
     List<Expr> columns = mask.stream().map(RowMask::unmasked).toList();
-    if (input.faults().isEmpty()) {
+    // Not only the faults: a left join may show a partner's doubt in that partner's cells alone.
+    List<Expr> causes = input.risky(input.columns());
+    if (causes.isEmpty()) {
       return input.project(columns, List.of());
     }
-    // One column stands for all faults, or a wide row would name each of them in each cell.
-    Carried flagged = input.plain().project(columns, List.of(ErrorExprs.any(input.faultColumns())));
+    // One column stands for all causes, or a wide row would name each of them in each cell.
+    Carried flagged = input.plain().project(columns, List.of(ErrorExprs.any(causes)));
     return flagged.project(
         flagged.visibleColumns().stream()
             .map(column -> ErrorExprs.unless(column, flagged.faultColumns()))

@@ -16,7 +16,7 @@ import java.util.Map;
 
 /**
  * Finds whether an error can leave it open if a row belongs to a plan, or to a view that it reads.
- * An error that is only in a selected value cannot. When unsure, this says yes.
+ * When unsure, this says yes.
  */
 public final class FailingConditions {
   private final Catalog catalog;
@@ -54,14 +54,19 @@ public final class FailingConditions {
         columns.or(input);
         inputs.getLast().stream().forEach(column -> columns.set(leftWidth + column));
         judge(List.of(join.condition()), columns);
+        isFound |=
+            (join.kind() != Rel.JoinKind.INNER && readsFailedRows(join.right()))
+                || (join.kind() == Rel.JoinKind.FULL && readsFailedRows(join.left()));
       }
       case Rel.Aggregate groups -> {
         judge(groups.keys(), input);
+        boolean areSpoiled = readsFailedRows(groups.input());
         for (int at = 0; at < groups.calls().size(); at++) {
           AggregateCall call = groups.calls().get(at);
           columns.set(
               groups.keys().size() + at,
-              call.mayOverflow()
+              areSpoiled
+                  || call.mayOverflow()
                   || !risky(List.of(call.argument(), call.filter()), input).isEmpty());
         }
       }
@@ -73,6 +78,7 @@ public final class FailingConditions {
       }
       case Rel.Partitioned step -> {
         judge(step.expressions(), input);
+        isFound |= step instanceof Rel.Rank && readsFailedRows(step.input());
         columns.or(input);
       }
       case Rel.Union _ -> inputs.forEach(columns::or);
@@ -87,13 +93,21 @@ public final class FailingConditions {
       if (catalog.find(id).orElse(null) instanceof Relation.View view) {
         columns.or(fallible(view.query()));
         // An error anywhere in a row of a view that it reads spreads over its own row.
-        if (Rels.relations(view.query()).stream().anyMatch(read -> !ofRelation(read).isEmpty())) {
+        if (readsFailedRows(view.query())) {
           columns.set(0, view.fields().size());
         }
       }
       views.put(id, columns);
     }
     return columns;
+  }
+
+  /**
+   * A view cannot say which of its errors put their row in doubt, so each does for its readers.
+   * That spoils what counts, ranks or looks for such a row, whichever columns it reads.
+   */
+  private boolean readsFailedRows(Rel plan) {
+    return Rels.relations(plan).stream().anyMatch(read -> !ofRelation(read).isEmpty());
   }
 
   private void judge(List<Expr> deciding, BitSet fallible) {
