@@ -48,6 +48,8 @@ A first version used `unless_error` with one argument as the mark. SQL can call 
 | `HAVING count(*) > 1`, `LIMIT`, `NOT EXISTS` or `EXCEPT` over a materialized view with a failed value | It got no mask, as no condition read that value. But any error in a view's row puts it in doubt for its readers | Such a row spoils groups, ranks and outer joins in `FailingConditions` too |
 | A plain view with a left join on a key, or a scalar subquery, whose condition fails | The left row is not in doubt, so the mask did nothing. But which left row had the error told its partner's key | The mask acts on any error in the row |
 
+**A regression.** The same tester found that each plain view of hers added a mask, so a chain of 60 got `54001`. Her own plain view now gets none, since its inputs have theirs. `UsersTest.aUsersOwnPlainViewsAddNoFurtherMask` was seen to fail.
+
 **Tests.** `MaskedRowsTest` and `UsersTest.whichQueriesFailTellsNothingOfARowWhoseConditionFails`, both seen to fail without the mask, and the first also for each gap. The known issue's own test passed, and is gone.
 Once, with that first version and on three nodes, 72 views of hers over 8 granted ones agreed with the administrator's queries while no row failed, failed while one did, and did so across a kill of all nodes.
 
@@ -58,6 +60,9 @@ Nobody else pays, and neither do views whose errors can be only in selected valu
 ## What is left
 
 She still learns that a row is in doubt, and its SQLSTATE.
+
+A hidden row in doubt also puts in doubt the group, or the left row of a join, that it would belong to. That row then leaves her subscription, which tells the hidden row's group or join key, among those that she could see.
+The same tester found that, and `missing_row_tells_group` shows it. To go on showing the row could be wrong. To take all rows away would need the count of such rows in each view, or would end her subscriptions at every bad input. Neither was built.
 
 A materialized view that she made while she could read the tables is not bound again at a revoke. Reads of it are masked, but its own conditions still see those rows. `view_from_before_a_revoke_tells_key` shows it. Neither way to close it was built.
 

@@ -91,6 +91,10 @@ public interface BindContext {
     return User.ADMIN.name();
   }
 
+  default long userId() {
+    return User.ADMIN.id();
+  }
+
   /** What is logged in place of a password that is not empty. */
   default String verifier(String password) {
     throw SqlException.notSupported("a password");

@@ -6,6 +6,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Query;
+import dev.dunlin.plan.access.User;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -135,6 +136,11 @@ final class MaskedRowsTest {
           @Override
           public Catalog catalog() {
             return database.catalog;
+          }
+
+          @Override
+          public long userId() {
+            return User.ADMIN.id() + 1;
           }
 
           @Override

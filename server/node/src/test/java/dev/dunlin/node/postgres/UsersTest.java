@@ -260,6 +260,17 @@ class UsersTest {
   }
 
   @Test
+  void aUsersOwnPlainViewsAddNoFurtherMask() throws Exception {
+    run(admin, "CREATE VIEW v0 AS SELECT id FROM secret WHERE word::int = 5");
+    run(admin, "GRANT SELECT ON v0 TO ann; GRANT CREATE ON SCHEMA public TO ann");
+    run(ann, "CREATE VIEW v1 AS SELECT * FROM v0 WHERE id > 1; CREATE VIEW v2 AS TABLE v1");
+    assertThat(rows(ann, "EXPLAIN SELECT * FROM v2"))
+        .filteredOn(step -> step.contains("masked"))
+        .hasSize(1);
+    assertThatThrownBy(() -> run(ann, "TABLE v2")).hasMessageContaining("A row is in error");
+  }
+
+  @Test
   void aTransactionsOwnWritesLetNoExpressionFailOnARowThatAViewLeavesOut() throws Exception {
     run(admin, "INSERT INTO pay VALUES (8, 10), (9, 90)");
     run(

@@ -161,6 +161,11 @@ final class SessionContext implements BindContext, Catalog {
   }
 
   @Override
+  public long userId() {
+    return session.principal().id();
+  }
+
+  @Override
   public String verifier(String password) {
     return Verifier.ofGiven(password).text();
   }

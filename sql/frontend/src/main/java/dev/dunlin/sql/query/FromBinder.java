@@ -99,8 +99,8 @@ final class FromBinder {
       Rel rows =
           switch (relation.get()) {
             case Relation.Table table -> table.scan();
-            case Relation.View view -> views.forAuthor(view.scan());
-            case Relation.PlainView view -> views.forAuthor(views.rows(view, name));
+            case Relation.View view -> views.forAuthor(view, view.scan());
+            case Relation.PlainView view -> views.forAuthor(view, views.rows(view, name));
           };
       Range range =
           Range.of(relation.get(), rows.types(), parts.getLast(), new Expr.ReadVersion(), symbols);

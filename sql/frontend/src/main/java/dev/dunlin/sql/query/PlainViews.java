@@ -8,7 +8,6 @@ import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.RowMask;
-import dev.dunlin.plan.access.Access;
 import dev.dunlin.plan.access.Permissions;
 import dev.dunlin.sql.grammar.SqlParser.NameContext;
 import dev.dunlin.sql.grammar.SqlParser.QueryContext;
@@ -118,11 +117,23 @@ public final class PlainViews {
   }
 
   /** A view's rows, as the author of the text being bound may put conditions on them. */
-  Rel forAuthor(Rel rows) {
+  Rel forAuthor(Relation view, Rel rows) {
     return authorReadsTablesOf(Rels.relations(rows))
+            || isMaskedInside(view)
             || !FailingConditions.areIn(rows, binding.catalog())
         ? rows
         : RowMask.over(rows);
+  }
+
+  /** The inputs of the author's own plain view have just been masked for that same user. */
+  private boolean isMaskedInside(Relation view) {
+    return view instanceof Relation.PlainView
+        && ownerOf(view.name())
+            == (insideName == null ? binding.context().userId() : ownerOf(insideName));
+  }
+
+  private long ownerOf(String view) {
+    return binding.catalog().access().rights(view).owner();
   }
 
   /** A stored text is its owner's, whoever binds it again. */
@@ -130,9 +141,10 @@ public final class PlainViews {
     if (insideName == null) {
       return binding.context().readsTablesOf(relations);
     }
-    Access access = binding.catalog().access();
-    return access
-        .user(access.rights(insideName).owner())
+    return binding
+        .catalog()
+        .access()
+        .user(ownerOf(insideName))
         .filter(owner ->
             new Permissions(owner, binding.catalog()).readsTablesFrom(relations).isPresent())
         .isPresent();
