@@ -25,12 +25,16 @@ All were found by independent testers (models) of that fix. Each was told that n
 | has a read that fails as it runs, as by `::regclass` or by the first try's rows | Only errors of binding were looked at | Reads' errors of the classes 0A, 21, 22 and 42 count too |
 | has a read before its only write | Only a committed name counted | Any used name does |
 | is of a transaction that `89464723` saved | That left only a registration. Its writes run again, and only their errors of class 23 gave `40003` | A registration with no rows and no secret counts as a commit, for reads and for writes |
+| fails at a cursor, at a `COPY TO`, or on the data of a `COPY` into a table that was created again | The first fix of reads looked only at `SELECT` | These count too |
+
+That first fix also gave `22023` to the repeat of a `COPY` whose short lines had been refused under a savepoint, since [a repeat takes such lines](copy-repeat-after-add-column.md). It gets `22P04` again.
+`aCopyInASavedTransactionFailsAsAtFirstOrLeavesItInDoubt` and the case of a cursor failed before.
 
 A client may roll back past such a `40003`, and commit. It then lacks a write, and gets `40003` again, not `22023`.
 
 **Chosen against.** The first answer for a table that was created again. A loader that makes its table anew and keeps its names would be told of rows that the table lacks.
 
 **Tests.** In `UnboundRepeatsTest`: `norIsOneWhoseTableWasCreatedAgain`, `norIsOneThatRollsBackPastTheDoubtAndCommits`, and five more cases of `aSavedTransactionThatCannotGoOnIsNotToldThatNothingIsSaved`.
-`norIsOneThatFormat5HasSaved` has the last row. All were seen to fail without the fixes.
+`norIsOneThatFormat5HasSaved` has format 5. All were seen to fail without the fixes.
 
 **Cost.** 4 bytes more for each write of a named transaction. A read that fails while a name is set takes a logged claim, and under a used name gives `40003` even if it never was right.

@@ -14,6 +14,7 @@ import dev.dunlin.engine.api.ForwardingDatabase;
 import dev.dunlin.serve.ClientServer;
 import java.io.IOException;
 import java.io.StringReader;
+import java.io.StringWriter;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 
 /** A named statement is repeated after the catalog has changed, so that it no longer binds. */
 @Timeout(120)
@@ -127,6 +129,7 @@ class UnboundRepeatsTest {
         "TABLE staging; INSERT INTO kept VALUES (5)",
         "BEGIN; SELECT 'staging'::regclass; INSERT INTO kept VALUES (5); COMMIT",
         "BEGIN; SELECT 1 / (id - 5) FROM kept; INSERT INTO kept VALUES (5); COMMIT",
+        "BEGIN; DECLARE c CURSOR FOR SELECT 1 / (id - 5) FROM kept; INSERT INTO kept VALUES (5); END",
         "BEGIN; SAVEPOINT s; TABLE staging; INSERT INTO kept VALUES (5); COMMIT"
       })
   void aSavedTransactionThatCannotGoOnIsNotToldThatNothingIsSaved(String statements)
@@ -242,6 +245,28 @@ class UnboundRepeatsTest {
     assertThatThrownBy(() -> copyIn(options, data.replace('5', '7')))
         .hasFieldOrPropertyWithValue("SQLState", "22P04");
     assertThat(rows(db, "SELECT id FROM kept ORDER BY id")).containsExactly("0", "1", "5", "6");
+  }
+
+  @Test
+  void aCopyInASavedTransactionFailsAsAtFirstOrLeavesItInDoubt() throws Exception {
+    String dump = "COPY (SELECT 1 / (id - 5) FROM kept) TO STDOUT";
+    CopyManager copies = db.unwrap(PGConnection.class).getCopyAPI();
+    run(db, "BEGIN;" + name);
+    copies.copyOut(dump, new StringWriter());
+    for (int tries = 0; tries < 2; tries++) {
+      run(db, "BEGIN;" + name + "; SAVEPOINT s");
+      assertThatThrownBy(() -> copyIn("", "5\n")).hasFieldOrPropertyWithValue("SQLState", "22P04");
+      run(db, "ROLLBACK TO s");
+      assertThat(copyIn("", "5\t1\n")).isOne();
+      run(db, "COMMIT");
+    }
+
+    run(db, name);
+    assertThatThrownBy(() -> copies.copyOut(dump, new StringWriter()))
+        .hasFieldOrPropertyWithValue("SQLState", "40003");
+    run(db, "RESET write_id; DROP TABLE kept; CREATE TABLE kept (id INT, n DATE)");
+    run(db, "BEGIN;" + name);
+    assertThatThrownBy(() -> copyIn("", "5\t1\n")).hasFieldOrPropertyWithValue("SQLState", "40003");
   }
 
   @Test

@@ -25,7 +25,7 @@ public final class CopyInput {
     this.source = source;
   }
 
-  static SqlException badFormat(String what) {
+  public static SqlException badFormat(String what) {
     return new SqlException("22P04", what);
   }
 

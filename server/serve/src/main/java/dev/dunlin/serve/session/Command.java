@@ -144,10 +144,15 @@ public sealed interface Command {
                   return NamedDefinition.runOnce(
                       session, statement, () -> run(session, first, binding, checkFields));
                 } catch (SqlException error) {
-                  throw statement instanceof Statement.Select
-                          || statement instanceof Statement.Inspect
-                      ? UnboundRepeat.ofRead(error, session, parsed)
-                      : error;
+                  throw switch (statement) {
+                    case Statement.Select _,
+                        Statement.Inspect _,
+                        Statement.Declare _,
+                        Statement.CopyOut _ ->
+                        UnboundRepeat.ofRead(error, session, parsed);
+                    case Statement.CopyIn _ -> UnboundRepeat.ofCopyIn(error, session, parsed);
+                    default -> error;
+                  };
                 }
               })
           .as(Portal.Kind.of(statement));

@@ -8,8 +8,8 @@ import java.util.Map;
 
 /**
  * The failures of a named transaction that are no write's answer: of statements that did not bind,
- * and of reads. Under a savepoint it can go on after one. They are saved with its commit, so that a
- * repeat can tell them from those that later changes have caused.
+ * of reads, and of a COPY's data. Under a savepoint it can go on after one. They are saved with its
+ * commit, so that a repeat can tell them from those that later changes have caused.
  */
 final class OtherFailures {
   /** The repeat of any further one is left in doubt. */

@@ -5,6 +5,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Violations;
+import dev.dunlin.serve.copy.CopyInput;
 import dev.dunlin.serve.wire.Formats;
 import dev.dunlin.sql.Binder;
 import dev.dunlin.sql.ParsedStatement;
@@ -64,6 +65,26 @@ record UnboundRepeat(
     return withNoAnswer(error, useOfName(session, parsed), session, parsed);
   }
 
+  /** The same for a COPY FROM, whose data is read by today's table before it has an answer. */
+  static SqlException ofCopyIn(SqlException error, Session session, ParsedStatement parsed) {
+    if (!(mayBeOfChange(error) || error.state().startsWith("23"))
+        || session.versions().nextWriteId().isEmpty()) {
+      return error;
+    }
+    if (error.state().equals(SqlState.INVALID_PARAMETER)) {
+      // A repeat takes short lines, and so finds no answer where the first try refused them.
+      SqlException malformed = CopyInput.badFormat("the data is malformed, as at the first try");
+      return hadItToo(session.deferred().earlierUse(), parsed, malformed) ? malformed : error;
+    }
+    session.deferred().otherFailures().add(parsed, error);
+    NameUse use = useOfName(session, parsed);
+    return use.equals(NameUse.ALONE) ? error : withNoAnswer(error, use, session, parsed);
+  }
+
+  private static boolean hadItToo(NameUse use, ParsedStatement parsed, SqlException error) {
+    return use.answers().filter(first -> OtherFailures.isIn(first, parsed, error)).isPresent();
+  }
+
   static boolean mayBeOfRowsOrChange(SqlException error) {
     return mayBeOfChange(error) || error.state().equals(SqlState.CARDINALITY_VIOLATION);
   }
@@ -77,8 +98,7 @@ record UnboundRepeat(
   /** The error would end a request that may be saved, unless that had it too, and went on. */
   private static SqlException withNoAnswer(
       SqlException error, NameUse use, Session session, ParsedStatement parsed) {
-    if (!use.isUsed()
-        || use.answers().filter(first -> OtherFailures.isIn(first, parsed, error)).isPresent()) {
+    if (!use.isUsed() || hadItToo(use, parsed, error)) {
       return error;
     }
     session.deferred().otherFailures().noteDoubt();
