@@ -48,7 +48,8 @@ A first version used `unless_error` with one argument as the mark. SQL can call 
 | `HAVING count(*) > 1`, `LIMIT`, `NOT EXISTS` or `EXCEPT` over a materialized view with a failed value | It got no mask, as no condition read that value. But any error in a view's row puts it in doubt for its readers | Such a row spoils groups, ranks and outer joins in `FailingConditions` too |
 | A plain view with a left join on a key, or a scalar subquery, whose condition fails | The left row is not in doubt, so the mask did nothing. But which left row had the error told its partner's key | The mask acts on any error in the row |
 
-**A regression.** The same tester found that each plain view of hers added a mask, so a chain of 60 got `54001`. Her own plain view now gets none, since its inputs have theirs. `UsersTest.aUsersOwnPlainViewsAddNoFurtherMask` was seen to fail.
+**Two regressions.** The same tester found that each plain view of hers added a mask, so a chain of 60 got `54001`. Her own plain view now gets none, since its inputs have theirs. `UsersTest.aUsersOwnPlainViewsAddNoFurtherMask` was seen to fail.
+And every window function counted as one that can fail, so a condition on `lag(id)` masked its view. Now only a sum does, or one whose input can. Its case in `MaskedRowsTest` was seen to fail.
 
 **Tests.** `MaskedRowsTest` and `UsersTest.whichQueriesFailTellsNothingOfARowWhoseConditionFails`, both seen to fail without the mask, and the first also for each gap. The known issue's own test passed, and is gone.
 Once, with that first version and on three nodes, 72 views of hers over 8 granted ones agreed with the administrator's queries while no row failed, failed while one did, and did so across a kill of all nodes.

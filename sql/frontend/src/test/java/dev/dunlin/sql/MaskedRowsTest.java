@@ -88,6 +88,9 @@ final class MaskedRowsTest {
           SELECT card, total FROM sums WHERE total > 5 | true
           SELECT card, one FROM over_sums WHERE one = 1 | true
           SELECT card, n FROM doubtful | true
+          SELECT card FROM (SELECT *, lag(n) OVER (ORDER BY card) AS l FROM p) s WHERE l > 0 | false
+          SELECT card FROM (SELECT *, lag(1 / n) OVER (ORDER BY card) AS l FROM p) s WHERE l > 0 | true
+          SELECT card FROM (SELECT *, lag(card) OVER (ORDER BY card) AS l FROM sums) s WHERE l > 0 | true
           SELECT card, count(*) FROM sums GROUP BY 1 | false
           SELECT card, n FROM sums LEFT JOIN q ON id = card | false
           SELECT card, count(*) FROM sums GROUP BY 1 HAVING count(*) > 1 | true

@@ -9,6 +9,7 @@ import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.SortKey;
+import dev.dunlin.plan.WindowCall;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -74,7 +75,16 @@ public final class FailingConditions {
         judge(window.partition(), input);
         judge(window.order().stream().map(SortKey::value).toList(), input);
         columns.or(input);
-        columns.set(window.input().types().size(), width);
+        boolean areSpoiled = readsFailedRows(window.input());
+        int first = window.input().types().size();
+        for (int at = 0; at < window.calls().size(); at++) {
+          WindowCall call = window.calls().get(at);
+          columns.set(
+              first + at,
+              areSpoiled
+                  || call.kind() == WindowCall.Kind.SUM
+                  || !risky(call.expressions(), input).isEmpty());
+        }
       }
       case Rel.Partitioned step -> {
         judge(step.expressions(), input);
