@@ -22,17 +22,20 @@
 
 Deletes must go on at the reserve. So with no room for its answer, a `DELETE` of one table still read each page at its own version. It took 59 of the 100 rows that another commit brought after its first page.
 
-**Fix.** Only a delete that [stages its condition](delete-with-no-room-is-saved-in-part.md) reads its pages apart, and that stage now fixes its rows. It begins at one version on all shards, and lists the keys that are written later.
+**Fix.** The delete first reads the count and a checksum of its keys at one version. If its pages then have other keys, it saves none of them, and [stages its condition](delete-with-no-room-is-saved-in-part.md) if it can. That stage now fixes its rows. It begins at one version on all shards, and lists the keys that are written later.
 A piece leaves those out, unless they matched at the start. The catalog refuses to begin one while a committed stage's rows move to its table, and the statement then starts over.
 Both rules hang on the name of the stage's `CHECK`, so a logged stage replays as it ran.
 
 | option | verdict |
 |---|---|
-| Count the matching rows at one version afterwards, and start over if they differ | Steady inserts would stop the delete for good |
+| The checksum alone | Steady inserts would stop the delete for good |
+| The stage alone, and `53100` for a delete that cannot have one | It was built first. An independent tester (a model) showed a regression: under half the reserve, deletes with a costly condition or in a transaction were refused, though their keys fitted |
 | Have the session leave out all listed keys | A write of a matching row is always on its way as the stage begins, and each would spoil it |
 
 The first build left the right rows, and still counted them: an outcome lists its keys only if they are fewer than the piece's, and the piece had been cut first.
 
 **Tests.** `LargeWritesTest.withNoDiskForItsPagesADeleteTakesNoPartOfALaterCommit` and `MatchedRowsTest.aPieceLeavesTheRowsThatHaveComeToMatchSinceTheStart` failed before. `MatchedRowsTest.noneBeginsWhileTheRowsOfACommittedWriteMove` failed without the catalog's rule.
 
-**Cost.** With no disk for its pages, a delete with a costly condition or in a transaction gets `53100` at once. Its keys would need that disk too, unless the cluster is large.
+`withNoDiskForItsPagesOnlyADeleteOfOneTableGoesOn` has the deletes of the regression.
+
+**Cost.** One more scan. With no disk for its pages, a delete with a costly condition or in a transaction gets `53100` if matching rows come or go while it reads.

@@ -46,6 +46,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -269,9 +270,10 @@ class LargeWritesTest {
       run(plain, "CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE bounds AS SELECT 0 AS low");
       run(plain, "INSERT INTO t SELECT generate_series(0, %d)".formatted(ROWS / 2 + 1));
       assertThat(stateOf(db, "DELETE FROM t USING bounds WHERE id > low")).isEqualTo("53100");
-      assertThat(stateOf(db, "DELETE FROM t WHERE id::text ~ '.'")).isEqualTo("53100");
-      assertThat(stateOf(db, "DELETE FROM t; DELETE FROM bounds")).isEqualTo("53100");
-      assertThat(run(db, "DELETE FROM t WHERE id > 0")).isEqualTo(ROWS / 2 + 1);
+      run(db, "BEGIN; DELETE FROM t WHERE id = 0");
+      assertThat(run(db, "DELETE FROM t")).isEqualTo(ROWS / 2 + 1);
+      run(db, "ROLLBACK");
+      assertThat(run(db, "DELETE FROM t WHERE id::text ~ '^[1-9]'")).isEqualTo(ROWS / 2 + 1);
     }
   }
 
@@ -281,23 +283,27 @@ class LargeWritesTest {
         Connection plain = cluster.connect(0)) {
       run(plain, "CREATE TABLE t (id INT PRIMARY KEY)");
       run(plain, "INSERT INTO t SELECT generate_series(1, %d)".formatted(ROWS / 2 + 1));
-      AtomicReference<String> afterFirstPage =
-          new AtomicReference<>("INSERT INTO t SELECT -i FROM generate_series(1, 100) i");
+      AtomicLong commitCount = new AtomicLong();
       Database racing =
           withSteps(
               cluster.database(1),
               (isCommit, step) -> {
                 Database.Saved saved = step.get().join();
                 if (!isCommit) {
-                  assertThatCode(() -> run(plain, afterFirstPage.getAndSet("")))
-                      .doesNotThrowAnyException();
+                  String insert =
+                      "INSERT INTO t SELECT -i - %d FROM generate_series(1, 100) i"
+                          .formatted(100 * commitCount.getAndIncrement());
+                  assertThatCode(() -> run(plain, insert)).doesNotThrowAnyException();
                 }
                 return CompletableFuture.completedFuture(saved);
               });
       try (Connection db = withSmallReads(withNoDiskForPages(racing))) {
-        assertThat(run(db, "DELETE FROM t WHERE id <> 0")).isEqualTo(ROWS / 2 + 1);
+        assertThat(stateOf(db, "DELETE FROM t WHERE id::text ~ '.'")).isEqualTo("53100");
+        long deleted = run(db, "DELETE FROM t WHERE id <> 0");
+        List<String> left = rows(plain, "SELECT count(*) FROM t GROUP BY (-id - 1) / 100");
+        assertThat(left).containsOnly("100");
+        assertThat(deleted + 100L * left.size()).isEqualTo(ROWS / 2 + 1 + 100 * commitCount.get());
       }
-      assertThat(rows(plain, "SELECT count(*), max(id) FROM t")).containsExactly("100|-1");
     }
   }
 

@@ -183,23 +183,41 @@ final class PagedWrite {
     try {
       all = reads.readInPages(within(Database.Stretch.WHOLE), write.table().id());
     } catch (SqlException error) {
-      if (!error.state().equals(SqlState.DISK_FULL)
-          || !(write.mutation() instanceof Mutation.Delete)) {
+      if (!error.state().equals(SqlState.DISK_FULL) || !mayReadApart()) {
         throw error;
       }
-      if (condition.isEmpty()) {
-        throw Stage.noRoom();
-      }
-      // The stage of a condition has fixed its rows, so each page may have a version of its own.
-      divide(
-          writes.session().database().status().roster().shards(),
-          (query, _) -> reads.readForWrite(query),
-          action);
+      forEachPageApart(action);
       return;
     }
     try (Spool _ = all.more().orElseThrow()) {
       Pages pages = all.pages().orElseThrow();
       divide(pages.shards(), (query, page) -> reads.finishPage(pages, query, page), action);
+    }
+  }
+
+  /** Deletes are how room is made. If each row decides for itself, they can do without the disk. */
+  private boolean mayReadApart() {
+    return write.mutation() instanceof Mutation.Delete
+        && Rels.relations(search.rows()).stream().allMatch(write.table().id()::equals);
+  }
+
+  /**
+   * Each page has a version of its own. The stage of a condition has fixed its rows already. With
+   * none, this throws in the end unless the pages had just the keys of one version.
+   */
+  private void forEachPageApart(Page action) throws IOException {
+    Reads reads = writes.reads();
+    Optional<KeyDigest> digest =
+        condition.isPresent() ? Optional.empty() : Optional.of(new KeyDigest(reads, search, hash()));
+    divide(
+        writes.session().database().status().roster().shards(),
+        (query, _) -> reads.readForWrite(query),
+        (found, stretch) -> {
+          digest.ifPresent(keys -> keys.subtract(found.rows()));
+          action.take(found, stretch);
+        });
+    if (!digest.map(KeyDigest::isMatched).orElse(true)) {
+      throw Stage.noRoom();
     }
   }
 
@@ -223,10 +241,14 @@ final class PagedWrite {
     }
   }
 
-  private Query within(Database.Stretch stretch) {
+  private Expr hash() {
     List<Expr> columns = Ops.identity(search.rows().types());
     List<Expr> key = RowIds.stored(write.table()).primaryKey().stream().map(columns::get).toList();
-    Expr hash = new Expr.Call(Ops.KEY_HASH, key, Type.BIGINT);
+    return new Expr.Call(Ops.KEY_HASH, key, Type.BIGINT);
+  }
+
+  private Query within(Database.Stretch stretch) {
+    Expr hash = hash();
     Expr isWithin =
         Ops.and(
             List.of(
