@@ -10,4 +10,4 @@
 
 **Test.** `CommitTest.aTransactionThatUndoesOtherWritesOrHasAnotherTableIsNoRepeat`.
 
-**Cost.** `22023` now comes at the first write that differs, so the client must roll back.
+**Cost.** `22023` now comes at the first write that differs, so the client must roll back. The same write to a table that was created again gets [`40003`](unbound-transaction-says-not-saved.md), since its first try is saved.

@@ -153,9 +153,10 @@ class CommitTest {
     run(db, both);
     run(db, "DROP TABLE b");
     run(db, "CREATE TABLE b (id INT PRIMARY KEY, n INT)");
-    assertThat(stateOf(db, both)).isEqualTo("22023");
+    assertThat(stateOf(db, both)).isEqualTo("40003");
     run(db, "ROLLBACK; SET write_id = 'undo:2'");
     assertThat(stateOf(db, "DELETE FROM a")).isEqualTo("22023");
+    assertThat(rows(db, "TABLE b")).isEmpty();
     assertThat(rows(db, "SELECT sum(n) FROM a")).containsExactly("306");
   }
 

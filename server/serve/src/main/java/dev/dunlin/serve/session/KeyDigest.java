@@ -39,7 +39,8 @@ final class KeyDigest {
         reads.readForWrite(
             new Query(
                 new Rel.Aggregate(search.rows(), List.of(), calls),
-                List.of(new Field("count", Type.BIGINT, false), new Field("sum", Type.BIGINT, true)),
+                List.of(
+                    new Field("count", Type.BIGINT, false), new Field("sum", Type.BIGINT, true)),
                 List.of(),
                 0,
                 Long.MAX_VALUE,

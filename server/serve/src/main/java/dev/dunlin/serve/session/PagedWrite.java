@@ -208,7 +208,9 @@ final class PagedWrite {
   private void forEachPageApart(Page action) throws IOException {
     Reads reads = writes.reads();
     Optional<KeyDigest> digest =
-        condition.isPresent() ? Optional.empty() : Optional.of(new KeyDigest(reads, search, hash()));
+        condition.isPresent()
+            ? Optional.empty()
+            : Optional.of(new KeyDigest(reads, search, hash()));
     divide(
         writes.session().database().status().roster().shards(),
         (query, _) -> reads.readForWrite(query),
