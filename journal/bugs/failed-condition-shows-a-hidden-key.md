@@ -50,6 +50,7 @@ A first version used `unless_error` with one argument as the mark. SQL can call 
 
 **Two regressions.** The same tester found that each plain view of hers added a mask, so a chain of 60 got `54001`. Her own plain view now gets none, since its inputs have theirs. `UsersTest.aUsersOwnPlainViewsAddNoFurtherMask` was seen to fail.
 And every window function counted as one that can fail, so a condition on `lag(id)` masked its view. Now only a sum does, or one whose input can. Its case in `MaskedRowsTest` was seen to fail.
+Another independent tester (a model) found that this had unmasked a view whose `RANGE` frame has a key that can fail, as a far date does. That puts its whole partition in doubt, so it now counts as an order. That case was seen to fail too.
 
 **Tests.** `MaskedRowsTest` and `UsersTest.whichQueriesFailTellsNothingOfARowWhoseConditionFails`, both seen to fail without the mask, and the first also for each gap. The known issue's own test passed, and is gone.
 Once, with that first version and on three nodes, 72 views of hers over 8 granted ones agreed with the administrator's queries while no row failed, failed while one did, and did so across a kill of all nodes.

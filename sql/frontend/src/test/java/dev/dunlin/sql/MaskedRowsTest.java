@@ -88,6 +88,7 @@ final class MaskedRowsTest {
           SELECT card, total FROM sums WHERE total > 5 | true
           SELECT card, one FROM over_sums WHERE one = 1 | true
           SELECT card, n FROM doubtful | true
+          SELECT card, count(*) OVER (ORDER BY day RANGE '1 day' PRECEDING) FROM days | true
           SELECT card FROM (SELECT *, lag(n) OVER (ORDER BY card) AS l FROM p) s WHERE l > 0 | false
           SELECT card FROM (SELECT *, lag(1 / n) OVER (ORDER BY card) AS l FROM p) s WHERE l > 0 | true
           SELECT card FROM (SELECT *, lag(card) OVER (ORDER BY card) AS l FROM sums) s WHERE l > 0 | true
@@ -103,6 +104,7 @@ final class MaskedRowsTest {
   void onlyAViewWithAConditionThatCanFailIsMasked(String view, boolean isMasked) {
     TestDatabase database = new TestDatabase();
     SETUP.forEach(database::run);
+    database.run("CREATE TABLE days (card INT PRIMARY KEY, day DATE)");
     for (String definition :
         List.of(
             "sums AS SELECT card, sum(1 / n) AS total FROM p GROUP BY 1",

@@ -5,6 +5,7 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Failures;
 import dev.dunlin.plan.AggregateCall;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Frame;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
@@ -79,6 +80,11 @@ public final class FailingConditions {
         int first = window.input().types().size();
         for (int at = 0; at < window.calls().size(); at++) {
           WindowCall call = window.calls().get(at);
+          for (Frame.Edge edge : List.of(call.frame().start(), call.frame().end())) {
+            if (edge instanceof Frame.Range range) {
+              judge(List.of(range.key()), input);
+            }
+          }
           columns.set(
               first + at,
               areSpoiled
