@@ -79,6 +79,7 @@ final class Format4Names {
     boolean isOfFormat4 = desk.place().ring().roster().histories().lastOfFormat4() > 0;
     return !has(tags, OldUses.REGISTERED)
         && (has(tags, OldUses.USED)
+            || OldUses.showPostOfFormat4(tags)
             || (has(tags, OldUses.PLAIN_REMEMBERED) && !has(tags, OldUses.PLAIN_REGISTERED))
             || (has(tags, OldUses.PLAIN_FORGOTTEN) && isOfFormat4));
   }

@@ -65,6 +65,7 @@ public sealed interface Question {
     /** By format 5, so the write was an administrator's. */
     public static final long PLAIN_REGISTERED = 8;
 
+    /** Or the trace of what may have been a {@link #POST}. Format 5 can have left either. */
     public static final long PLAIN_FORGOTTEN = 16;
 
     /** The shard may remember other names from before the upgrade. */
@@ -72,6 +73,28 @@ public sealed interface Question {
 
     /** It has not looked through all of those yet. Each such question takes it a step further. */
     public static final long SCANNING = 64;
+
+    /**
+     * It remembers what may be the good rows of a {@code POST} of format 4 under that name. The
+     * tag's higher bits then have their epoch, and otherwise that of the shard's first
+     * registration.
+     */
+    public static final long POST = 128;
+
+    public static final int EPOCH_SHIFT = 8;
+
+    /** Format 5 registered each name before its rows, and format 4 none. */
+    public static boolean showPostOfFormat4(List<Long> tags) {
+      long firstRegistration =
+          tags.stream()
+              .filter(tag -> (tag & POST) == 0)
+              .mapToLong(tag -> tag >>> EPOCH_SHIFT)
+              .filter(epoch -> epoch > 0)
+              .min()
+              .orElse(Long.MAX_VALUE);
+      return tags.stream()
+          .anyMatch(tag -> (tag & POST) != 0 && tag >>> EPOCH_SHIFT < firstRegistration);
+    }
   }
 
   /**

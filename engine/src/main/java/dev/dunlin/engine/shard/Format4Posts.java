@@ -2,13 +2,15 @@ package dev.dunlin.engine.shard;
 
 import static dev.dunlin.engine.shard.OutcomeStore.longs;
 
-import com.carrotsearch.hppc.LongHashSet;
+import com.carrotsearch.hppc.LongLongHashMap;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.message.Question.OldUses;
 import dev.dunlin.segment.Snapshot;
 import dev.dunlin.segment.TimeRange;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -27,10 +29,10 @@ final class Format4Posts {
   private static final Pattern PRODUCER =
       Pattern.compile("(" + WriteId.SCOPE_MARK + "\\d+/|)[0-9a-f]{10,16}/(.*)", Pattern.DOTALL);
 
-  private final LongHashSet keyHashes = new LongHashSet();
+  private final LongLongHashMap epochsByKey = new LongLongHashMap();
   private long scannedTo;
 
-  /** Format 4 registered no name, so none of its outcomes is later than any registration. */
+  /** Format 4 registered no name, so its outcomes are older than any registration. */
   private long firstRegistration = Long.MAX_VALUE;
 
   /** The request's key, if this is the name of the good rows among bad ones. */
@@ -54,12 +56,24 @@ final class Format4Posts {
     return scannedTo == Arc.TURN;
   }
 
-  boolean includes(WriteId key) {
-    return keyHashes.contains(hash(key));
+  /** What stands for such a key among the forgotten names. No write has it, so it bars none. */
+  static WriteId traceOf(WriteId key) {
+    return new WriteId(WriteId.SCOPE_MARK + "bad lines of " + key.producer(), key.sequence());
+  }
+
+  /** Its part of the answer about the forms of a name: see {@link OldUses#POST}. */
+  long tagFor(List<WriteId> names) {
+    long epoch =
+        names.stream()
+            .mapToLong(name -> epochsByKey.getOrDefault(hash(name), Long.MAX_VALUE))
+            .reduce(firstRegistration, Math::min);
+    return epoch == Long.MAX_VALUE
+        ? 0
+        : (epoch << OldUses.EPOCH_SHIFT) | (epoch < firstRegistration ? OldUses.POST : 0);
   }
 
   long bytes() {
-    return keyHashes.isEmpty() ? 0 : keyHashes.ramBytesAllocated();
+    return epochsByKey.isEmpty() ? 0 : epochsByKey.ramBytesAllocated();
   }
 
   /** A name's place on the ring will not do, since similar names often share it. */
@@ -74,8 +88,12 @@ final class Format4Posts {
       }
     }
     for (int row = 0; row < rows.size(); row++) {
-      if (longs(rows, 0)[row] <= firstRegistration) {
-        keyOf(OutcomeStore.nameOf(rows, row)).ifPresent(key -> keyHashes.add(hash(key)));
+      long epoch = longs(rows, 0)[row];
+      if (epoch < firstRegistration) {
+        keyOf(OutcomeStore.nameOf(rows, row))
+            .map(Format4Posts::hash)
+            .filter(key -> epoch < epochsByKey.getOrDefault(key, Long.MAX_VALUE))
+            .ifPresent(key -> epochsByKey.put(key, epoch));
       }
     }
   }

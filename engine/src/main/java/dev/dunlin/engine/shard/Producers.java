@@ -242,26 +242,24 @@ final class Producers {
     if (found != 0
         && (upgraded == Long.MAX_VALUE || !oldPosts.advance(outcomes.rows(), upgraded))) {
       found |= Question.OldUses.SCANNING;
+    } else if (found != 0) {
+      found |= oldPosts.tagFor(names);
     }
     if (piecesOf(own).stream().anyMatch(piece -> piece.from() < 0)) {
       found |= Question.OldUses.REGISTERED;
     }
-    if (forgotten.mayInclude(own)
-        || oldPosts.includes(own)
-        || !placesBefore(upgraded, own).isEmpty()) {
+    if (forgotten.mayInclude(own) || !placesBefore(upgraded, own).isEmpty()) {
       found |= Question.OldUses.USED;
     }
     if (!plain.equals(own)) {
       for (long place : placesBefore(upgraded, plain)) {
         found |= place < 0 ? Question.OldUses.PLAIN_REGISTERED : Question.OldUses.PLAIN_REMEMBERED;
       }
-      if (oldPosts.includes(plain)) {
-        found |= Question.OldUses.PLAIN_REMEMBERED;
-      }
-      if (forgotten.mayInclude(plain)) {
-        // Only format 4 forgot whole epochs, so such a shard has been through it.
-        found |= forgotten.through() > 0 ? Question.OldUses.USED : Question.OldUses.PLAIN_FORGOTTEN;
-      }
+    }
+    if ((!plain.equals(own) && forgotten.mayInclude(plain))
+        || names.stream().map(Format4Posts::traceOf).anyMatch(forgotten::mayInclude)) {
+      // Only format 4 forgot whole epochs, so such a shard has been through it.
+      found |= forgotten.through() > 0 ? Question.OldUses.USED : Question.OldUses.PLAIN_FORGOTTEN;
     }
     return found == 0 ? OptionalLong.empty() : OptionalLong.of(found);
   }
@@ -335,7 +333,8 @@ final class Producers {
       long version = numbering.versionOf(longs(old, 0)[row]);
       forgotten.add(name, version);
       if (longs(old, 0)[row] < postsBefore) {
-        Format4Posts.keyOf(name).ifPresent(key -> forgotten.add(key, version));
+        Format4Posts.keyOf(name)
+            .ifPresent(key -> forgotten.add(Format4Posts.traceOf(key), version));
       }
     }
     store.remove(epoch, old);

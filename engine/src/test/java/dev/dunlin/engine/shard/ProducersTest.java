@@ -68,12 +68,13 @@ class ProducersTest {
     long upgraded = epoch;
     producers.remember(goodRowsOf(laterKey), 0, epoch, applied(Command.Write.END));
     closeEpoch();
-    assertThat(oldUses(List.of(key.scopedTo(1), key), upgraded))
-        .isEqualTo(Question.OldUses.PLAIN_REMEMBERED);
 
-    for (int round = 0; round < 2; round++) {
-      assertThat(oldUses(List.of(key), upgraded)).isEqualTo(Question.OldUses.USED);
-      assertThat(oldUses(List.of(usersKey), upgraded)).isEqualTo(Question.OldUses.USED);
+    long remembered = Question.OldUses.POST | (1 << Question.OldUses.EPOCH_SHIFT);
+    for (long found : List.of(remembered, Question.OldUses.PLAIN_FORGOTTEN)) {
+      assertThat(oldUses(List.of(key), upgraded)).isEqualTo(found);
+      assertThat(oldUses(List.of(key.scopedTo(1), key), upgraded)).isEqualTo(found);
+      assertThat(oldUses(List.of(usersKey), upgraded)).isEqualTo(found);
+      assertThat(producers.earlier(key, 0)).isNull();
       assertThat(oldUses(List.of(usersKey.unscoped()), upgraded)).isZero();
       assertThat(oldUses(List.of(new WriteId("till", 6)), upgraded)).isZero();
       assertThat(oldUses(List.of(laterKey), upgraded)).isZero();
@@ -100,9 +101,30 @@ class ProducersTest {
     List<WriteId> unused = List.of(new WriteId("four", count));
     assertThat(oldUses(unused, Long.MAX_VALUE)).isEqualTo(Question.OldUses.SCANNING);
     assertThat(oldUses(unused, epoch)).isEqualTo(Question.OldUses.SCANNING);
-    assertThat(oldUses(unused, epoch)).isZero();
+    assertThat(oldUses(unused, epoch)).isEqualTo(2 << Question.OldUses.EPOCH_SHIFT);
     for (int n = 0; n < count; n += 100) {
-      assertThat(oldUses(List.of(new WriteId("four", n)), epoch)).isEqualTo(Question.OldUses.USED);
+      long tag = oldUses(List.of(new WriteId("four", n)), epoch);
+      assertThat(Question.OldUses.showPostOfFormat4(List.of(tag))).isTrue();
+    }
+  }
+
+  /** Its registration is on another shard. */
+  @Test
+  void aNameOfFormat5ThatLooksLikeThatOfGoodRowsBarsNoKey() {
+    WriteId ofFormat4 = new WriteId("till", 1);
+    WriteId unused = new WriteId("till", 2);
+    producers.remember(goodRowsOf(ofFormat4), 0, epoch, applied(1));
+    closeEpoch();
+    Producers home = new Producers(new SavedTree().tree());
+    home.claim(goodRowsOf(unused), 1, epoch);
+    var _ = home.close(epoch);
+    producers.remember(goodRowsOf(unused), 0, epoch, applied(1));
+    closeEpoch();
+    for (WriteId key : List.of(ofFormat4, unused)) {
+      List<Long> tags =
+          List.of(oldUses(List.of(key), epoch), home.oldUses(List.of(key), epoch).orElseThrow());
+      assertThat(tags).allMatch(tag -> (tag & Question.OldUses.USED) == 0);
+      assertThat(Question.OldUses.showPostOfFormat4(tags)).isEqualTo(key.equals(ofFormat4));
     }
   }
 
