@@ -1,20 +1,17 @@
 # A founder that is left out counts as wiped
 
-**Found by** an independent tester (a model) of the operator's tools, in [an earlier fix](founding-names-a-minority.md).
+**Open. A fix was tried, and undone.** Found by an independent tester (a model) of the operator's tools, in [an earlier fix](founding-names-a-minority.md).
 
-**How it showed.** Three founders stood still by turns, so roster 2 named two of them. Before roster 3, one of those two was killed and came back empty. All three ran, and no roster followed in 120 s.
+**How it shows.** Three founders stand still by turns, so roster 2 names two of them. Before roster 3, one of those two is killed and comes back empty. All three run, and no roster follows in 120 s. The cluster has no data yet.
 
-**Cause.** The founder that was left out counted as blank, though it had never lost its folder. With the one that had, a majority was blank, and may decide nothing. The earlier fix had held only while no folder was lost.
-
-**Fix.** A folder with a vote under roster 1 counts as one from the founding, which is an old copy at worst. Every founder has such a vote, since roster 2 takes them all.
-
-**Why votes stay safe.** A node that restarts with roster 1 on its disk was already counted so, with a vote or without. So the fix gives a node only the standing that a restart just after its vote gave it.
-It is still not `SURE`. A wiped founder begins with roster 1 too, but gets a vote only from a proposer that has every founder's promise under that roster.
+**Cause.** The founder that was left out counts as blank, though it has never lost its folder. With the one that has, a majority is blank, and may decide nothing.
 
 | option | outcome |
 |---|---|
+| Count a folder with a vote under roster 1 as one from the founding | Built in `19f75c59`. It mended this case, in the simulator and on real nodes, and was undone for the one below |
 | Wait until every founder asks for its seat | Not built. Among hundreds, all may never ask at once. And one that is named, but learns only a later roster in which it is down, would still be blank |
 
-**Tests.** `RestartTest.aFounderThatTheFoundingLeftOutIsNotTakenForWiped` failed without the fix, at seed 2. `foundersThatAreWipedLaterStillCountAsWiped` guards the limit. The tester's case got whole with the fix.
+**Why it was undone.** An independent tester (a model) of the fix grew a cluster to five, wiped two founders, and gave the third its folder from just after its vote. The wiped two took roster 1 from it, voted, and so stopped being blank. The three served an empty cluster and confirmed writes. Without the fix they wait, and the later members bring all rows back.
+The wrong guess was that only a true founding can bring a founder to vote under roster 1. If the third folder is from before its vote, nothing tells the three from a founding under way, and they [serve it anew](../rosters-that-branch.md#what-no-fix-can-reach) with or without that fix.
 
-**Cost.** None that was measured.
+**Test.** `unnamed_founder_counts_as_wiped` is expected to fail. It rests on a race.

@@ -478,7 +478,6 @@ public final class Membership {
         file.contents()
             .flatMap(RosterFile.Contents::member)
             .map(stored -> view.memberAt(self.address()).map(Member::id).orElse(stored));
-    boolean isNewcomer = startedAsNewcomer || hasVotedOnFounding();
     boolean isDropped = before.isPresent() && view.member(before.get()).isEmpty();
     isRemoved = isDropped && !isInterim;
     Optional<NodeId> member =
@@ -487,7 +486,8 @@ public final class Membership {
             : view.seat
                 .map(Member::id)
                 .or(() -> before)
-                .or(() -> roster.memberAt(self.address()).filter(_ -> isNewcomer).map(Member::id));
+                .or(() ->
+                    roster.memberAt(self.address()).filter(_ -> startedAsNewcomer).map(Member::id));
     file.replace(new RosterFile.Contents(roster, isInterim, member, pledge));
     wasNamed |= view.seat.isPresent();
     // At the founding every disk is blank, with nothing to have forgotten.
@@ -529,13 +529,6 @@ public final class Membership {
           "this node has been removed from the cluster. To join again it needs an empty folder");
       out.removed();
     }
-  }
-
-  /** Then its disk is from the founding, just as if the node had restarted since that vote. */
-  private boolean hasVotedOnFounding() {
-    return file.contents()
-        .filter(stored -> stored.roster().number() == 1 && stored.pledge().vote().isPresent())
-        .isPresent();
   }
 
   private long requestEndMillis() {

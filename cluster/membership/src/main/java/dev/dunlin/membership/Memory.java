@@ -11,8 +11,6 @@ enum Memory {
   /** The node has restarted, and its disk may be an old copy or have lost its end. */
   UNVERIFIED,
 
-  /**
-   * The node started with no roster, and has neither voted on the founding nor been named since.
-   */
+  /** The node started with no roster, and has not been named since. */
   BLANK
 }

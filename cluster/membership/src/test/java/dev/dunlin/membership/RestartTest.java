@@ -33,44 +33,19 @@ class RestartTest {
   @Test
   void foundersThatStandStillByTurnsAllGetTheirSeats() {
     for (int seed = 0; seed < 200; seed++) {
-      World world = foundingByTurns(seed);
+      World world = new World(seed, 3 + seed % 3);
+      for (Host host : world.hosts) {
+        world.after(world.random.nextInt(3_000), host::start);
+        for (long millis = 0; millis < 30_000; ) {
+          millis += world.random.nextInt(2_000);
+          long pauseMillis = world.random.nextInt(8_000);
+          world.after(millis, () -> host.pause(pauseMillis));
+          millis += pauseMillis;
+        }
+      }
       world.run(40_000);
       world.await(20_000, world::isWhole);
     }
-  }
-
-  @Test
-  void aFounderThatTheFoundingLeftOutIsNotTakenForWiped() {
-    int cases = 0;
-    for (int seed = 0; seed < 60; seed++) {
-      World world = foundingByTurns(seed);
-      world.await(60_000, () -> !world.rosters.isEmpty() && world.newest().number() > 1);
-      List<Host> named = world.hosts.stream().filter(world::isUp).toList();
-      if (named.size() < world.hosts.size()) {
-        cases++;
-        for (Host host : named.subList(0, (world.hosts.size() - 1) / 2)) {
-          host.cutPower();
-          host.disk.restore(Map.of());
-        }
-        world.run(40_000);
-        named.stream().filter(host -> !host.isRunning()).forEach(Host::start);
-        world.await(20_000, world::isWhole);
-      }
-    }
-    assertThat(cases).isPositive();
-  }
-
-  /** A wiped founder begins with the first roster too, but has not voted under it. */
-  @Test
-  void foundersThatAreWipedLaterStillCountAsWiped() {
-    World world = World.running(1, 3);
-    for (Host host : world.hosts.subList(0, 2)) {
-      host.cutPower();
-      host.disk.restore(Map.of());
-      host.start();
-    }
-    world.assertStill(30_000);
-    assertThat(world.hosts.subList(0, 2)).noneMatch(Host::isSeated);
   }
 
   @Test
@@ -407,20 +382,5 @@ class RestartTest {
     world.run(3_000_000);
     assertThat(host.disk.list()).hasSize(1);
     assertThat(host.disk.size(host.disk.list().getLast())).isLessThan(size + 2_000);
-  }
-
-  /** Founders that stand still for most of their first 30 s. */
-  private static World foundingByTurns(int seed) {
-    World world = new World(seed, 3 + seed % 3);
-    for (Host host : world.hosts) {
-      world.after(world.random.nextInt(3_000), host::start);
-      for (long millis = 0; millis < 30_000; ) {
-        millis += world.random.nextInt(2_000);
-        long pauseMillis = world.random.nextInt(8_000);
-        world.after(millis, () -> host.pause(pauseMillis));
-        millis += pauseMillis;
-      }
-    }
-    return world;
   }
 }
