@@ -20,6 +20,7 @@ def is_one_left_out(cluster):
 
     for node in range(3):
         shutil.rmtree(cluster.data(node), ignore_errors=True)
+    cluster.is_ordered = False
     cluster.start(0, 1, 2)
     assert until((cluster.data(1) / "identity").exists, 90, 0.002)
     cluster.pause(1)
