@@ -11,7 +11,7 @@ TRIES = 8
 
 
 def is_one_left_out(cluster):
-    """Founds by turns, and kills node 0 just after roster 2."""
+    """Founds by turns, and kills node 2 just after roster 2."""
 
     starts = [len(cluster.log(node)) if cluster.data(node).exists() else 0 for node in range(3)]
 
@@ -26,13 +26,14 @@ def is_one_left_out(cluster):
     cluster.pause(1)
     until(lambda: logs().count("roster 1:") >= 2, 60)
     time.sleep(4)
-    cluster.pause(2)
+    cluster.pause(0)
+    time.sleep(1)
     cluster.resume(1)
     until(lambda: logs().count("roster 1:") >= 3, 60)
-    time.sleep(4)
-    cluster.resume(2)
+    time.sleep(1)
+    cluster.resume(0)
     seats = until(lambda: re.search(r"roster 2: (\d) of 3", logs()), 30, 0.002)
-    cluster.kill(0)
+    cluster.kill(2)
     return seats and seats[1] == "2" and "roster 3:" not in logs()
 
 
@@ -41,9 +42,9 @@ def test(cluster):
     for _ in range(TRIES):
         if is_one_left_out(cluster):
             break
-        cluster.kill(1, 2)
+        cluster.kill(0, 1)
     else:
         pytest.skip("the founding left nobody out")
-    shutil.rmtree(cluster.data(0))
-    cluster.start(0)
+    shutil.rmtree(cluster.data(2))
+    cluster.start(2)
     expect(until(cluster.is_whole, 120, 1), "all three run, and the cluster is not whole after 120 s")
