@@ -32,6 +32,9 @@ final class Peers {
 
   private @Nullable Inventory jointWith;
 
+  /** Where the last delta began, when all had first been heard. Negative until then. */
+  private long lastStart = -1;
+
   Peers(Roster roster, Shard shard, NodeId self) {
     for (NodeId holder : shard.holders().reversed()) {
       if (!holder.equals(self) && roster.member(holder).filter(Member::isUp).isPresent()) {
@@ -90,6 +93,19 @@ final class Peers {
       jointWith = own;
     }
     return joint;
+  }
+
+  /**
+   * Where history ends, and the deltas begin that cannot wait for room. After all have restarted,
+   * only merges show a safe cut, which may be far too early. Until the engine names a later one,
+   * all but the last of the deltas that were there already count as history.
+   */
+  long endOfHistory(Inventory own, long safeCut) {
+    Inventory all = joint(own);
+    if (lastStart < 0) {
+      lastStart = all.lengths().keySet().stream().mapToLong(Span::after).max().orElse(0);
+    }
+    return safeCut > all.safeCut() ? safeCut : Math.max(safeCut, lastStart);
   }
 
   /** What to fetch next of the deltas after a safe cut. */

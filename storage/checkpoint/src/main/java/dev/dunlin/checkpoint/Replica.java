@@ -263,12 +263,13 @@ final class Replica {
     Peers peers = current.peers;
     if (current.isInGroup() && peers.areAllHeard()) {
       boolean isAwaited = awaitedCut > 0;
+      long cut = isAwaited || copiesMerges ? safeCut : peers.endOfHistory(own, safeCut);
       recent.advance(
-          peers, isAwaited ? host.fullSpeed : host.recentCopies, () -> peers.recent(own, safeCut));
+          peers, isAwaited ? host.fullSpeed : host.recentCopies, () -> peers.recent(own, cut));
       history.advance(
           peers,
           isAwaited ? host.fullSpeed : host.historyCopies,
-          () -> peers.history(own, safeCut, copiesMerges));
+          () -> peers.history(own, cut, copiesMerges));
       current.reportIfLost(own, Math.max(safeCut, awaitedCut));
     }
   }

@@ -407,6 +407,41 @@ class CheckpointsTest {
     assertReadsBack(3);
   }
 
+  /** No file says which cut was safe, and the engine may be slow to. */
+  @Test
+  void aCopyOfHistoryStillWaitsForRoomAfterAllRestart() {
+    place(List.of(0, 1, 2));
+    advance(60);
+    long bytes = node(1).diskBytes();
+    node(3).capacityBytes = bytes / 2;
+    node(3).reserveBytes = bytes;
+    for (int number = 0; number < 4; number++) {
+      restart(number, node(number).disk.backUp());
+    }
+    place(List.of(0, 1, 3), 2);
+    cluster.clock.run(60_000);
+    assertThat(node(3).diskBytes()).isLessThan(bytes / 10);
+
+    node(0).checkpoints().safe(safeCut - STEP, History.liveAt(safeCut - STEP));
+    cluster.clock.run(100);
+    assertThat(node(0).stored).containsEntry(SHARD, safeCut);
+    advance(1);
+  }
+
+  @Test
+  void cutsThatComeTogetherAreStoredWithoutRoomThoughNoneIsSafeYet() {
+    node(2).capacityBytes = 1 << 20;
+    node(2).reserveBytes = 8 << 20;
+    restart(2, Map.of());
+    place(List.of(0, 1, 2));
+    cluster.clock.run(100);
+    for (long cut = STEP; cut <= 3 * STEP; cut += STEP) {
+      node(0).checkpoints().save(SHARD, cut - STEP, cut, history.delta(cut, 0));
+    }
+    cluster.clock.run(1000);
+    assertThat(node(0).stored).containsEntry(SHARD, 3 * STEP);
+  }
+
   @Test
   void aReplicaThatReturnsWithDamageIsMendedBeforeItCounts() {
     history = new History(2, 4000);
