@@ -28,7 +28,7 @@ The case on real nodes now passes, also through `89464723`, and after a direct u
 Each shard now gives the epoch of what it has found, or of its first registration, and rows count only if they are older than all registrations. The trace has a name of its own, and counts only where the cluster is known to come from format 4.
 `ProducersTest.aNameOfFormat5ThatLooksLikeThatOfGoodRowsBarsNoKey` has the first half, and the first test the second. They use the new tags, so they were not run on the old code. The tester's two scripts, which failed there, pass.
 
-**Cost.** While a shard remembers writes of an earlier release, the first named write after it is opened waits for that scan, which was not measured. A producer of format 4 whose name is 10 to 16 hex digits, a slash and another producer's name bars that one's sequences too, since nothing tells it from such a `POST`.
+**Cost.** While a shard remembers writes of an earlier release, the first named write after it is opened waits for that scan, which was not measured. A producer of format 4 whose name is 10 to 16 hex digits, a slash and another producer's name bars that one's sequences too, since nothing tells it from such a `POST`. The fix is kept all the same: that refusal saves nothing and needs a rare name, where the bug counted rows twice in silence. `old_producer_bars_another` is expected to fail.
 
 | option | why not |
 |---|---|

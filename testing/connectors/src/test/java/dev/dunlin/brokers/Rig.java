@@ -1,5 +1,6 @@
 package dev.dunlin.brokers;
 
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.cli.LocalCluster;
@@ -179,6 +180,10 @@ final class Rig implements AutoCloseable {
 
   /** The sum of the end offsets of a topic's partitions. */
   long end(String topic) throws Exception {
+    return ends(topic).values().stream().mapToLong(end -> end.offset()).sum();
+  }
+
+  private Map<TopicPartition, ListOffsetsResultInfo> ends(String topic) throws Exception {
     Map<TopicPartition, OffsetSpec> all = new HashMap<>();
     admin
         .describeTopics(List.of(topic))
@@ -188,9 +193,7 @@ final class Rig implements AutoCloseable {
         .partitions()
         .forEach(partition ->
             all.put(new TopicPartition(topic, partition.partition()), OffsetSpec.latest()));
-    return admin.listOffsets(all).all().get().values().stream()
-        .mapToLong(end -> end.offset())
-        .sum();
+    return admin.listOffsets(all).all().get();
   }
 
   /** The offsets of the first records that a topic of one partition still has. */
@@ -207,11 +210,22 @@ final class Rig implements AutoCloseable {
     }
   }
 
-  /** Waits until all that the topic has now is saved, by the source's own word. */
+  /**
+   * Waits until all that the topic has now is saved, by the source's own word. The sum alone would
+   * let a late commit marker of one partition stand for a record of another.
+   */
   void awaitRead(String source) throws Exception {
+    long total = 0;
+    StringBuilder each = new StringBuilder();
+    for (Map.Entry<TopicPartition, ListOffsetsResultInfo> end : ends(source).entrySet()) {
+      total += end.getValue().offset();
+      each.append(
+          " AND sum(CASE WHEN kafka_partition = %d THEN next_offset ELSE 0 END) >= %d"
+              .formatted(end.getKey().partition(), end.getValue().offset()));
+    }
     awaitRows(
-        "SELECT CASE WHEN sum(next_offset) >= %d THEN 'read' ELSE max(last_error) END FROM dunlin.sources WHERE name = '%s'"
-            .formatted(end(source), source),
+        "SELECT CASE WHEN sum(next_offset) >= %d%s THEN 'read' ELSE max(last_error) END FROM dunlin.sources WHERE name = '%s'"
+            .formatted(total, each, source),
         "read");
   }
 
