@@ -1,8 +1,31 @@
 # The checks after the last fix
 
-All ran at `7bf87161`, once each, on one machine of 32 cores. Later commits change only documents.
+All ran once each, on one machine of 32 cores.
 
-## Promises
+## At `cbb4ab63`
+
+Later commits change only tests and documents. The checkers are those of an independent tester (a model). Their clusters had four cores, on a busy machine.
+
+| check | size | result |
+|---|---|---|
+| Writes, reads, transactions, subscribers and grants | 11,009 writes, 1,564 reads, 6 faults | All 36 checks that the run reached held. The p99 from acknowledgment to subscriber was 1.06 s between faults. The longest time with no acknowledgment was 31 s, in repeated cold starts |
+| Large writes | 159 writes, 6 faults | Held |
+| A full disk, revisions, a cold start, query changes and meters | 353 writes, 7 faults | Held |
+
+The last adds G8, G15 for disks, Q3, Q4, R4, O3 and M1 to M4 to the promises of the table below. W6, O4, A1, A4, K1 to K4, U1 and U2 are in no record of this commit.
+
+The main job had all 3,000 queries, the seed 5309, and five nodes on 20 cores, with a million cards and a million payments of history.
+
+| scenario | events/s | for | revision to result, p99 in ms | refused | answers |
+|---|---|---|---|---|---|
+| `steady` | 120,000 | 35 s | 286 | none | right |
+| `hot-root` | 120,000 | 35 s | 256 | none | right |
+| `storm` | 120,000 | 75 s | 250 | none | right |
+| `faults`, one kill | 120,000 | 79 s | 657 | none | right |
+
+Five kills were [ridden out at a quarter of the full scale](bugs/falls-behind-after-five-kills.md#the-same-at-a-smaller-size), at `4162fb66`.
+
+## Promises, at `7bf87161`
 
 An independent tester (a model) recorded clients while nodes failed, on eight cores, and checked the records.
 
@@ -19,7 +42,7 @@ An independent tester (a model) recorded clients while nodes failed, on eight co
 | only in part | B1, B12, B13, G7, G10, G11, G21, W4, Q1, Q2, R1 to R3, O2, O5 |
 | not by these records | G8, G15, W6, Q3, Q4, R4, O3, O4, A1, A4, K1 to K4, M1 to M4, U1, U2 |
 
-## The main job
+## The main job, at `7bf87161`
 
 Each had all 3,000 queries, and the seed 5309. The first five rows had five nodes on the other 24 cores, with a million cards and a million payments of history.
 
