@@ -15,4 +15,5 @@
 
 **Tests.** `CheckpointsTest.aCopyOfHistoryStillWaitsForRoomAfterAllRestart` overfilled its disk without the fix. `cutsThatComeTogetherAreStoredWithoutRoomThoughNoneIsSafeYet` guards the limit. With the fix, the tester's case passed 36 restarts of 36.
 
-**Cost.** Known from reading only: before a cluster's first safe cut, or the first after a conversion from format 4, a roster may find two cuts that are not yet stored. A replica with no room for copies then fetches the earlier one only once it has room, and no cut gets safe meanwhile.
+**Cost.** Before a cluster's first safe cut, or the first after a conversion from format 4, a roster may find two cuts that are not yet stored. A replica with no room for copies then fetches the earlier one only once it has room, and no cut gets safe meanwhile.
+An independent tester (a model) of the fix killed a new cluster at its first deltas, with `--checkpoint-millis 10`. In 1 round of 14, no checkpoint followed in the 6 s that were watched. That was not repeated, nor tried without the fix. The fix is kept, since the bug kept a cluster down.
