@@ -25,7 +25,7 @@ def pytest_collection_modifyitems(items):
             if item.get_closest_marker("race"):
                 mark = pytest.mark.xfail(raises=BugShows, strict=False, reason="it rests on a race")
             else:
-                reason = "once it passes, delete this test and its line in README.md"
+                reason = "once it passes, delete this test and its line in known-issues.md"
                 mark = pytest.mark.xfail(raises=BugShows, reason=reason)
             item.add_marker(mark)
 

@@ -8,8 +8,7 @@ HERE = Path(__file__).parent
 
 @pytest.mark.quick
 def test_the_known_issues_name_just_the_tests_that_exist():
-    readme = (HERE.parents[1] / "README.md").read_text()
-    section = readme.split("\n## Known issues\n")[1].split("\n## ")[0]
-    last_cells = re.findall(r"\|([^|]*)\|$", section, re.MULTILINE)
+    page = (HERE.parents[1] / "docs" / "known-issues.md").read_text()
+    last_cells = re.findall(r"\|([^|]*)\|$", page, re.MULTILINE)
     named = set(re.findall(r"`([a-z0-9_]+)`", " ".join(last_cells)))
     assert named == {file.stem for file in HERE.glob("bugs/*.py")}
