@@ -381,7 +381,8 @@ public sealed interface Command {
   static Meaning meaningOf(byte[] encoded, Level level) {
     return switch (level) {
       case V5 -> encoded[0] == FORMAT_4_WRITE ? Meaning.FORMAT_4 : Meaning.FORMAT_5;
-      case V6 -> Meaning.NEWEST;
+      case V6 -> Meaning.FORMAT_6;
+      case V7 -> Meaning.NEWEST;
     };
   }
 

@@ -212,15 +212,19 @@ public final class Rulebook {
 
   /** It is a recap too, so that no start after the next cut runs the older level's notices. */
   private void upgrade(Level level, long version) {
-    if (!catalog.level().isAtLeast(level)) {
-      catalog = viewChanges.distrustAll(catalog, version).with(level);
+    if (catalog.level().isAtLeast(level)) {
+      return;
+    }
+    boolean isFromLevel5 = catalog.level() == Level.V5;
+    catalog = viewChanges.distrustAll(catalog, version).with(level);
+    recapped = version;
+    if (isFromLevel5) {
       for (Relation relation : catalog.relations()) {
         if (relation instanceof Relation.Table table) {
           Relation.Table kept = OldDefaults.keptWhole(OldChecks.keptWorking(table));
           catalog = kept.equals(table) ? catalog : catalog.altered(kept, version);
         }
       }
-      recapped = version;
       upgraded = catalog.isUnused() ? 0 : version;
     }
   }

@@ -12,8 +12,7 @@ import java.util.Map;
  * @param building the changes whose views are in the plan, and not in the catalog yet
  * @param postponed the next query versions that wait for an upgrade's rebuilds, by their tickets
  * @param recapped the first version after the last recap, or 0
- * @param upgraded the first version of the catalog's level, or 0 if no earlier release has made a
- *     relation
+ * @param upgraded the first version after level 5, or 0 if formats 4 and 5 have made no relation
  */
 public record Rules(
     CatalogVersion catalog,
@@ -24,8 +23,8 @@ public record Rules(
     long recapped,
     long upgraded) {
 
-  /** The writes of an earlier release are all in the epochs before this one. */
+  /** The writes of formats 4 and 5 are all in the epochs before this one. */
   public long endOfOldWrites() {
-    return catalog.level() == Level.NEWEST ? upgraded : Long.MAX_VALUE;
+    return catalog.level().isAtLeast(Level.V6) ? upgraded : Long.MAX_VALUE;
   }
 }

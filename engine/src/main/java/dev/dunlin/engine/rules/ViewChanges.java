@@ -253,9 +253,10 @@ final class ViewChanges {
     CatalogVersion next = catalog;
     for (long ticket : List.copyOf(byTicket.keySet())) {
       ViewChange change = requireNonNull(byTicket.get(ticket));
-      // The tickets below zero are those of format 5's own rebuilds.
+      // The tickets below zero are those of rebuilds. No subscriber crosses an upgrade, so the
+      // replaced versions leave no rows for one.
       if (ticket < 0 || change.replaced().isEmpty()) {
-        next = switchOn(ticket, next, version);
+        next = switchOn(ticket, Set.of(), next, version);
       } else {
         abandon(ticket, Violations.replaced(change.name()));
         postponed.add(ticket, change.views().getFirst());
@@ -490,11 +491,18 @@ final class ViewChanges {
 
   /** Makes a change live from {@code version}, and returns the catalog that has it. */
   private CatalogVersion switchOn(long ticket, CatalogVersion catalog, long version) {
+    Set<RelationId> mayStay =
+        catalog.level().isAtLeast(Level.V6)
+            ? requireNonNull(byTicket.get(ticket)).replacedInPlace()
+            : Set.of();
+    return switchOn(ticket, mayStay, catalog, version);
+  }
+
+  /** The replaced versions in {@code mayStay} can keep their last rows for subscribers. */
+  private CatalogVersion switchOn(
+      long ticket, Set<RelationId> mayStay, CatalogVersion catalog, long version) {
     ViewChange change = requireNonNull(byTicket.remove(ticket));
-    planner.retire(
-        change.replaced().stream().map(Relation::id).toList(),
-        catalog.level().isAtLeast(Level.V6) ? change.replacedInPlace() : Set.of(),
-        version);
+    planner.retire(change.replaced().stream().map(Relation::id).toList(), mayStay, version);
     CatalogVersion next = catalog;
     for (Relation.View view : change.views()) {
       next = next.with(view, version);

@@ -30,7 +30,7 @@ public final class DataFolder implements Closeable {
   private static final System.Logger LOG = System.getLogger(DataFolder.class.getName());
 
   /** Covers the layout of the folder and of the identity file. The logs carry their own. */
-  private static final int FORMAT_VERSION = 6;
+  private static final int FORMAT_VERSION = 7;
 
   /** Its identity is the same, and its other files are converted as they are used. */
   private static final int OLDEST_FORMAT_VERSION = 4;
@@ -145,7 +145,7 @@ public final class DataFolder implements Closeable {
           "%s is damaged (%s), and is written again from its copy. Check the disk"
               .formatted(file, why(damage)));
     }
-    if (stored.version() < FORMAT_VERSION) {
+    if (stored.version() <= 5) {
       Format5Check.run(path, stored.version(), roster(), checkpoints());
     }
     if (stored.version() == 4) {

@@ -15,9 +15,10 @@ import dev.dunlin.core.WireWriter;
 public enum Level {
   /** Formats 4 and 5, which logged no level. */
   V5(5),
-  V6(6);
+  V6(6),
+  V7(7);
 
-  public static final Level NEWEST = V6;
+  public static final Level NEWEST = V7;
 
   private final int number;
 

@@ -7,6 +7,7 @@ package dev.dunlin.expr.value;
 public enum Meaning {
   FORMAT_4,
   FORMAT_5,
+  FORMAT_6,
   NEWEST;
 
   private static final ScopedValue<Meaning> CURRENT = ScopedValue.newInstance();
