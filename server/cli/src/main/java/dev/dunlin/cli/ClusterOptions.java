@@ -22,6 +22,9 @@ public final class ClusterOptions {
   private static final int CORES_PER_NODE_DEFAULT_MAX = 4;
   private static final String MEMORY_DEFAULT = "2g";
 
+  /** Picked with a cluster's own, for nodes that a later start adds. */
+  private static final int SPARE_PORTS = 3;
+
   @Option(names = "--dir", paramLabel = "D", description = "The cluster's folder.")
   @Nullable Path directory;
 
@@ -124,7 +127,9 @@ public final class ClusterOptions {
     return over(
         new ClusterSettings(
             count,
-            firstPort == 0 ? Address.freeLoopbackRange(count).getFirst().port() : firstPort,
+            firstPort == 0
+                ? Address.freeLoopbackRange(count + SPARE_PORTS).getFirst().port()
+                : firstPort,
             cores,
             MEMORY_DEFAULT,
             new Layout(Layout.defaultShardsPerNode(cores), Layout.GRID_WIDTH_DEFAULT, false),

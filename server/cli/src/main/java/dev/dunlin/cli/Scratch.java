@@ -2,7 +2,7 @@ package dev.dunlin.cli;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.dunlin.core.Lists;
-import dev.dunlin.node.Address;
+import dev.dunlin.node.PortReservation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -73,7 +73,7 @@ final class Scratch implements AutoCloseable {
   synchronized LocalCluster startCluster(ClusterOptions options)
       throws IOException, InterruptedException {
     ClusterSettings usual = options.withDefaults();
-    if (options.port == null && !usual.addresses().stream().allMatch(Address::isFree)) {
+    if (options.port == null && PortReservation.tryReserve(usual.addresses()).isEmpty()) {
       options.port = 0;
     }
     sizeHeaps(options);

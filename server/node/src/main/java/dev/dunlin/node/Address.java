@@ -4,18 +4,12 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /** A host, as a name or a literal, and a port. */
 public record Address(String host, int port) implements Comparable<Address> {
   public static final int PORT_MAX = 65_535;
   private static final String LOOPBACK = "127.0.0.1";
-
-  // Below the ports that systems hand to outgoing connections, which could take one at any time.
-  private static final int FREE_PORT_MIN = 20_000;
-  private static final int FREE_PORT_MAX = 32_000;
-  private static final int FREE_PORT_TRIES = 100;
 
   public Address {
     if (host.isBlank() || port < 1 || port > PORT_MAX) {
@@ -43,16 +37,9 @@ public record Address(String host, int port) implements Comparable<Address> {
     return IntStream.range(firstPort, firstPort + count).mapToObj(Address::loopback).toList();
   }
 
-  /** Loopback addresses with consecutive ports, on which nothing listens now. */
+  /** Loopback addresses with consecutive free ports, reserved until this process ends. */
   public static List<Address> freeLoopbackRange(int count) {
-    for (int tries = 0; tries < FREE_PORT_TRIES; tries++) {
-      int first = ThreadLocalRandom.current().nextInt(FREE_PORT_MIN, FREE_PORT_MAX - count);
-      List<Address> range = loopbackRange(first, count);
-      if (range.stream().allMatch(Address::isFree)) {
-        return range;
-      }
-    }
-    throw new NodeException("found no " + count + " free ports in a row: choose them with --port");
+    return PortReservation.pick(count).addresses();
   }
 
   /** Whether a node could listen here now. */

@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
  */
 public final class TestCluster implements AutoCloseable {
   private static final Duration READY_WAIT = Duration.ofSeconds(90);
+  private static final Duration PORTS_WAIT = Duration.ofMinutes(3);
 
   /** Held here, because a logger that nobody holds forgets its level. */
   private static final Logger NODE_LOG = Logger.getLogger("dev.dunlin.node");
@@ -41,6 +42,7 @@ public final class TestCluster implements AutoCloseable {
   private final Path directory;
   private final Layout layout;
   private final BuildSettings builds;
+  private final PortReservation ports;
   private final List<Address> addresses;
   private final RunningNode[] nodes;
   private final Map<Integer, Long> diskReserves = new ConcurrentHashMap<>();
@@ -50,24 +52,27 @@ public final class TestCluster implements AutoCloseable {
   private Lifetimes lifetimes = Lifetimes.DEFAULT;
 
   private TestCluster(Path directory, int count, Layout layout, BuildSettings builds) {
-    this(directory, Address.freeLoopbackRange(count), layout, builds);
+    this(directory, PortReservation.pick(count), layout, builds);
   }
 
-  private TestCluster(
-      Path directory, List<Address> addresses, Layout layout, BuildSettings builds) {
+  private TestCluster(Path directory, PortReservation ports, Layout layout, BuildSettings builds) {
     this.builds = builds;
     this.directory = directory;
     this.layout = layout;
-    this.addresses = addresses;
+    this.ports = ports;
+    addresses = ports.addresses();
     nodes = new RunningNode[addresses.size()];
   }
 
-  /** Starts the nodes of folders that exist, at the addresses that those were made for. */
+  /**
+   * Starts the nodes of folders that exist, at the addresses that those were made for. Tests that
+   * need the same addresses take turns, also from other processes.
+   */
   public static TestCluster open(Path directory, List<Address> addresses) {
     TestCluster cluster =
         new TestCluster(
             directory,
-            addresses,
+            awaitPorts(addresses),
             new Layout(3, Layout.GRID_WIDTH_DEFAULT, false),
             BuildSettings.DEFAULT);
     // The writes in a stored folder get older with each day.
@@ -100,6 +105,18 @@ public final class TestCluster implements AutoCloseable {
     return found(cluster);
   }
 
+  private static PortReservation awaitPorts(List<Address> addresses) {
+    long start = System.nanoTime();
+    while (System.nanoTime() - start < PORTS_WAIT.toNanos()) {
+      Optional<PortReservation> reserved = PortReservation.tryReserve(addresses);
+      if (reserved.isPresent()) {
+        return reserved.get();
+      }
+      pause();
+    }
+    throw new AssertionError(addresses + " are still in use after " + PORTS_WAIT);
+  }
+
   private static TestCluster found(TestCluster cluster) {
     try {
       FoundingOrder.give(cluster.options(0).directory());
@@ -115,6 +132,7 @@ public final class TestCluster implements AutoCloseable {
       return cluster;
     } catch (RuntimeException | AssertionError e) {
       cluster.stopAll();
+      cluster.ports.close();
       throw e;
     }
   }
@@ -216,6 +234,7 @@ public final class TestCluster implements AutoCloseable {
   @Override
   public void close() {
     stopAll();
+    ports.close();
     throwIfFailed();
   }
 
@@ -245,12 +264,16 @@ public final class TestCluster implements AutoCloseable {
       if (System.nanoTime() - start > READY_WAIT.toNanos()) {
         throw new AssertionError("the nodes are not ready after " + READY_WAIT);
       }
-      try {
-        Thread.sleep(5);
-      } catch (InterruptedException e) {
-        throw new AssertionError(e);
-      }
+      pause();
     }
     throwIfFailed();
+  }
+
+  private static void pause() {
+    try {
+      Thread.sleep(5);
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
+    }
   }
 }
