@@ -8,8 +8,8 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * Reads the text and CSV formats. CSV libraries do not serve here: PostgreSQL lets quoting start
- * inside a field, has an escape character apart from the quote, and an end marker.
+ * Reads the text and CSV formats. CSV libraries do not serve here: PostgreSQL tells NULL from a
+ * quoted field, has an escape character apart from the quote, and an end marker.
  */
 final class LineReader implements RowReader {
   private final CopyInput input;
@@ -126,18 +126,47 @@ final class LineReader implements RowReader {
     }
   }
 
-  /** Returns the byte that ended the field. */
+  /**
+   * Returns the byte that ended the field. A quote opens a field only if at most blanks precede it.
+   * PostgreSQL lets any quote do so, and then two inch marks make one row of all the lines between.
+   */
   private int readCsvField(RawRow row) throws IOException {
-    boolean quoted = false;
     int next = readUntil(stops, row);
-    for (; next != delimiter && !endsLine(next); next = readUntil(stops, row)) {
-      quoted = true;
+    boolean quoted = !endsField(next) && row.openFieldIsBlank();
+    if (quoted) {
       readQuoted(row);
+      next = readAfterQuoted(row);
+    }
+    for (; !endsField(next); next = readUntil(stops, row)) {
+      row.add(next);
     }
     int field = row.count();
     row.endField(
         row.openFieldIs(nullText)
             && (quoted ? options.forceNull().get(field) : !options.forceNotNull().get(field)));
+    return next;
+  }
+
+  private boolean endsField(int next) {
+    return next == delimiter || endsLine(next);
+  }
+
+  /** Text after a closing quote means that it, or the opening one, was meant as data. */
+  private int readAfterQuoted(RawRow row) throws IOException {
+    int next = input.read();
+    for (; !endsField(next); next = input.read()) {
+      if (!RawRow.isBlank(next)) {
+        throw badFormat("text follows the closing quote of a CSV field")
+            .withDetail(
+                "That quote is on line %d. If a value holds a quote, put the whole value in quotes, and write its own as %c%c. If '%c' does not separate the fields, name the delimiter that does."
+                    .formatted(
+                        nextLine,
+                        (char) options.escape(),
+                        (char) options.quote(),
+                        (char) delimiter));
+      }
+      row.add(next);
+    }
     return next;
   }
 
@@ -168,12 +197,12 @@ final class LineReader implements RowReader {
   /** Returns the byte that ended the field. */
   private int readTextField(RawRow row) throws IOException {
     int next = readUntil(stops, row);
-    if (next == delimiter || endsLine(next)) {
+    if (endsField(next)) {
       row.endField(row.openFieldIs(nullText));
       return next;
     }
     row.copyOpenField(written.clear());
-    for (; next != delimiter && !endsLine(next); next = input.read()) {
+    for (; !endsField(next); next = input.read()) {
       note(next);
       row.add(next == '\\' && input.peek() != END ? readEscape() : next);
     }

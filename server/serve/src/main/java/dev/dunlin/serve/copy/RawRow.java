@@ -143,6 +143,18 @@ final class RawRow {
         && Arrays.equals(bytes, starts[end], size, text, 0, text.length);
   }
 
+  boolean openFieldIsBlank() {
+    int at = starts[end];
+    while (at < size && isBlank(bytes[at])) {
+      at++;
+    }
+    return at == size;
+  }
+
+  static boolean isBlank(int next) {
+    return next == ' ' || next == '\t';
+  }
+
   /** Copies as much of the open field as fits. */
   void copyOpenField(ByteBuffer target) {
     target.put(bytes, starts[end], Math.min(target.remaining(), size - starts[end]));

@@ -28,8 +28,11 @@ import java.sql.SQLException;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -83,8 +86,12 @@ class CopyFormatsTest {
             settings.contains("binary") ? binaryData(random, options) : textData(random, settings);
         String description = "seed " + seed + ": " + new String(data, StandardCharsets.UTF_8);
         postgres.createStatement().execute("DELETE FROM t");
+        Optional<byte[]> meant =
+            settings.contains("csv") ? wellQuoted(data, options) : Optional.of(data);
         try {
-          copies.copyIn("COPY t (a, b) FROM STDIN " + sql, new ByteArrayInputStream(data));
+          copies.copyIn(
+              "COPY t (a, b) FROM STDIN " + sql,
+              new ByteArrayInputStream(meant.orElseThrow(SQLException::new)));
         } catch (SQLException refused) {
           assertThatThrownBy(() -> load(data, options, Long.MAX_VALUE), description)
               .isInstanceOf(SqlException.class);
@@ -183,6 +190,37 @@ class CopyFormatsTest {
           .isInstanceOfSatisfying(
               SqlException.class, error -> assertThat(error.context()).endsWith("line " + line));
     }
+  }
+
+  /**
+   * The same values with quotes around each field that has a stray one, which PostgreSQL would
+   * misread. Empty if a field begins with a quote and does not end with its partner.
+   */
+  private static Optional<byte[]> wellQuoted(byte[] data, List<CopyOption> options) {
+    CopyOptions checked = CopyOptions.of(options, FIELDS, true);
+    String quote = Character.toString(checked.quote());
+    String escape = Character.toString(checked.escape());
+    String field = "\\G(?:[ \t]*Q(?>E[QE]|[^Q])*+Q[ \t]*|(?![ \t]*Q)(?<bare>[^,\n]*))(?<end>[,\n])";
+    Matcher fields =
+        Pattern.compile(field.replace("Q", "\\" + quote).replace("E", "\\" + escape))
+            .matcher(new String(data, StandardCharsets.UTF_8));
+    StringBuilder meant = new StringBuilder();
+    int end = 0;
+    for (; fields.find(); end = fields.end()) {
+      String bare = fields.group("bare");
+      if (bare != null && bare.contains(quote)) {
+        meant.append(quote);
+        for (String one : bare.chars().mapToObj(Character::toString).toList()) {
+          meant.append(one.equals(quote) || one.equals(escape) ? escape : "").append(one);
+        }
+        meant.append(quote).append(fields.group("end"));
+      } else {
+        meant.append(fields.group());
+      }
+    }
+    return end == fields.regionEnd()
+        ? Optional.of(meant.toString().getBytes(StandardCharsets.UTF_8))
+        : Optional.empty();
   }
 
   private static Batch loadLines(List<String> lines) throws IOException {
