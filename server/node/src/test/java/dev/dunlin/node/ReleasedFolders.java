@@ -3,9 +3,16 @@ package dev.dunlin.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +20,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +83,37 @@ final class ReleasedFolders {
       }
     }
     return rows;
+  }
+
+  static void assertEqualsItsQuery(Statement sql, String view) throws SQLException {
+    String query =
+        rows(sql, "SELECT sql FROM dunlin.queries WHERE name = '" + view + "'").getFirst();
+    assertThat(rows(sql, "TABLE " + view))
+        .as(view)
+        .containsExactlyInAnyOrderElementsOf(rows(sql, query));
+  }
+
+  static void assertFails(Statement sql, String statement, String state) {
+    assertThatThrownBy(() -> sql.execute(statement), statement)
+        .isInstanceOfSatisfying(
+            SQLException.class, e -> assertThat(e.getSQLState()).as(statement).isEqualTo(state));
+  }
+
+  static String post(int port, String user, String table, String key, String lines)
+      throws IOException, InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                URI.create("http://127.0.0.1:" + port + "/v1/tables/" + table + "/rows"))
+            .header("Content-Type", "application/x-ndjson")
+            .header("Idempotency-Key", key)
+            .header(
+                "Authorization",
+                "Basic " + Base64.getEncoder().encodeToString((user + ":").getBytes(UTF_8)))
+            .POST(BodyPublishers.ofString(lines))
+            .build();
+    try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      return client.send(request, BodyHandlers.ofString()).body();
+    }
   }
 
   private static InputStream open(String resource) {

@@ -1,16 +1,12 @@
 package dev.dunlin.node;
 
+import static dev.dunlin.node.ReleasedFolders.assertFails;
+import static dev.dunlin.node.ReleasedFolders.post;
 import static dev.dunlin.node.ReleasedFolders.rows;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +14,6 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -31,6 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Opens folders that {@code upgrades/make.py} had the released builds write. Each has split its
  * shards, and has a log tail, a build under way, a suspended view, refused definitions, named
  * writes, a user, a source and a sink. In format-4-then-5, the first upgrade has damaged views.
+ * Those under {@code format-6/} have been through that release too.
  */
 @Timeout(240)
 final class UpgradesTest {
@@ -41,13 +37,16 @@ final class UpgradesTest {
 
   @ParameterizedTest
   @CsvSource({
-    "format-4-in-steps, false",
-    "format-4, true",
-    "format-5, true",
-    "format-4-then-5, false"
+    "upgrades/, format-4-in-steps, false",
+    "upgrades/, format-4, true",
+    "upgrades/, format-5, true",
+    "upgrades/, format-4-then-5, false",
+    "format-6/from-, format-4, false",
+    "format-6/from-, format-5, true"
   })
-  void oldFoldersOpenWhole(String name, boolean isInterrupted) throws IOException, SQLException {
-    ReleasedFolders.unzip("upgrades/" + name + ".zip", directory);
+  void oldFoldersOpenWhole(String prefix, String name, boolean isInterrupted)
+      throws IOException, SQLException {
+    ReleasedFolders.unzip(prefix + name + ".zip", directory);
     try (FileChannel _ = ReleasedFolders.lockPorts("upgrades");
         TestCluster cluster = TestCluster.open(directory, ADDRESSES)) {
       if (isInterrupted) {
@@ -192,31 +191,16 @@ final class UpgradesTest {
         TestCluster cluster = TestCluster.open(directory, SMALL);
         Connection connection = cluster.connect(0);
         Statement sql = connection.createStatement()) {
-      assertThat(post(cluster.port(0), "feed", "till:1", "{\"n\": 1}\n")).contains(state);
-      assertThat(post(cluster.port(1), "admin", "desk:1", "?\n{\"n\": 2}\n")).contains(state);
+      assertThat(post(cluster.port(0), "feed", "notes", "till:1", "{\"n\": 1}\n")).contains(state);
+      assertThat(post(cluster.port(1), "admin", "notes", "desk:1", "?\n{\"n\": 2}\n"))
+          .contains(state);
       assertThat(rows(sql, "TABLE notes")).containsExactlyInAnyOrder("1", "2");
     }
   }
 
   private static String postWithBadLine(int port, String user, String key, int good)
       throws IOException, InterruptedException {
-    return post(port, user, key, "{\"n\": " + good + "}\n{\"n\": \"bad\"}\n");
-  }
-
-  private static String post(int port, String user, String key, String lines)
-      throws IOException, InterruptedException {
-    HttpRequest request =
-        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/v1/tables/notes/rows"))
-            .header("Content-Type", "application/x-ndjson")
-            .header("Idempotency-Key", key)
-            .header(
-                "Authorization",
-                "Basic " + Base64.getEncoder().encodeToString((user + ":").getBytes(UTF_8)))
-            .POST(BodyPublishers.ofString(lines))
-            .build();
-    try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      return client.send(request, BodyHandlers.ofString()).body();
-    }
+    return post(port, user, "notes", key, "{\"n\": " + good + "}\n{\"n\": \"bad\"}\n");
   }
 
   /** The table credits was mixed up too, and has been made again. */
@@ -253,11 +237,7 @@ final class UpgradesTest {
       if (suspended.contains(view)) {
         assertFails(sql, "TABLE " + view, "55000");
       } else {
-        String query =
-            rows(sql, "SELECT sql FROM dunlin.queries WHERE name = '" + view + "'").getFirst();
-        assertThat(rows(sql, "TABLE " + view))
-            .as(view)
-            .containsExactlyInAnyOrderElementsOf(rows(sql, query));
+        ReleasedFolders.assertEqualsItsQuery(sql, view);
       }
     }
   }
@@ -301,11 +281,5 @@ final class UpgradesTest {
       assertThat(rows(own, "SELECT balance FROM accounts WHERE id = 1")).containsExactly("80");
     }
     assertThat(rows(sql, "SELECT count(*) FROM loaded")).containsExactly("20");
-  }
-
-  private static void assertFails(Statement sql, String statement, String state) {
-    assertThatThrownBy(() -> sql.execute(statement), statement)
-        .isInstanceOfSatisfying(
-            SQLException.class, e -> assertThat(e.getSQLState()).as(statement).isEqualTo(state));
   }
 }
