@@ -160,6 +160,17 @@ for (const [text, from, to] of [
   });
 }
 
+visit("a total that expiry lowers is not shown as a correction", "sql", async (page) => {
+  await sql("CREATE TABLE tills (id INT PRIMARY KEY, at TIMESTAMPTZ)");
+  await sql("INSERT INTO tills VALUES (1, '2000-01-01'), (2, now())");
+  await sql("CREATE MATERIALIZED VIEW takings AS SELECT count(*) FROM tills");
+  await run(page, "SUBSCRIBE takings WITH (cause)");
+  await page.getByRole("cell", { name: "2", exact: true }).waitFor();
+  await sql("ALTER TABLE tills SET (event_time = 'at', retention = '1 day')");
+  assert.equal(await page.locator("tr.revised").innerText(), "21\trevised by expiry");
+  await sql("DROP TABLE tills CASCADE");
+});
+
 visit("a write runs once, and errors are shown", "sql", async (page) => {
   await run(page, "UPDATE payments SET amount = amount + 1 WHERE id = 2 RETURNING amount");
   await page.getByRole("cell", { name: "10.00" }).waitFor();

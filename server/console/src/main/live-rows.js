@@ -6,7 +6,7 @@ const MARK_MILLIS = 4000;
 const NUMBERS = ["smallint", "integer", "bigint", "numeric", "real", "double precision"];
 
 /** @typedef {import("./api.js").Cell} Cell */
-/** @typedef {{cells: Cell[], before: Cell[], mark: string, markedAt: number, copies: number}} Row */
+/** @typedef {{cells: Cell[], before: Cell[], mark: string, markedAt: number, copies: number, isByExpiry: boolean}} Row */
 
 /** A result that changes. For a few seconds, a row shows how it changed. */
 export class LiveRows {
@@ -32,14 +32,17 @@ export class LiveRows {
    * @param {string} op
    * @param {Cell[]} cells
    * @param {Cell[] | null} key
+   * @param {string} cause
    */
-  change(op, cells, key) {
+  change(op, cells, key, cause) {
     const isAlone = (op === "error" || op === "clear") && (key === null || key.includes(null));
     const id = JSON.stringify([isAlone, isAlone ? cells : (key ?? cells)]);
     const copies = this.#rows.get(id)?.copies ?? 0;
-    if (["delete", "expire", "clear"].includes(op)) this.#put(id, cells, copies > 1 ? "revised" : "gone", copies - 1);
-    else if (op === "error") this.#put(id, cells, "error", isAlone ? copies + 1 : 1);
-    else this.#put(id, cells, op === "replace" ? "revised" : "new", op === "insert" ? copies + 1 : 1);
+    /** @param {string} mark @param {number} count */
+    const put = (mark, count) => this.#put(id, cells, mark, count, cause === "expiry");
+    if (["delete", "expire", "clear"].includes(op)) put(copies > 1 ? "revised" : "gone", copies - 1);
+    else if (op === "error") put("error", isAlone ? copies + 1 : 1);
+    else put(op === "replace" ? "revised" : "new", op === "insert" ? copies + 1 : 1);
   }
 
   /**
@@ -91,15 +94,15 @@ export class LiveRows {
   }
 
   /** @param {string} id @param {Cell[]} cells @param {string} mark @param {number} copies */
-  #put(id, cells, mark, copies) {
+  #put(id, cells, mark, copies, isByExpiry = false) {
     const markedAt = this.#isFirst ? Number.NEGATIVE_INFINITY : performance.now();
-    this.#rows.set(id, { cells, before: this.#rows.get(id)?.cells ?? cells, mark, markedAt, copies });
+    this.#rows.set(id, { cells, before: this.#rows.get(id)?.cells ?? cells, mark, markedAt, copies, isByExpiry });
     this.#marked.delete(id);
     if (!this.#isFirst) this.#marked.add(id);
   }
 
   /** @param {Row} row @param {number} since */
-  #line({ cells, before, mark, markedAt, copies }, since) {
+  #line({ cells, before, mark, markedAt, copies, isByExpiry }, since) {
     const shown = markedAt > since || mark === "error" || mark === "gone" ? mark : "";
     const text = (/** @type {Cell} */ cell) => cell ?? html("span", "muted", "NULL");
     const parts = cells.map((cell, place) =>
@@ -107,6 +110,7 @@ export class LiveRows {
         ? html("td", this.#kinds[place], html("del", {}, text(before[place])), html("ins", {}, text(cell)))
         : html("td", this.#kinds[place], text(cell)),
     );
-    return html("tr", shown, ...parts, html("td", "change", copies > 1 ? `${shown} ×${copies}` : shown));
+    const label = shown && isByExpiry ? `${shown} by expiry` : shown;
+    return html("tr", shown, ...parts, html("td", "change", copies > 1 ? `${label} ×${copies}` : label));
   }
 }

@@ -61,7 +61,7 @@ export function subscribe(path, { output, status, signal }) {
     if (!view) return;
     for (const row of data.split("\n").slice(0, -1).map(parseExactly)) {
       const cells = view.columns.map((column) => toCell(row[column.name]));
-      view.rows.change(row._op, cells, view.key?.map((column) => toCell(row[column])) ?? null);
+      view.rows.change(row._op, cells, view.key?.map((column) => toCell(row[column])) ?? null, row._cause);
     }
     version = lastEventId;
     clearTimeout(silence);

@@ -49,8 +49,8 @@ export function subscriptionPath(text) {
   while (words[1] === "." && words[3] === ".") words.splice(0, 2);
   if (words[1] === "." && unquoted(words[0]) === "public") words.splice(0, 2);
   const [name = "", ...rest] = words;
-  const options = /^(?:after (\d+) ?)?(without snapshot ?)?[; ]*$/.exec(rest.join(" "));
+  const options = /^(?:after (\d+) ?)?(without snapshot ?)?(?:with \( cause \))?[; ]*$/.exec(rest.join(" "));
   if (!options || !NAME.test(name)) return null;
-  const query = options[1] ? `?after=${options[1]}` : options[2] ? "?snapshot=false" : "";
-  return `v1/subscribe/${encodeURIComponent(unquoted(name))}${query}`;
+  const query = options[1] ? `&after=${options[1]}` : options[2] ? "&snapshot=false" : "";
+  return `v1/subscribe/${encodeURIComponent(unquoted(name))}?cause=true${query}`;
 }

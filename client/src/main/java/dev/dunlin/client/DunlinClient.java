@@ -182,7 +182,8 @@ public final class DunlinClient implements AutoCloseable {
         new Subscriber(
             nodes,
             relation,
-            new Request.Subscribe(relation.id(), snapshot, version, relation.stamp()),
+            new Request.Subscribe(
+                relation.id(), snapshot, version, relation.stamp(), /* asksCause= */ true),
             options.deadline());
     subscriber.open();
     return subscriber;

@@ -6,6 +6,7 @@ import dev.dunlin.client.protocol.Frames;
 import dev.dunlin.client.protocol.Request;
 import dev.dunlin.client.protocol.Response;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.ChangeCause;
 import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.MalformedException;
@@ -117,9 +118,7 @@ public final class Subscriber implements AutoCloseable {
     switch (response) {
       case Response.Changed changed -> accept(withFirstColumns(changed.changes()), bytes);
       case Response.Progress progress ->
-          accept(
-              new Changes(progress.version(), progress.queryVersion(), List.of(), noRows, true),
-              bytes);
+          accept(Changes.progress(progress.version(), progress.queryVersion(), noRows), bytes);
       case Response.Failed failed -> resume(failed.error());
       default -> throw new MalformedException("a subscription got the answer to something else");
     }
@@ -134,6 +133,7 @@ public final class Subscriber implements AutoCloseable {
             part.version(),
             part.queryVersion(),
             part.ops(),
+            part.causes(),
             rows.withColumns(rows.columns().subList(0, noRows.width())),
             part.complete());
   }
@@ -167,8 +167,9 @@ public final class Subscriber implements AutoCloseable {
       return last;
     }
     List<ChangeOp> ops = parts.stream().flatMap(part -> part.ops().stream()).toList();
+    List<ChangeCause> causes = parts.stream().flatMap(part -> part.causes().stream()).toList();
     Batch rows = Batch.concat(parts.stream().map(Changes::rows).toList());
-    return new Changes(last.version(), last.queryVersion(), ops, rows, true);
+    return new Changes(last.version(), last.queryVersion(), ops, causes, rows, true);
   }
 
   private void dropParts() {

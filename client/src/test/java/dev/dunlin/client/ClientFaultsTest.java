@@ -9,6 +9,7 @@ import dev.dunlin.client.protocol.Request;
 import dev.dunlin.client.protocol.Response;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchCodec;
+import dev.dunlin.core.ChangeCause;
 import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.LongColumn;
@@ -406,7 +407,13 @@ class ClientFaultsTest {
   private static Response changes(long version, boolean complete, long... keys) {
     return new Response.Changed(
         new Changes(
-            version, 1, Collections.nCopies(keys.length, ChangeOp.INSERT), rows(keys), complete));
+            version,
+            1,
+            Collections.nCopies(keys.length, ChangeOp.INSERT),
+            ChangeCause.WRITE,
+            rows(keys),
+            complete),
+        true);
   }
 
   private static String stateOf(CompletableFuture<Saved> write) {

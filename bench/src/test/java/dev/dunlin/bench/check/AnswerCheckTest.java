@@ -13,6 +13,7 @@ import dev.dunlin.bench.tollgate.Workload;
 import dev.dunlin.client.RelationInfo;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.ChangeCause;
 import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.Field;
@@ -205,6 +206,6 @@ class AnswerCheckTest {
         new BatchBuilder(VIEW.types(), 1)
             .add(1, merchant, new BigDecimal(spend), new BigDecimal(mean))
             .build();
-    changes.add(new Changes(version, 1, List.of(op), row, true));
+    changes.add(new Changes(version, 1, List.of(op), ChangeCause.WRITE, row, true));
   }
 }

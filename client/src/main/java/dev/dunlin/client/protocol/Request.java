@@ -68,11 +68,15 @@ public sealed interface Request {
     }
   }
 
-  /** Starts with a snapshot at {@code version} or later, or else with the changes after it. */
-  record Subscribe(RelationId relation, boolean snapshot, long version, long stamp)
+  /**
+   * Starts with a snapshot at {@code version} or later, or else with the changes after it. Older
+   * clients do not ask for the cause of changes, and could not read it.
+   */
+  record Subscribe(
+      RelationId relation, boolean snapshot, long version, long stamp, boolean asksCause)
       implements Request {
     public Subscribe(RelationId relation, boolean snapshot, long version) {
-      this(relation, snapshot, version, 0);
+      this(relation, snapshot, version, 0, true);
     }
   }
 
@@ -115,7 +119,11 @@ public sealed interface Request {
             .writeInt(subscribe.relation().number())
             .writeBoolean(subscribe.snapshot())
             .writeLong(subscribe.version());
-        Frames.writeStamp(subscribe.stamp(), out);
+        if (subscribe.asksCause()) {
+          out.writeLong(subscribe.stamp()).writeBoolean(true);
+        } else {
+          Frames.writeStamp(subscribe.stamp(), out);
+        }
       }
       case Credit credit -> out.writeByte('C').writeInt(credit.bytes());
       case Cancel _ -> out.writeByte('X');
@@ -151,7 +159,8 @@ public sealed interface Request {
                   new RelationId(in.readInt()),
                   in.readBoolean(),
                   in.readLong(),
-                  Frames.readStamp(in));
+                  Frames.readStamp(in),
+                  in.remaining() > 0 && in.readBoolean());
           case 'C' -> new Credit(in.readInt());
           case 'X' -> new Cancel();
           default -> throw new MalformedException("unknown kind of request " + tag);

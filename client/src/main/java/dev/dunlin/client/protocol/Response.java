@@ -3,7 +3,9 @@ package dev.dunlin.client.protocol;
 import dev.dunlin.client.MemberInfo;
 import dev.dunlin.client.NodeInfo;
 import dev.dunlin.client.RelationInfo;
+import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchCodec;
+import dev.dunlin.core.ChangeCause;
 import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.Field;
@@ -43,8 +45,8 @@ public sealed interface Response {
 
   record Written(long version, LongColumn positions) implements Response {}
 
-  /** Some or all of one version of a subscription. */
-  record Changed(Changes changes) implements Response {}
+  /** Some or all of one version of a subscription, so its rows have one cause. */
+  record Changed(Changes changes, boolean tellsCause) implements Response {}
 
   /**
    * A complete version with no rows. It is by far the commonest frame, and takes under ten bytes.
@@ -72,7 +74,7 @@ public sealed interface Response {
               .writeLong(written.version())
               .writeInt(written.positions().size())
               .writePacked(written.positions().values());
-      case Changed changed -> writeChanges(changed.changes(), out.writeByte('C'));
+      case Changed changed -> writeChanged(changed, out.writeByte('C'));
       case Progress progress ->
           out.writeByte('P').writeLong(progress.version()).writeInt(progress.queryVersion());
     }
@@ -95,7 +97,7 @@ public sealed interface Response {
                   in.remaining() > 0 ? in.readLong() : 0);
           case 'D' -> new Described(readRelation(in));
           case 'W' -> new Written(in.readLong(), readPositions(in));
-          case 'C' -> new Changed(readChanges(in));
+          case 'C' -> readChanged(in);
           case 'P' -> new Progress(in.readLong(), in.readInt());
           default -> throw new MalformedException("unknown kind of response " + tag);
         };
@@ -189,7 +191,8 @@ public sealed interface Response {
         Frames.readStamp(in));
   }
 
-  private static void writeChanges(Changes changes, WireWriter out) {
+  private static void writeChanged(Changed changed, WireWriter out) {
+    Changes changes = changed.changes();
     out.writeLong(changes.version())
         .writeInt(changes.queryVersion())
         .writeBoolean(changes.complete());
@@ -206,14 +209,20 @@ public sealed interface Response {
           });
     }
     BatchCodec.write(changes.rows(), out);
+    if (changed.tellsCause() && !changes.causes().isEmpty()) {
+      out.writeEnum(changes.causes().getFirst());
+    }
   }
 
-  private static Changes readChanges(WireReader in) {
+  private static Changed readChanged(WireReader in) {
     long version = in.readLong();
     int queryVersion = in.readInt();
     boolean complete = in.readBoolean();
     List<ChangeOp> ops = in.readList(Response::readOp);
-    return new Changes(version, queryVersion, ops, BatchCodec.read(in), complete);
+    Batch rows = BatchCodec.read(in);
+    boolean tellsCause = in.remaining() > 0;
+    ChangeCause cause = tellsCause ? in.readEnum(ChangeCause.class) : ChangeCause.WRITE;
+    return new Changed(new Changes(version, queryVersion, ops, cause, rows, complete), tellsCause);
   }
 
   private static ChangeOp readOp(WireReader in) {

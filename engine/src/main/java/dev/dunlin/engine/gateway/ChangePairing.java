@@ -2,6 +2,7 @@ package dev.dunlin.engine.gateway;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.ChangeCause;
 import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.Folding;
@@ -26,6 +27,7 @@ final class ChangePairing {
 
   private final int queryVersion;
   private final long version;
+  private final ChangeCause cause;
   private final boolean endsVersion;
   private final Batch rows;
   private final List<ChangeOp> ops = new ArrayList<>();
@@ -36,27 +38,25 @@ final class ChangePairing {
 
   private long copiesGiven;
 
-  /**
-   * {@code removal} is what to call a row that goes. Unless it {@code endsVersion}, more rows
-   * follow.
-   */
+  /** Unless it {@code endsVersion}, more rows follow. */
   ChangePairing(
       Relation relation,
       long version,
       int queryVersion,
       List<Batch> parts,
-      ChangeOp removal,
+      ChangeCause cause,
       boolean endsVersion,
       boolean hidesFailedRows) {
     this.endsVersion = endsVersion;
     this.queryVersion = queryVersion;
     this.version = version;
+    this.cause = cause;
     Batch all = parts.isEmpty() ? Batch.empty(relation.types()) : Batch.concat(parts);
     Batch replaces = all.where(row -> all.weights()[row] == Replaces.WEIGHT);
     Batch net = Folding.consolidate(all.where(row -> all.weights()[row] != Replaces.WEIGHT));
     Batch others = hidesFailedRows ? blanked(net, relation.types()) : net;
     picked = new int[others.size() + replaces.size()];
-    pair(others, relation.key(), removal);
+    pair(others, relation.key(), cause == ChangeCause.EXPIRY ? ChangeOp.EXPIRE : ChangeOp.DELETE);
     for (int row = others.size(); row < picked.length; row++) {
       say(ChangeOp.REPLACE, row);
     }
@@ -88,6 +88,7 @@ final class ChangePairing {
         version,
         queryVersion,
         partOps,
+        cause,
         rows.gather(part, 0, partOps.size()),
         endsVersion && isDone());
   }

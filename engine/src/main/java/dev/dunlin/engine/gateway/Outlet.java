@@ -3,7 +3,7 @@ package dev.dunlin.engine.gateway;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
-import dev.dunlin.core.ChangeOp;
+import dev.dunlin.core.ChangeCause;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.SqlException;
@@ -27,18 +27,11 @@ import org.jspecify.annotations.Nullable;
  * thread takes.
  */
 final class Outlet implements Subscription {
-  /** What a version's changes come of. */
-  enum Cause {
-    INPUTS,
-    SWITCH
-  }
-
   /** {@code rows} is null for a version with no changes. Unless it is whole, more of it follows. */
   private record Version(
       long number,
       int queryVersion,
-      Cause cause,
-      ChangeOp removal,
+      ChangeCause cause,
       @Nullable List<Tagged> rows,
       long bytes,
       boolean isWhole) {}
@@ -146,19 +139,23 @@ final class Outlet implements Subscription {
   }
 
   synchronized void add(
-      long version, int queryVersion, Cause cause, @Nullable List<Tagged> rows, long rowBytes) {
+      long version,
+      int queryVersion,
+      ChangeCause cause,
+      @Nullable List<Tagged> rows,
+      long rowBytes) {
     add(version, queryVersion, cause, rows, rowBytes, true);
   }
 
   /** Adds all changes of some keys in a version, whose last ones come by {@link #add}. */
-  synchronized void addSlice(long version, int queryVersion, Cause cause, List<Tagged> rows) {
+  synchronized void addSlice(long version, int queryVersion, ChangeCause cause, List<Tagged> rows) {
     add(version, queryVersion, cause, rows, 0, false);
   }
 
   private synchronized void add(
       long version,
       int queryVersion,
-      Cause cause,
+      ChangeCause cause,
       @Nullable List<Tagged> rows,
       long rowBytes,
       boolean isWhole) {
@@ -169,19 +166,7 @@ final class Outlet implements Subscription {
     if (!versions.isEmpty() && versions.getLast().rows() == null) {
       versions.removeLast();
     }
-    boolean expires =
-        rows != null
-            && cause == Cause.INPUTS
-            && desk.rules().catalog().tableDates().isForExpiry(version);
-    versions.add(
-        new Version(
-            version,
-            queryVersion,
-            cause,
-            expires ? ChangeOp.EXPIRE : ChangeOp.DELETE,
-            rows,
-            rowBytes,
-            isWhole));
+    versions.add(new Version(version, queryVersion, cause, rows, rowBytes, isWhole));
     bytes += rowBytes;
     if (rows == null && progressGapMillis > 0) {
       long nowMillis = desk.nowMillis();
@@ -299,7 +284,7 @@ final class Outlet implements Subscription {
     if (version.number() >= fetchedThrough) {
       fetchedBytes = 0;
     }
-    return new Changes(versionOf(version), version.queryVersion(), List.of(), noRows, true);
+    return Changes.progress(versionOf(version), version.queryVersion(), noRows);
   }
 
   private long versionOf(Version version) {
@@ -315,7 +300,7 @@ final class Outlet implements Subscription {
 
   private Changes pair(Version version, List<Batch> rows, boolean endsVersion) {
     if (rows.stream().anyMatch(Suspension::isSignIn)) {
-      if (version.cause() != Cause.SWITCH) {
+      if (version.cause() != ChangeCause.QUERY) {
         throw Marks.exception(Marks.halted());
       }
       SqlException reason = differenceTooLarge(versionOf(version));
@@ -333,7 +318,7 @@ final class Outlet implements Subscription {
             versionOf(version),
             version.queryVersion(),
             fitted,
-            version.removal(),
+            version.cause(),
             endsVersion,
             hidesFailedRows));
   }

@@ -69,13 +69,7 @@ final class ResumableSubscription implements Subscription {
               } else if (changes.rows().isEmpty()) {
                 follow(next);
               } else {
-                next.complete(
-                    new Changes(
-                        changes.version(),
-                        changes.queryVersion(),
-                        changes.ops(),
-                        changes.rows(),
-                        /* complete= */ false));
+                next.complete(changes.incomplete());
               }
             });
   }

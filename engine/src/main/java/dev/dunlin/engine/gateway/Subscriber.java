@@ -2,6 +2,7 @@ package dev.dunlin.engine.gateway;
 
 import static dev.dunlin.core.Invariants.check;
 
+import dev.dunlin.core.ChangeCause;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Spool;
@@ -501,12 +502,23 @@ final class Subscriber {
   /** {@code rows} is null for mere progress. */
   private void give(long version, @Nullable List<Tagged> rows, long bytes) {
     check(version > given, "a subscription went from version %d to %d", given, version);
+    // Progress has no cause, and is too common to look one up for.
+    ChangeCause cause = rows == null ? ChangeCause.WRITE : causeOf(version);
     given = version;
     after = OptionalLong.empty();
-    outlet.add(version, queryVersions.at(version).number(), causeOf(version), rows, bytes);
+    outlet.add(version, queryVersions.at(version).number(), cause, rows, bytes);
   }
 
-  private Outlet.Cause causeOf(long version) {
-    return queryVersions.switchesAt(version) ? Outlet.Cause.SWITCH : Outlet.Cause.INPUTS;
+  /** Of the version that is given next. No epoch mixes expiry with a write or a switch. */
+  private ChangeCause causeOf(long version) {
+    if (given == NO_VERSION) {
+      return ChangeCause.SNAPSHOT;
+    }
+    if (queryVersions.switchesAt(version)) {
+      return ChangeCause.QUERY;
+    }
+    return desk.rules().catalog().tableDates().isForExpiry(version)
+        ? ChangeCause.EXPIRY
+        : ChangeCause.WRITE;
   }
 }

@@ -1,6 +1,6 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.core.ChangeOp;
+import dev.dunlin.core.ChangeCause;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -229,7 +229,7 @@ final class ViewSubscription implements Subscription {
               desk.numbering().versionOf(done.target.firstVersion()),
               done.target.number(),
               List.of(done.difference.read(nextBucket++)),
-              ChangeOp.DELETE,
+              ChangeCause.QUERY,
               isLast,
               hidesFailedRows);
       if (isLast) {

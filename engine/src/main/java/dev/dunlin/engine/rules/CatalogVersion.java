@@ -265,6 +265,14 @@ public final class CatalogVersion implements Catalog {
     return next.with(tableDates.with(table, version).alteredAt(version));
   }
 
+  /** See {@link TableDates#remembering}. */
+  CatalogVersion rememberingRetentionsOf(CatalogVersion before, long version) {
+    if (tableDates.equals(before.tableDates)) {
+      return this;
+    }
+    return with(tableDates.remembering(before.tableDates, version));
+  }
+
   CatalogVersion with(Level newer) {
     return new CatalogVersion(
         byId, byName, lastNumber, tableDates, access, connectors, newer, numbering);

@@ -99,6 +99,9 @@ public final class Rulebook {
     CatalogVersion before = catalog;
     notices.forEach(notice -> take(notice, version));
     catalog = viewChanges.endEpoch(catalog, version);
+    if (catalog.level().isAtLeast(Level.V7)) {
+      catalog = catalog.rememberingRetentionsOf(before, version);
+    }
     if (!catalog.equals(before) && catalog.level().isAtLeast(Level.V6)) {
       catalog = catalog.with(ReopenedViews.dated(before, catalog, version));
     }

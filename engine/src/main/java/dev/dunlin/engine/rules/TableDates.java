@@ -14,8 +14,8 @@ import java.util.TreeMap;
  *
  * @param lastAltered the first version that has every ALTER TABLE so far
  * @param retainedFrom for each table with a retention, the first version since which it has had one
- * @param ended the retentions that have been reset, oldest first. A subscriber may resume among
- *     their expiries
+ * @param ended the retentions that have been reset or dropped, oldest first. A subscriber may
+ *     resume among their expiries
  */
 public record TableDates(long lastAltered, Map<RelationId, Long> retainedFrom, List<Ended> ended) {
   static final TableDates NONE = new TableDates(0, Map.of(), List.of());
@@ -49,18 +49,31 @@ public record TableDates(long lastAltered, Map<RelationId, Long> retainedFrom, L
   TableDates with(Relation relation, long version) {
     if (!(relation instanceof Relation.Table table && table.options().retention().isPresent())) {
       Long from = retainedFrom.get(relation.id());
-      List<Ended> latest = ended.subList(Math.max(0, ended.size() + 1 - ENDED_MAX), ended.size());
-      return from == null
-          ? this
-          : new TableDates(
-                  lastAltered,
-                  retainedFrom,
-                  Lists.concat(latest, List.of(new Ended(from, version))))
-              .without(relation);
+      return from == null ? this : with(new Ended(from, version)).without(relation);
     }
     Map<RelationId, Long> more = new TreeMap<>(retainedFrom);
     more.putIfAbsent(table.id(), version);
     return new TableDates(lastAltered, more, ended);
+  }
+
+  /**
+   * With the retentions of the tables that were dropped or renamed at {@code version}. A view that
+   * once read such a table may still have a subscriber who is behind.
+   */
+  TableDates remembering(TableDates before, long version) {
+    TableDates dates = this;
+    for (Map.Entry<RelationId, Long> old : new TreeMap<>(before.retainedFrom).entrySet()) {
+      Ended past = new Ended(old.getValue(), version);
+      if (!old.getValue().equals(retainedFrom.get(old.getKey())) && !dates.ended.contains(past)) {
+        dates = dates.with(past);
+      }
+    }
+    return dates;
+  }
+
+  private TableDates with(Ended past) {
+    List<Ended> latest = ended.subList(Math.max(0, ended.size() + 1 - ENDED_MAX), ended.size());
+    return new TableDates(lastAltered, retainedFrom, Lists.concat(latest, List.of(past)));
   }
 
   TableDates without(Relation relation) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.ChangeCause;
 import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.Field;
@@ -75,7 +76,8 @@ class ChangePairingTest {
     Batch other = new BatchBuilder(types, 1).add(1, 6L, 61L).build();
 
     Changes told =
-        new ChangePairing(keyed, 1, 1, List.of(marked, other), ChangeOp.DELETE, true, false).next();
+        new ChangePairing(keyed, 1, 1, List.of(marked, other), ChangeCause.WRITE, true, false)
+            .next();
 
     assertThat(marked.size()).isEqualTo(own.size() - 3);
     assertThat(
@@ -90,6 +92,6 @@ class ChangePairingTest {
   }
 
   private static ChangePairing pairing(BatchBuilder rows) {
-    return new ChangePairing(KEYLESS, 1, 1, List.of(rows.build()), ChangeOp.DELETE, true, false);
+    return new ChangePairing(KEYLESS, 1, 1, List.of(rows.build()), ChangeCause.WRITE, true, false);
   }
 }

@@ -28,8 +28,15 @@ final class Sources {
   static Statement.Subscribe subscribe(SubscribeContext node, Binding binding) {
     Relation relation = binding.relation(node.name());
     Violations.checkStored(relation);
+    boolean showsCause = node.label() != null;
+    if (showsCause && !Names.of(node.label()).equals("cause")) {
+      throw Errors.syntax(
+          node.label(),
+          "SUBSCRIBE has no option %s, only cause".formatted(Errors.quote(Names.of(node.label()))));
+    }
     if (node.AFTER() == null) {
-      return new Statement.Subscribe(relation, OptionalLong.empty(), node.WITHOUT() == null);
+      return new Statement.Subscribe(
+          relation, OptionalLong.empty(), node.WITHOUT() == null, showsCause);
     }
     Expr written = new ExpressionBinder(binding, Scope.EMPTY, "AFTER").bind(node.operand());
     if (written instanceof Expr.Literal literal && literal.cell() == null) {
@@ -38,7 +45,7 @@ final class Sources {
     long version =
         QueryBinder.count(written, node.operand(), "AFTER", SqlState.INVALID_PARAMETER, binding)
             .orElse(0L);
-    return new Statement.Subscribe(relation, OptionalLong.of(version), false);
+    return new Statement.Subscribe(relation, OptionalLong.of(version), false, showsCause);
   }
 
   static Statement declare(DeclareContext node, Binding binding) {

@@ -53,14 +53,26 @@ public sealed interface Statement {
     }
   }
 
-  /** SUBSCRIBE. {@code snapshot} is false with AFTER, and with WITHOUT SNAPSHOT. */
-  record Subscribe(Relation relation, OptionalLong after, boolean snapshot) implements Source {
+  /**
+   * SUBSCRIBE. {@code snapshot} is false with AFTER, and with WITHOUT SNAPSHOT.
+   *
+   * @param showsCause whether the column {@link #CAUSE} follows {@code _op}. It is off by default
+   *     because programs read the columns by position. Turn it on to tell expiry from corrections:
+   *     see journal/cause-of-changes.md
+   */
+  record Subscribe(Relation relation, OptionalLong after, boolean snapshot, boolean showsCause)
+      implements Source {
+    public static final String CAUSE = "_cause";
+
     @Override
     public Optional<List<Field>> fields() {
       List<Field> fields = new ArrayList<>();
       fields.add(new Field("_version", Type.BIGINT, false));
       fields.add(new Field("_query_version", Type.INTEGER, false));
       fields.add(new Field("_op", Type.TEXT, false));
+      if (showsCause) {
+        fields.add(new Field(CAUSE, Type.TEXT, true));
+      }
       // A progress row has no values.
       for (Field field : relation.fields()) {
         // A later query version may give a wide NUMERIC another scale.

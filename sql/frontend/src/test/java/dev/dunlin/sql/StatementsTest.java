@@ -125,16 +125,18 @@ class StatementsTest {
   void subscriptionsAndCursors() {
     Relation a = catalog.find("a").orElseThrow();
     assertThat(catalog.bind("SUBSCRIBE a"))
-        .isEqualTo(new Statement.Subscribe(a, OptionalLong.empty(), true));
+        .isEqualTo(new Statement.Subscribe(a, OptionalLong.empty(), true, false));
+    assertThat(catalog.bind("SUBSCRIBE a AFTER 7 WITH (CAUSE)"))
+        .isEqualTo(new Statement.Subscribe(a, OptionalLong.of(7), false, true));
     assertThat(catalog.bind("COPY (SUBSCRIBE a AFTER 7) TO STDOUT"))
         .isEqualTo(
             new Statement.CopyOut(
-                new Statement.Subscribe(a, OptionalLong.of(7), false), List.of()));
+                new Statement.Subscribe(a, OptionalLong.of(7), false, false), List.of()));
     assertThat(
             catalog.bind("DECLARE k NO SCROLL CURSOR WITH HOLD FOR SUBSCRIBE a WITHOUT SNAPSHOT"))
         .isEqualTo(
             new Statement.Declare(
-                "k", new Statement.Subscribe(a, OptionalLong.empty(), false), true));
+                "k", new Statement.Subscribe(a, OptionalLong.empty(), false, false), true));
     assertThat(catalog.bind("FETCH k")).isEqualTo(new Statement.Fetch("k", 1, false));
     assertThat(catalog.bind("FETCH FORWARD 5 FROM k"))
         .isEqualTo(new Statement.Fetch("k", 5, false));

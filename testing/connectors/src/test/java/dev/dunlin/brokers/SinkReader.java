@@ -21,7 +21,13 @@ import tools.jackson.databind.json.JsonMapper;
 /** A consumer of a sink's topic, which keeps a copy of the view by the manual's rules. */
 final class SinkReader implements AutoCloseable {
   record Change(
-      int partition, String key, long version, int queryVersion, String op, String value) {}
+      int partition,
+      String key,
+      long version,
+      int queryVersion,
+      String op,
+      String cause,
+      String value) {}
 
   final List<Change> changes = new ArrayList<>();
 
@@ -62,6 +68,7 @@ final class SinkReader implements AutoCloseable {
               Long.parseLong(header(record, "_version")),
               Integer.parseInt(header(record, "_query_version")),
               header(record, "_op"),
+              header(record, "_cause"),
               record.value());
       changes.add(change);
       Change last = lastByKey.get(change.key());

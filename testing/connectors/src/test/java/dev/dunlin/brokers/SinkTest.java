@@ -72,6 +72,33 @@ class SinkTest {
   }
 
   @Test
+  void eachRecordNamesItsCause(Rig rig) throws Exception {
+    rig.createTopic("takings", 1);
+    rig.sql("CREATE TABLE tills (id INT PRIMARY KEY, shop INT, n INT, at TIMESTAMPTZ)");
+    rig.sql(
+        "INSERT INTO tills VALUES (1, 1, 100, '2000-01-01'), (2, 1, 7, now()), (3, 2, 5, '2000-01-01')");
+    rig.sql("CREATE MATERIALIZED VIEW takings AS SELECT shop, sum(n) FROM tills GROUP BY shop");
+    rig.sql("CREATE SINK takings FROM takings WITH (" + rig.options("takings") + ")");
+    try (SinkReader reader = new SinkReader(rig, "takings", "read_committed")) {
+      Rig.await(reader::rows, List.of("1|107", "2|5"));
+      rig.sql("ALTER TABLE tills SET (event_time = 'at', retention = '1 day')");
+      Rig.await(reader::rows, List.of("1|7"));
+      rig.sql("UPDATE tills SET n = 6 WHERE id = 2");
+      Rig.await(reader::rows, List.of("1|6"));
+      assertThat(reader.changes)
+          .map(change -> change.cause() + " " + change.op())
+          .containsExactlyInAnyOrder(
+              "snapshot insert",
+              "snapshot insert",
+              "expiry replace",
+              "expiry expire",
+              "write replace");
+    } finally {
+      rig.sql("DROP TABLE tills CASCADE");
+    }
+  }
+
+  @Test
   void aSinkThatWasAwayTooLongPutsItsTopicRight(@TempDir Path folder) throws Exception {
     try (Rig rig = new Rig(folder, 3, 256, "--cores-per-node=1", "--keep-changes=1m")) {
       stayAwayTooLong(rig);

@@ -3,6 +3,7 @@ package dev.dunlin.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.checkpoint.CheckpointSettings;
+import dev.dunlin.core.ChangeCause;
 import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
 import dev.dunlin.engine.Settings;
@@ -155,6 +156,28 @@ class RetentionTest {
       ops.addAll(console.await(resumed.next()).ops());
     }
     assertThat(ops).containsOnly(ChangeOp.EXPIRE);
+  }
+
+  @Test
+  void whoResumesAfterTheTableWasDroppedStillSeesExpiries() {
+    String replace = "CREATE OR REPLACE MATERIALIZED VIEW c AS SELECT count(*) FROM ";
+    console.define(database, TABLE.formatted(RETAINED));
+    console.define(database, "CREATE TABLE other (k INT PRIMARY KEY)");
+    console.define(database, replace + "t");
+    Relation view = database.catalog().find("c").orElseThrow();
+    insert(0, 1, console.cluster.calendar());
+    long version =
+        console.await(database.subscribe(view, OptionalLong.empty(), false, 0).next()).version();
+    console.scheduler.runFor(30 * SECOND);
+    console.define(database, replace + "other");
+    console.define(database, "DROP TABLE t");
+
+    Subscription resumed = database.subscribe(view, OptionalLong.of(version), false, 0);
+    List<ChangeCause> causes = new ArrayList<>();
+    while (causes.isEmpty()) {
+      causes.addAll(console.await(resumed.next()).causes());
+    }
+    assertThat(causes).containsExactly(ChangeCause.EXPIRY);
   }
 
   @Test

@@ -75,7 +75,11 @@ final class Feeds {
             : database.subscribe(relation, OptionalLong.of(request.version()), false, 0);
     Feed feed =
         new Feed(
-            call, failedRows.applyTo(subscription), principal.guard(List.of(relation)), failedRows);
+            call,
+            failedRows.applyTo(subscription),
+            principal.guard(List.of(relation)),
+            failedRows,
+            request.asksCause());
     feeds.put(call, feed);
     feed.advance();
   }
@@ -106,13 +110,20 @@ final class Feeds {
     private final Subscription subscription;
     private final Runnable guard;
     private final FailedRows failedRows;
+    private final boolean tellsCause;
     private long creditBytes = Frames.WINDOW_BYTES;
     private boolean busy;
     private boolean closed;
     private @Nullable Changes unsent;
     private int rowsSent;
 
-    Feed(long call, Subscription subscription, Runnable guard, FailedRows failedRows) {
+    Feed(
+        long call,
+        Subscription subscription,
+        Runnable guard,
+        FailedRows failedRows,
+        boolean tellsCause) {
+      this.tellsCause = tellsCause;
       this.failedRows = failedRows;
       this.guard = guard;
       this.call = call;
@@ -161,13 +172,7 @@ final class Feeds {
       Response frame =
           to == 0 && changes.complete()
               ? new Response.Progress(changes.version(), changes.queryVersion())
-              : new Response.Changed(
-                  new Changes(
-                      changes.version(),
-                      changes.queryVersion(),
-                      changes.ops().subList(from, to),
-                      changes.rows().slice(from, to),
-                      isLast && changes.complete()));
+              : new Response.Changed(changes.slice(from, to), tellsCause);
       creditBytes -= outbox.send(call, frame);
       busy = false;
       advance();

@@ -12,6 +12,7 @@ import dev.dunlin.serve.session.Session;
 import dev.dunlin.serve.session.SimpleQuery;
 import dev.dunlin.serve.wire.Formats;
 import dev.dunlin.serve.wire.Replies;
+import dev.dunlin.sql.Statement;
 import dev.dunlin.sql.syntax.Names;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -44,6 +45,7 @@ final class Events implements Replies {
   private final JsonGenerator out = json.out;
   private final Sessions sessions;
   private final String relation;
+  private boolean showsCause;
   private boolean hasRows;
   private boolean isInEvent;
   private long sentNanos = System.nanoTime();
@@ -59,11 +61,14 @@ final class Events implements Replies {
     Optional<String> lastId = exchange.header(LAST_ID).filter(id -> !id.isEmpty());
     String start = parameters.remove("snapshot", "false") ? " WITHOUT SNAPSHOT" : "";
     parameters.remove("snapshot", "true");
+    showsCause = parameters.remove("cause", "true");
+    parameters.remove("cause", "false");
     Optional<String> after = Optional.ofNullable(parameters.remove("after"));
     String sql =
         "SUBSCRIBE "
             + Names.quoteIfNeeded(relation)
-            + lastId.or(() -> after).map(Events::after).orElse(start);
+            + lastId.or(() -> after).map(Events::after).orElse(start)
+            + (showsCause ? " WITH (cause)" : "");
     try (Session session =
         sessions.open(exchange, parameters, this, this::breakSilence).allowingSubscribe()) {
       SqlException error =
@@ -106,8 +111,11 @@ final class Events implements Replies {
 
   @Override
   public void rowDescription(List<Field> fields, Formats formats) {
-    List<Field> own = fields.subList(LABEL_COLUMNS, fields.size());
+    List<Field> own = fields.subList(LABEL_COLUMNS + (showsCause ? 1 : 0), fields.size());
     JsonCells.checkNoOpColumn(own);
+    if (showsCause) {
+      JsonCells.checkNoColumn(Statement.Subscribe.CAUSE, "the cause", own);
+    }
     out.writeRaw(RETRY + "event: columns\ndata: ").writeStartObject();
     json.writeColumns(own);
     Optional<List<Integer>> key =

@@ -31,10 +31,17 @@ public final class JsonCells {
 
   /** A change is one object, with its operation as the field {@code _op} beside the columns. */
   public static void checkNoOpColumn(List<Field> columns) {
-    if (columns.stream().anyMatch(column -> column.name().equals("_op"))) {
-      throw SqlException.notSupported("sending the changes of a column named \"_op\" as JSON")
+    checkNoColumn("_op", "the operation", columns);
+  }
+
+  /** Refuses a column that has the name of a change's own field, which holds {@code meaning}. */
+  public static void checkNoColumn(String name, String meaning, List<Field> columns) {
+    if (columns.stream().anyMatch(column -> column.name().equals(name))) {
+      throw SqlException.notSupported(
+              "sending the changes of a column named \"%s\" as JSON".formatted(name))
           .withDetail(
-              "It would take the place of the operation. Use a view that gives it another name.");
+              "It would take the place of %s. Use a view that gives it another name."
+                  .formatted(meaning));
     }
   }
 

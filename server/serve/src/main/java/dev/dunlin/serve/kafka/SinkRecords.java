@@ -3,6 +3,7 @@ package dev.dunlin.serve.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.ChangeCause;
 import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.Field;
@@ -45,6 +46,9 @@ final class SinkRecords {
   private static final String VERSION = "_version";
   private static final String QUERY_VERSION = "_query_version";
   private static final String OP = "_op";
+
+  /** Only a header has it: a tombstone has no value, and consumers may refuse unknown fields. */
+  private static final String CAUSE = "_cause";
 
   /** Every row's key is an object, so this is none's. */
   private static final byte[] RESET_KEY = "\"reset\"".getBytes(UTF_8);
@@ -136,6 +140,8 @@ final class SinkRecords {
     try (JsonGenerator json = JsonRow.JSON.createGenerator(ObjectWriteContext.empty(), buffer)) {
       for (int row = from; row < Math.min(rows.size(), from + SLICE_ROWS); row++) {
         ChangeOp op = changes.ops().get(row);
+        // The changes that a node gives at one time have one cause.
+        ChangeCause cause = changes.causes().get(row);
         String word = op.name().toLowerCase(Locale.ROOT);
         json.writeStartObject();
         boolean standsAlone =
@@ -167,7 +173,7 @@ final class SinkRecords {
                     partition,
                     keyBytes,
                     value,
-                    headersByOp.computeIfAbsent(word, _ -> headers(word, changes))),
+                    headersByOp.computeIfAbsent(word, _ -> headers(word, cause, changes))),
                 standsAlone));
       }
     }
@@ -175,12 +181,14 @@ final class SinkRecords {
   }
 
   ProducerRecord<byte[], byte[]> tombstone(int partition, byte[] keyBytes, Changes at) {
-    return new ProducerRecord<>(topic, partition, keyBytes, null, headers("delete", at));
+    return new ProducerRecord<>(
+        topic, partition, keyBytes, null, headers("delete", ChangeCause.SNAPSHOT, at));
   }
 
   /** Says that all the partition's rows follow, and that no other key is left. */
   ProducerRecord<byte[], byte[]> reset(int partition, Changes at) {
-    return new ProducerRecord<>(topic, partition, RESET_KEY, null, headers("reset", at));
+    return new ProducerRecord<>(
+        topic, partition, RESET_KEY, null, headers("reset", ChangeCause.SNAPSHOT, at));
   }
 
   /** JSON's null and SQL's NULL are written alike, and are two keys. */
@@ -214,12 +222,13 @@ final class SinkRecords {
     return bytes;
   }
 
-  private List<Header> headers(String op, Changes at) {
+  private List<Header> headers(String op, ChangeCause cause, Changes at) {
     return List.of(
         header(VERSION, at.version()),
         header(QUERY_VERSION, at.queryVersion()),
         header(OP, op),
-        header(SINK, sink.name()));
+        header(SINK, sink.name()),
+        header(CAUSE, cause.text()));
   }
 
   private static Header header(String name, Object value) {

@@ -8,6 +8,7 @@ import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.ObjectColumn;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.serve.login.FailedRows;
@@ -34,6 +35,7 @@ final class SubscriptionRows implements Rows {
   private final Subscription subscription;
   private final FailedRows failedRows;
   private final Batch noRows;
+  private final boolean showsCause;
   private final Deque<Changes> unsent = new ArrayDeque<>();
   private @Nullable CompletableFuture<Changes> coming;
 
@@ -60,6 +62,7 @@ final class SubscriptionRows implements Rows {
     this.session = session;
     relation = statement.relation();
     noRows = Batch.empty(relation.types());
+    showsCause = statement.showsCause();
     resumeAfter = statement.after();
     resumeAfter.ifPresent(version -> session.principal().checkMayResume(relation, version));
     failedRows = new FailedRows(session.principal(), relation, resumeAfter.isPresent());
@@ -156,7 +159,7 @@ final class SubscriptionRows implements Rows {
     long now = System.nanoTime();
     unreported = changes.complete() ? changes : null;
     if (changes.complete() && (progressOwed || now - progressNanos >= IDLE_PROGRESS_NANOS)) {
-      unsent.add(new Changes(changes.version(), changes.queryVersion(), List.of(), noRows, true));
+      unsent.add(Changes.progress(changes.version(), changes.queryVersion(), noRows));
       progressOwed = false;
       progressNanos = now;
       unreported = null;
@@ -178,10 +181,11 @@ final class SubscriptionRows implements Rows {
       unsent.remove();
       sentOfFirst = 0;
     }
+    Changes part = changes.slice(from, to);
     String[] ops = new String[to - from];
-    for (int row = from; row < to; row++) {
-      ops[row - from] =
-          switch (changes.ops().get(row)) {
+    for (int row = 0; row < ops.length; row++) {
+      ops[row] =
+          switch (part.ops().get(row)) {
             case INSERT -> "insert";
             case REPLACE -> "replace";
             case DELETE -> "delete";
@@ -190,14 +194,22 @@ final class SubscriptionRows implements Rows {
             case EXPIRE -> "expire";
           };
     }
-    return labelled(changes, ops, changes.rows().slice(from, to));
+    return labelled(part, ops, part.rows());
   }
 
-  private static Batch labelled(Changes changes, String[] ops, Batch rows) {
+  private Batch labelled(Changes changes, String[] ops, Batch rows) {
     List<Column> columns = new ArrayList<>();
     columns.add(repeated(changes.version(), ops.length));
     columns.add(repeated(changes.queryVersion(), ops.length));
     columns.add(new ObjectColumn(ops, null));
+    if (showsCause) {
+      BatchBuilder causes = new BatchBuilder(List.of(Type.TEXT), ops.length);
+      if (changes.causes().isEmpty()) {
+        causes.add(1, new Object[1]);
+      }
+      changes.causes().forEach(cause -> causes.add(1, cause.text()));
+      columns.add(causes.build().column(0));
+    }
     columns.addAll(rows.columns());
     return rows.withColumns(columns);
   }

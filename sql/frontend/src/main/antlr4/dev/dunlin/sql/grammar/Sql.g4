@@ -19,7 +19,7 @@ prepare : PREPARE identifier ('(' type (',' type)* ')')? AS statement ;
 
 execute : EXECUTE identifier row? ;
 
-subscribe : SUBSCRIBE name (AFTER operand)? (WITHOUT SNAPSHOT)? ;
+subscribe : SUBSCRIBE name (AFTER operand)? (WITHOUT SNAPSHOT)? (WITH '(' label ')')? ;
 
 source : query | subscribe ;
 

@@ -58,6 +58,8 @@ public enum Invariant {
    * and it does not stay for long after.
    */
   ONLY_OLD_ROWS_EXPIRE,
+  /** A subscriber is told that expiry caused a change just when its version has no write. */
+  CHANGES_NAME_THEIR_CAUSE,
   /** The balances of all accounts total 0 at every version. */
   TRANSFERS_TOTAL_ZERO,
   /** A call fails only with a SQLSTATE that its circumstances explain. */

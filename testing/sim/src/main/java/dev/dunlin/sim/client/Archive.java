@@ -5,6 +5,7 @@ import static dev.dunlin.sim.model.ExpiringTable.KEY;
 import static dev.dunlin.sim.model.ExpiringTable.TIME;
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.core.ChangeCause;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
@@ -144,10 +145,23 @@ final class Archive {
       version.expired().forEach(_ -> users.checker.tally("rows expired"));
       compare(version, model.rows(version.number(), FIRST_WIDTH));
     }
+    watchers.forEach(this::verifyCauses);
     for (Watcher.Version version : watchers.getLast().versions) {
       if (version.number() <= last) {
         compare(version, model.totals(version.number()));
       }
+    }
+  }
+
+  private void verifyCauses(Watcher watcher) {
+    for (int place = 0; place < watcher.versions.size(); place++) {
+      Watcher.Version version = watcher.versions.get(place);
+      ChangeCause later =
+          model.hasInputAt(version.number()) ? ChangeCause.WRITE : ChangeCause.EXPIRY;
+      ChangeCause expected = place == 0 ? ChangeCause.SNAPSHOT : later;
+      Invariant.CHANGES_NAME_THEIR_CAUSE.require(
+          version.causes().stream().allMatch(expected::equals),
+          () -> watcher + " got " + version + ", which comes of " + expected);
     }
   }
 

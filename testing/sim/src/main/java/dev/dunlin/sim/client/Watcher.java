@@ -1,5 +1,6 @@
 package dev.dunlin.sim.client;
 
+import dev.dunlin.core.ChangeCause;
 import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
 import dev.dunlin.engine.api.Subscription;
@@ -7,19 +8,27 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.sim.check.Invariant;
 import dev.dunlin.sim.model.Row;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
 /** Follows one relation from before its first write, on any node, and keeps all that it is told. */
 final class Watcher {
   /**
-   * The rows after a version, and those of which the subscriber was told that they expired in it.
+   * The rows after a version, those of which the subscriber was told that they expired in it, and
+   * the causes that it was given for the version's changes.
    */
-  record Version(long number, Map<Row, Integer> held, List<Row> expired, long seenAtMicros) {}
+  record Version(
+      long number,
+      Map<Row, Integer> held,
+      List<Row> expired,
+      Set<ChangeCause> causes,
+      long seenAtMicros) {}
 
   final List<Version> versions = new ArrayList<>();
   private final Users users;
@@ -86,7 +95,9 @@ final class Watcher {
     Map<Row, Integer> held =
         new LinkedHashMap<>(versions.isEmpty() ? Map.of() : versions.getLast().held());
     List<Row> expired = new ArrayList<>();
+    Set<ChangeCause> causes = EnumSet.noneOf(ChangeCause.class);
     for (Changes part : itsParts) {
+      causes.addAll(part.causes());
       List<Row> rows = Row.allOf(part.rows(), relation.types());
       for (int place = 0; place < rows.size(); place++) {
         Row row = rows.get(place);
@@ -102,7 +113,7 @@ final class Watcher {
             (count, change) -> count + change == 0 ? null : count + change);
       }
     }
-    versions.add(new Version(version, held, expired, clockMicros.getAsLong()));
+    versions.add(new Version(version, held, expired, causes, clockMicros.getAsLong()));
   }
 
   @Override
