@@ -11,7 +11,6 @@ import dev.dunlin.bench.load.Rig;
 import dev.dunlin.bench.load.Trial;
 import dev.dunlin.bench.load.Waits;
 import dev.dunlin.bench.support.BenchException;
-import dev.dunlin.bench.tollgate.Scenario;
 import dev.dunlin.bench.tollgate.Workload;
 import dev.dunlin.client.NodeInfo;
 import java.io.IOException;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * One run of the benchmark, from an empty cluster to its report.
@@ -51,13 +51,16 @@ public record Bench(
 
   /**
    * {@code coresMax} caps the nodes' own count of their cores, for nodes that share one machine.
+   * Queries change only if there is a {@code churn}. {@code disk} gives the most bytes that the
+   * nodes' folders have held, or 0.
    */
   public Report run(
       List<String> contacts,
       Rig rig,
-      Churn churn,
+      Optional<Churn> churn,
       FaultSource faults,
       int coresMax,
+      LongSupplier disk,
       Path scratch,
       Consumer<String> log)
       throws IOException, InterruptedException {
@@ -67,13 +70,11 @@ public record Bench(
       ramp(testbed, rig.ramp(), log);
       boolean isFirst = rig.crew().isFirst();
       Optional<Changer> changer =
-          workload.scenario() == Scenario.CHURN && isFirst
-              ? Optional.of(testbed.startChanges(churn, trial.warmUp()))
-              : Optional.empty();
+          churn.filter(_ -> isFirst).map(pace -> testbed.startChanges(pace, trial.warmUp()));
       Optional<Probes> singles =
           probes && isFirst ? Optional.of(testbed.startProbes(trial.warmUp())) : Optional.empty();
       Optional<Outages> watch =
-          rig.expectsFaults() && isFirst && workload.scenario() != Scenario.FAULTS
+          rig.expectsFaults() && isFirst && faults.equals(FaultSource.NONE)
               ? Optional.of(testbed.watchForOutages())
               : Optional.empty();
       RateSearch.Runner runner = next -> runOne(testbed, next, faults, log);
@@ -88,6 +89,8 @@ public record Bench(
         var _ = runner.run(new Trial(rate, trial.warmUp(), trial.length(), trial.limit(), false));
       }
       List<FaultSource.Mark> marks = faults.finish();
+      long diskBytesPeak = disk.getAsLong();
+      testbed.endExpiry();
       List<FaultFigures> byFault =
           marks.isEmpty() ? List.of() : FaultFigures.of(marks, testbed.times(), trial.limit());
       List<Outages.Outage> outages =
@@ -102,6 +105,7 @@ public record Bench(
       return new Report(
           workload,
           trial.limit(),
+          rig.writers(),
           nodes.size(),
           cores,
           figures,
@@ -109,6 +113,7 @@ public record Bench(
           changes,
           outages,
           byFault,
+          diskBytesPeak,
           testbed.check());
     }
   }
@@ -143,12 +148,15 @@ public record Bench(
                 ? "through the faults"
                 : "for %d s".formatted(Math.round((double) next.length().toMillis() / 1000)),
             (double) next.warmUp().toMillis() / 1000));
+    // The hour-six scenario has its full length even if its faults end sooner.
+    Duration least =
+        workload.scale().model().isPresent() ? next.warmUp().plus(next.length()) : Duration.ZERO;
     Figures figures =
         testbed.run(
             faults.setsLength()
                 ? new Trial(next.rate(), next.warmUp(), ENDLESS, next.limit(), false)
                 : next,
-            faults::isDone);
+            offered -> faults.isDone() && offered.compareTo(least) >= 0);
     if (findsRate) {
       log.accept(
           figures.isSustained()

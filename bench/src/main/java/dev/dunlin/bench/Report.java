@@ -25,6 +25,7 @@ import tools.jackson.databind.node.ObjectNode;
 public record Report(
     Workload workload,
     Duration limit,
+    int writers,
     int nodes,
     int cores,
     Figures figures,
@@ -32,12 +33,13 @@ public record Report(
     Optional<ChurnFigures> churn,
     List<Outages.Outage> outages,
     List<FaultFigures> faults,
+    long diskBytesPeak,
     CheckResult check) {
   /** A rate counts as sustained only over so long. */
   private static final int FULL_SECONDS = 120;
 
   public boolean passed() {
-    return (figures.isSustained() || workload.scenario() == Scenario.FAULTS)
+    return (figures.isSustained() || workload.scenario() == Scenario.FAULTS || !faults.isEmpty())
         && check.isRight()
         && churn.stream().allMatch(changes -> changes.problems().isEmpty());
   }
@@ -67,7 +69,13 @@ public record Report(
             nodes,
             cores,
             figures.heapUsedBytes() >> 20));
-    lines.add(line("load", "%,d events in %.1f s", figures.events(), figures.seconds()));
+    lines.add(
+        line(
+            "load",
+            "%,d events in %.1f s%s",
+            figures.events(),
+            figures.seconds(),
+            writers == 0 ? "" : ", from " + writers + " writers"));
     lines.add(line("waits, in ms", "%9s %9s %9s %9s", "p50", "p99", "p99.9", "max"));
     lines.add(waits("  revision to result", figures.revisions()));
     lines.add(waits("  new event to result", figures.newEvents()));
@@ -76,6 +84,7 @@ public record Report(
     statements.forEach((kind, waits) -> lines.add(waits("  " + kind, waits)));
     churn.ifPresent(changes -> lines.addAll(describe(changes)));
     outages.forEach(outage -> lines.add(describe(outage)));
+    steadyState().ifPresent(part -> lines.addAll(part.lines()));
     lines.addAll(faultTable());
     lines.add(line("refused", "%.4f%%", 100 * figures.refusedShare()));
     lines.add(
@@ -137,6 +146,7 @@ public record Report(
             .put("history", workload.scale().history())
             .put("nodes", nodes)
             .put("cores", cores)
+            .put("writers", writers)
             .put("seconds", figures.seconds())
             .put("events", figures.events())
             .put("p99_limit_ms", limit.toMillis())
@@ -155,6 +165,7 @@ public record Report(
           (kind, waits) -> putWaits(root.putObject(kind.replace(' ', '_') + "_ms"), waits));
     }
     churn.ifPresent(changes -> putChurn(root.putObject("churn"), changes));
+    steadyState().ifPresent(part -> part.putInto(root.putObject("hour_six")));
     ArrayNode spells = root.putArray("outages");
     outages.forEach(outage -> putOutage(spells.addObject(), outage));
     ArrayNode events = root.putArray("faults");
@@ -175,6 +186,14 @@ public record Report(
     return mapper.writeValueAsString(root);
   }
 
+  private Optional<SteadyStateReport> steadyState() {
+    return workload
+        .scale()
+        .model()
+        .flatMap(model ->
+            figures.steadyState().map(state -> new SteadyStateReport(model, state, diskBytesPeak)));
+  }
+
   /** Nothing holds a node to its cores, so if it took more, those count. */
   private double eventsPerCore() {
     double coreSeconds = Math.max(figures.seconds() * cores, figures.cpuSeconds());
@@ -186,10 +205,13 @@ public record Report(
     if (figures.seconds() < FULL_SECONDS) {
       caveats.add("shorter than the " + FULL_SECONDS + " s that a recorded figure needs");
     }
-    if (churn.filter(changes -> changes.kills().isEmpty() && outages.isEmpty()).isPresent()) {
+    if (workload.scenario() == Scenario.CHURN
+        && churn.filter(changes -> changes.kills().isEmpty() && outages.isEmpty()).isPresent()) {
       caveats.add("no node was killed, as the churn scenario would have it");
     }
-    if (!workload.scale().isFull()) {
+    if (!workload.scale().isFull() && workload.scale().model().isPresent()) {
+      caveats.add("a shorter retention than the model's 3 minutes, so its minutes are shorter too");
+    } else if (!workload.scale().isFull()) {
       caveats.add(
           String.format(
               Locale.ROOT,
@@ -324,7 +346,7 @@ public record Report(
     churn.problems().forEach(node.putArray("problems")::add);
   }
 
-  private static void putWaits(ObjectNode node, Waits waits) {
+  static void putWaits(ObjectNode node, Waits waits) {
     node.put("p50", waits.p50())
         .put("p99", waits.p99())
         .put("p99_9", waits.p999())
@@ -344,7 +366,7 @@ public record Report(
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation would be a dependency of its own.
-  private static String line(String label, String format, Object... values) {
+  static String line(String label, String format, Object... values) {
     return "%-22s".formatted(label) + String.format(Locale.ROOT, format, values);
   }
 }

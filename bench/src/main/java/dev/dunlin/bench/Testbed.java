@@ -45,8 +45,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /**
@@ -77,6 +77,7 @@ public final class Testbed implements AutoCloseable {
   private final Sender sender;
   private final Driver driver;
   private Optional<Changer> changer = Optional.empty();
+  private Optional<Kept> kept = Optional.empty();
 
   /** Creates the tables. {@code scratch} is an empty folder, which the caller removes. */
   public Testbed(
@@ -105,11 +106,14 @@ public final class Testbed implements AutoCloseable {
     try (DunlinClient client = DunlinClient.connect(addresses)) {
       if (crew.isFirst()) {
         Definitions.createTables(addresses.getFirst(), client);
-        workload.scale().retention().ifPresent(kept -> Retention.begin(addresses.getFirst(), kept));
+        workload.scale().retention().ifPresent(span -> Kept.begin(addresses.getFirst(), span));
       }
       crew.meet();
       inputs = new InputRecord(scratch);
-      sender = new Sender(own, client::describe, inputs);
+      sender = new Sender(own, client::describe, inputs, workload.scale().reach());
+    }
+    for (int writer = crew.place(); writer < rig.writers(); writer += crew.size()) {
+      sender.addWriter(writer, addresses);
     }
     // Subscribers have connections of their own, as they would in other programs.
     readers = DunlinClient.connect(own);
@@ -150,7 +154,9 @@ public final class Testbed implements AutoCloseable {
    * Changes queries from now on, until {@link Changer#finish}, which must come before the check.
    */
   Changer startChanges(Churn churn, Duration warmUp) {
-    changer = Optional.of(new Changer(churn, workload, checked, addresses, warmUp, log));
+    // The hour-six scenario leaves the table alone while it fills.
+    Duration idle = workload.scale().model().isPresent() ? warmUp : Duration.ZERO;
+    changer = Optional.of(new Changer(churn, workload, checked, addresses, idle, warmUp, log));
     return changer.get();
   }
 
@@ -171,16 +177,27 @@ public final class Testbed implements AutoCloseable {
   }
 
   public Figures run(Trial trial) throws InterruptedException {
-    return run(trial, () -> false);
+    return run(trial, _ -> false);
   }
 
-  /** The load ends early once {@code isOver}. */
-  Figures run(Trial trial, BooleanSupplier isOver) throws InterruptedException {
+  /** The load ends early once {@code isOver}, which is told how much of it has been offered. */
+  Figures run(Trial trial, Predicate<Duration> isOver) throws InterruptedException {
     return driver.run(trial, audience, isOver);
   }
 
   List<Trace.Times> times() {
     return driver.trace().times(audience);
+  }
+
+  /** After the last write, keeps the payments that are left from expiring before the check. */
+  void endExpiry() throws InterruptedException {
+    Optional<Duration> retention = workload.scale().retention();
+    if (retention.isPresent() && kept.isEmpty() && findFailure().isEmpty()) {
+      long startNanos = System.nanoTime();
+      String node = Census.addresses(sender.addresses()).getFirst();
+      kept = Optional.of(Kept.end(node, retention.get(), workload.scale().moveMax()));
+      report(startNanos, "ended the retention at position %,d", kept.get().position());
+    }
   }
 
   /** May be called once, after the last write. */
@@ -190,9 +207,8 @@ public final class Testbed implements AutoCloseable {
       return CheckResult.impossible(failure.get());
     }
     // Nobody knows which rows had expired at an earlier position.
-    Optional<Retention.End> end =
-        workload.scale().retention().map(kept -> Retention.end(addresses.getFirst(), kept));
-    long first = crew.max(end.map(Retention.End::position).orElseGet(audience::firstCommonVersion));
+    endExpiry();
+    long first = crew.max(kept.map(Kept::position).orElseGet(audience::firstCommonVersion));
     failure = audience.await(first);
     if (failure.isPresent()) {
       return CheckResult.impossible(failure.get());
@@ -228,7 +244,7 @@ public final class Testbed implements AutoCloseable {
                 views,
                 changes,
                 readHistory(live),
-                end.map(at -> new Kept(at.start(), workload.scale().moveMax())))
+                kept)
             .run(
                 inputs,
                 crew,

@@ -8,6 +8,7 @@ import dev.dunlin.bench.load.Waits;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class RateSearchTest {
@@ -52,6 +53,7 @@ class RateSearchTest {
                 0,
                 0,
                 0,
+                Optional.empty(),
                 trial.rate() <= (trial.isProbe() ? probeLimit : fullLimit)
                     ? List.of()
                     : List.of("too fast")));

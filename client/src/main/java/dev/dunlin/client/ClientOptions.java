@@ -11,6 +11,9 @@ import java.util.Optional;
  * @param linger how long a {@link TableWriter} waits for more rows
  * @param bytesInFlightMax the size of the unanswered writes past which a writer blocks
  * @param learnsMembers whether the client also uses members that it was not given
+ * @param prefersFirst whether all calls go to the first given node, unless another is in better
+ *     health. It saves a hop on the network for a client on that node's machine. It is off because
+ *     one node would then take all of a large client's load. See journal/a-writer-for-each-node.md
  * @param login if empty, {@link Login#find} looks for one
  */
 public record ClientOptions(
@@ -19,6 +22,7 @@ public record ClientOptions(
     Duration linger,
     long bytesInFlightMax,
     boolean learnsMembers,
+    boolean prefersFirst,
     Optional<Login> login) {
   public static final ClientOptions DEFAULT =
       new ClientOptions(
@@ -27,6 +31,7 @@ public record ClientOptions(
           Duration.ofMillis(2),
           32L << 20,
           true,
+          false,
           Optional.empty());
 
   public ClientOptions {
@@ -40,27 +45,43 @@ public record ClientOptions(
   }
 
   public ClientOptions withDeadline(Duration other) {
-    return new ClientOptions(other, silenceMax, linger, bytesInFlightMax, learnsMembers, login);
+    return new ClientOptions(
+        other, silenceMax, linger, bytesInFlightMax, learnsMembers, prefersFirst, login);
   }
 
   public ClientOptions withSilenceMax(Duration other) {
-    return new ClientOptions(deadline, other, linger, bytesInFlightMax, learnsMembers, login);
+    return new ClientOptions(
+        deadline, other, linger, bytesInFlightMax, learnsMembers, prefersFirst, login);
   }
 
   public ClientOptions withLinger(Duration other) {
-    return new ClientOptions(deadline, silenceMax, other, bytesInFlightMax, learnsMembers, login);
+    return new ClientOptions(
+        deadline, silenceMax, other, bytesInFlightMax, learnsMembers, prefersFirst, login);
   }
 
   public ClientOptions withBytesInFlightMax(long other) {
-    return new ClientOptions(deadline, silenceMax, linger, other, learnsMembers, login);
+    return new ClientOptions(
+        deadline, silenceMax, linger, other, learnsMembers, prefersFirst, login);
   }
 
   public ClientOptions withLogin(Login other) {
     return new ClientOptions(
-        deadline, silenceMax, linger, bytesInFlightMax, learnsMembers, Optional.of(other));
+        deadline,
+        silenceMax,
+        linger,
+        bytesInFlightMax,
+        learnsMembers,
+        prefersFirst,
+        Optional.of(other));
   }
 
   public ClientOptions withLearnsMembers(boolean other) {
-    return new ClientOptions(deadline, silenceMax, linger, bytesInFlightMax, other, login);
+    return new ClientOptions(
+        deadline, silenceMax, linger, bytesInFlightMax, other, prefersFirst, login);
+  }
+
+  public ClientOptions withPrefersFirst(boolean other) {
+    return new ClientOptions(
+        deadline, silenceMax, linger, bytesInFlightMax, learnsMembers, other, login);
   }
 }

@@ -99,6 +99,9 @@ final class Nodes implements Connection.Watcher {
         fittest.add(place);
       }
     }
+    if (options.prefersFirst() && fittest.getFirst().equals(places.getFirst())) {
+      return fittest.getFirst().connect();
+    }
     return fittest.get(Math.floorMod(turn, fittest.size())).connect();
   }
 

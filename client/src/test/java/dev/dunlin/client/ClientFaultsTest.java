@@ -55,6 +55,19 @@ class ClientFaultsTest {
   }
 
   @Test
+  void aClientThatPrefersItsFirstNodeLeavesItOnlyWhileItIsNotReady() throws Exception {
+    nodes.forEach(node -> node.pong = READY);
+    connect(ClientOptions.DEFAULT.withPrefersFirst(true).withSilenceMax(Duration.ofSeconds(6)));
+    for (int write = 0; write < 30; write++) {
+      assertThat(nodeOfNextWrite()).isSameAs(nodes.getFirst());
+    }
+    nodes.getFirst().pong = new Response.Pong(false, 1, 0);
+    awaitWriteOn(nodes.getLast());
+    nodes.getFirst().pong = READY;
+    awaitWriteOn(nodes.getFirst());
+  }
+
+  @Test
   void aWriteIsSentAgainUnderItsNameOnAnotherNode() throws Exception {
     connect(PATIENT);
     CompletableFuture<Saved> write = write(1);

@@ -79,7 +79,8 @@ public final class AnswerCheck {
       throws InterruptedException {
     List<String> problems = new ArrayList<>(history.problems());
     subscribers.forEach(changes -> wrongLabel(changes).ifPresent(problems::add));
-    List<Switch> switches = switchesBefore(positions.getLast());
+    // Which rows had expired is known only at the last position.
+    List<Switch> switches = kept.isPresent() ? List.of() : switchesBefore(positions.getLast());
     List<Finding> findings = new ArrayList<>();
     try (Reference reference = new Reference(folder, kept)) {
       List<Selected> selected =

@@ -84,10 +84,7 @@ final class Reference implements AutoCloseable {
               .formatted(
                   table.sqlName(),
                   position,
-                  kept(table)
-                      .map(Kept::start)
-                      .map("AND event_time >= '%s'"::formatted)
-                      .orElse("")));
+                  kept(table).map(left -> "AND " + left.condition()).orElse("")));
     }
   }
 

@@ -42,7 +42,7 @@ public final class Changer implements AutoCloseable {
   private final Optional<Killer> killer;
   private final long measuredFromNanos;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-  private final Thread pacer = Thread.ofVirtual().unstarted(this::pace);
+  private final Thread pacer;
   private final Set<String> underWay = ConcurrentHashMap.newKeySet();
   private final List<StandingQuery> added = new ArrayList<>();
   private final Queue<Replacement> replacements = new ConcurrentLinkedQueue<>();
@@ -55,14 +55,16 @@ public final class Changer implements AutoCloseable {
   private long skipped;
 
   /**
-   * Starts at once. Half of the replaces are of {@code checked} views. The first change replaces
-   * one that has a subscriber, so that even a short run checks a subscriber across a switch.
+   * Starts after {@code idle}, and measures after {@code warmUp}. Half of the replaces are of
+   * {@code checked} views. The first change replaces one that has a subscriber, so that even a
+   * short run checks a subscriber across a switch.
    */
   public Changer(
       Churn churn,
       Workload workload,
       List<StandingQuery> checked,
       List<String> contacts,
+      Duration idle,
       Duration warmUp,
       Consumer<String> log) {
     this.churn = churn;
@@ -76,12 +78,9 @@ public final class Changer implements AutoCloseable {
             .filter(_ -> churn.killGap().isPositive())
             .map(nodes -> new Killer(nodes, new Random(random.nextLong()), log));
     measuredFromNanos = System.nanoTime() + warmUp.toNanos();
-    var _ =
-        workload.queries().subscribed().stream()
-            .filter(checked::contains)
-            .findFirst()
-            .map(query -> replace(reword(query), 0));
-    pacer.start();
+    Optional<StandingQuery> first =
+        workload.queries().subscribed().stream().filter(checked::contains).findFirst();
+    pacer = Thread.ofVirtual().start(() -> pace(idle, first));
   }
 
   /** Begins nothing more, and waits for what is under way. */
@@ -120,9 +119,11 @@ public final class Changer implements AutoCloseable {
     threads.shutdownNow();
   }
 
-  private void pace() {
+  private void pace(Duration idle, Optional<StandingQuery> first) {
     long killAtNanos = measuredFromNanos + churn.killGap().toNanos() / 2;
     try {
+      Thread.sleep(idle);
+      var _ = first.map(query -> replace(reword(query), 0));
       for (long dueNanos = System.nanoTime(); ; dueNanos += churn.changeGap().toNanos()) {
         Thread.sleep(Duration.ofNanos(Math.max(0, dueNanos - System.nanoTime())));
         boolean kills = killer.isPresent() && killing.isDone() && dueNanos >= killAtNanos;

@@ -3,6 +3,7 @@ package dev.dunlin.bench.load;
 import dev.dunlin.bench.support.BenchException;
 import dev.dunlin.bench.support.Crew;
 import dev.dunlin.bench.tollgate.Generator;
+import dev.dunlin.bench.tollgate.Model;
 import dev.dunlin.bench.tollgate.Scenario;
 import dev.dunlin.bench.tollgate.Storms;
 import dev.dunlin.bench.tollgate.Stretch;
@@ -14,8 +15,8 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Loads the initial data, and then runs trials, each going on from the one before. */
@@ -104,13 +105,15 @@ public final class Driver {
   }
 
   /** Offers a trial's load, and returns once the cluster has caught up with it or never will. */
-  public Figures run(Trial trial, Audience audience, BooleanSupplier isOver)
+  public Figures run(Trial trial, Audience audience, Predicate<Duration> isOver)
       throws InterruptedException {
     beginStep();
     Stretch stretch =
         new Stretch(crew.max(nextSlot), trial.rate(), crew.max(nowMicros()), lastStretch);
     lastStretch = stretch;
-    OpenLoop loop = new OpenLoop(trial, rig, sender, audience, trace, log);
+    OpenLoop loop =
+        new OpenLoop(
+            trial, workload.scale().model().map(Model::period), rig, sender, audience, trace, log);
     nextSlot =
         loop.offer(
             stretch,

@@ -18,8 +18,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +48,7 @@ final class OpenLoop {
   private final long startNanos = System.nanoTime();
   private final long rowsSavedBefore;
   private final Timeline timeline;
+  private final Optional<MinuteWatch> minutes;
   private final StormWatch stormWatch = new StormWatch();
   private final Deque<Unseen> unseen = new ArrayDeque<>();
   private final List<String> misses = new ArrayList<>();
@@ -56,8 +57,15 @@ final class OpenLoop {
   private long watchAtNanos;
   private long reportAtNanos = Driver.REPORT_GAP.toNanos();
 
+  /** With a {@code minute}, it also measures each span of that length from the start. */
   OpenLoop(
-      Trial trial, Rig rig, Sender sender, Audience audience, Trace trace, Consumer<String> log) {
+      Trial trial,
+      Optional<Duration> minute,
+      Rig rig,
+      Sender sender,
+      Audience audience,
+      Trace trace,
+      Consumer<String> log) {
     this.trace = trace;
     this.trial = trial;
     this.rig = rig;
@@ -68,6 +76,7 @@ final class OpenLoop {
     this.log = log;
     rowsSavedBefore = sender.rowsSaved();
     timeline = new Timeline(startNanos, trial.warmUp(), crew);
+    minutes = minute.map(length -> new MinuteWatch(length, this::measure));
   }
 
   /** Gives the first slot that was not sent. */
@@ -75,7 +84,7 @@ final class OpenLoop {
       Stretch stretch,
       Supplier<Generator> generators,
       @Nullable Storms storms,
-      BooleanSupplier isOver)
+      Predicate<Duration> isOver)
       throws InterruptedException {
     long first = stretch.firstSlot();
     long end =
@@ -85,32 +94,33 @@ final class OpenLoop {
                     (double) trial.rate()
                         * (double) trial.warmUp().plus(trial.length()).toMillis()
                         / 1000);
-    long size = rig.batchInputs(trial.rate());
+    Schedule schedule = new Schedule(rig, stretch, end);
     long stormAtNanos = Storms.GAP.toNanos();
     long slot = first;
-    try (Lookahead<List<Inputs>> batches =
-        new Lookahead<>(
-            Math.ceilDiv(end - first, size),
-            number ->
-                generators
-                    .get()
-                    .inputs(
-                        stretch, first + number * size, Math.min(end, first + (number + 1) * size))
-                    .stream()
-                    .flatMap(all -> all.share(crew.place(), crew.size()).stream())
-                    .toList())) {
-      while (batches.hasNext() && misses.isEmpty() && !isOver.getAsBoolean()) {
-        List<Inputs> batch = batches.next();
-        slot = Math.min(end, slot + size);
+    try (Lookahead<List<Schedule.Write>> parts =
+        new Lookahead<>(schedule.parts(), part -> schedule.writes(part, generators.get()))) {
+      for (long part = 0;
+          parts.hasNext() && misses.isEmpty() && !isOver.test(Duration.ofNanos(offeredNanos));
+          part++) {
+        for (Schedule.Write write : parts.next()) {
+          sleepUntil(write.dueNanos());
+          if (write.dueNanos() >= trial.warmUp().toNanos()) {
+            beginMeasuring();
+          }
+          var _ = send(write);
+        }
+        slot = schedule.endOf(part);
         sleepUntil(stretch.plannedNanos(slot - 1));
         offeredNanos = stretch.plannedNanos(slot);
-        if (usageAtStart == null && offeredNanos > trial.warmUp().toNanos()) {
-          usageAtStart = measure();
+        if (offeredNanos > trial.warmUp().toNanos()) {
+          beginMeasuring();
         }
-        batch.forEach(this::send);
+        minutes.ifPresent(watch -> watch.advanceTo(offeredNanos));
         if (storms != null && elapsedNanos() >= stormAtNanos) {
           List<AtomicLong> versions = new ArrayList<>();
-          storms.next(stormAtNanos).forEach(inputs -> versions.add(send(inputs)));
+          for (Inputs inputs : storms.next(stormAtNanos)) {
+            versions.add(send(new Schedule.Write(stormAtNanos, Sender.SHARED, inputs)));
+          }
           if (stormAtNanos >= trial.warmUp().toNanos()) {
             stormWatch.add(startNanos + stormAtNanos, storms.wasGreat(), versions);
           }
@@ -133,6 +143,9 @@ final class OpenLoop {
     Timeline.Freshness freshness = timeline.freshness(audience.arrivals(), System.nanoTime());
     long refused = crew.sum(timeline.refused());
     judge(freshness, refused);
+    Optional<SteadyState> steadyState =
+        minutes.map(watch -> watch.finish(timeline, audience.arrivals()));
+    steadyState.flatMap(SteadyState::worst).ifPresent(this::judge);
     Usage last = usageAtEnd.join();
     Usage first = usageAtStart == null ? last : usageAtStart.join();
     long longestNanos = crew.max(offeredNanos);
@@ -155,7 +168,15 @@ final class OpenLoop {
         eventsPerCpuSecond,
         last.busiestOverMedianSince(first),
         last.heapUsedBytes(),
+        steadyState,
         crew.union(misses));
+  }
+
+  private void beginMeasuring() {
+    if (usageAtStart == null) {
+      usageAtStart = measure();
+      sender.forgetDelays();
+    }
   }
 
   /** The first generator asks all the nodes. */
@@ -170,6 +191,7 @@ final class OpenLoop {
     waits.put("touched views", timeline.freshness(audience.arrivals(true), nowNanos).newEvents());
     waits.put("storm of one card", stormWatch.waits(false, audience.arrivals(true), nowNanos));
     waits.put("great storm", stormWatch.waits(true, audience.arrivals(true), nowNanos));
+    waits.put("delay in sending", sender.delays(crew));
     waits.values().removeIf(each -> each.count() == 0);
     return waits;
   }
@@ -193,14 +215,28 @@ final class OpenLoop {
     }
   }
 
+  private void judge(SteadyState.Span worst) {
+    if (worst.p99() > (double) trial.limit().toNanos() / 1e6) {
+      misses.add(
+          String.format(
+              Locale.ROOT,
+              "p99 freshness was %,.0f ms from %d s to %d s",
+              worst.p99(),
+              worst.from().toSeconds(),
+              worst.until().toSeconds()));
+    }
+  }
+
   /** Gives what will hold the write's version. */
-  private AtomicLong send(Inputs inputs) {
+  private AtomicLong send(Schedule.Write write) throws InterruptedException {
+    Inputs inputs = write.inputs();
     AtomicLong version = new AtomicLong(Long.MAX_VALUE);
     long plannedNanos = inputs.plannedNanos().values()[0];
     unseen.add(new Unseen(plannedNanos, version));
     sender.send(
-        inputs.table(),
-        inputs.rows(),
+        write.writer(),
+        startNanos + write.dueNanos(),
+        inputs,
         saved -> {
           long savedNanos = System.nanoTime();
           timeline.add(inputs, saved, savedNanos);
@@ -237,7 +273,9 @@ final class OpenLoop {
               counts.refusals()));
     }
     sender.failure().or(audience::failure).ifPresent(misses::add);
-    if (lag.compareTo(trial.hopelessLag()) > 0 && !rig.expectsFaults()) {
+    // A run that is measured by the minute may still show how it recovers.
+    boolean mayRecover = minutes.filter(watch -> lag.compareTo(watch.minute()) <= 0).isPresent();
+    if (lag.compareTo(trial.hopelessLag()) > 0 && !rig.expectsFaults() && !mayRecover) {
       misses.add(
           String.format(
               Locale.ROOT,

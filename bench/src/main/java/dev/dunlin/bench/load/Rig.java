@@ -10,10 +10,12 @@ import java.time.Duration;
  * @param ramp how long to send at rising rates before the warm-up
  * @param expectsFaults whether somebody else will stop or cut off nodes, so that no lag ends the
  *     run
+ * @param writers how many writers there are in all, each with its own batches and node. With 0,
+ *     each generator is one writer that uses all its nodes
  */
-public record Rig(Crew crew, Duration batch, Duration ramp, boolean expectsFaults) {
+public record Rig(Crew crew, Duration batch, Duration ramp, boolean expectsFaults, int writers) {
   public static final Rig DEFAULT =
-      new Rig(Crew.ALONE, Duration.ofMillis(10), Duration.ZERO, false);
+      new Rig(Crew.ALONE, Duration.ofMillis(10), Duration.ZERO, false, 0);
 
   private static final long BATCH_MILLIS_MAX = 1_000;
 
@@ -24,11 +26,11 @@ public record Rig(Crew crew, Duration batch, Duration ramp, boolean expectsFault
   }
 
   public Rig with(Crew others) {
-    return new Rig(others, batch, ramp, expectsFaults);
+    return new Rig(others, batch, ramp, expectsFaults, writers);
   }
 
   public Rig expectingFaults() {
-    return new Rig(crew, batch, ramp, true);
+    return new Rig(crew, batch, ramp, true, writers);
   }
 
   /** The most rows in one generator's write. A longer batch may have more. */
@@ -38,6 +40,7 @@ public record Rig(Crew crew, Duration batch, Duration ramp, boolean expectsFault
 
   /** The inputs in one batch of all generators together. */
   long batchInputs(long rate) {
-    return Math.clamp(rate * batch.toMillis() / 1000, 1, (long) batchRowsMax() * crew.size());
+    return Math.clamp(
+        rate * batch.toMillis() / 1000, 1, (long) batchRowsMax() * Math.max(writers, crew.size()));
   }
 }

@@ -3,6 +3,8 @@ package dev.dunlin.bench.load;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.bench.check.InputRecord;
+import dev.dunlin.bench.support.Crew;
+import dev.dunlin.bench.tollgate.Inputs;
 import dev.dunlin.bench.tollgate.Table;
 import dev.dunlin.client.ClientOptions;
 import dev.dunlin.client.DunlinClient;
@@ -10,6 +12,7 @@ import dev.dunlin.client.RelationInfo;
 import dev.dunlin.client.Saved;
 import dev.dunlin.client.WriteCounts;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.SqlException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -17,13 +20,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.SynchronizedHistogram;
 import org.jspecify.annotations.Nullable;
 
 /** Gives writes to the Java client in one known order, and records each once it is saved. */
 public final class Sender implements AutoCloseable {
+  /** In place of a writer's number: the client that uses all of this generator's nodes. */
+  static final int SHARED = -1;
+
   /** One write in so many is sent twice. */
   private static final int REPEAT_EVERY = 1000;
 
@@ -31,6 +41,7 @@ public final class Sender implements AutoCloseable {
   private static final ClientOptions OPTIONS =
       ClientOptions.DEFAULT.withDeadline(Duration.ofMinutes(10));
 
+  private static final int WRITER_NODES = 3;
   private static final Duration POLL = Duration.ofMillis(10);
 
   private final DunlinClient client;
@@ -40,11 +51,23 @@ public final class Sender implements AutoCloseable {
   private final AtomicLong writesDone = new AtomicLong();
   private final AtomicLong rowsSaved = new AtomicLong();
   private final Thread watchdog = Thread.ofVirtual().unstarted(this::watch);
-  private long rowsSent;
+  private final Map<Integer, Writer> writers = new ConcurrentHashMap<>();
+  private final Optional<Duration> reach;
+  private final AtomicLong rowsSent = new AtomicLong();
+  private final AtomicLong lastVersion = new AtomicLong();
+  private final Histogram delays = new SynchronizedHistogram(3);
   private volatile @Nullable String failure;
 
+  /**
+   * @param addresses this generator's nodes
+   * @param reach how old a payment may be, if there is a retention
+   */
   public Sender(
-      List<String> addresses, Function<String, RelationInfo> describe, InputRecord record) {
+      List<String> addresses,
+      Function<String, RelationInfo> describe,
+      InputRecord record,
+      Optional<Duration> reach) {
+    this.reach = reach;
     this.record = record;
     for (Table table : Table.values()) {
       tables.put(table, describe.apply(table.sqlName()));
@@ -53,29 +76,46 @@ public final class Sender implements AutoCloseable {
     watchdog.start();
   }
 
+  /** Adds a writer, whose number chooses its node. It has two more for when that one is down. */
+  public void addWriter(int number, List<String> nodes) {
+    List<String> own =
+        IntStream.range(0, WRITER_NODES)
+            .mapToObj(i -> nodes.get((number + i * nodes.size() / WRITER_NODES) % nodes.size()))
+            .distinct()
+            .toList();
+    writers.put(
+        number,
+        new Writer(
+            DunlinClient.connect(own, OPTIONS.withLearnsMembers(false).withPrefersFirst(true))));
+  }
+
   /** Blocks while too much is in flight. {@code whenSaved} is not called if the write fails. */
-  public synchronized void send(Table table, Batch rows, Consumer<Saved> whenSaved) {
-    RelationInfo relation = requireNonNull(tables.get(table));
-    long firstOrdinal = rowsSent;
-    rowsSent += rows.size();
-    // The first write is repeated too, so that even a short run tries it.
-    CompletableFuture<Saved> write =
-        writesSent.get() % REPEAT_EVERY == 0
-            ? client.writeTwice(relation, rows)
-            : client.write(relation, rows);
-    writesSent.incrementAndGet();
-    var _ =
-        write
-            .thenAccept(saved -> {
-              whenSaved.accept(saved);
-              keep(new InputRecord.Write(table, firstOrdinal, rows, saved.positions()));
-            })
-            .whenComplete((_, error) -> {
-              if (error != null) {
-                fail("a write failed: " + requireNonNull(error.getCause()).getMessage());
-              }
-              writesDone.incrementAndGet();
-            });
+  public void send(Table table, Batch rows, Consumer<Saved> whenSaved) {
+    write(client, table, rows, 0, countAndDrawRepeat(), whenSaved);
+  }
+
+  /** The same from one writer, which should have sent it at {@code dueNanos}. */
+  void send(int number, long dueNanos, Inputs inputs, Consumer<Saved> whenSaved)
+      throws InterruptedException {
+    if (number == SHARED) {
+      send(inputs.table(), inputs.rows(), whenSaved);
+      return;
+    }
+    Writer writer = requireNonNull(writers.get(number));
+    boolean twice = countAndDrawRepeat();
+    writer.submit(() -> {
+      write(writer.client, inputs.table(), inputs.rows(), 0, twice, whenSaved);
+      delays.recordValue(Math.max(0, System.nanoTime() - dueNanos) / Timeline.TICK_NANOS);
+    });
+  }
+
+  /** How late the writers' clients took their writes, since {@link #forgetDelays}. */
+  Waits delays(Crew crew) {
+    return Waits.of(delays, crew);
+  }
+
+  void forgetDelays() {
+    delays.reset();
   }
 
   /** Waits until every write is saved and recorded. Gives the reason if one never will be. */
@@ -93,7 +133,7 @@ public final class Sender implements AutoCloseable {
 
   /** The first version that holds every saved write. */
   public long lastVersion() {
-    return client.lastVersion();
+    return lastVersion.get();
   }
 
   public long rowsSaved() {
@@ -101,8 +141,8 @@ public final class Sender implements AutoCloseable {
   }
 
   /** Numbers the next rows from here. */
-  synchronized void skipTo(long ordinal) {
-    rowsSent = ordinal;
+  void skipTo(long ordinal) {
+    rowsSent.set(ordinal);
   }
 
   long writesUnanswered() {
@@ -110,7 +150,17 @@ public final class Sender implements AutoCloseable {
   }
 
   WriteCounts counts() {
-    return client.counts();
+    return writers.values().stream()
+        .map(writer -> writer.client.counts())
+        .reduce(
+            client.counts(),
+            (a, b) ->
+                new WriteCounts(
+                    a.saved() + b.saved(),
+                    a.failed() + b.failed(),
+                    a.rowsHeldBack() + b.rowsHeldBack(),
+                    a.refusals() + b.refusals(),
+                    a.doubts() + b.doubts()));
   }
 
   Optional<String> failure() {
@@ -120,7 +170,58 @@ public final class Sender implements AutoCloseable {
   @Override
   public void close() {
     watchdog.interrupt();
+    writers.values().forEach(Writer::close);
     client.abort();
+  }
+
+  /** {@code whenSaved} hears of this and {@code failures} earlier attempts as one write. */
+  private void write(
+      DunlinClient own,
+      Table table,
+      Batch rows,
+      int failures,
+      boolean twice,
+      Consumer<Saved> whenSaved) {
+    RelationInfo relation = requireNonNull(tables.get(table));
+    long firstOrdinal;
+    CompletableFuture<Saved> write;
+    // A client keeps each key's writes in the order of its calls, and the ordinals must agree.
+    synchronized (own) {
+      firstOrdinal = rowsSent.getAndAdd(rows.size());
+      try {
+        write = twice ? own.writeTwice(relation, rows) : own.write(relation, rows);
+      } catch (SqlException e) {
+        write = CompletableFuture.failedFuture(e);
+      }
+    }
+    var _ =
+        write
+            .thenAccept(saved -> {
+              lastVersion.accumulateAndGet(saved.version(), Math::max);
+              whenSaved.accept(
+                  new Saved(saved.version(), saved.positions(), saved.refusals() + failures));
+              keep(new InputRecord.Write(table, firstOrdinal, rows, saved.positions()));
+              writesDone.incrementAndGet();
+            })
+            .exceptionally(wrapped -> {
+              Throwable error = requireNonNull(wrapped.getCause());
+              Optional<Batch> mended =
+                  reach
+                      .filter(_ -> failure == null)
+                      .flatMap(age -> AgedRows.mend(table, rows, error, age));
+              if (mended.isPresent()) {
+                write(own, table, mended.get(), failures + 1, false, whenSaved);
+              } else {
+                fail("a write failed: " + error.getMessage());
+                writesDone.incrementAndGet();
+              }
+              return null;
+            });
+  }
+
+  /** Counts a write. The first is repeated too, so that even a short run tries it. */
+  private boolean countAndDrawRepeat() {
+    return writesSent.getAndIncrement() % REPEAT_EVERY == 0;
   }
 
   private void keep(InputRecord.Write write) {
@@ -146,6 +247,7 @@ public final class Sender implements AutoCloseable {
         Thread.sleep(Duration.ofSeconds(1));
       }
       fail("the cluster has saved nothing for " + Patience.STANDSTILL_MAX.toSeconds() + " s");
+      writers.values().forEach(writer -> writer.client.abort());
       client.abort();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

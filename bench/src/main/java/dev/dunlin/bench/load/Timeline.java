@@ -4,7 +4,6 @@ import dev.dunlin.bench.support.Crew;
 import dev.dunlin.bench.tollgate.Inputs;
 import dev.dunlin.client.Saved;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -23,18 +22,35 @@ final class Timeline {
   /** The lag is followed in so many equal parts of the trial. */
   private static final int PARTS = 40;
 
-  /**
-   * The rows of one write that got one position: how many were planned in each tick from the first.
-   */
+  /** The rows that got one position: how many were planned in each tick from the first. */
   private static final class Slice {
-    private final long firstTick;
-    private final int[] newEvents;
-    private final int[] revisions;
+    private long firstTick;
+    private int[] newEvents = new int[0];
+    private int[] revisions = new int[0];
 
-    Slice(long firstTick, int ticks) {
+    Slice(long firstTick) {
       this.firstTick = firstTick;
-      newEvents = new int[ticks];
-      revisions = new int[ticks];
+    }
+
+    long endTick() {
+      return firstTick + newEvents.length;
+    }
+
+    /** Makes room for the ticks {@code from} up to {@code to - 1}. */
+    void cover(long from, long to) {
+      if (from < firstTick || to > endTick()) {
+        int before = (int) Math.max(0, firstTick - from);
+        int length = (int) (Math.max(to, endTick()) - firstTick) + before;
+        newEvents = shifted(newEvents, before, length);
+        revisions = shifted(revisions, before, length);
+        firstTick -= before;
+      }
+    }
+
+    private static int[] shifted(int[] counts, int by, int length) {
+      int[] longer = new int[length];
+      System.arraycopy(counts, 0, longer, by, counts.length);
+      return longer;
     }
   }
 
@@ -43,7 +59,7 @@ final class Timeline {
   private final long startNanos;
   private final long warmUpNanos;
   private final Crew crew;
-  private final Map<Long, List<Slice>> byPosition = new HashMap<>();
+  private final Map<Long, Slice> byPosition = new HashMap<>();
   private final Histogram acknowledgments = Waits.newHistogram();
   private long lastTick;
   private long refused;
@@ -55,40 +71,52 @@ final class Timeline {
     warmUpNanos = warmUp.toNanos();
   }
 
-  /** Counts those of a write's rows that were planned after the warm-up. Any thread may call. */
-  void add(Inputs inputs, Saved saved, long savedAtNanos) {
+  /** Any thread may call. */
+  synchronized void add(Inputs inputs, Saved saved, long savedAtNanos) {
     long[] planned = inputs.plannedNanos().values();
     long[] positions = saved.positions().values();
-    long firstTick = planned[0] / TICK_NANOS;
-    int ticks = (int) (planned[planned.length - 1] / TICK_NANOS - firstTick + 1);
-    long[] distinct = distinct(positions);
-    Slice[] slices = new Slice[distinct.length];
-    Arrays.setAll(slices, _ -> new Slice(firstTick, ticks));
+    long endTick = planned[planned.length - 1] / TICK_NANOS + 1;
+    long savedTick = tickAfter(savedAtNanos);
+    lastTick = Math.max(lastTick, endTick);
     for (int row = 0; row < planned.length; row++) {
+      long tick = planned[row] / TICK_NANOS;
+      Slice slice = byPosition.computeIfAbsent(positions[row], _ -> new Slice(tick));
+      slice.cover(tick, endTick);
+      int[] counts = inputs.revisions().get(row) ? slice.revisions : slice.newEvents;
+      counts[(int) (tick - slice.firstTick)]++;
       if (planned[row] >= warmUpNanos) {
-        Slice slice = slices[Arrays.binarySearch(distinct, positions[row])];
-        int[] counts = inputs.revisions().get(row) ? slice.revisions : slice.newEvents;
-        counts[(int) (planned[row] / TICK_NANOS - firstTick)]++;
+        record(acknowledgments, savedTick - tick, 1);
+        refused += saved.refusals() > 0 ? 1 : 0;
       }
-    }
-    for (int i = 0; i < slices.length; i++) {
-      keep(distinct[i], slices[i], tickAfter(savedAtNanos), saved.refusals() > 0);
     }
   }
 
+  /** Of the inputs after the warm-up. */
   synchronized Waits acknowledgments() {
     return Waits.of(acknowledgments, crew);
   }
 
-  /** The inputs that were refused before they were saved. */
+  /** The inputs after the warm-up that were refused before they were saved. */
   synchronized long refused() {
     return refused;
   }
 
-  /** A position that a subscriber never reached counts as reached at {@code nowNanos}. */
-  synchronized Freshness freshness(List<Arrivals> subscribers, long nowNanos) {
-    Tally tally = new Tally();
-    byPosition.forEach((position, slices) -> {
+  /**
+   * Of the inputs after the warm-up. A position that a subscriber never reached counts as reached
+   * at {@code nowNanos}.
+   */
+  Freshness freshness(List<Arrivals> subscribers, long nowNanos) {
+    return freshness(subscribers, nowNanos, warmUpNanos, Long.MAX_VALUE);
+  }
+
+  /** The same, of the inputs that were planned between two times since the start. */
+  synchronized Freshness freshness(
+      List<Arrivals> subscribers, long nowNanos, long fromNanos, long untilNanos) {
+    Tally tally = new Tally(fromNanos / TICK_NANOS, Math.min(lastTick, untilNanos / TICK_NANOS));
+    byPosition.forEach((position, slice) -> {
+      if (Math.min(slice.endTick(), tally.endTick) <= Math.max(slice.firstTick, tally.firstTick)) {
+        return;
+      }
       long[] arrivals =
           subscribers.stream()
               .mapToLong(one -> tickAfter(one.reached(position, nowNanos)))
@@ -97,9 +125,7 @@ final class Timeline {
       int from = 0;
       for (int to = 1; to <= arrivals.length; to++) {
         if (to == arrivals.length || arrivals[to] != arrivals[from]) {
-          for (Slice slice : slices) {
-            tally.add(slice, arrivals[from], to - from);
-          }
+          tally.add(slice, arrivals[from], to - from);
           from = to;
         }
       }
@@ -110,31 +136,8 @@ final class Timeline {
         (double) crew.max(Math.round(tally.growthMillis() * 1e6)) / 1e6);
   }
 
-  private synchronized void keep(long position, Slice slice, long savedTick, boolean wasRefused) {
-    byPosition.computeIfAbsent(position, _ -> new ArrayList<>()).add(slice);
-    lastTick = Math.max(lastTick, slice.firstTick + slice.newEvents.length);
-    for (int tick = 0; tick < slice.newEvents.length; tick++) {
-      long count = (long) slice.newEvents[tick] + slice.revisions[tick];
-      record(acknowledgments, savedTick - slice.firstTick - tick, count);
-      refused += wasRefused ? count : 0;
-    }
-  }
-
   private long tickAfter(long nanos) {
     return Math.ceilDiv(nanos - startNanos, TICK_NANOS);
-  }
-
-  /** A write's rows have only a few positions among them. */
-  private static long[] distinct(long[] positions) {
-    long[] found = {positions[0]};
-    for (long position : positions) {
-      if (Arrays.binarySearch(found, position) < 0) {
-        found = Arrays.copyOf(found, found.length + 1);
-        found[found.length - 1] = position;
-        Arrays.sort(found);
-      }
-    }
-    return found;
   }
 
   private static void record(Histogram histogram, long ticks, long count) {
@@ -143,20 +146,28 @@ final class Timeline {
     }
   }
 
-  private final class Tally {
+  private static final class Tally {
     private final Histogram revisions = Waits.newHistogram();
     private final Histogram newEvents = Waits.newHistogram();
     private final double[] waitedTicks = new double[PARTS];
     private final double[] waiters = new double[PARTS];
+    private final long firstTick;
+    private final long endTick;
+
+    Tally(long firstTick, long endTick) {
+      this.firstTick = firstTick;
+      this.endTick = endTick;
+    }
 
     void add(Slice slice, long arrivalTick, long subscribers) {
-      long firstTick = warmUpNanos / TICK_NANOS;
+      int first = (int) Math.max(0, firstTick - slice.firstTick);
+      int end = (int) (Math.min(endTick, slice.endTick()) - slice.firstTick);
       int part =
-          Math.clamp(
-              (slice.firstTick - firstTick) * PARTS / Math.max(1, lastTick - firstTick),
-              0,
-              PARTS - 1);
-      for (int tick = 0; tick < slice.newEvents.length; tick++) {
+          (int)
+              ((slice.firstTick + (first + end) / 2 - firstTick)
+                  * PARTS
+                  / Math.max(1, endTick - firstTick));
+      for (int tick = first; tick < end; tick++) {
         long wait = arrivalTick - slice.firstTick - tick;
         record(revisions, wait, subscribers * slice.revisions[tick]);
         record(newEvents, wait, subscribers * slice.newEvents[tick]);

@@ -6,7 +6,9 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 
 /** The times of each saved write, by the wall clock, so that they can be set beside a fault's. */
@@ -33,6 +35,7 @@ public final class Trace {
   private final long startMillis = System.currentTimeMillis();
   private final long startNanos = System.nanoTime();
   private final List<Write> writes = new ArrayList<>();
+  private final Map<Long, Long> shownNanosByVersion = new HashMap<>();
 
   Trace() {}
 
@@ -80,11 +83,20 @@ public final class Trace {
         .toList();
   }
 
-  private static long shownNanos(Write write, Audience audience, long ifNever) {
-    return audience.arrivals().stream()
-        .mapToLong(one -> one.reached(write.version(), ifNever))
-        .max()
-        .orElse(ifNever);
+  /** Many writes share a version, so each version is looked up once. */
+  private long shownNanos(Write write, Audience audience, long ifNever) {
+    Long nanos =
+        shownNanosByVersion.computeIfAbsent(
+            write.version(),
+            version -> {
+              long last =
+                  audience.arrivals().stream()
+                      .mapToLong(one -> one.reached(version, NEVER))
+                      .max()
+                      .orElse(NEVER);
+              return last == NEVER ? null : last;
+            });
+    return nanos == null ? ifNever : nanos;
   }
 
   private String clockTime(long nanos) {

@@ -22,6 +22,12 @@ public final class Generator {
 
   private static final List<Kind> KINDS = List.of(Kind.values());
   private static final Odds KIND = new Odds(97.9, 1.0, 0.5, 0.3, 0.2, 0.1);
+  private static final Odds PAYMENT_KIND = new Odds(97.9, 1.0, 0.5, 0.3, 0.2);
+  private static final int SLOTS_FOR_EACH_PARTY = 1000;
+
+  /** In hour-six, one card or device in so many differs from its first row at any time. */
+  private static final int PARTIES_FOR_EACH_CHANGED = 1000;
+
   private static final Odds REPLACED_COLUMN = new Odds(70, 15, 15);
 
   private static final int TOP_MERCHANTS = 20;
@@ -36,7 +42,7 @@ public final class Generator {
   private static final double FLEET_SHARE = 0.0002;
 
   private static final long HISTORY_MICROS = Duration.ofHours(6).toNanos() / 1000;
-  private static final long DELAY_MICROS_MAX = Duration.ofSeconds(2).toNanos() / 1000;
+  private static final Duration DELAY_MAX = Duration.ofSeconds(2);
 
   private final Workload workload;
   private final Scale scale;
@@ -46,6 +52,7 @@ public final class Generator {
   private final long reachMicros;
 
   private final long moveMicrosMax;
+  private final long delayMicrosMax;
   private final Parties parties;
   private final Dice payments;
   private final Dice inputs;
@@ -57,8 +64,8 @@ public final class Generator {
     this.workload = workload;
     this.historyEndMicros = historyEndMicros;
     scale = workload.scale();
-    long keptMicros = scale.retention().map(kept -> kept.toMillis() * 1000).orElse(Long.MAX_VALUE);
-    reachMicros = keptMicros / 20 * 17;
+    reachMicros = scale.reach().map(reach -> reach.toMillis() * 1000).orElse(Long.MAX_VALUE / 2);
+    delayMicrosMax = scale.shorten(DELAY_MAX).toNanos() / 1000;
     moveMicrosMax = scale.moveMax().toMillis() * 1000;
     parties = new Parties(workload.seed());
     payments = new Dice(workload.seed(), Dice.Stream.PAYMENT);
@@ -73,8 +80,8 @@ public final class Generator {
     for (long row = from; row < to; row++) {
       switch (table) {
         case MERCHANTS -> parties.addMerchant(rows, row + 1, 0);
-        case CARDS -> parties.addCard(rows, row + 1, false, 0);
-        case DEVICES -> parties.addDevice(rows, row + 1, 0);
+        case CARDS -> parties.addCard(rows, scale.cardId(row + 1), false, 0);
+        case DEVICES -> parties.addDevice(rows, scale.cardId(row + 1), 0);
         case PAYMENTS -> drawHistory(row).addTo(rows);
       }
     }
@@ -103,11 +110,13 @@ public final class Generator {
         case REPLACE, CHARGEBACK, DELETE ->
             revise(stretch, slot, kind, paymentRows.next(planned, true));
         case PARTY -> {
+          boolean restores = scale.model().isPresent() && rollPairedChange(slot);
           if (inputs.nextInt(3) == 0) {
-            parties.addRevisedDevice(
-                deviceRows.next(planned, true), 1 + inputs.nextLong(scale.cards()), inputs);
+            long id = scale.cardId(1 + inputs.nextLong(scale.cards()));
+            parties.addRevisedDevice(deviceRows.next(planned, true), id, restores, inputs);
           } else {
-            parties.addRevisedCard(cardRows.next(planned, true), ordinaryCard(inputs), inputs);
+            parties.addRevisedCard(
+                cardRows.next(planned, true), ordinaryCard(inputs), restores, inputs);
           }
         }
       }
@@ -115,14 +124,31 @@ public final class Generator {
     return InputsBuilder.build(paymentRows, cardRows, deviceRows);
   }
 
+  /**
+   * In hour-six, every second change of a card or device undoes an earlier one. Otherwise a quarter
+   * of its few cards would be stolen by the end, and no two minutes would have the same work. This
+   * sets the dice to those of the change, and says whether it is to be undone.
+   */
+  private boolean rollPairedChange(long slot) {
+    long number = slot / SLOTS_FOR_EACH_PARTY;
+    long undone = number / 2 - scale.cards() / PARTIES_FOR_EACH_CHANGED;
+    boolean restores = number % 2 == 1 && undone >= 0;
+    var _ = inputs.of(-1 - (restores ? undone : number / 2));
+    return restores;
+  }
+
   /** The very first input of a run without a history has nothing to revise. */
-  private static Kind kind(Dice dice, long slot) {
-    Kind kind = KINDS.get(KIND.draw(dice.of(slot)));
+  private Kind kind(Dice dice, long slot) {
+    if (scale.model().isPresent() && (slot + 1) % SLOTS_FOR_EACH_PARTY == 0) {
+      return Kind.PARTY;
+    }
+    Kind kind = KINDS.get((scale.model().isPresent() ? PAYMENT_KIND : KIND).draw(dice.of(slot)));
     return slot == 0 ? Kind.NEW : kind;
   }
 
   private void revise(Stretch stretch, long slot, Kind kind, BatchBuilder rows) {
-    drawEarlier(stretch, slot);
+    long nowMicros = stretch.startMicros() + stretch.plannedNanos(slot) / 1000;
+    drawEarlier(stretch, slot, nowMicros);
     if (kind == Kind.DELETE) {
       payment.addDeleteTo(rows);
       return;
@@ -133,10 +159,15 @@ public final class Generator {
       switch (REPLACED_COLUMN.draw(inputs)) {
         case 0 -> payment.drawAmount(inputs);
         case 1 -> moveToAnotherMerchant();
-        default -> payment.timeMicros += inputs.nextLong(-moveMicrosMax, moveMicrosMax + 1);
+        default -> moveInTime(nowMicros);
       }
     }
     payment.addTo(rows);
+  }
+
+  private void moveInTime(long nowMicros) {
+    long move = inputs.nextLong(-moveMicrosMax, moveMicrosMax + 1);
+    payment.timeMicros += nowMicros - (payment.timeMicros + move) > reachMicros ? -move : move;
   }
 
   private void moveToAnotherMerchant() {
@@ -147,8 +178,7 @@ public final class Generator {
   }
 
   /** Makes again a payment from before this slot: half of the time from the history. */
-  private void drawEarlier(Stretch stretch, long slot) {
-    long now = stretch.startMicros() + stretch.plannedNanos(slot) / 1000;
+  private void drawEarlier(Stretch stretch, long slot, long now) {
     long first = Math.max(scale.history(), slot - (long) (reachMicros / 1e6 * stretch.rate()));
     while (true) {
       if (scale.history() > 0 && (slot == scale.history() || inputs.nextBoolean())) {
@@ -185,19 +215,19 @@ public final class Generator {
         switch (workload.scenario()) {
           case HOT_ROOT -> skewedMerchant(dice, planned);
           case DRIFT -> driftingMerchant(dice, planned);
-          case STEADY, STORM, CHURN, FAULTS -> usualMerchant(dice);
+          case STEADY, STORM, CHURN, FAULTS, HOUR_SIX -> usualMerchant(dice);
         };
     payment.timeMicros =
         stretch.startMicros()
             + planned / 1000
             - dice.nextLong(
-                kind == Kind.LATE ? Math.min(HISTORY_MICROS, reachMicros) : DELAY_MICROS_MAX);
+                kind == Kind.LATE ? Math.min(HISTORY_MICROS, reachMicros) : delayMicrosMax);
     return drawRest(slot, dice);
   }
 
   private Payment drawRest(long slot, Dice dice) {
     payment.id = scatter(slot + Hashing.combine(0, workload.seed()));
-    payment.drawDetails(dice, parties.home(payment.card), scale.cards());
+    payment.drawDetails(dice, parties.home(payment.card), scale);
     return payment;
   }
 
@@ -209,13 +239,18 @@ public final class Generator {
   }
 
   private long ordinaryCard(Dice dice) {
-    return dice.nextLong(Scale.FLEET_CARDS, scale.cards()) + 1;
+    return scale.cardId(dice.nextLong(Scale.FLEET_CARDS, scale.cards()) + 1);
   }
 
-  private static long usualMerchant(Dice dice) {
-    return dice.chance(TOP_SHARE)
-        ? 1L + TOP_MERCHANT.draw(dice)
-        : TOP_MERCHANTS + 1L + OTHER_MERCHANT.draw(dice);
+  private long usualMerchant(Dice dice) {
+    if (dice.chance(TOP_SHARE)) {
+      return 1L + TOP_MERCHANT.draw(dice);
+    }
+    long place = OTHER_MERCHANT.draw(dice);
+    if (scale.model().isPresent()) {
+      place = scale.model().get().spreadMerchant(place, Scale.MERCHANTS - TOP_MERCHANTS);
+    }
+    return TOP_MERCHANTS + 1 + place;
   }
 
   private static long driftingMerchant(Dice dice, long plannedNanos) {

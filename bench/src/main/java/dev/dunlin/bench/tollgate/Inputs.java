@@ -23,16 +23,17 @@ public record Inputs(Table table, Batch rows, LongColumn plannedNanos, BitSet re
         IntStream.range(0, rows.size())
             .filter(row -> Math.floorMod(keys[row], count) == place)
             .toArray();
-    BitSet ownRevisions = new BitSet();
-    long[] planned = new long[own.length];
-    for (int row = 0; row < own.length; row++) {
-      ownRevisions.set(row, revisions.get(own[row]));
-      planned[row] = plannedNanos.values()[own[row]];
+    return own.length == 0 ? Optional.empty() : Optional.of(gather(own, 0, own.length));
+  }
+
+  /** The rows whose numbers are in {@code places}, from {@code from} up to {@code to - 1}. */
+  public Inputs gather(int[] places, int from, int to) {
+    BitSet someRevisions = new BitSet();
+    long[] planned = new long[to - from];
+    for (int row = 0; row < planned.length; row++) {
+      someRevisions.set(row, revisions.get(places[from + row]));
+      planned[row] = plannedNanos.values()[places[from + row]];
     }
-    return own.length == 0
-        ? Optional.empty()
-        : Optional.of(
-            new Inputs(
-                table, rows.gather(own, 0, own.length), new LongColumn(planned), ownRevisions));
+    return new Inputs(table, rows.gather(places, from, to), new LongColumn(planned), someRevisions);
   }
 }

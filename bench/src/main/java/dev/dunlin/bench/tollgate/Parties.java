@@ -69,12 +69,13 @@ final class Parties {
     rows.endRow(1);
   }
 
-  void addRevisedCard(BatchBuilder rows, long id, Dice dice) {
-    boolean flipped = dice.nextBoolean();
-    addCard(rows, id, flipped, flipped ? 0 : dice.nextInt(1, COUNTRIES.size()));
+  /** If it {@code restores}, the card gets its first row again. */
+  void addRevisedCard(BatchBuilder rows, long id, boolean restores, Dice dice) {
+    boolean flipped = !restores && dice.nextBoolean();
+    addCard(rows, id, flipped, restores || flipped ? 0 : dice.nextInt(1, COUNTRIES.size()));
   }
 
-  void addRevisedDevice(BatchBuilder rows, long id, Dice dice) {
-    addDevice(rows, id, dice.nextInt(1, RISK_SCORES));
+  void addRevisedDevice(BatchBuilder rows, long id, boolean restores, Dice dice) {
+    addDevice(rows, id, restores ? 0 : dice.nextInt(1, RISK_SCORES));
   }
 }

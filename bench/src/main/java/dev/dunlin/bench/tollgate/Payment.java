@@ -36,12 +36,13 @@ final class Payment {
   private String status = "";
 
   /** Draws all that follows from the card. */
-  void drawDetails(Dice dice, int home, long deviceCount) {
+  void drawDetails(Dice dice, int home, Scale scale) {
     channel = CHANNELS.get(CHANNEL.draw(dice));
     if (channel.equals("pos")) {
       device = NO_DEVICE;
     } else {
-      device = dice.chance(OWN_DEVICE_SHARE) ? card : 1 + dice.nextLong(deviceCount);
+      device =
+          dice.chance(OWN_DEVICE_SHARE) ? card : scale.cardId(1 + dice.nextLong(scale.cards()));
     }
     drawAmount(dice);
     country = dice.chance(HOME_SHARE) ? home : Parties.COUNTRY.draw(dice);

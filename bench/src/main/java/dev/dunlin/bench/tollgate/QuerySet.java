@@ -68,6 +68,10 @@ public record QuerySet(String name, List<StandingQuery> queries, boolean areAllS
     return new QuerySet(name, queries.subList(0, count), areAllSubscribed);
   }
 
+  public QuerySet shortenedFor(Model model) {
+    return new QuerySet(name, queries.stream().map(model::shorten).toList(), areAllSubscribed);
+  }
+
   public QuerySet withAllSubscribed() {
     return new QuerySet(name, queries, true);
   }

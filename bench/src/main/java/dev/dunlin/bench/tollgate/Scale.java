@@ -8,8 +8,14 @@ import java.util.Optional;
  *
  * @param fleetHistory the payments that each fleet card has among those
  * @param retention how long payments are kept
+ * @param model present in the hour-six scenario
  */
-public record Scale(long cards, long history, long fleetHistory, Optional<Duration> retention) {
+public record Scale(
+    long cards,
+    long history,
+    long fleetHistory,
+    Optional<Duration> retention,
+    Optional<Model> model) {
   public static final int MERCHANTS = 60_000;
 
   /** Cards 1 to 20 have so many payments that correcting one is a storm. */
@@ -22,7 +28,9 @@ public record Scale(long cards, long history, long fleetHistory, Optional<Durati
   private static final Duration RETENTION_MIN = Duration.ofMinutes(1);
 
   public Scale {
-    if (retention.isPresent() && (history > 0 || retention.get().compareTo(RETENTION_MIN) < 0)) {
+    if (retention.isPresent()
+        && model.isEmpty()
+        && (history > 0 || retention.get().compareTo(RETENTION_MIN) < 0)) {
       throw new IllegalArgumentException("a retention is at least a minute, and needs --history 0");
     }
     if (cards <= FLEET_CARDS || history < 0) {
@@ -38,7 +46,7 @@ public record Scale(long cards, long history, long fleetHistory, Optional<Durati
   }
 
   public Scale(long cards, long history, long fleetHistory) {
-    this(cards, history, fleetHistory, Optional.empty());
+    this(cards, history, fleetHistory, Optional.empty(), Optional.empty());
   }
 
   /** In a short history the fleet cards have fewer payments, in proportion. */
@@ -46,20 +54,48 @@ public record Scale(long cards, long history, long fleetHistory, Optional<Durati
     this(cards, history, FULL.fleetHistory * Math.min(history, FULL.history) / FULL.history);
   }
 
+  /** The hour-six scenario starts with no payments. */
+  public static Scale of(Model model, long cards) {
+    return new Scale(cards, 0, 0, Optional.of(model.sixHours()), Optional.of(model));
+  }
+
   public Scale keeping(Optional<Duration> payments) {
-    return new Scale(cards, history, fleetHistory, payments);
+    return new Scale(cards, history, fleetHistory, payments, model);
   }
 
   /** The most that a revision changes a payment's time. */
   public Duration moveMax() {
+    Duration usual = shorten(MOVE_MAX);
     return retention
         .map(kept -> kept.dividedBy(20))
-        .filter(move -> move.compareTo(MOVE_MAX) < 0)
-        .orElse(MOVE_MAX);
+        .filter(move -> move.compareTo(usual) < 0)
+        .orElse(usual);
+  }
+
+  /**
+   * How old a payment may be when it is sent, if there is a retention. The rest of the retention is
+   * the time that its write has for being saved.
+   */
+  public Optional<Duration> reach() {
+    return model
+        .map(Model::reach)
+        .or(() -> retention.map(kept -> kept.multipliedBy(17).dividedBy(20)));
+  }
+
+  /** How long one of the customer's spans of time lasts at this scale. */
+  Duration shorten(Duration span) {
+    return model.isPresent() ? model.get().shorten(span) : span;
+  }
+
+  /** The id of the card, and of the device, with this number. Both count from 1. */
+  long cardId(long rank) {
+    return model.isPresent() ? Model.spreadCard(rank, cards) : rank;
   }
 
   public boolean isFull() {
-    return cards >= FULL.cards && history >= FULL.history;
+    return model
+        .map(shrunk -> shrunk.sixHours().compareTo(Model.SIX_HOURS_DEFAULT) >= 0)
+        .orElse(cards >= FULL.cards && history >= FULL.history);
   }
 
   public long initialRows(Table table) {

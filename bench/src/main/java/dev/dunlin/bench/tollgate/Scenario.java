@@ -18,7 +18,10 @@ public enum Scenario {
   /** Queries are added, replaced and dropped, and nodes restart meanwhile. */
   CHURN,
   /** Nodes fail, return, join and leave, one after another. */
-  FAULTS;
+  FAULTS,
+
+  /** The steady state, in which as many payments expire as arrive. See {@link Model}. */
+  HOUR_SIX;
 
   public static Scenario named(String name) {
     for (Scenario scenario : values()) {
@@ -29,7 +32,7 @@ public enum Scenario {
     throw new IllegalArgumentException(
         "there is no scenario \""
             + name
-            + "\": choose steady, hot-root, drift, storm, churn or faults");
+            + "\": choose steady, hot-root, drift, storm, churn, faults or hour-six");
   }
 
   public String label() {

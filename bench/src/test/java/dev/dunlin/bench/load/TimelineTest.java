@@ -87,6 +87,12 @@ class TimelineTest {
     Timeline.Freshness freshness = timeline.freshness(List.of(subscriber), 159_000 * MILLI);
     assertThat(freshness.growthMillis()).isCloseTo(750, within(50.0));
     assertThat(freshness.newEvents().max()).isCloseTo(60_000, within(100.0));
+    Waits span =
+        timeline
+            .freshness(List.of(subscriber), 159_000 * MILLI, 10_000 * MILLI, 20_000 * MILLI)
+            .newEvents();
+    assertThat(span.count()).isEqualTo(10);
+    assertThat(span.max()).isEqualTo(190);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.dunlin.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.dunlin.bench.Bench;
 import dev.dunlin.bench.Report;
 import dev.dunlin.bench.churn.Churn;
@@ -8,6 +10,8 @@ import dev.dunlin.bench.load.Rig;
 import dev.dunlin.bench.load.Trial;
 import dev.dunlin.bench.support.BenchException;
 import dev.dunlin.bench.support.Crew;
+import dev.dunlin.bench.support.DiskWatch;
+import dev.dunlin.bench.tollgate.Model;
 import dev.dunlin.bench.tollgate.QuerySet;
 import dev.dunlin.bench.tollgate.Scale;
 import dev.dunlin.bench.tollgate.Scenario;
@@ -18,10 +22,13 @@ import dev.dunlin.node.Address;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,13 +48,18 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // Picocli fills the fields.
 final class BenchCommand implements Callable<Integer> {
   private static final long SEARCH_START_RATE = 10_000;
+  private static final Duration LENGTH_DEFAULT = Duration.ofMinutes(2);
+  private static final Duration WARM_UP_DEFAULT = Duration.ofSeconds(15);
+  private static final Duration CHANGE_GAP_DEFAULT = Duration.ofSeconds(1);
+  private static final int FULL_MINUTES_DEFAULT = 4;
+  private static final Duration HOUR_SIX_LIFETIMES = Duration.ofMinutes(1);
 
   @Spec CommandSpec spec;
 
   @Option(
       names = "--set",
       paramLabel = "core|full",
-      description = "The queries: 3 or 3,000. Default: core, or full with --count.")
+      description = "The queries: 3 or 3,000. Default: core, or full with --count or in hour-six.")
   @Nullable String set;
 
   @Option(
@@ -71,16 +83,15 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--scenario",
       paramLabel = "NAME",
-      description = "steady, hot-root, drift, storm, churn or faults. Default: steady.")
+      description = "steady, hot-root, drift, storm, churn, faults or hour-six. Default: steady.")
   String scenario = "steady";
 
   @Option(
       names = "--change-every",
       paramLabel = "TIME",
       converter = DurationConverter.class,
-      defaultValue = "1s",
-      description = "In churn, the time between query changes. Default: 1s.")
-  Duration changeGap;
+      description = "The time between query changes. Default: 1s in churn, and none in hour-six.")
+  @Nullable Duration changeGap;
 
   @Option(
       names = "--kill-every",
@@ -114,17 +125,15 @@ final class BenchCommand implements Callable<Integer> {
       names = "--for",
       paramLabel = "TIME",
       converter = DurationConverter.class,
-      defaultValue = "120s",
-      description = "How long to measure. Default: 120s.")
-  Duration length;
+      description = "How long to measure. Default: 120s, or 4m in hour-six.")
+  @Nullable Duration length;
 
   @Option(
       names = "--warm-up",
       paramLabel = "TIME",
       converter = DurationConverter.class,
-      defaultValue = "15s",
       description = "Load before measuring starts. Default: 15s.")
-  Duration warmUp;
+  @Nullable Duration warmUp;
 
   @Option(
       names = "--p99",
@@ -140,20 +149,22 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--cards",
       paramLabel = "N",
-      description = "Cards, and as many devices. Default: 10000000.")
-  long cards = Scale.FULL.cards();
+      description =
+          "Cards, and as many devices. Default: 10000000, or in hour-six one for each 540 kept payments.")
+  @Nullable Long cards;
 
   @Option(
       names = "--history",
       paramLabel = "N",
       description = "Payments loaded before the run. Default: 5000000.")
-  long history = Scale.FULL.history();
+  @Nullable Long history;
 
   @Option(
       names = "--retention",
       paramLabel = "TIME",
       converter = DurationConverter.class,
-      description = "Let payments expire after this long. Needs --history 0.")
+      description =
+          "Let payments expire after this long. Needs --history 0. In hour-six it stands for six hours, and the default is 3m.")
   @Nullable Duration retention;
 
   @Option(
@@ -169,6 +180,13 @@ final class BenchCommand implements Callable<Integer> {
       split = ",",
       description = "Nodes of a running cluster. The tables of an earlier run there are dropped.")
   @Nullable List<Address> connect;
+
+  @Option(
+      names = "--node-jars",
+      paramLabel = "DIR",
+      description =
+          "Run the local nodes from another build: a package's lib folder, or a folder in a checkout's .build.")
+  @Nullable Path nodeJars;
 
   @Option(names = "--json", description = "Print the figures as one line of JSON.")
   boolean json;
@@ -186,58 +204,28 @@ final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Bench bench = Usage.check(spec, this::readOptions);
-    Churn churn = Usage.check(spec, () -> new Churn(changeGap, killGap, Optional.empty()));
+    Optional<Churn> churn = Usage.check(spec, () -> readChurn(bench.workload().scenario()));
     Rig alone = Usage.check(spec, () -> rigOptions.read(connect != null, findRate));
     Optional<TimedFaults.Plan> plan =
         Usage.check(spec, () -> faultOptions.plan(bench, connect != null));
+    cluster.nodeJars = Usage.check(spec, this::readNodeJars);
     Report report;
     try (Crew crew = rigOptions.gather(bench.terms());
         Scratch scratch = new Scratch(cluster.directory, this::log)) {
-      Rig rig =
-          (bench.workload().scenario() == Scenario.FAULTS ? alone.expectingFaults() : alone)
-              .with(crew);
-      int cores = Runtime.getRuntime().availableProcessors();
-      if (plan.isPresent()) {
-        int nodes = cluster.withDefaults().nodes();
-        Launcher launcher = scratch.launcher(cluster, plan.get().places(nodes));
-        try (TimedFaults faults =
-            new TimedFaults(plan.get(), launcher, nodes, scratch.folder(), this::log)) {
-          report =
-              bench.run(faults.found(), rig, churn, faults, cores, scratch.folder(), this::log);
-        }
-      } else if (connect == null) {
-        LocalCluster local =
-            cards < Scale.FULL.cards()
-                ? scratch.startCluster(cluster)
-                : scratch.startRoomyCluster(cluster);
-        ClusterSettings settings = local.settings();
-        log(
-            "started %d nodes from port %d, each with %d cores and a heap of %s"
-                .formatted(
-                    settings.nodes(),
-                    settings.port(),
-                    settings.coresPerNode(),
-                    settings.memoryPerNode()));
-        report =
-            bench.run(
-                local.addresses(),
-                rig,
-                churn.withNodes(new LocalNodes(local)),
-                FaultSource.NONE,
-                cores,
-                scratch.folder(),
-                this::log);
-      } else {
-        report =
-            bench.run(
-                connect.stream().map(Address::toString).toList(),
-                rig,
-                churn,
-                rigOptions.place == 0 ? faultOptions.recorded() : FaultSource.NONE,
-                Integer.MAX_VALUE,
-                scratch.folder(),
-                this::log);
-      }
+      boolean hasFaults = plan.isPresent() || faultOptions.times != null;
+      Rig rig = (hasFaults ? alone.expectingFaults() : alone).with(crew);
+      report =
+          connect == null
+              ? runLocally(bench, rig, churn, plan, scratch)
+              : bench.run(
+                  connect.stream().map(Address::toString).toList(),
+                  rig,
+                  churn,
+                  rigOptions.place == 0 ? faultOptions.recorded() : FaultSource.NONE,
+                  Integer.MAX_VALUE,
+                  () -> 0,
+                  scratch.folder(),
+                  this::log);
     } catch (BenchException e) {
       throw new CommandFailure(String.valueOf(e.getMessage()), e);
     }
@@ -248,33 +236,134 @@ final class BenchCommand implements Callable<Integer> {
     return report.passed() ? 0 : 1;
   }
 
+  private Report runLocally(
+      Bench bench, Rig rig, Optional<Churn> churn, Optional<TimedFaults.Plan> plan, Scratch scratch)
+      throws IOException, InterruptedException {
+    Scale scale = bench.workload().scale();
+    boolean isHourSix = scale.model().isPresent();
+    if (isHourSix) {
+      cluster.keepChanges = requireNonNullElse(cluster.keepChanges, HOUR_SIX_LIFETIMES);
+      cluster.rememberWrites = requireNonNullElse(cluster.rememberWrites, HOUR_SIX_LIFETIMES);
+    }
+    boolean isHeavy =
+        isHourSix ? scale.isFull() : plan.isEmpty() && scale.cards() >= Scale.FULL.cards();
+    int nodes = cluster.withDefaults().nodes();
+    int cores = Runtime.getRuntime().availableProcessors();
+    // Only hour-six reports the disk, and listing the files of many nodes is work.
+    try (DiskWatch disk = isHourSix ? new DiskWatch(scratch.clusterFolder()) : null) {
+      LongSupplier peak = disk == null ? () -> 0 : disk::peakBytes;
+      if (plan.isPresent()) {
+        Launcher launcher = scratch.launcher(cluster, plan.get().places(nodes), isHeavy);
+        try (TimedFaults faults =
+            new TimedFaults(plan.get(), launcher, nodes, scratch.folder(), this::log)) {
+          return bench.run(
+              faults.found(), rig, churn, faults, cores, peak, scratch.folder(), this::log);
+        }
+      }
+      LocalCluster local =
+          isHeavy ? scratch.startRoomyCluster(cluster) : scratch.startCluster(cluster);
+      ClusterSettings settings = local.settings();
+      log(
+          "started %d nodes from port %d, each with %d cores and a heap of %s"
+              .formatted(
+                  settings.nodes(),
+                  settings.port(),
+                  settings.coresPerNode(),
+                  settings.memoryPerNode()));
+      return bench.run(
+          local.addresses(),
+          rig,
+          churn.map(pace -> pace.withNodes(new LocalNodes(local))),
+          FaultSource.NONE,
+          cores,
+          peak,
+          scratch.folder(),
+          this::log);
+    }
+  }
+
   private Bench readOptions() throws IOException {
-    Workload workload =
-        new Workload(
-            readQueries(),
-            Scenario.named(scenario),
-            (fleetPayments == null
-                    ? new Scale(cards, history)
-                    : new Scale(cards, history, fleetPayments))
-                .keeping(Optional.ofNullable(retention)),
-            seed);
+    Scenario chosen = Scenario.named(scenario);
     if (rate == null && !findRate) {
       throw new IllegalArgumentException("give a --rate, or --find-rate");
     }
-    if (probe && (findRate || workload.scenario() == Scenario.CHURN)) {
+    if (probe && (findRate || chosen == Scenario.CHURN)) {
       throw new IllegalArgumentException(
           "--probe needs a fixed --rate, and a scenario other than churn");
     }
+    Trial trial =
+        new Trial(
+            requireNonNullElse(rate, SEARCH_START_RATE),
+            requireNonNullElse(warmUp, WARM_UP_DEFAULT),
+            requireNonNullElse(length, LENGTH_DEFAULT),
+            limit,
+            false);
+    if (chosen == Scenario.HOUR_SIX) {
+      return readHourSix(trial.rate());
+    }
+    long cardCount = requireNonNullElse(cards, Scale.FULL.cards());
+    long payments = requireNonNullElse(history, Scale.FULL.history());
+    Scale scale =
+        fleetPayments == null
+            ? new Scale(cardCount, payments)
+            : new Scale(cardCount, payments, fleetPayments);
+    Workload workload =
+        new Workload(
+            readQueries(count == null ? "core" : "full"),
+            chosen,
+            scale.keeping(Optional.ofNullable(retention)),
+            seed);
+    return new Bench(workload, trial, findRate, probe, Optional.ofNullable(trace));
+  }
+
+  /** Its warm-up is the time in which the table fills. */
+  private Bench readHourSix(long eventsPerSecond) throws IOException {
+    if (findRate
+        || rigOptions.ramp.isPositive()
+        || Stream.of(warmUp, history, fleetPayments).anyMatch(Objects::nonNull)) {
+      throw new IllegalArgumentException(
+          "hour-six fills an empty table at a fixed --rate, so it takes no --find-rate, --ramp, --warm-up, --history or --fleet-payments");
+    }
+    Duration kept =
+        requireNonNullElse(retention, Model.SIX_HOURS_DEFAULT).truncatedTo(ChronoUnit.SECONDS);
+    Model model = new Model(kept, eventsPerSecond * kept.toSeconds());
     return new Bench(
-        workload,
-        new Trial(rate == null ? SEARCH_START_RATE : rate, warmUp, length, limit, false),
-        findRate,
+        new Workload(
+            readQueries("full").shortenedFor(model),
+            Scenario.HOUR_SIX,
+            Scale.of(model, requireNonNullElse(cards, model.cards())),
+            seed),
+        new Trial(
+            eventsPerSecond,
+            kept,
+            requireNonNullElse(length, model.period().multipliedBy(FULL_MINUTES_DEFAULT)),
+            limit,
+            false),
+        false,
         probe,
         Optional.ofNullable(trace));
   }
 
-  private QuerySet readQueries() throws IOException {
-    QuerySet all = QuerySet.named(Objects.requireNonNullElse(set, count == null ? "core" : "full"));
+  private Optional<Path> readNodeJars() {
+    if (nodeJars != null && connect != null) {
+      throw new IllegalArgumentException("--node-jars is for a local cluster, not for --connect");
+    }
+    return Optional.ofNullable(nodeJars).map(NodeJvm::checkBuild);
+  }
+
+  private Optional<Churn> readChurn(Scenario chosen) {
+    Churn churn =
+        new Churn(
+            requireNonNullElse(changeGap, CHANGE_GAP_DEFAULT),
+            chosen == Scenario.CHURN ? killGap : Duration.ZERO,
+            Optional.empty());
+    return chosen == Scenario.CHURN || (chosen == Scenario.HOUR_SIX && changeGap != null)
+        ? Optional.of(churn)
+        : Optional.empty();
+  }
+
+  private QuerySet readQueries(String usualSet) throws IOException {
+    QuerySet all = QuerySet.named(requireNonNullElse(set, usualSet));
     if (queries != null) {
       all = QuerySet.read(queries);
     }

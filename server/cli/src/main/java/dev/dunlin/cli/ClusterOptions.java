@@ -116,6 +116,9 @@ public final class ClusterOptions {
       description = "The folder that `dunlin init` made. Default: no TLS and no passwords.")
   @Nullable Path credentials;
 
+  /** Only the benchmark sets it, with an option of its own. */
+  Optional<Path> nodeJars = Optional.empty();
+
   /** Makes the settings of a new cluster. */
   ClusterSettings withDefaults() {
     int count = Objects.requireNonNullElse(nodes, NODES_DEFAULT);
@@ -138,6 +141,7 @@ public final class ClusterOptions {
             Lifetimes.DEFAULT,
             0,
             List.of(),
+            Optional.empty(),
             Optional.empty()));
   }
 
@@ -159,6 +163,7 @@ public final class ClusterOptions {
             Objects.requireNonNullElse(keepChanges, base.lifetimes().changes())),
         Objects.requireNonNullElse(buildSlices, base.buildSlices()),
         Objects.requireNonNullElse(javaOptions, base.javaOptions()),
-        Optional.ofNullable(credentials).map(Path::toAbsolutePath).or(base::credentials));
+        Optional.ofNullable(credentials).map(Path::toAbsolutePath).or(base::credentials),
+        nodeJars);
   }
 }

@@ -18,7 +18,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
 
-/** All the options of a local cluster, as its folder remembers them. */
+/**
+ * All the options of a local cluster, as its folder remembers them.
+ *
+ * @param nodeJars another build for the nodes to run. It alone is not remembered
+ */
 public record ClusterSettings(
     int nodes,
     int port,
@@ -30,7 +34,8 @@ public record ClusterSettings(
     Lifetimes lifetimes,
     int buildSlices,
     List<String> javaOptions,
-    Optional<Path> credentials) {
+    Optional<Path> credentials,
+    Optional<Path> nodeJars) {
   private static final String FORMAT_VERSION = "1";
   private static final int NODES_MAX = 1000;
 
@@ -111,7 +116,8 @@ public record ClusterSettings(
               duration(saved, "keep-changes-millis", Lifetimes.DEFAULT.changes())),
           Integer.parseInt(saved.getProperty("build-slices", "0")),
           saved.getProperty("java-options", "").lines().toList(),
-          Optional.ofNullable(saved.getProperty("credentials")).map(Path::of));
+          Optional.ofNullable(saved.getProperty("credentials")).map(Path::of),
+          Optional.empty());
     } catch (IllegalArgumentException e) {
       throw new CommandFailure(file + " is damaged: " + e.getMessage(), e);
     }

@@ -3,6 +3,7 @@ package dev.dunlin.cli;
 import dev.dunlin.bench.Bench;
 import dev.dunlin.bench.faults.FaultSource;
 import dev.dunlin.bench.faults.RecordedFaults;
+import dev.dunlin.bench.tollgate.Model;
 import dev.dunlin.bench.tollgate.Scenario;
 import dev.dunlin.chaos.fault.TimedFaults;
 import java.nio.file.Path;
@@ -12,20 +13,20 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The benchmark's options for the scenario {@code faults}. */
+/** The benchmark's options for the scenarios {@code faults} and {@code hour-six}. */
 final class FaultOptions {
   @Option(
       names = "--faults",
       paramLabel = "KIND",
       split = ",",
       description =
-          "In faults: some of kill, pause, cut, link, slow, disk, join, rolling, outage and grow. Default: all.")
+          "Some of kill, pause, cut, link, slow, disk, join, rolling, outage and grow. Default: all in faults, and none in hour-six.")
   @Nullable List<String> kinds;
 
   @Option(
       names = "--repeats",
       paramLabel = "N",
-      description = "In faults, how often each kind comes. Default: 5.")
+      description = "How often each kind of fault comes. Default: 5.")
   int repeats = 5;
 
   @Option(
@@ -33,23 +34,27 @@ final class FaultOptions {
       paramLabel = "TIME",
       converter = DurationConverter.class,
       description =
-          "In faults, how long a node stays away. An outage lasts twice as long. Default: 15s.")
+          "How long a fault keeps a node away. An outage lasts twice as long. Default: 15s.")
   Duration length = Duration.ofSeconds(15);
 
   @Option(
       names = "--fault-times",
       paramLabel = "FILE",
       description =
-          "In faults with --connect: lines of Unix milliseconds and a name, which are read after the load.")
+          "For faults with --connect: lines of Unix milliseconds and a name, which are read after the load.")
   @Nullable Path times;
 
   /**
    * The faults to cause here, if any. Throws an {@link IllegalArgumentException} for bad options.
    */
   Optional<TimedFaults.Plan> plan(Bench bench, boolean connects) {
-    boolean isWanted = bench.workload().scenario() == Scenario.FAULTS;
+    Optional<Model> model = bench.workload().scale().model();
+    boolean isWanted =
+        bench.workload().scenario() == Scenario.FAULTS
+            || (model.isPresent() && (kinds != null || times != null));
     if (!isWanted && (kinds != null || times != null)) {
-      throw new IllegalArgumentException("--faults and --fault-times need --scenario faults");
+      throw new IllegalArgumentException(
+          "--faults and --fault-times need --scenario faults or hour-six");
     }
     if (isWanted && (bench.findsRate() || bench.probes())) {
       throw new IllegalArgumentException("faults need a fixed --rate, and no --probe");
@@ -57,6 +62,10 @@ final class FaultOptions {
     if (isWanted && (connects != (times != null) || (connects && kinds != null))) {
       throw new IllegalArgumentException(
           "with --connect, and only then, faults come from outside: give --fault-times in place of --faults");
+    }
+    if (model.isPresent() && kinds != null && kinds.contains("grow")) {
+      throw new IllegalArgumentException(
+          "hour-six keeps one rate, so it cannot have the fault grow");
     }
     if (!isWanted || connects) {
       return Optional.empty();
@@ -68,6 +77,7 @@ final class FaultOptions {
                 : kinds.stream().map(TimedFaults.Kind::named).toList(),
             repeats,
             length,
+            model.map(shrunk -> shrunk.period().multipliedBy(3).dividedBy(4)),
             bench.workload().seed()));
   }
 

@@ -6,6 +6,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -13,6 +14,9 @@ import java.util.stream.Collectors;
 
 /** The parts of a command that starts another JVM for nodes. */
 final class NodeJvm {
+  private static final String OPTIONS_FILE = "node-jvm.options";
+  private static final String MAIN_JAR = "dunlin.jar";
+
   private NodeJvm() {}
 
   static String executable() {
@@ -21,12 +25,30 @@ final class NodeJvm {
 
   /** The options that the launcher script gives a node. */
   static List<String> options() throws IOException {
-    try (InputStream in = requireNonNull(NodeJvm.class.getResourceAsStream("node-jvm.options"))) {
-      return new String(in.readAllBytes(), StandardCharsets.UTF_8)
-          .lines()
-          .filter(line -> line.startsWith("-"))
-          .toList();
+    try (InputStream in = requireNonNull(NodeJvm.class.getResourceAsStream(OPTIONS_FILE))) {
+      return parseOptions(new String(in.readAllBytes(), StandardCharsets.UTF_8));
     }
+  }
+
+  /** Those of the build in this folder. */
+  static List<String> options(Path jars) throws IOException {
+    return parseOptions(Files.readString(jars.resolve(OPTIONS_FILE)));
+  }
+
+  /** Gives the full path of a build's folder. Throws if it is not one. */
+  static Path checkBuild(Path jars) {
+    if (!Files.isReadable(jars.resolve(MAIN_JAR))
+        || !Files.isReadable(jars.resolve(OPTIONS_FILE))) {
+      throw new IllegalArgumentException(
+          "%s lacks %s or %s: name a package's lib folder, or a folder in a checkout's .build"
+              .formatted(jars, MAIN_JAR, OPTIONS_FILE));
+    }
+    return jars.toAbsolutePath();
+  }
+
+  /** That of the build in this folder. The jar's manifest names the rest. */
+  static String classPath(Path jars) {
+    return jars.resolve(MAIN_JAR).toString();
   }
 
   static String classPath() {
@@ -34,5 +56,9 @@ final class NodeJvm {
         .filter(entry -> !entry.isEmpty())
         .map(entry -> Path.of(entry).toAbsolutePath().toString())
         .collect(Collectors.joining(File.pathSeparator));
+  }
+
+  private static List<String> parseOptions(String text) {
+    return text.lines().filter(line -> line.startsWith("-")).toList();
   }
 }

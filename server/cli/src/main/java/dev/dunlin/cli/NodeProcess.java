@@ -202,7 +202,7 @@ public final class NodeProcess {
     command.addAll(List.of("-XX:G1NewSizePercent=5", "-XX:G1MaxNewSizePercent=60"));
     command.addAll(settings.javaOptions());
     command.addAll(javaOptions);
-    command.addAll(List.of("-cp", NodeJvm.classPath(), Main.class.getName(), "node"));
+    command.addAll(List.of("-cp", classPath(), Main.class.getName(), "node"));
     command.add("--dir=" + folder);
     command.add("--listen=" + address());
     command.add("--advertise=" + advertise);
@@ -223,6 +223,10 @@ public final class NodeProcess {
     return command;
   }
 
+  private String classPath() {
+    return settings.nodeJars().map(NodeJvm::classPath).orElseGet(NodeJvm::classPath);
+  }
+
   private String marker() {
     return "-Ddunlin.node=" + folder;
   }
@@ -233,8 +237,8 @@ public final class NodeProcess {
   private List<String> standardJavaOptions() throws IOException {
     String collector = "-XX:\\+Use\\w+GC";
     boolean chosen = settings.javaOptions().stream().anyMatch(option -> option.matches(collector));
-    return NodeJvm.options().stream()
-        .filter(option -> !(chosen && option.matches(collector)))
-        .toList();
+    Optional<Path> jars = settings.nodeJars();
+    return (jars.isPresent() ? NodeJvm.options(jars.get()) : NodeJvm.options())
+        .stream().filter(option -> !(chosen && option.matches(collector))).toList();
   }
 }

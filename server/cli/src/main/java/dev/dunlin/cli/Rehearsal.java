@@ -1,7 +1,6 @@
 package dev.dunlin.cli;
 
 import dev.dunlin.bench.Bench;
-import dev.dunlin.bench.churn.Churn;
 import dev.dunlin.bench.faults.FaultSource;
 import dev.dunlin.bench.load.Rig;
 import dev.dunlin.bench.load.Trial;
@@ -118,9 +117,10 @@ final class Rehearsal {
             .run(
                 addresses.stream().map(Address::toString).toList(),
                 Rig.DEFAULT,
-                new Churn(PATIENCE, Duration.ZERO, Optional.empty()),
+                Optional.empty(),
                 FaultSource.NONE,
                 Integer.MAX_VALUE,
+                () -> 0,
                 folder,
                 Rehearsal::log);
   }

@@ -7,11 +7,13 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The benchmark's options for a large cluster. */
 final class RigOptions {
   private static final Duration PATIENCE = Duration.ofMinutes(5);
+  private static final int WRITERS_MAX = 10_000;
 
   @Option(
       names = "--generators",
@@ -33,6 +35,13 @@ final class RigOptions {
       converter = DurationConverter.class,
       description = "How long a generator gathers inputs for one write. Default: 10ms.")
   Duration batch = Rig.DEFAULT.batch();
+
+  @Option(
+      names = "--writers",
+      paramLabel = "N",
+      description =
+          "Send from N writers, each with its own batches and its own node. Default: each generator is one writer, for all its nodes.")
+  @Nullable Integer writers;
 
   /**
    * Lets new processes compile before the full load comes. With no ramp, 100 new nodes fell 10 s
@@ -68,7 +77,11 @@ final class RigOptions {
     if (expectsFaults && findsRate) {
       throw new IllegalArgumentException("--expect-faults needs a fixed --rate");
     }
-    return new Rig(Crew.ALONE, batch, ramp, expectsFaults);
+    if (writers != null && (writers < Math.max(1, generators.size()) || writers > WRITERS_MAX)) {
+      throw new IllegalArgumentException(
+          "--writers must be from one for each generator to " + WRITERS_MAX);
+    }
+    return new Rig(Crew.ALONE, batch, ramp, expectsFaults, writers == null ? 0 : writers);
   }
 
   /** Waits for the other generators, which must have the same {@code terms}. */
@@ -77,6 +90,10 @@ final class RigOptions {
         generators.stream().map(each -> new InetSocketAddress(each.host(), each.port())).toList();
     return all.isEmpty()
         ? Crew.ALONE
-        : Crew.gather(all, place, "%s, batch %s, ramp %s".formatted(terms, batch, ramp), PATIENCE);
+        : Crew.gather(
+            all,
+            place,
+            "%s, batch %s, ramp %s, writers %s".formatted(terms, batch, ramp, writers),
+            PATIENCE);
   }
 }

@@ -60,9 +60,7 @@ final class Scratch implements AutoCloseable {
   /** For a long, heavy load: half of each heap is there from the start. */
   LocalCluster startRoomyCluster(ClusterOptions options) throws IOException, InterruptedException {
     sizeHeaps(options);
-    ClusterSettings settings = options.withDefaults();
-    options.javaOptions =
-        Lists.concat(List.of("-Xms" + settings.heapMib() / 2 + "m"), settings.javaOptions());
+    startHeapsAtHalf(options);
     return startCluster(options);
   }
 
@@ -85,11 +83,15 @@ final class Scratch implements AutoCloseable {
 
   /**
    * Nodes that have yet to be started, with so many ports and folders. They go with the folder too.
+   * If it {@code isRoomy}, their heaps are as in {@link #startRoomyCluster}.
    */
-  ChaosLauncher launcher(ClusterOptions options, int places) throws IOException {
+  ChaosLauncher launcher(ClusterOptions options, int places, boolean isRoomy) throws IOException {
     options.coresPerNode = options.withDefaults().coresPerNode();
     options.nodes = places;
     sizeHeaps(options);
+    if (isRoomy) {
+      startHeapsAtHalf(options);
+    }
     options.port = options.port == null ? 0 : options.port;
     ClusterSettings settings = options.withDefaults();
     Path directory = Files.createDirectories(clusterFolder()).toRealPath();
@@ -106,6 +108,12 @@ final class Scratch implements AutoCloseable {
     } catch (IllegalStateException _) {
       // The process is ending, and the hook has nothing left to do.
     }
+  }
+
+  private static void startHeapsAtHalf(ClusterOptions options) {
+    ClusterSettings settings = options.withDefaults();
+    options.javaOptions =
+        Lists.concat(List.of("-Xms" + settings.heapMib() / 2 + "m"), settings.javaOptions());
   }
 
   private static void sizeHeaps(ClusterOptions options) {
@@ -164,7 +172,8 @@ final class Scratch implements AutoCloseable {
     }
   }
 
-  private Path clusterFolder() {
+  /** Where the nodes' folders and logs are. */
+  Path clusterFolder() {
     return folder.resolve("cluster");
   }
 }

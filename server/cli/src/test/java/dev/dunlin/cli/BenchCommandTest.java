@@ -7,6 +7,7 @@ import dev.dunlin.bench.interfaces.Way;
 import dev.dunlin.bench.load.Rig;
 import dev.dunlin.bench.load.Trial;
 import dev.dunlin.bench.support.Jdbc;
+import dev.dunlin.bench.tollgate.Model;
 import dev.dunlin.bench.tollgate.QuerySet;
 import dev.dunlin.bench.tollgate.Scale;
 import dev.dunlin.bench.tollgate.Scenario;
@@ -15,6 +16,7 @@ import dev.dunlin.node.Address;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -106,6 +108,29 @@ class BenchCommandTest {
   }
 
   @Test
+  void theSixthHourIsRightThroughAKillAndQueryChanges() throws IOException {
+    Outcome bench =
+        run(
+            "bench --scenario hour-six --retention 6s --count 60 --rate 2000 --writers 6 --faults kill --repeats 1 --down-for 3s --change-every 1s --p99 60s --json --dir "
+                + directory
+                + SMALL_CLUSTER);
+
+    assertThat(bench.exit()).as(bench.toString()).isZero();
+    JsonNode report = JsonMapper.shared().readTree(bench.out());
+    assertThat(report.get("answers_right").asBoolean()).isTrue();
+    assertThat(report.at("/check/rows_compared").asLong()).isPositive();
+    assertThat(report.at("/churn/replaced").asInt()).isPositive();
+    assertThat(report.at("/faults/1/event").asString()).isEqualTo("kill");
+    // Three nodes save nothing while one is down, so the oldest corrections had to be mended.
+    assertThat(report.at("/faults/1/refused").asLong()).isPositive();
+    assertThat(report.at("/hour_six/minutes").size()).isGreaterThanOrEqualTo(7);
+    assertThat(report.at("/hour_six/second_minute/cpu_us_per_event").asDouble()).isPositive();
+    assertThat(report.at("/hour_six/last_three_minutes/p99_ms").asDouble()).isPositive();
+    assertThat(report.at("/hour_six/disk_peak_bytes_per_payment").asLong()).isPositive();
+    assertNothingIsLeft();
+  }
+
+  @Test
   void aRunningClusterKeepsItsOwnTablesAndAPlantedRowIsCaught() throws Exception {
     Path folder = directory.resolve("cluster");
     assertThat(run("cluster start --dir " + folder + SMALL_CLUSTER).exit()).isZero();
@@ -135,14 +160,37 @@ class BenchCommandTest {
             .anyMatch(problem -> problem.startsWith("refund_ratio, as subscribed"))
             .noneMatch(problem -> problem.startsWith("card_device_mismatch"));
       }
+      assertALostPaymentIsCaughtInTheSixthHour(address);
     } finally {
       cluster.stop();
     }
   }
 
+  private void assertALostPaymentIsCaughtInTheSixthHour(String address) throws Exception {
+    Model model = new Model(Duration.ofMinutes(3), 90_000);
+    Workload workload =
+        new Workload(
+            QuerySet.named("core").shortenedFor(model),
+            Scenario.HOUR_SIX,
+            Scale.of(model, model.cards()),
+            3);
+    Path scratch = Files.createDirectory(directory.resolve("hour-six"));
+    try (Testbed testbed = new Testbed(List.of(address), workload, Rig.DEFAULT, scratch, _ -> {})) {
+      testbed.prepare();
+      testbed.run(
+          new Trial(500, Duration.ZERO, Duration.ofSeconds(1), Duration.ofSeconds(60), false));
+      sql(
+          address,
+          "DELETE FROM payments WHERE payment_id IN (SELECT payment_id FROM payments ORDER BY event_time DESC LIMIT 1)");
+      assertThat(testbed.check().problems())
+          .anyMatch(problem -> problem.startsWith("refund_ratio, by SELECT"))
+          .anyMatch(problem -> problem.startsWith("refund_ratio, as subscribed"));
+    }
+  }
+
   private static void assertThreeGeneratorsGiveOneReport(String address) {
     String command =
-        "bench --count 60 --scenario churn --change-every 200ms --for 2s --batch 40ms --ramp 400ms --expect-faults --connect %s --generators %s%s --generator "
+        "bench --count 60 --scenario churn --change-every 200ms --for 2s --batch 40ms --ramp 400ms --writers 7 --expect-faults --connect %s --generators %s%s --generator "
             .formatted(
                 address,
                 Address.freeLoopbackRange(3).stream()
@@ -216,6 +264,8 @@ class BenchCommandTest {
             "not a span of time",
             "bench --rate 10 --cards 5",
             "more than 20 cards",
+            "bench --rate 10 --scenario hour-six --history 5",
+            "fills an empty table",
             "bench --rate 0",
             "the rate must be",
             "nexmark --rate 10 q9",

@@ -54,8 +54,13 @@ public final class TimedFaults implements FaultSource, AutoCloseable {
     }
   }
 
-  /** Each kind comes {@code times} times. A node stays away for {@code length}. */
-  public record Plan(List<Kind> kinds, int times, Duration length, long seed) {
+  /**
+   * Each kind comes {@code times} times. A node stays away for {@code length}. With a {@code gap},
+   * faults begin that far apart, or later if some shard still lacks a replica. Without one, each
+   * waits until the roster is at rest.
+   */
+  public record Plan(
+      List<Kind> kinds, int times, Duration length, Optional<Duration> gap, long seed) {
     public Plan {
       if (times < 1 || !length.isPositive()) {
         throw new IllegalArgumentException("a fault must come at least once, and last some time");
@@ -157,8 +162,14 @@ public final class TimedFaults implements FaultSource, AutoCloseable {
       hold(calm, plan.length());
       for (int time = 0; time < plan.times(); time++) {
         for (Kind kind : kinds) {
+          long startNanos = System.nanoTime();
           cause(kind);
-          settle();
+          if (plan.gap().isPresent()) {
+            awaitWhole();
+            Thread.sleep(plan.gap().get().minusNanos(System.nanoTime() - startNanos));
+          } else {
+            settle();
+          }
         }
       }
     } catch (IOException | RuntimeException e) {
