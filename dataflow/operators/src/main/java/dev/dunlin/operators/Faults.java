@@ -35,13 +35,14 @@ public final class Faults {
 
   /** The same, which moves conditions that can fail too unless the plan {@code hidesRows}. */
   public static Rel carry(Rel rel, Function<RelationId, Relation> relations, boolean hidesRows) {
-    return carry(rel, relations, Optional.empty(), Relation.View.PLAN_VERSION, hidesRows);
+    return carry(rel, relations, Optional.empty(), 0, Relation.View.PLAN_VERSION, hidesRows);
   }
 
   /** A view's query, by the rules of its plan version. */
   public static Rel carry(Relation.View view, Function<RelationId, Relation> relations) {
     boolean hidesRows = view.planVersion() >= HIDES_ROWS_SINCE && !view.plainViews().isEmpty();
-    return carry(view.query(), relations, view.key(), view.planVersion(), hidesRows);
+    return carry(
+        view.query(), relations, view.key(), view.sortColumnCount(), view.planVersion(), hidesRows);
   }
 
   /**
@@ -50,7 +51,7 @@ public final class Faults {
    */
   public static Rel carry(
       Rel rel, Function<RelationId, Relation> relations, Optional<List<Integer>> key) {
-    return carry(rel, relations, key, Relation.View.PLAN_VERSION, true);
+    return carry(rel, relations, key, 0, Relation.View.PLAN_VERSION, true);
   }
 
   /** Whether any row of a view can hold an error. When unsure, this says yes. */
@@ -62,6 +63,7 @@ public final class Faults {
       Rel rel,
       Function<RelationId, Relation> relations,
       Optional<List<Integer>> key,
+      int sortColumnCount,
       int planVersion,
       boolean hidesRows) {
     // A join on a view's columns becomes an outer join, below which few filters could move later.
@@ -74,7 +76,7 @@ public final class Faults {
                     .allMatch(Relation.Table.class::isInstance)
             ? rel
             : hidesRows ? FilterPushdown.holdingFailures(shorter) : FilterPushdown.apply(shorter);
-    Rel rewritten = new FaultCarrier(relations, planVersion).rewrite(ready, key);
+    Rel rewritten = new FaultCarrier(relations, planVersion).rewrite(ready, key, sortColumnCount);
     return rewritten.equals(rel) ? rel : rewritten;
   }
 }

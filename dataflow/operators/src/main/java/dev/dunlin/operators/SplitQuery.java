@@ -190,19 +190,9 @@ public final class SplitQuery {
     boolean anyOrderWillDo =
         order.isEmpty() && query.offset() == 0 && query.limit() >= Integer.MAX_VALUE;
     return (anyOrderWillDo && rows.size() > TIDY_ROWS_MAX)
-            || (order.isEmpty() && isListed(split.rest()))
+            || (order.isEmpty() && Rels.isListed(split.rest()))
         ? IntStream.range(0, rows.size()).toArray()
         : new SortColumns(split.rest().types(), order).firstRows(rows, rowsWanted());
-  }
-
-  /** Whether its rows come from VALUES and series alone, and so have the order that is written. */
-  private static boolean isListed(Rel rel) {
-    return switch (rel) {
-      case Rel.Values _ -> true;
-      case Rel.Filter _, Rel.Project _, Rel.Repeat _, Rel.Union _ ->
-          Rels.inputs(rel).stream().allMatch(SplitQuery::isListed);
-      default -> false;
-    };
   }
 
   private long rowsWanted() {

@@ -275,11 +275,12 @@ final class Flow implements ShardFlow {
   }
 
   @Override
-  public boolean scan(RelationId view, long version, Optional<Probe> keys, Consumer<Batch> rows) {
+  public boolean scan(
+      RelationId view, int width, long version, Optional<Probe> keys, Consumer<Batch> rows) {
     if (!isLive(view) && !isSuspended(view)) {
       return false;
     }
-    ViewPlan viewPlan = plan.views().get(view.number());
+    ViewPlan viewPlan = plan.views().get(view.number()).forScanOf(width);
     if (keys.isPresent()) {
       ViewRead read = read(viewPlan, version, keys.get()::select);
       keys.get().forEachArc(arc -> read.scan(arc, rows));
@@ -290,8 +291,8 @@ final class Flow implements ShardFlow {
   }
 
   @Override
-  public SlicedScan scanInSlices(RelationId view, long version) {
-    ViewPlan viewPlan = plan.views().get(view.number());
+  public SlicedScan scanInSlices(RelationId view, int width, long version) {
+    ViewPlan viewPlan = plan.views().get(view.number()).forScanOf(width);
     // Otherwise rows that the scan takes for waiting could be stored under its version meanwhile.
     backlog.closeIfEndsBy(operators.get(viewPlan.tail().source()), version);
     Steps steps = read(viewPlan, version, (all, _) -> all).inSteps();
@@ -306,8 +307,8 @@ final class Flow implements ShardFlow {
   }
 
   @Override
-  public Optional<SlicedScan> lookUpInSlices(RelationId view, long version, Probe keys) {
-    ViewPlan viewPlan = plan.views().get(view.number());
+  public Optional<SlicedScan> lookUpInSlices(RelationId view, int width, long version, Probe keys) {
+    ViewPlan viewPlan = plan.views().get(view.number()).forScanOf(width);
     if (!StateHolder.readsWholePartitions(plan.nodes().get(viewPlan.tail().source()).operator())) {
       return Optional.empty();
     }

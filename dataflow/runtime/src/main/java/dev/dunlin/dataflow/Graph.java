@@ -254,9 +254,11 @@ final class Graph implements Normaliser.Operators {
   public List<Arm> read(Rel.Scan scan) {
     ViewPlan view = views.find(scan.relation().number());
     if (view != null) {
-      return view.arms().stream().allMatch(arm -> takesNewReaders(arm.source()))
-          ? view.arms()
-          : List.of(view.tail());
+      List<Arm> arms =
+          view.arms().stream().allMatch(arm -> takesNewReaders(arm.source()))
+              ? view.arms()
+              : List.of(view.tail());
+      return view.sortColumnCount() == 0 ? arms : Arm.project(arms, Ops.identity(scan.types()));
     }
     // A table may have gained columns. Its one operator gives all that it has by then.
     List<Type> ids =

@@ -151,17 +151,26 @@ public interface ShardFlow {
    * Throws an error for the client if the view has halted or is suspended, and lacks that version.
    */
   default boolean scan(RelationId view, long version, Consumer<Batch> rows) {
-    return scan(view, version, Optional.empty(), rows);
+    return scan(view, 0, version, Optional.empty(), rows);
   }
 
-  /** The same, but only for some keys of the view's {@link ViewIndex} if any are given. */
-  boolean scan(RelationId view, long version, Optional<Probe> keys, Consumer<Batch> rows);
+  /**
+   * The same, but only for some keys of the view's {@link ViewIndex} if any are given. The rows
+   * have their sort columns too if {@code width} is more than the view shows.
+   */
+  boolean scan(
+      RelationId view, int width, long version, Optional<Probe> keys, Consumer<Batch> rows);
 
   /** Begins a {@link #scan} of a view that is there. */
-  SlicedScan scanInSlices(RelationId view, long version);
+  SlicedScan scanInSlices(RelationId view, int width, long version);
+
+  /** The same, without sort columns. */
+  default SlicedScan scanInSlices(RelationId view, long version) {
+    return scanInSlices(view, 0, version);
+  }
 
   /** The same for some keys. Empty if each has few rows, so that {@link #scan} will be brief. */
-  Optional<SlicedScan> lookUpInSlices(RelationId view, long version, Probe keys);
+  Optional<SlicedScan> lookUpInSlices(RelationId view, int width, long version, Probe keys);
 
   /** One that is only {@linkplain Planner#retire retired} is neither this nor live. */
   boolean isSuspended(RelationId view);

@@ -107,7 +107,8 @@ public final class SharedPlanner implements Planner {
   public void addSuspended(Relation.View view, Suspension suspension) {
     inputs.put(view.id(), Rels.relations(view.query()));
     graph.usePlanVersion(view.planVersion());
-    suspend(view.id(), noRows(view.query().types()), suspension.withoutRows());
+    suspend(
+        view.id(), noRows(view.query().types()), view.sortColumnCount(), suspension.withoutRows());
     plan = null;
   }
 
@@ -124,7 +125,7 @@ public final class SharedPlanner implements Planner {
         arms.size() == 1 && graph.step(arms.getFirst().source()).canBeScanned()
             ? arms.getFirst()
             : keep(arms, view.key().orElse(List.of()));
-    graph.addView(new ViewPlan(view.id(), arms, tail, Optional.empty()));
+    graph.addView(new ViewPlan(view.id(), arms, tail, view.sortColumnCount(), Optional.empty()));
     plan = null;
   }
 
@@ -169,8 +170,9 @@ public final class SharedPlanner implements Planner {
     if (has(copy)) {
       return;
     }
-    Arm rows = graph.views().get(view.number()).tail();
-    List<Expr> columns = Ops.identity(Ops.types(rows.columns()));
+    ViewPlan original = graph.views().get(view.number());
+    Arm rows = original.tail();
+    List<Expr> columns = Ops.identity(Ops.types(original.shownColumns()));
     // With a column that no other view has, it shares its operator with none.
     List<Expr> mark = List.of(new Expr.Literal(Type.BIGINT, (long) copy.number()));
     Step.Keep step = new Step.Keep(List.of(rows.project(Step.concat(columns, mark))));
@@ -334,7 +336,20 @@ public final class SharedPlanner implements Planner {
   public void addWithLastRows(Relation.View view, RelationId last) {
     ViewPlan frozen = graph.views().get(last.number());
     inputs.put(view.id(), Rels.relations(view.query()));
-    suspend(view.id(), frozen.tail(), frozen.suspension().orElseThrow());
+    // The rows of a view from before sort columns have none.
+    List<Expr> kept = Ops.identity(Ops.types(frozen.tail().columns()));
+    List<Expr> columns =
+        Ops.identity(view.query().types()).stream()
+            .map(column ->
+                kept.contains(column) || ((Expr.Input) column).index() < view.fields().size()
+                    ? kept.get(((Expr.Input) column).index())
+                    : new Expr.Literal(column.type(), null))
+            .toList();
+    suspend(
+        view.id(),
+        frozen.tail().project(columns),
+        view.sortColumnCount(),
+        frozen.suspension().orElseThrow());
     plan = null;
   }
 
@@ -364,11 +379,12 @@ public final class SharedPlanner implements Planner {
 
   private void suspend(ViewPlan view, Suspension suspension) {
     Arm tail = suspension.keepsRows() ? view.tail() : noRows(Arm.types(view.arms()));
-    suspend(view.id(), tail, suspension);
+    suspend(view.id(), tail, view.sortColumnCount(), suspension);
   }
 
-  private void suspend(RelationId view, Arm tail, Suspension suspension) {
-    graph.addView(new ViewPlan(view, List.of(tail), tail, Optional.of(suspension)));
+  private void suspend(RelationId view, Arm tail, int sortColumnCount, Suspension suspension) {
+    graph.addView(
+        new ViewPlan(view, List.of(tail), tail, sortColumnCount, Optional.of(suspension)));
   }
 
   private Arm noRows(List<Type> types) {

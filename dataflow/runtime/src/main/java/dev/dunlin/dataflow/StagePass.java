@@ -370,7 +370,7 @@ final class StagePass {
   }
 
   private void showHalt(ViewPlan view) {
-    shard.changed(view.id(), epoch.number, Suspension.sign(Ops.types(view.tail().columns())));
+    shard.changed(view.id(), epoch.number, Suspension.sign(Ops.types(view.shownColumns())));
   }
 
   private Inlet.@Nullable JoinSide joinSideOf(Section section) {

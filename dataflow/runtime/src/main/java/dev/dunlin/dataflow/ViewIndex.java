@@ -32,7 +32,7 @@ public record ViewIndex(
     Step step = nodes.get(tail.source()).operator().step();
     List<Integer> places =
         IntStream.range(0, step.keyTypes().size())
-            .mapToObj(column -> placeIn(tail, step, column))
+            .mapToObj(column -> placeIn(view, step, column))
             .toList();
     if (!step.canBeScanned() || places.contains(-1)) {
       return Optional.empty();
@@ -56,10 +56,10 @@ public record ViewIndex(
   }
 
   /** Where a view shows one of its operator's first columns, or a copy of it. -1 if it does not. */
-  private static int placeIn(Arm tail, Step step, int column) {
+  private static int placeIn(ViewPlan view, Step step, int column) {
     List<Arm> input = step.inputs().getFirst();
-    for (int place = 0; place < tail.columns().size(); place++) {
-      if (tail.columns().get(place) instanceof Expr.Input shown
+    for (int place = 0; place < view.shownColumns().size(); place++) {
+      if (view.shownColumns().get(place) instanceof Expr.Input shown
           && shown.index() < input.getFirst().columns().size()
           && input.stream()
               .allMatch(

@@ -8,6 +8,7 @@ import dev.dunlin.core.meter.Meter;
 import dev.dunlin.dataflow.normal.Arm;
 import dev.dunlin.dataflow.normal.StepCodec;
 import dev.dunlin.expr.Evaluator;
+import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.OpenEnded;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.Projection;
@@ -17,17 +18,31 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A view as a filter and a projection of one operator's state. */
+/**
+ * A view as a filter and a projection of one operator's state. Its arms and its tail may end with
+ * <em>sort columns</em>, which only a scan that asks for them gets.
+ */
 final class ViewPlan {
   private final RelationId id;
   private final List<Arm> arms;
   private final Arm tail;
+  private final int sortColumnCount;
   private final @Nullable Evaluator filter;
   private final Projection projection;
   private final boolean mayBeSlow;
   private final Optional<Suspension> suspension;
 
   ViewPlan(RelationId id, List<Arm> arms, Arm tail, Optional<Suspension> suspension) {
+    this(id, arms, tail, 0, suspension);
+  }
+
+  ViewPlan(
+      RelationId id,
+      List<Arm> arms,
+      Arm tail,
+      int sortColumnCount,
+      Optional<Suspension> suspension) {
+    this.sortColumnCount = sortColumnCount;
     this.id = id;
     this.suspension = suspension;
     this.arms = arms;
@@ -36,7 +51,7 @@ final class ViewPlan {
         tail.conditions().isEmpty()
             ? null
             : Evaluator.compile(Ops.and(List.copyOf(tail.conditions())));
-    projection = Projection.compile(tail.columns());
+    projection = Projection.compile(shownColumns());
     mayBeSlow =
         Stream.concat(tail.conditions().stream(), tail.columns().stream())
             .anyMatch(OpenEnded::isIn);
@@ -44,6 +59,10 @@ final class ViewPlan {
 
   void write(WireWriter out) {
     id.write(out);
+    if (sortColumnCount > 0) {
+      // No view is without arms, so an empty list can mark what older formats lack.
+      out.writeList(List.of(), StepCodec::writeArm).writeInt(sortColumnCount);
+    }
     StepCodec.writeArm(tail, out.writeList(arms, StepCodec::writeArm));
     out.writeList(
         suspension.stream().toList(),
@@ -55,10 +74,14 @@ final class ViewPlan {
   }
 
   static ViewPlan read(WireReader in) {
+    RelationId id = RelationId.read(in);
+    List<Arm> arms = in.readList(StepCodec::readArm);
+    int sortColumnCount = arms.isEmpty() ? in.readInt() : 0;
     return new ViewPlan(
-        RelationId.read(in),
-        in.readList(StepCodec::readArm),
+        id,
+        arms.isEmpty() ? in.readList(StepCodec::readArm) : arms,
         StepCodec.readArm(in),
+        sortColumnCount,
         in
             .readList(from ->
                 new Suspension(
@@ -82,6 +105,20 @@ final class ViewPlan {
 
   Arm tail() {
     return tail;
+  }
+
+  int sortColumnCount() {
+    return sortColumnCount;
+  }
+
+  /** The tail's columns, less the sort columns. */
+  List<Expr> shownColumns() {
+    return tail.columns().subList(0, tail.columns().size() - sortColumnCount);
+  }
+
+  /** The view for a scan of so many columns. */
+  ViewPlan forScanOf(int width) {
+    return width > shownColumns().size() ? new ViewPlan(id, arms, tail, suspension) : this;
   }
 
   /**

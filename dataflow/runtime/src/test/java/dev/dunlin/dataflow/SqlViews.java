@@ -39,7 +39,7 @@ final class SqlViews implements Catalog {
     Rel query =
         shortcuts
             ? Faults.carry(view.query(), lookUp, view.key())
-            : new FaultCarrier(lookUp, view.planVersion()).rewrite(view.query(), view.key());
+            : new FaultCarrier(lookUp, view.planVersion()).rewrite(view.query(), view.key(), 0);
     return register(view.withId(nextId()).withQuery(query));
   }
 

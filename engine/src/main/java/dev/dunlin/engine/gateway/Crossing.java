@@ -156,7 +156,8 @@ final class Crossing implements AutoCloseable {
             view.origin(),
             view.text(),
             view.query(),
-            view.planVersion());
+            view.planVersion(),
+            view.order());
     Subscriber changes = resumer.follow(keyless, desk.numbering().versionOf(target.firstVersion()));
     undoing = changes;
     if (isClosed) {

@@ -73,7 +73,7 @@ final class Answers {
         && fragments.getFirst() instanceof Rel.Scan scan
         && rules.catalog().find(scan.relation()).isEmpty()
         && flow.endsAt(scan.relation(), ask.version())) {
-      LongRead.Slices rows = lastRows(scan.relation(), ask.version(), rules.catalog());
+      LongRead.Slices rows = lastRows(scan, ask.version(), rules.catalog());
       return new LongRead(ask, List.of(), fragments, List.of(rows), allowance);
     }
     List<LongRead.Slices> inputs =
@@ -135,7 +135,8 @@ final class Answers {
     Optional<Probe> keys = Lookup.of(fragment, rules).map(lookup -> lookup.within(shard));
     if (keys.isPresent() && flow.isLive(scan.relation())) {
       requireKept(scan.relation(), version, rules.catalog());
-      Optional<SlicedScan> partitions = flow.lookUpInSlices(scan.relation(), version, keys.get());
+      Optional<SlicedScan> partitions =
+          flow.lookUpInSlices(scan.relation(), scan.types().size(), version, keys.get());
       if (partitions.isPresent()) {
         return slicesOf(partitions.get());
       }
@@ -186,7 +187,7 @@ final class Answers {
     requireKept(relation, version, catalog);
     if (catalog.isTable(relation)) {
       tables.scan(scan, version, keys, out);
-    } else if (!flow.scan(relation, version, keys, out)) {
+    } else if (!flow.scan(relation, scan.types().size(), version, keys, out)) {
       // The flow has gone on to an epoch without the view. The client's next try finds out why.
       throw Violations.replaced(catalog.require(relation).name());
     }
@@ -213,12 +214,13 @@ final class Answers {
     if (catalog.isTable(scan.relation())) {
       return tables.scanInSlices(scan, version);
     }
-    return slicesOf(flow.scanInSlices(scan.relation(), version));
+    return slicesOf(flow.scanInSlices(scan.relation(), scan.types().size(), version));
   }
 
   /** Those of a past query version. */
-  private LongRead.Slices lastRows(RelationId view, long version, CatalogVersion catalog) {
-    SlicedScan scan = flow.scanInSlices(view, version);
+  private LongRead.Slices lastRows(Rel.Scan past, long version, CatalogVersion catalog) {
+    RelationId view = past.relation();
+    SlicedScan scan = flow.scanInSlices(view, past.types().size(), version);
     return rows -> {
       if (!flow.endsAt(view, version)) {
         // A query that the switch has overtaken is bound again, and a subscriber tries again.

@@ -47,7 +47,7 @@ final class Copies {
     }
     List<Integer> places = TableColumns.places(binding.relation(node.name()), node.names());
     List<Named> columns = places.stream().map(all.outputs()::get).toList();
-    return new Statement.Select(Block.of(all.flow(), columns).query(binding));
+    return new Statement.Select(all.showing(columns).query(binding));
   }
 
   private static List<Statement.CopyOption> options(CopyContext node) {

@@ -77,10 +77,10 @@ final class DeclaredTypes {
   private boolean isDeclared(Relation.View view, int column) {
     Rel plan = views.get(view.id());
     if (plan == null) {
-      plan = binding.plainViews().bindAgain(view);
+      plan = binding.plainViews().bindAgain(view).shown();
       views.put(view.id(), plan);
     }
-    return columns(plan).get(column);
+    return column < view.fields().size() && columns(plan).get(column);
   }
 
   private boolean isDeclared(Expr value, List<Boolean> inputs) {

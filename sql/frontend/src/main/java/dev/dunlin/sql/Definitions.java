@@ -18,6 +18,7 @@ import dev.dunlin.sql.grammar.SqlParser.NameContext;
 import dev.dunlin.sql.grammar.SqlParser.NamesContext;
 import dev.dunlin.sql.query.Binding;
 import dev.dunlin.sql.query.Block;
+import dev.dunlin.sql.query.DerivedTable;
 import dev.dunlin.sql.query.Named;
 import dev.dunlin.sql.query.Outputs;
 import dev.dunlin.sql.query.QueryBinder;
@@ -79,7 +80,7 @@ final class Definitions {
     String name = Names.inPublicSchema(node.name());
     binding.storeIn("a materialized view");
     Block block = QueryBinder.bind(node.query(), Scope.EMPTY, binding);
-    Rel rows = block.rows(binding);
+    DerivedTable rows = block.table(binding);
     List<String> names = columnNames(block, node.name(), node.names());
     String sql = Tokens.text(node.query().getStart(), node.query().getStop());
     return view(
@@ -95,19 +96,27 @@ final class Definitions {
   }
 
   static Relation.View view(
-      String name, List<String> columns, Rel rows, Relation.View.Text text, Binding binding) {
-    Rel limited = CopyLimits.apply(TextGrowth.limit(rows), binding.catalog(), binding.symbols());
+      String name,
+      List<String> columns,
+      DerivedTable bound,
+      Relation.View.Text text,
+      Binding binding) {
+    DerivedTable table = bound.withWrittenOrder();
+    Rel rows = table.shown();
+    Rel limited =
+        CopyLimits.apply(TextGrowth.limit(table.rows()), binding.catalog(), binding.symbols());
     Rel query =
         new EarlyFilters(binding.catalog())
             .apply(limited, !text.plainViews().isEmpty(), binding.symbols());
 
     return new Relation.View(
-        Relation.UNASSIGNED,
-        name,
-        Outputs.fields(columns, rows, binding.catalog()),
-        UniqueKeys.of(rows, binding.catalog()),
-        text.withZoneRulesOf(query),
-        query);
+            Relation.UNASSIGNED,
+            name,
+            Outputs.fields(columns, rows, binding.catalog()),
+            UniqueKeys.of(rows, binding.catalog()),
+            text.withZoneRulesOf(query),
+            query)
+        .sortedBy(table.order().keys());
   }
 
   private static Relation.PlainView plainView(CreatePlainViewContext node, Binding binding) {
@@ -121,7 +130,7 @@ final class Definitions {
     String name = Names.inPublicSchema(node.name());
     binding.refuseParameters("a view");
     Block block = QueryBinder.bind(node.query(), Scope.EMPTY, binding);
-    List<Type> types = block.rows(binding).types();
+    List<Type> types = block.table(binding).shown().types();
     List<String> names = columnNames(block, node.name(), node.names());
     return new Relation.PlainView(
         Relation.UNASSIGNED,

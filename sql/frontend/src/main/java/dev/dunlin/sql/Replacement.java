@@ -17,6 +17,7 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.access.Access;
 import dev.dunlin.sql.query.Binding;
+import dev.dunlin.sql.query.DerivedTable;
 import dev.dunlin.sql.query.PlainViews;
 import dev.dunlin.sql.syntax.Errors;
 import java.util.ArrayList;
@@ -121,19 +122,22 @@ final class Replacement implements Catalog {
         List.copyOf(views.values()), plainReaders.stream().map(Relation::id).toList());
   }
 
-  private void bindAgain(Relation.View view, Function<Supplier<Rel>, Rel> checking) {
+  private void bindAgain(
+      Relation.View view, Function<Supplier<DerivedTable>, DerivedTable> checking) {
     add(view, fromText(view, checking, statement.over(this)));
   }
 
   private static Relation.View fromText(
-      Relation.View view, Function<Supplier<Rel>, Rel> checking, Binding binding) {
+      Relation.View view,
+      Function<Supplier<DerivedTable>, DerivedTable> checking,
+      Binding binding) {
     Relation.View.Text text = view.text();
-    Rel rows = checking.apply(() -> binding.plainViews().bindAgain(view));
+    DerivedTable rows = checking.apply(() -> binding.plainViews().bindAgain(view));
     return Definitions.view(
         view.name(), view.fields().stream().map(Field::name).toList(), rows, text, binding);
   }
 
-  private static Rel fitting(Rel rows, Relation view) {
+  private static DerivedTable fitting(DerivedTable rows, Relation view) {
     if (!PlainViews.fits(rows, view)) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH, "the number or the types of its columns would change");
@@ -141,7 +145,8 @@ final class Replacement implements Catalog {
     return rows;
   }
 
-  private static Rel check(Relation reader, Relation.View replaced, Supplier<Rel> binding) {
+  private static DerivedTable check(
+      Relation reader, Relation.View replaced, Supplier<DerivedTable> binding) {
     try {
       return fitting(binding.get(), reader);
     } catch (SqlException error) {
@@ -157,7 +162,7 @@ final class Replacement implements Catalog {
 
   /** A NUMERIC that was held as an object stays so, or subscribers would have to start over. */
   private void add(Relation.View last, Relation.View view) {
-    List<Expr> columns = new ArrayList<>(Ops.identity(view.types()));
+    List<Expr> columns = new ArrayList<>(Ops.identity(view.query().types()));
     List<Field> fields = new ArrayList<>(view.fields());
     for (int c = 0; c < Math.min(fields.size(), last.fields().size()); c++) {
       Type was = last.types().get(c);
@@ -178,6 +183,7 @@ final class Replacement implements Catalog {
     views.put(
         last.id(),
         new Relation.View(
-            last.id(), view.name(), List.copyOf(fields), view.key(), view.text(), query));
+                last.id(), view.name(), List.copyOf(fields), view.key(), view.text(), query)
+            .sortedBy(view.order()));
   }
 }

@@ -46,7 +46,7 @@ record WrittenRows(Batch known, Optional<Query> query) {
   static WrittenRows of(Rel rows, Relation.Table table, Binding binding) {
     List<Field> fields = rows.types().stream().map(type -> new Field("", type, true)).toList();
     return of(
-        new Query(rows, fields, binding.impliedOrder(rows), 0, Long.MAX_VALUE)
+        new Query(rows, fields, List.of(), 0, Long.MAX_VALUE)
             .hidingRows(binding.plainViews().wereRead()),
         table);
   }

@@ -295,3 +295,12 @@ SELECT to_timestamp('120023', 'HH24SSFMYY')::text, to_timestamp('0026', 'FMSSYY'
 SELECT ts < ANY (ARRAY['2027-01-04 10:30', DATE '2020-01-01']), x >= ALL (ARRAY[n, '1.5', NULL]), t = ANY (ARRAY['antelope', t::varchar(2)]), x = ANY (ARRAY['1', 2.5]::int[]) FROM a
 SELECT abs(stddev(f) / 4999999999.583333::float8 - 1) < 1e-15 FROM (VALUES (1e10::float8), (0), (0), (2.5)) v (f)
 SELECT n >= ANY (ARRAY[n, r]), n < ALL (ARRAY[n, r, '9e9']), 16777217 > ANY (ARRAY[16777217, r]) FROM (VALUES (0.1, 1e9::real), (0.7, 1e9)) v (n, r)
+-- A series comes after DISTINCT ON and ORDER BY, unless they read it or there is no ORDER BY.
+SELECT DISTINCT ON (y) y, id, generate_series(1, id) FROM a ORDER BY y, id DESC
+SELECT DISTINCT ON (y) y, generate_series(id, 3, -1) FROM a ORDER BY y DESC, id DESC LIMIT 5 OFFSET 1
+SELECT DISTINCT ON (y) y, id, generate_series(1, id) g FROM a ORDER BY y, id DESC, g DESC
+SELECT DISTINCT ON (g) id, generate_series(1, id) g FROM a ORDER BY g, id
+SELECT DISTINCT ON (id) id, generate_series(id, 1, -1) FROM a
+SELECT DISTINCT ON (y) y, id, generate_series(1, 6 - id) FROM a ORDER BY y, id DESC
+SELECT DISTINCT y, generate_series(1, y) FROM a ORDER BY y, 2
+SELECT id, generate_series(3, 1, -1) FROM a ORDER BY id DESC LIMIT 4

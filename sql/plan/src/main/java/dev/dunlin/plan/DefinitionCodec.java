@@ -30,6 +30,7 @@ public final class DefinitionCodec {
   private static final int HAS_KEY = 1;
   private static final int HAS_PLAN_VERSION = 2;
   private static final int HAS_ZONE_RULES = 4;
+  private static final int HAS_ORDER = 8;
 
   private DefinitionCodec() {}
 
@@ -140,7 +141,8 @@ public final class DefinitionCodec {
               origin,
               view.text(),
               view.query(),
-              view.planVersion());
+              view.planVersion(),
+              view.order());
     };
   }
 
@@ -158,7 +160,11 @@ public final class DefinitionCodec {
     out.writeInt(view.id().number())
         .writeString(view.name())
         .writeList(view.fields(), Field::write)
-        .writeByte(HAS_PLAN_VERSION | HAS_ZONE_RULES | (view.key().isPresent() ? HAS_KEY : 0))
+        .writeByte(
+            HAS_PLAN_VERSION
+                | HAS_ZONE_RULES
+                | (view.key().isPresent() ? HAS_KEY : 0)
+                | (view.order().isEmpty() ? 0 : HAS_ORDER))
         .writeInt(view.planVersion());
     view.key().ifPresent(out::writeInts);
     out.writeString(view.sql())
@@ -167,6 +173,9 @@ public final class DefinitionCodec {
         .writeList(view.plainViews(), (id, to) -> to.writeInt(id.number()))
         .writeLong(view.text().zoneRules());
     RelCodec.write(view.query(), out);
+    if (!view.order().isEmpty()) {
+      out.writeList(view.order(), RelCodec::writeSortKey);
+    }
   }
 
   private static Relation.View readView(WireReader in) {
@@ -191,7 +200,8 @@ public final class DefinitionCodec {
                 in.readList(from -> new RelationId(from.readInt())),
                 (flags & HAS_ZONE_RULES) == 0 ? ZoneRuleDigest.NONE : in.readLong()),
             RelCodec.read(in))
-        .withPlanVersion(planVersion);
+        .withPlanVersion(planVersion)
+        .sortedBy((flags & HAS_ORDER) == 0 ? List.of() : in.readList(RelCodec::readSortKey));
   }
 
   private static void writePlain(Relation.PlainView view, WireWriter out) {

@@ -136,12 +136,12 @@ public final class RelCodec {
         in.readBoolean() ? Reading.read(in) : null);
   }
 
-  private static void writeSortKey(SortKey key, WireWriter out) {
+  static void writeSortKey(SortKey key, WireWriter out) {
     ExprCodec.write(key.value(), out);
     out.writeBoolean(key.descending()).writeBoolean(key.nullsFirst());
   }
 
-  private static SortKey readSortKey(WireReader in) {
+  static SortKey readSortKey(WireReader in) {
     return new SortKey(ExprCodec.read(in), in.readBoolean(), in.readBoolean());
   }
 }

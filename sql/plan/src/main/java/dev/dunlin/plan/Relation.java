@@ -116,6 +116,8 @@ public sealed interface Relation {
    *
    * @param planVersion the rules by which it is planned. A restart plans a view again and must find
    *     the operators that hold its saved state, so it keeps the rules that it was defined under
+   * @param order that of its ORDER BY, over the columns of {@code query}. Those after the fields
+   *     are <em>sort columns</em>: they are stored, but only a read that needs the order gets them
    */
   record View(
       RelationId id,
@@ -126,7 +128,8 @@ public sealed interface Relation {
       RelationId origin,
       Text text,
       Rel query,
-      int planVersion)
+      int planVersion,
+      List<SortKey> order)
       implements Relation {
     /** Of the definitions that were logged with no plan version. */
     public static final int FIRST_PLAN_VERSION = 4;
@@ -169,7 +172,7 @@ public sealed interface Relation {
         Optional<List<Integer>> key,
         Text text,
         Rel query) {
-      this(id, name, fields, key, 1, id, text, query, PLAN_VERSION);
+      this(id, name, fields, key, 1, id, text, query, PLAN_VERSION, List.of());
     }
 
     public String sql() {
@@ -180,16 +183,28 @@ public sealed interface Relation {
       return text.plainViews();
     }
 
+    public int sortColumnCount() {
+      return order.isEmpty() ? 0 : query.types().size() - fields.size();
+    }
+
+    public Rel.Scan scanWithSortColumns() {
+      return sortColumnCount() == 0 ? scan() : new Rel.Scan(id, query.types());
+    }
+
+    public View sortedBy(List<SortKey> keys) {
+      return new View(id, name, fields, key, queryVersion, origin, text, query, planVersion, keys);
+    }
+
     public View withQuery(Rel other) {
-      return new View(id, name, fields, key, queryVersion, origin, text, other, planVersion);
+      return new View(id, name, fields, key, queryVersion, origin, text, other, planVersion, order);
     }
 
     public View withPlanVersion(int version) {
-      return new View(id, name, fields, key, queryVersion, origin, text, query, version);
+      return new View(id, name, fields, key, queryVersion, origin, text, query, version, order);
     }
 
     public View withId(RelationId number) {
-      return new View(number, name, fields, key, 1, number, text, query, planVersion);
+      return new View(number, name, fields, key, 1, number, text, query, planVersion, order);
     }
 
     /** This query as the version after another. */
@@ -203,7 +218,8 @@ public sealed interface Relation {
           fitsSubscribersOf(last) ? last.origin : id,
           text,
           query,
-          planVersion);
+          planVersion,
+          order);
     }
 
     /** Precisions are inferred, and matter only where they change how a value is held. */

@@ -96,6 +96,26 @@ public final class Rels {
         : map(rel, input -> mapRelations(input, change), UnaryOperator.identity());
   }
 
+  /** A plan with only its first columns. */
+  public static Rel firstColumns(Rel rel, int count) {
+    if (count == rel.types().size()) {
+      return rel;
+    }
+    return rel instanceof Rel.Project project && !RowMask.is(project)
+        ? new Rel.Project(project.input(), List.copyOf(project.columns().subList(0, count)))
+        : new Rel.Project(rel, Ops.identity(rel.types().subList(0, count)));
+  }
+
+  /** Whether its rows come from VALUES and series alone, and so have the order that is written. */
+  public static boolean isListed(Rel rel) {
+    return switch (rel) {
+      case Rel.Values _ -> true;
+      case Rel.Filter _, Rel.Project _, Rel.Repeat _, Rel.Union _ ->
+          inputs(rel).stream().allMatch(Rels::isListed);
+      default -> false;
+    };
+  }
+
   /** The tables and views that a plan reads, each once. */
   public static List<RelationId> relations(Rel rel) {
     Set<RelationId> found = new LinkedHashSet<>();

@@ -32,7 +32,8 @@ public final class RandomQueries {
           new TimeWindowForm(),
           new BandForm(),
           new RollupForm(),
-          new AlikeForm());
+          new AlikeForm(),
+          new InnerOrderForm());
 
   final RandomValues values;
   private final Random random;

@@ -37,9 +37,10 @@ public final class FaultCarrier {
 
   /**
    * The plan with its doubts shown in its cells. The columns of {@code key} are spared if others
-   * can show them, and still tell the rows apart.
+   * can show them, and still tell the rows apart. The last {@code sortColumnCount} columns show
+   * nothing to most readers, so they do not count as such others.
    */
-  public Rel rewrite(Rel rel, Optional<List<Integer>> key) {
+  public Rel rewrite(Rel rel, Optional<List<Integer>> key, int sortColumnCount) {
     Carried carried = carry(rel);
     int width = carried.width();
     boolean merges = keyMayRepeat && key.isPresent() && !carried.faults().isEmpty();
@@ -48,10 +49,12 @@ public final class FaultCarrier {
     }
     BitSet spared = new BitSet();
     key.orElse(List.of()).forEach(spared::set);
-    if (spared.cardinality() == width) {
+    int shown = width - sortColumnCount;
+    BitSet groupKeys = carried.groupKeys().get(0, shown);
+    if (spared.cardinality() == shown) {
       spared.clear();
-    } else if (key.isEmpty() && carried.groupKeys().cardinality() < width) {
-      spared = carried.groupKeys();
+    } else if (key.isEmpty() && groupKeys.cardinality() < shown) {
+      spared = groupKeys;
     }
     List<Expr> all = carried.columns();
     Rel rows = carried.rel();

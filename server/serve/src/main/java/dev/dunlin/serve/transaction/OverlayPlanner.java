@@ -49,7 +49,9 @@ final class OverlayPlanner {
     if (rel instanceof Rel.Scan scan
         && catalog.find(scan.relation()).orElse(null) instanceof Relation.View view) {
       Rel query = withViewsInlined(view.query());
-      return Rels.relations(query).stream().anyMatch(drafts::containsKey) ? query : scan;
+      return Rels.relations(query).stream().anyMatch(drafts::containsKey)
+          ? Rels.firstColumns(query, scan.types().size())
+          : scan;
     }
     return Rels.map(rel, this::withViewsInlined, expr -> expr);
   }

@@ -45,10 +45,12 @@ final class Aggregates {
 
   private final Binding binding;
   private final Scope scope;
+  private final SortOrder inputOrder;
   private final Map<AggregateCall, Expr> calls = new LinkedHashMap<>();
   private final Map<List<Expr>, Expr> groupings = new LinkedHashMap<>();
 
-  Aggregates(Binding binding, Scope scope) {
+  Aggregates(Binding binding, Scope scope, SortOrder inputOrder) {
+    this.inputOrder = inputOrder;
     this.binding = binding;
     this.scope = scope;
   }
@@ -76,7 +78,8 @@ final class Aggregates {
     List<Expr> arguments = node.expression().stream().map(inner::bind).toList();
     Expr filter = Ops.and(new ExpressionBinder(binding, scope, "FILTER").conjuncts(node.where()));
     if (OrderedAggregates.NAMES.contains(name)) {
-      return new OrderedAggregates(node, name, inner, filter, this::symbol).of(arguments);
+      return new OrderedAggregates(node, name, inner, filter, this::symbol)
+          .of(arguments, inputOrder);
     }
     if (node.orderBy() != null) {
       // The order is checked, but changes the result of none of these.

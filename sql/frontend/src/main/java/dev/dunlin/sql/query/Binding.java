@@ -9,12 +9,8 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Expr;
-import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Catalog;
-import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.Rels;
-import dev.dunlin.plan.SortKey;
 import dev.dunlin.sql.BindContext;
 import dev.dunlin.sql.grammar.SqlParser.NameContext;
 import dev.dunlin.sql.relational.Symbols;
@@ -43,7 +39,6 @@ public final class Binding {
   private final PlainViews plainViews = new PlainViews(this);
   private final WrittenCasts writtenCasts = new WrittenCasts();
   private int depth;
-  private boolean hasDroppedOrder;
 
   public Binding(BindContext context, Parameters parameters) {
     this(context, context.catalog(), parameters);
@@ -75,20 +70,6 @@ public final class Binding {
 
   public PlainViews plainViews() {
     return plainViews;
-  }
-
-  void noteDroppedOrder() {
-    hasDroppedOrder = true;
-  }
-
-  /**
-   * The order of a query that asks for none. VALUES and series keep their own, unless a subquery
-   * has asked for another. They then all tie, and so go by their values.
-   */
-  public List<SortKey> impliedOrder(Rel rows) {
-    return hasDroppedOrder && Rels.relations(rows).isEmpty()
-        ? List.of(new SortKey(Ops.TRUE, false, false))
-        : List.of();
   }
 
   public BindContext context() {

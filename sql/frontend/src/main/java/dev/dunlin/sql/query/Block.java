@@ -8,7 +8,7 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
-import dev.dunlin.plan.SortKey;
+import dev.dunlin.plan.Rels;
 import dev.dunlin.sql.relational.Flow;
 import dev.dunlin.sql.syntax.Literals;
 import java.util.ArrayList;
@@ -25,21 +25,24 @@ public record Block(
     Flow flow,
     List<Named> outputs,
     Correlation correlation,
-    List<SortKey> order,
+    SortOrder order,
     long offset,
     long limit) {
 
   public static Block of(Flow flow, List<Named> outputs) {
-    return new Block(flow, outputs, Correlation.NONE, List.of(), 0, Long.MAX_VALUE);
+    return new Block(flow, outputs, Correlation.NONE, SortOrder.NONE, 0, Long.MAX_VALUE);
   }
 
   /** The same rows in the same order, with other columns. */
   public Block giving(List<Expr> columns) {
-    List<Named> unnamed = columns.stream().map(column -> new Named("", column)).toList();
-    return new Block(flow, unnamed, correlation, order, offset, limit);
+    return showing(columns.stream().map(column -> new Named("", column)).toList());
   }
 
-  Block sorted(List<SortKey> keys) {
+  public Block showing(List<Named> columns) {
+    return new Block(flow, columns, correlation, order, offset, limit);
+  }
+
+  Block sorted(SortOrder keys) {
     return new Block(flow, outputs, correlation, keys, offset, limit);
   }
 
@@ -50,9 +53,6 @@ public record Block(
   /** The same rows, with OFFSET and LIMIT made part of the flow. */
   Block settled(Binding binding) {
     if (offset == 0 && limit == Long.MAX_VALUE) {
-      if (!order.isEmpty()) {
-        binding.noteDroppedOrder();
-      }
       return this;
     }
     if (!correlation.others().isEmpty()) {
@@ -71,7 +71,7 @@ public record Block(
       bounds.add(apply(Ops.LESS_OR_EQUAL, place, Literals.bigint(offset + limit)));
     }
     Flow kept =
-        flow.rank(Rel.RankKind.ROW_NUMBER, correlation.partition("LIMIT"), order, place)
+        flow.rank(Rel.RankKind.ROW_NUMBER, correlation.partition("LIMIT"), order.keys(), place)
             .filter(bounds);
     return new Block(kept, outputs, correlation, order, 0, Long.MAX_VALUE);
   }
@@ -91,28 +91,34 @@ public record Block(
     return settled(binding).flow().project(columns);
   }
 
-  public Rel rows(Binding binding) {
-    return rows(Outputs.typed(outputs, binding), binding);
+  /** The same, with their order. */
+  DerivedTable table(List<Expr> columns, Binding binding) {
+    correlation.requireNone(flow);
+    return DerivedTable.of(settled(binding).flow(), columns, order);
+  }
+
+  public DerivedTable table(Binding binding) {
+    return table(Outputs.typed(outputs, binding), binding);
   }
 
   /** The rows as a one-off query. */
   public Query query(Binding binding) {
-    List<Expr> columns = new ArrayList<>(Outputs.typed(outputs, binding));
-    List<SortKey> keys = new ArrayList<>();
-    for (SortKey key : order) {
-      if (!columns.contains(key.value())) {
-        columns.add(key.value());
-      }
-      keys.add(key.map(value -> new Expr.Input(columns.indexOf(value), value.type())));
+    List<Expr> columns = Outputs.typed(outputs, binding);
+    DerivedTable table = DerivedTable.of(flow, columns, order);
+    if (!order.isWritten() && !order.isEmpty() && !needsSortForListedOrder(table.rows())) {
+      table = DerivedTable.unordered(flow.project(columns));
     }
-    Rel rows = flow.project(columns);
-    List<Field> fields = Outputs.fields(Named.names(outputs), rows, binding.catalog());
-    return new Query(
-            rows,
-            fields,
-            keys.isEmpty() ? binding.impliedOrder(rows) : List.copyOf(keys),
-            offset,
-            limit)
+    List<Field> fields = Outputs.fields(Named.names(outputs), table.rows(), binding.catalog());
+    return new Query(table.rows(), fields, table.order().keys(), offset, limit)
         .hidingRows(binding.plainViews().wereRead());
+  }
+
+  /**
+   * VALUES and series come in their order until a step ranks them. A result from tables may be too
+   * large to sort unasked, unless it is cut.
+   */
+  private boolean needsSortForListedOrder(Rel rows) {
+    return !Rels.isListed(rows)
+        && (Rels.relations(rows).isEmpty() || offset > 0 || limit < Long.MAX_VALUE);
   }
 }

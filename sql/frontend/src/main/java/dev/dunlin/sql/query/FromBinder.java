@@ -47,8 +47,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds a FROM clause. */
 final class FromBinder {
-  /** Some of a FROM clause: its rows, and its names as in a {@link Scope}. */
-  record Source(JoinTree tree, List<Range> ranges, List<Named> columns) {}
+  /** Some of a FROM clause: its rows, its names as in a {@link Scope}, and its order. */
+  record Source(JoinTree tree, List<Range> ranges, List<Named> columns, SortOrder order) {}
 
   private final Scope outer;
   private final Binding binding;
@@ -63,7 +63,8 @@ final class FromBinder {
 
   Source bind(@Nullable FromContext clause) {
     if (clause == null) {
-      return new Source(new JoinTree.Leaf(Flow.oneRow(symbols)), List.of(), List.of());
+      return new Source(
+          new JoinTree.Leaf(Flow.oneRow(symbols)), List.of(), List.of(), SortOrder.NONE);
     }
     Source all = null;
     for (TableContext table : clause.table()) {
@@ -91,15 +92,15 @@ final class FromBinder {
     Optional<Scope.CommonTable> common =
         parts.size() == 1 ? outer.table(parts.getFirst()) : Optional.empty();
     if (common.isPresent()) {
-      return derived(parts.getLast(), common.get().rows(), common.get().names(), alias);
+      return derived(parts.getLast(), common.get().table(), common.get().names(), alias);
     }
     Optional<Relation> relation = binding.find(name);
     if (relation.isPresent()) {
       PlainViews views = binding.plainViews();
-      Rel rows =
+      DerivedTable rows =
           switch (relation.get()) {
-            case Relation.Table table -> table.scan();
-            case Relation.View view -> views.forAuthor(view, view.scan());
+            case Relation.Table table -> DerivedTable.unordered(table.scan());
+            case Relation.View view -> views.forAuthor(view, DerivedTable.of(view));
             case Relation.PlainView view -> views.forAuthor(view, views.rows(view, name));
           };
       Range range =
@@ -112,7 +113,7 @@ final class FromBinder {
     binding.requireOneOff(name, "a system relation");
     return derived(
         parts.getLast(),
-        values(virtual),
+        DerivedTable.unordered(values(virtual)),
         virtual.fields().stream().map(Field::name).toList(),
         alias);
   }
@@ -178,7 +179,8 @@ final class FromBinder {
     return new Source(
         new JoinTree.Lateral(rows.tree(), series::repeat),
         ranges(rows, values, node),
-        concat(rows.columns(), values.columns()));
+        concat(rows.columns(), values.columns()),
+        rows.order().repeated(present(rows.columns()), series.number()));
   }
 
   private Source on(Source lateral, JoinContext node) {
@@ -192,7 +194,12 @@ final class FromBinder {
     return new Source(
         new JoinTree.Lateral(lateral.tree(), rows -> rows.filter(on)),
         lateral.ranges(),
-        lateral.columns());
+        lateral.columns(),
+        lateral.order());
+  }
+
+  private static List<Expr> present(List<Named> columns) {
+    return Named.values(columns).stream().filter(value -> !value.equals(Named.GONE)).toList();
   }
 
   private List<Expr> conditions(JoinContext node, List<Range> ranges, List<Named> columns) {
@@ -224,7 +231,7 @@ final class FromBinder {
         new Range(
                 table.alias(), concat(table.columns(), windows.bounds()), table.hidden(), List.of())
             .as(node.alias());
-    return new Source(new JoinTree.Leaf(rows), List.of(range), range.columns());
+    return new Source(new JoinTree.Leaf(rows), List.of(range), range.columns(), input.order());
   }
 
   private static String nameOf(TableFunctionContext node) {
@@ -233,12 +240,16 @@ final class FromBinder {
 
   private static Source source(SeriesBinder series, TableFunctionContext node) {
     Range range = series.range(node);
-    return new Source(new JoinTree.Series(series::repeat), List.of(range), range.columns());
+    return new Source(
+        new JoinTree.Series(series::repeat),
+        List.of(range),
+        range.columns(),
+        SortOrder.ascending(List.of(series.number())));
   }
 
   private Source derived(QueryContext query, @Nullable AliasContext alias) {
     Block block = binding.nested(() -> QueryBinder.bind(query, outer, binding));
-    return derived("", block.rows(binding), Named.names(block.outputs()), alias);
+    return derived("", block.table(binding), Named.names(block.outputs()), alias);
   }
 
   private static Source renamed(Source inner, @Nullable AliasContext alias) {
@@ -246,7 +257,7 @@ final class FromBinder {
       return inner;
     }
     Range range = Range.of("", inner.columns()).as(alias);
-    return new Source(inner.tree(), List.of(range), range.columns());
+    return new Source(inner.tree(), List.of(range), range.columns(), inner.order());
   }
 
   private Source leaf(TableLeafContext node) {
@@ -266,17 +277,17 @@ final class FromBinder {
     };
   }
 
-  private Source derived(String name, Rel rows, List<String> names, @Nullable AliasContext alias) {
-    return leaf(rows, Range.of(name, Named.zip(names, symbols.fresh(rows.types()))).as(alias));
-  }
-
-  private Source leaf(Rel rows, Range range) {
+  private Source derived(
+      String name, DerivedTable rows, List<String> names, @Nullable AliasContext alias) {
+    Range range = Range.of(name, Named.zip(names, symbols.fresh(rows.types()))).as(alias);
     return leaf(rows, Named.values(range.columns()), range);
   }
 
-  private Source leaf(Rel rows, List<Expr> held, Range range) {
-    Flow flow = Flow.of(symbols, rows, held);
-    return new Source(new JoinTree.Leaf(flow), List.of(range), range.columns());
+  private Source leaf(DerivedTable table, List<Expr> shown, Range range) {
+    List<Expr> held = table.withSortSymbols(shown, symbols);
+    Flow flow = Flow.of(symbols, table.rows(), held);
+    return new Source(
+        new JoinTree.Leaf(flow), List.of(range), range.columns(), table.orderOver(held));
   }
 
   private Source product(Source left, Source right, ParserRuleContext node) {
@@ -288,7 +299,10 @@ final class FromBinder {
     return new Source(
         new JoinTree.Product(items),
         ranges(left, right, node),
-        concat(left.columns(), right.columns()));
+        concat(left.columns(), right.columns()),
+        right.tree() instanceof JoinTree.Series && !left.order().isEmpty()
+            ? left.order().repeated(present(left.columns()), right.order().values().getFirst())
+            : left.order().joinedTo(right.order()));
   }
 
   private Source join(Source left, Source right, JoinContext node) {
@@ -326,7 +340,14 @@ final class FromBinder {
               new JoinTree.Joined(Rel.JoinKind.FULL, left.tree(), right.tree(), on);
           default -> new JoinTree.Joined(Rel.JoinKind.INNER, left.tree(), right.tree(), on);
         };
-    return new Source(tree, ranges, columns);
+    SortOrder order =
+        switch (keyword) {
+          case SqlLexer.LEFT -> left.order();
+          case SqlLexer.RIGHT -> right.order();
+          case SqlLexer.FULL -> SortOrder.NONE;
+          default -> left.order().joinedTo(right.order());
+        };
+    return new Source(tree, ranges, columns, order);
   }
 
   /** The one column that USING makes of two. */

@@ -47,13 +47,14 @@ final class OrderedAggregates {
     this.symbols = symbols;
   }
 
-  Expr of(List<Expr> arguments) {
+  Expr of(List<Expr> arguments, SortOrder inputOrder) {
     return binder.binding.made(
-        node, () -> name.equals("string_agg") ? joined(arguments) : percentile(arguments));
+        node,
+        () -> name.equals("string_agg") ? joined(arguments, inputOrder) : percentile(arguments));
   }
 
   /** Each text is kept after the digits that sort it, so the group holds one sorted set. */
-  private Expr joined(List<Expr> arguments) {
+  private Expr joined(List<Expr> arguments, SortOrder inputOrder) {
     if (arguments.size() != 2
         || node.withinGroup() != null
         || !Ops.types(arguments).stream()
@@ -64,7 +65,11 @@ final class OrderedAggregates {
     String separator = (String) constant(arguments.getLast(), Type.TEXT, "a separator").orElse("");
     boolean distinct = node.DISTINCT() != null;
     Expr keyed = apply("||", new Expr.Literal(Type.TEXT, String.valueOf(Reading.KEY_END)), text);
-    for (SortKey key : Sorting.keys(node.orderBy(), binder::value).reversed()) {
+    SortOrder order = SortOrder.written(Sorting.keys(node.orderBy(), binder::value));
+    if (!distinct) {
+      order = order.then(inputOrder);
+    }
+    for (SortKey key : order.keys().reversed()) {
       if (distinct && !key.value().equals(arguments.getFirst())) {
         throw Errors.at(
             node.orderBy().sortKey(0),

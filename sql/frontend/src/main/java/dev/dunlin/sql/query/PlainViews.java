@@ -91,15 +91,15 @@ public final class PlainViews {
   }
 
   /** Binds a stored SELECT again, as it was meant when it was defined. */
-  public Rel bindAgain(Relation.View view) {
+  public DerivedTable bindAgain(Relation.View view) {
     return bindAgain(view.name(), view.sql(), view.text().zone(), view.text().inputs());
   }
 
-  public Rel bindAgain(Relation.PlainView view) {
+  public DerivedTable bindAgain(Relation.PlainView view) {
     return bindAgain(view.name(), view.sql(), view.zone(), view.inputs());
   }
 
-  private Rel bindAgain(
+  private DerivedTable bindAgain(
       String name, String sql, ZoneId zone, List<Relation.PlainView.Input> visible) {
     QueryContext query = StatementParser.parse(Tokens.of(sql)).query();
     List<Relation.PlainView.Input> outside = inside;
@@ -109,7 +109,7 @@ public final class PlainViews {
     try {
       return SessionZone.within(
           zone,
-          () -> binding.nested(() -> QueryBinder.bind(query, Scope.EMPTY, binding).rows(binding)));
+          () -> binding.nested(() -> QueryBinder.bind(query, Scope.EMPTY, binding).table(binding)));
     } finally {
       inside = outside;
       insideName = outsideName;
@@ -117,12 +117,13 @@ public final class PlainViews {
   }
 
   /** A view's rows, as the author of the text being bound may put conditions on them. */
-  Rel forAuthor(Relation view, Rel rows) {
+  DerivedTable forAuthor(Relation view, DerivedTable table) {
+    Rel rows = table.rows();
     return authorReadsTablesOf(Rels.relations(rows))
             || isMaskedInside(view)
             || !FailingConditions.areIn(rows, binding.catalog())
-        ? rows
-        : RowMask.over(rows);
+        ? table
+        : table.with(RowMask.over(rows));
   }
 
   /** The inputs of the author's own plain view have just been masked for that same user. */
@@ -151,14 +152,14 @@ public final class PlainViews {
   }
 
   /** Whether a stored SELECT still gives the columns that its view has. */
-  public static boolean fits(Rel rows, Relation view) {
+  public static boolean fits(DerivedTable rows, Relation view) {
     return kinds(rows.types()).equals(kinds(view.types()));
   }
 
-  Rel rows(Relation.PlainView view, NameContext name) {
+  DerivedTable rows(Relation.PlainView view, NameContext name) {
     expanded.add(view.id());
     try {
-      Rel rows = bindAgain(view);
+      DerivedTable rows = bindAgain(view);
       if (!fits(rows, view)) {
         throw new SqlException(INVALID_DEFINITION, "the columns that the view reads have changed")
             .withDetail("Drop the view and create it again.");

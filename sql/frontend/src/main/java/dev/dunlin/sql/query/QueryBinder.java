@@ -1,9 +1,12 @@
 package dev.dunlin.sql.query;
 
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.SortKey;
 import dev.dunlin.sql.grammar.SqlParser.BodyContext;
 import dev.dunlin.sql.grammar.SqlParser.CommonTableContext;
 import dev.dunlin.sql.grammar.SqlParser.LimitContext;
@@ -24,6 +27,7 @@ import dev.dunlin.sql.relational.Flow;
 import dev.dunlin.sql.relational.Symbols;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Limits;
+import dev.dunlin.sql.syntax.Literals;
 import dev.dunlin.sql.syntax.Names;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -68,7 +72,8 @@ public final class QueryBinder {
   public static Block wholeTable(NameContext name, Scope scope, Binding binding) {
     FromBinder.Source table = new FromBinder(scope, binding).named(name, null);
     table.columns().forEach(Named::used);
-    return Block.of(table.tree().plan(binding.symbols(), new ArrayList<>()), table.columns());
+    return Block.of(table.tree().plan(binding.symbols(), new ArrayList<>()), table.columns())
+        .sorted(table.order());
   }
 
   static Block body(BodyContext node, Scope scope, Binding binding) {
@@ -101,7 +106,7 @@ public final class QueryBinder {
       Block block = bind(inside(table.subquery()), scope, binding);
       List<String> names =
           Range.renamed(Named.names(block.outputs()), table.names(), "WITH query " + shown);
-      tables.put(name, new Scope.CommonTable(block.rows(binding), names));
+      tables.put(name, new Scope.CommonTable(block.table(binding), names));
     }
     return scope;
   }
@@ -121,12 +126,18 @@ public final class QueryBinder {
     }
     Limits.checkColumns(rows.getFirst().size(), "VALUES");
     List<Type> types = Errors.located(node, () -> SetOperations.unify(rows, binding));
+    List<Expr> shown = binding.symbols().fresh(types);
+    List<Expr> place = binding.symbols().fresh(rows.size() > 1 ? List.of(Type.BIGINT) : List.of());
+    if (!place.isEmpty()) {
+      IntStream.range(0, rows.size()).forEach(at -> rows.get(at).add(Literals.bigint(at)));
+    }
+    List<Expr> held = Lists.concat(shown, place);
     Flow nothing = Flow.oneRow(binding.symbols());
-    Rel values = new Rel.Values(types, rows.stream().map(nothing::lower).toList());
-    List<Expr> held = binding.symbols().fresh(types);
+    Rel values = new Rel.Values(Ops.types(held), rows.stream().map(nothing::lower).toList());
     List<String> names =
-        IntStream.rangeClosed(1, held.size()).mapToObj(number -> "column" + number).toList();
-    return Block.of(Flow.of(binding.symbols(), values, held), Named.zip(names, held));
+        IntStream.rangeClosed(1, shown.size()).mapToObj(number -> "column" + number).toList();
+    return Block.of(Flow.of(binding.symbols(), values, held), Named.zip(names, shown))
+        .sorted(SortOrder.ascending(place));
   }
 
   public static void requireSameLength(RowContext row, int length, int firstLength) {
@@ -138,12 +149,13 @@ public final class QueryBinder {
   private static Block sorted(Block block, OrderedContext node, Scope outer, Binding binding) {
     ExpressionBinder binder =
         new ExpressionBinder(binding, outer.with(List.of(), block.outputs()), "ORDER BY");
-    return block.sorted(
+    List<SortKey> keys =
         Sorting.keys(
             node.orderBy(),
             key ->
                 Sorting.output(key, block.outputs(), "ORDER BY")
-                    .orElseGet(() -> binder.value(key))));
+                    .orElseGet(() -> binder.value(key)));
+    return block.sorted(SortOrder.written(keys).then(block.order()));
   }
 
   private static long limit(@Nullable LimitContext node, Binding binding) {

@@ -49,7 +49,8 @@ public final class RowSearch {
     FromBinder.Source all =
         new FromBinder(Scope.EMPTY, binding)
             .beside(
-                new FromBinder.Source(new JoinTree.Leaf(scan), List.of(stored), stored.columns()),
+                new FromBinder.Source(
+                    new JoinTree.Leaf(scan), List.of(stored), stored.columns(), SortOrder.NONE),
                 node.from() == null ? node.table() : node.from().table());
     tree = all.tree();
     scope = Scope.EMPTY.with(all.ranges(), all.columns());

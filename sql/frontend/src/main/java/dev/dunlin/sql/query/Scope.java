@@ -2,7 +2,6 @@ package dev.dunlin.sql.query;
 
 import dev.dunlin.core.SqlState;
 import dev.dunlin.expr.Expr;
-import dev.dunlin.plan.Rel;
 import dev.dunlin.sql.grammar.SqlParser.NameContext;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Names;
@@ -29,7 +28,7 @@ public record Scope(
   public static final Scope EMPTY = new Scope(null, List.of(), List.of(), Map.of());
 
   /** A query of a WITH clause. */
-  record CommonTable(Rel rows, List<String> names) {}
+  record CommonTable(DerivedTable table, List<String> names) {}
 
   /** A scope inside this one. */
   public Scope with(List<Range> inner) {

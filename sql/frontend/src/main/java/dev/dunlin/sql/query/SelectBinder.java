@@ -48,7 +48,7 @@ final class SelectBinder {
     this.binding = binding;
     from = new FromBinder(outer, binding).bind(node.from());
     scope = outer.with(from.ranges(), from.columns());
-    aggregates = new Aggregates(binding, scope);
+    aggregates = new Aggregates(binding, scope, from.order());
     windows = new Windows(binding, scope, aggregates, node.namedWindow());
     binder = new ExpressionBinder(binding, scope, "SELECT", aggregates, windows);
     outputs = Outputs.bind(node.items(), binder);
@@ -108,19 +108,62 @@ final class SelectBinder {
         correlation = correlation.afterTotal(aggregates.calls());
       }
     }
+    SortOrder inherited =
+        sets.size() > 1 || asksForNoOrder(orderBy)
+            ? SortOrder.NONE
+            : from.order().takeWhile(flow::covers);
     if (!windows.symbols().isEmpty()) {
-      flow = windows.addTo(flow, correlation.partition("a window function"));
+      flow = windows.addTo(flow, correlation.partition("a window function"), inherited);
+      inherited = windows.orderAfter(inherited);
     }
-    if (binder.series().isPresent()) {
+    SeriesBinder series = binder.series().orElse(null);
+    if (series != null) {
       correlation.requireAllRows("a series");
-      flow = binder.series().orElseThrow().repeat(flow);
     }
+    // As in PostgreSQL, a series comes after an ORDER BY and a DISTINCT ON that do not read it.
+    SortOrder written = SortOrder.written(order);
+    boolean isSeriesLast =
+        series != null
+            && orderBy != null
+            && (node.ON() != null || !isDistinct())
+            && Lists.concat(written.values(), distinctOn).stream()
+                .noneMatch(key -> Symbols.in(key).contains(series.symbol()));
+    if (series != null && !isSeriesLast) {
+      inherited = repeated(inherited, series, flow);
+      flow = series.repeat(flow);
+    }
+    SortOrder result;
     if (node.ON() != null) {
-      flow = distinctOn(flow, correlation, distinctOn, order);
+      checkLeading(distinctOn, order);
+      result = written.takeWhile(distinctOn::contains).then(SortOrder.ascending(distinctOn));
+      result =
+          new SortOrder(result.keys(), !result.isEmpty() && written.then(inherited).isWritten());
+      flow = distinctOn(flow, correlation, distinctOn, written.then(inherited));
     } else if (isDistinct()) {
       flow = distinct(flow, correlation);
+      result = written.then(inherited.takeWhile(flow::covers));
+    } else {
+      result = written.then(inherited);
     }
-    return new Block(flow, outputs, correlation, order, 0, Long.MAX_VALUE);
+    if (series != null && isSeriesLast) {
+      result = repeated(result, series, flow);
+      flow = series.repeat(flow);
+    }
+    return new Block(flow, outputs, correlation, result, 0, Long.MAX_VALUE);
+  }
+
+  /** {@code ORDER BY NULL::int} spares a large result the sort that a view has asked for. */
+  private boolean asksForNoOrder(@Nullable OrderByContext orderBy) {
+    return orderBy != null
+        && from.order().isWritten()
+        && orderBy.sortKey().size() == 1
+        && sortKey(orderBy.sortKey(0).expression()) instanceof Expr.Literal literal
+        && literal.cell() == null;
+  }
+
+  private SortOrder repeated(SortOrder order, SeriesBinder series, Flow before) {
+    return order.repeated(
+        Named.values(outputs).stream().filter(before::covers).toList(), series.number());
   }
 
   private boolean isDistinct() {
@@ -228,7 +271,7 @@ final class SelectBinder {
     return flow.group(keys, Map.of());
   }
 
-  private Flow distinctOn(Flow flow, Correlation correlation, List<Expr> on, List<SortKey> order) {
+  private void checkLeading(List<Expr> on, List<SortKey> order) {
     List<Expr> sorted = order.stream().map(SortKey::value).toList();
     List<Expr> leading = sorted.stream().takeWhile(on::contains).toList();
     if (leading.size() < sorted.size()
@@ -238,11 +281,14 @@ final class SelectBinder {
           Errors.INVALID_COLUMN_REFERENCE,
           "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
     }
+  }
+
+  private Flow distinctOn(Flow flow, Correlation correlation, List<Expr> on, SortOrder order) {
+    List<SortKey> within = order.keys().stream().filter(key -> !on.contains(key.value())).toList();
     List<Expr> partition = new ArrayList<>(correlation.partition("DISTINCT ON"));
     partition.addAll(on);
     Expr place = binding.symbols().fresh(Type.BIGINT);
-    return flow.rank(
-            Rel.RankKind.ROW_NUMBER, partition, order.subList(leading.size(), order.size()), place)
+    return flow.rank(Rel.RankKind.ROW_NUMBER, partition, within, place)
         .filter(List.of(apply(Ops.LESS_OR_EQUAL, place, Literals.bigint(1))));
   }
 

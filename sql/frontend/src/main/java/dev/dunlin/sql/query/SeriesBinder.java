@@ -73,6 +73,11 @@ final class SeriesBinder {
     return symbol;
   }
 
+  /** The place of a value in its series. */
+  Expr number() {
+    return number;
+  }
+
   /** Whether the series is the same for every row. */
   boolean isConstant() {
     return Symbols.isConstant(length);

@@ -37,12 +37,19 @@ final class SetOperations {
     }
     List<Type> types =
         Errors.located(Outputs.written(node.body(1), 0), () -> unifyInTurn(rows, binding));
-    List<Rel> inputs =
-        IntStream.range(0, blocks.size())
-            .mapToObj(place -> blocks.get(place).rows(rows.get(place), binding))
-            .toList();
     Symbols symbols = binding.symbols();
     List<Expr> held = symbols.fresh(types);
+    List<Named> outputs = Named.zip(Named.names(blocks.getFirst().outputs()), held);
+    IntStream places = IntStream.range(0, blocks.size());
+    if (node.UNION() != null && node.ALL() != null) {
+      DerivedTable all =
+          DerivedTable.union(
+              places.mapToObj(place -> blocks.get(place).table(rows.get(place), binding)).toList());
+      List<Expr> wide = all.withSortSymbols(held, symbols);
+      return Block.of(Flow.of(symbols, all.rows(), wide), outputs).sorted(all.orderOver(wide));
+    }
+    List<Rel> inputs =
+        places.mapToObj(place -> blocks.get(place).rows(rows.get(place), binding)).toList();
     Flow flow =
         node.UNION() != null
             ? Flow.of(symbols, new Rel.Union(inputs), held)
@@ -51,7 +58,7 @@ final class SetOperations {
     if (node.ALL() == null) {
       flow = flow.group(held.isEmpty() ? List.of(Ops.TRUE) : held, Map.of());
     }
-    return Block.of(flow, Named.zip(Named.names(blocks.getFirst().outputs()), held));
+    return Block.of(flow, outputs);
   }
 
   /** Brings each column of the rows to one type, in place, and gives the types. */

@@ -29,7 +29,37 @@ import java.util.stream.Stream;
 
 /** The window functions of one SELECT. */
 final class Windows {
-  private record Ordered(List<Expr> partition, List<SortKey> order) {}
+  private record Ordered(List<Expr> partition, List<SortKey> order) {
+    Ordered then(SortOrder ties) {
+      return ties.isEmpty()
+          ? this
+          : new Ordered(partition, SortOrder.written(order).then(ties).keys());
+    }
+  }
+
+  private record Placed(Ordered rows, WindowCall call) {
+    /**
+     * The call with its rows' ties in another order, if it can tell. A longer order has fewer
+     * peers, so the frame is written without them.
+     */
+    Placed breakingTiesBy(SortOrder ties) {
+      Frame frame = call.frame();
+      boolean picks = call.kind() == WindowCall.Kind.FIRST || call.kind() == WindowCall.Kind.LAST;
+      if (ties.isEmpty() || !frame.expressions().isEmpty() || !(picks || frame.countsRows())) {
+        return this;
+      }
+      Frame.Edge picked = call.kind() == WindowCall.Kind.FIRST ? frame.start() : frame.end();
+      if (picked.equals(Frame.PEERS)) {
+        List<Expr> peers = Lists.concat(rows.partition(), SortOrder.written(rows.order()).values());
+        return over(new Ordered(peers, ties.keys()), Frame.WHOLE);
+      }
+      return over(rows.then(ties), frame.countsRows() ? frame : Frame.WHOLE);
+    }
+
+    private Placed over(Ordered others, Frame frame) {
+      return new Placed(others, new WindowCall(call.kind(), call.argument(), frame, call.type()));
+    }
+  }
 
   private record Window(Ordered rows, Optional<Frame> frame) {}
 
@@ -42,6 +72,7 @@ final class Windows {
   private final Map<String, Window> named = new HashMap<>();
   private final Map<Ranking, Expr> rankings = new LinkedHashMap<>();
   private final Map<Ordered, Map<WindowCall, Expr>> calls = new LinkedHashMap<>();
+  private final List<Ordered> used = new ArrayList<>();
   private final List<Expr> symbols = new ArrayList<>();
 
   Windows(Binding binding, Scope scope, Aggregates aggregates, List<NamedWindowContext> clause) {
@@ -77,6 +108,7 @@ final class Windows {
     }
     Window window = node.window() != null ? window(node.window()) : lookUp(node.identifier());
     Ordered rows = window.rows();
+    used.add(rows);
     WindowFormula formula =
         new WindowFormula(
             binding,
@@ -109,18 +141,58 @@ final class Windows {
    * Adds the results, each taken apart for each of {@code within}. Rankings come first, so that the
    * others put a row's copies in the order of their numbers.
    */
-  Flow addTo(Flow input, List<Expr> within) {
+  Flow addTo(Flow input, List<Expr> within, SortOrder inputOrder) {
     Flow flow = input;
     for (Map.Entry<Ranking, Expr> entry : rankings.entrySet()) {
+      Rel.RankKind kind = entry.getKey().kind();
       Ordered rows = entry.getKey().rows();
-      List<Expr> partition = Lists.concat(within, rows.partition());
-      flow = flow.rank(entry.getKey().kind(), partition, rows.order(), entry.getValue());
+      rows = kind == Rel.RankKind.ROW_NUMBER ? rows.then(inputOrder) : rows;
+      flow =
+          flow.rank(kind, Lists.concat(within, rows.partition()), rows.order(), entry.getValue());
     }
-    for (Map.Entry<Ordered, Map<WindowCall, Expr>> entry : calls.entrySet()) {
+    Map<Ordered, Map<WindowCall, Expr>> steps = new LinkedHashMap<>();
+    Map<Expr, Expr> repeats = new LinkedHashMap<>();
+    calls.forEach((rows, some) ->
+        some.forEach((call, symbol) -> {
+          Placed placed = new Placed(rows, call).breakingTiesBy(inputOrder);
+          Expr first =
+              steps
+                  .computeIfAbsent(placed.rows(), _ -> new LinkedHashMap<>())
+                  .putIfAbsent(placed.call(), symbol);
+          if (first != null) {
+            repeats.put(symbol, first);
+          }
+        }));
+    for (Map.Entry<Ordered, Map<WindowCall, Expr>> entry : steps.entrySet()) {
       Ordered rows = entry.getKey();
       flow = flow.window(Lists.concat(within, rows.partition()), rows.order(), entry.getValue());
     }
+    for (Map.Entry<Expr, Expr> repeat : repeats.entrySet()) {
+      flow = flow.extend(repeat.getKey(), repeat.getValue());
+    }
     return flow;
+  }
+
+  /** The order of sorted rows after these functions. PostgreSQL leaves them in a window's. */
+  SortOrder orderAfter(SortOrder inputOrder) {
+    if (inputOrder.isEmpty()) {
+      return inputOrder;
+    }
+    SortOrder window =
+        used.stream()
+            .map(rows ->
+                SortOrder.ascending(rows.partition()).then(new SortOrder(rows.order(), false)))
+            .filter(order -> !order.isEmpty())
+            .findFirst()
+            .orElse(SortOrder.NONE);
+    // Rows that tie are shown in the order of their numbers.
+    List<Expr> numbers =
+        rankings.entrySet().stream()
+            .filter(entry -> entry.getKey().kind() == Rel.RankKind.ROW_NUMBER)
+            .map(Map.Entry::getValue)
+            .limit(1)
+            .toList();
+    return window.then(inputOrder).then(SortOrder.ascending(numbers));
   }
 
   /** What the window functions read. */

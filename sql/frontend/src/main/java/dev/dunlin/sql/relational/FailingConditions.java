@@ -110,7 +110,7 @@ public final class FailingConditions {
         columns.or(fallible(view.query()));
         // An error anywhere in a row of a view that it reads spreads over its own row.
         if (readsFailedRows(view.query())) {
-          columns.set(0, view.fields().size());
+          columns.set(0, view.query().types().size());
         }
       }
       views.put(id, columns);
