@@ -22,6 +22,10 @@ class Answer:
     def is_of_a_fault(self):
         return self.error in ("53000", "53200", "57P03", "40003", LOST)
 
+    @property
+    def is_in_doubt(self):
+        return self.error in ("40003", LOST)
+
     def __repr__(self):
         return (f"{self.error} {' '.join(self.message.split())}" if self.error else str(self.rows or self.tag))[:240]
 

@@ -184,9 +184,11 @@ record SplitWrite(
             SqlState.CARDINALITY_VIOLATION,
             "ON CONFLICT DO UPDATE command cannot affect row a second time");
       }
+      // Under a revision column, the same revision may come any number of times.
       if (write.mutation() instanceof Mutation.Insert insert
           && !insert.skipConflicts()
-          && !rows.sameRow(row, rows, first[row])) {
+          && (write.table().options().revision().isEmpty()
+              || !rows.sameRow(row, rows, first[row]))) {
         throw Violations.duplicateKey(write.table(), rows, row);
       }
     }

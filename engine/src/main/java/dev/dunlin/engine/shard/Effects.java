@@ -10,6 +10,7 @@ import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Projection;
 import dev.dunlin.plan.AddedColumns;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
@@ -25,7 +26,7 @@ import java.util.Optional;
  * @param tombstones the same for the tombstones, if the table has a revision column
  */
 record Effects(Batch puts, Optional<Batch> tombstones) {
-  static Effects of(Mutation mutation, Relation.Table table, KnownRows stored) {
+  static Effects of(Mutation mutation, Relation.Table table, KnownRows stored, Level level) {
     Batch rows = mutation.rows();
     return new Effects(
         switch (mutation) {
@@ -36,7 +37,7 @@ record Effects(Batch puts, Optional<Batch> tombstones) {
             Conflicts.check(change, table, stored);
             yield change.puts();
           }
-          case Mutation.Insert insert -> insert(insert, table, stored.lookup(rows));
+          case Mutation.Insert insert -> insert(insert, table, stored.lookup(rows), level);
           case Mutation.Upsert upsert -> upsert(upsert, table, stored.lookup(rows));
           case Mutation.Update update ->
               rewrite(
@@ -52,13 +53,15 @@ record Effects(Batch puts, Optional<Batch> tombstones) {
         Optional.empty());
   }
 
-  private static Batch insert(Mutation.Insert insert, Relation.Table table, KnownRows.Found found) {
+  private static Batch insert(
+      Mutation.Insert insert, Relation.Table table, KnownRows.Found found, Level level) {
     Batch rows = insert.rows();
     if (insert.skipConflicts()) {
       return found.missingOf(rows);
     }
     for (int i = 0; i < found.places().length; i++) {
-      if (!rows.sameRow(found.places()[i], found.stored(), i)) {
+      // Earlier levels let a stored row be inserted again.
+      if (level.isAtLeast(Level.V7) || !rows.sameRow(found.places()[i], found.stored(), i)) {
         throw Violations.duplicateKey(table, rows, found.places()[i]);
       }
     }

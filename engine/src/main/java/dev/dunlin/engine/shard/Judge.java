@@ -43,7 +43,7 @@ record Judge(Relation.Table table, KnownRows rows, KnownRows tombstones, Level l
     }
     Effects effects =
         table.options().revision().isEmpty()
-            ? Effects.of(mutation, table, rows)
+            ? Effects.of(mutation, table, rows, level)
             : new Revisions(table, tombstones, level).effectsOf(mutation, table, rows);
     if (setsTime(mutation)) {
       Violations.checkAge(table, effects.puts(), clockMicros);

@@ -58,10 +58,11 @@ final class Revisions {
             yield Effects.of(
                     upsert.withRows(new Buckets(isOutdated, 2).take(upsert.rows(), 0)),
                     table,
-                    stored)
+                    stored,
+                    level)
                 .puts();
           }
-          default -> Effects.of(mutation, table, stored).puts();
+          default -> Effects.of(mutation, table, stored, level).puts();
         };
     boolean winsTies = mutation instanceof Mutation.Sourced sourced && sourced.winsTies();
     Effects effects = new Contest(puts, table, stored, winsTies).effects();

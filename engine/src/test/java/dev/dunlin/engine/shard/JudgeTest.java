@@ -1,6 +1,7 @@
 package dev.dunlin.engine.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
@@ -54,6 +55,13 @@ class JudgeTest {
   @Test
   void theLogOfAnEarlierReleaseKeepsItsMeaning() {
     assertThat(puts(new Mutation.Put(PUTS), Level.V5).row(1)).containsExactly(1L, 11L, 0L);
+  }
+
+  @Test
+  void onlyTheLogOfAnEarlierReleaseMayInsertAStoredRowAgain() {
+    Mutation again = new Mutation.Insert(STORED, false);
+    assertThat(puts(again, Level.V6)).hasToString(STORED.toString());
+    assertThatThrownBy(() -> puts(again, Level.NEWEST)).hasMessageContaining("duplicate key");
   }
 
   private static Batch puts(Mutation mutation, Level level) {

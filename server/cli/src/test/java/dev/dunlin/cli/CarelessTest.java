@@ -446,10 +446,12 @@ class CarelessTest {
   /** Repeats a statement through overload, until it succeeds. */
   private static void persist(String statement) throws Exception {
     String state = run(statement, 0);
+    boolean mayBeSaved = false;
     for (; PASSING.contains(state); state = run(statement, 0)) {
+      mayBeSaved |= state.equals("40003");
       Thread.sleep(100);
     }
-    assertThat(state).as(statement).isEqualTo(DONE);
+    assertThat(mayBeSaved && state.equals("23505") ? DONE : state).as(statement).isEqualTo(DONE);
   }
 
   /** Gives the SQLSTATE. A time-out of 0 is none. */

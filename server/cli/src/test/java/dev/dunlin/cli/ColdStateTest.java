@@ -108,6 +108,7 @@ class ColdStateTest {
 
   /** Repeats a statement through overload and failovers, and gives its first cell if it has one. */
   private String run(String statement) throws Exception {
+    boolean mayBeSaved = false;
     while (true) {
       try (Connection connection =
               DriverManager.getConnection(
@@ -120,6 +121,10 @@ class ColdStateTest {
         assertThat(rows.next()).as(statement).isTrue();
         return rows.getString(1);
       } catch (SQLException error) {
+        if (mayBeSaved && error.getSQLState().equals("23505")) {
+          return "";
+        }
+        mayBeSaved |= error.getSQLState().equals("40003");
         if (!PASSING.contains(error.getSQLState())) {
           throw error;
         }

@@ -210,10 +210,12 @@ class MemoryTest {
 
   /** Repeats a statement through overload and failovers, and through one more SQLSTATE. */
   private String persist(String statement, String passing) throws Exception {
+    boolean mayBeSaved = false;
     for (String state = run(statement); ; state = run(statement)) {
       if (!List.of("53000", "53300", "57P03", "40003", passing).contains(state)) {
-        return state;
+        return mayBeSaved && state.equals("23505") ? SAVED : state;
       }
+      mayBeSaved |= state.equals("40003");
       Thread.sleep(Duration.ofMillis(100));
     }
   }

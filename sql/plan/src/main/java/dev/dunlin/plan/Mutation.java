@@ -69,8 +69,8 @@ public sealed interface Mutation {
   }
 
   /**
-   * Inserts rows. A key that is there with other values is an error, or with {@code skipConflicts}
-   * is left alone.
+   * Inserts rows. A key that is there is an error, or with {@code skipConflicts} is left alone. In
+   * a table with a revision column, the higher revision wins instead.
    */
   record Insert(Batch rows, boolean skipConflicts) implements Mutation {}
 

@@ -73,7 +73,7 @@ class CommitTest {
   void nothingIsMadeFromARevisionThatLosesToATombstone() throws Exception {
     run(db, "CREATE TABLE tickets (id INT PRIMARY KEY, rev INT) WITH (revision = 'rev')");
     run(db, "DELETE FROM tickets WHERE id = 1 AND rev <= 5");
-    String ship = "INSERT INTO b SELECT id, rev FROM tickets";
+    String ship = "INSERT INTO b SELECT id, rev FROM tickets ON CONFLICT DO NOTHING";
     run(db, "BEGIN; DELETE FROM tickets WHERE id = 1 AND rev <= 2");
     assertThat(run(db, "INSERT INTO tickets VALUES (1, 4), (2, 4)")).isEqualTo(1);
     run(db, ship + "; COMMIT");
@@ -91,7 +91,7 @@ class CommitTest {
         "BEGIN; CREATE TABLE tickets AS SELECT * FROM a WHERE id = %d; DELETE FROM a WHERE id = %<d";
     for (int round = 0; round < 5; round++) {
       run(db, "DROP TABLE IF EXISTS tickets");
-      run(db, "INSERT INTO a VALUES (1, 100), (2, 100)");
+      run(db, "INSERT INTO a VALUES (1, 100), (2, 100) ON CONFLICT DO NOTHING");
       run(db, move.formatted(1));
       run(other, move.formatted(2));
       assertThat(Stream.of(startCommit(db), startCommit(other)).map(CompletableFuture::join))

@@ -24,10 +24,11 @@ class RandomTransactionsTest {
   private static final long SEED = Long.getLong("dunlin.seed", 1);
   private static final int STEPS = Integer.getInteger("dunlin.steps", 500);
 
-  /** Each # is a small number. Each @ is a new one, since Dunlin lets a row be inserted twice. */
+  /** Each # is a small number. Each @ is a new one. */
   private static final List<String> WRITES =
       List.of(
           "INSERT INTO k VALUES (#, @, 'a')",
+          "INSERT INTO k VALUES (#, 0, 'a'), (#, 0, 'a')",
           "INSERT INTO k VALUES (#, @, 'b'), (#, @, NULL) ON CONFLICT DO NOTHING RETURNING *",
           "INSERT INTO k VALUES (#, @, 'c') ON CONFLICT (id) DO UPDATE SET n = k.n + 1 WHERE k.n % 3 > 0 RETURNING n",
           "INSERT INTO pair VALUES ('t#', # % 2, @) ON CONFLICT (x, y) DO UPDATE SET n = excluded.n",

@@ -435,7 +435,7 @@ class RequestsTest {
     for (Connection each : List.of(db, other)) {
       run(each, "SET write_id = 'orders:1'");
       answers.add(rows(each, "DELETE FROM a WHERE n = 7 RETURNING id"));
-      run(db, "INSERT INTO a VALUES (30, 7), (20, 7)");
+      run(db, "INSERT INTO a VALUES (30, 7), (20, 7) ON CONFLICT DO NOTHING");
     }
     assertThat(answers.getLast()).hasSize(38).isEqualTo(answers.getFirst());
   }

@@ -74,7 +74,7 @@ class StatementsTest {
     try (Connection db = CLUSTER.connect(0)) {
       run(db, "CREATE TABLE strict (id INT PRIMARY KEY, n INT NOT NULL)");
       run(db, "INSERT INTO strict VALUES (1, 1)");
-      run(db, "INSERT INTO strict VALUES (1, 1)");
+      assertThat(stateOf(db, "INSERT INTO strict VALUES (1, 1)")).isEqualTo("23505");
       assertThat(stateOf(db, "INSERT INTO strict VALUES (2, 2), (3, 3), (4, 4), (1, 9)"))
           .isEqualTo("23505");
       assertThat(stateOf(db, "INSERT INTO strict VALUES (2, 2), (3, NULL)")).isEqualTo("23502");

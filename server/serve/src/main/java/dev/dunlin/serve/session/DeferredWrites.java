@@ -283,23 +283,15 @@ final class DeferredWrites {
     boolean isFresh = session.freshRead().servesRunningStatement();
     // JDBC sends a batch as many small requests. New rows need no fresh read for each, since the
     // commit finds a key that was taken just before. Only an error must be confirmed by one.
-    if (!isFresh
-        && isRecent
+    SavedRows saved = new SavedRows(new ClusterReader(), isFresh);
+    if (isRecent
         && mutation instanceof Mutation.Insert insert
         && !insert.skipConflicts()
         && insert.rows().size() >= BULK_ROWS_MIN
         && table.options().revision().isEmpty()) {
-      try {
-        return workspace()
-            .write(table, mutation, id, new SavedRows(new ClusterReader(), true), returning);
-      } catch (SqlException error) {
-        if (!error.state().equals(SqlState.UNIQUE_VIOLATION)) {
-          throw error;
-        }
-      }
+      saved.allowStaleReads();
     }
-    return workspace()
-        .write(table, mutation, id, new SavedRows(new ClusterReader(), isFresh), returning);
+    return workspace().write(table, mutation, id, saved, returning);
   }
 
   /** A repeat that was grouped in another way would count twice. */

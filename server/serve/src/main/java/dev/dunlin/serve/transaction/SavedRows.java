@@ -33,11 +33,24 @@ public final class SavedRows {
 
   private final Reader reader;
   private boolean hasRead;
+  private boolean allowsStaleReads;
 
   /** Only a statement's first read need wait for the writes that were saved before it began. */
   public SavedRows(Reader reader, boolean hasRead) {
     this.reader = reader;
     this.hasRead = hasRead;
+  }
+
+  /** For new rows, whose keys the commit checks again. */
+  public void allowStaleReads() {
+    allowsStaleReads = !hasRead;
+  }
+
+  /** Makes the next read a fresh one. Returns false if the last was fresh already. */
+  boolean endStaleReads() {
+    boolean wereAllowed = allowsStaleReads;
+    allowsStaleReads = false;
+    return wereAllowed;
   }
 
   /** Call after {@link #withKeysOf}, whose read they are no older than. */
@@ -69,8 +82,8 @@ public final class SavedRows {
       Query query =
           new Query(
               new Rel.Project(lookup, columns), stored.fields(), List.of(), 0, Long.MAX_VALUE);
-      found.add(reader.read(query, table, some, !hasRead));
-      hasRead = true;
+      found.add(reader.read(query, table, some, !hasRead && !allowsStaleReads));
+      hasRead |= !allowsStaleReads;
     }
     return Batch.concat(found);
   }

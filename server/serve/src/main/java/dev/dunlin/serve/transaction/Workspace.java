@@ -68,9 +68,8 @@ public final class Workspace implements AutoCloseable {
   }
 
   /**
-   * Runs a write, or throws and changes nothing. Only a load of many rows may leave some, which a
-   * repeat of it finds as it wants them. New rows of a table with no key get their ids from {@code
-   * id}.
+   * Runs a write, or throws and changes nothing. Only a load of many rows may leave some, and its
+   * error ends the transaction. New rows of a table with no key get their ids from {@code id}.
    */
   public Written write(
       Relation.Table table, Mutation asBound, WriteId id, SavedRows saved, boolean returning) {
@@ -116,7 +115,17 @@ public final class Workspace implements AutoCloseable {
         // A later step may fail. That ends a large load, so it is spared the cost of undoing.
         boolean isLoad = all.size() > FIRST_STEP_ROWS && mutation.expressions().isEmpty();
         keepsUndo |= to < all.size() && !isLoad;
-        Batch touched = apply(draft, step, before.get());
+        Batch touched;
+        try {
+          touched = apply(draft, step, before.get());
+        } catch (SqlException error) {
+          // The key may have been freed since a stale read. Only this step runs again, since the
+          // earlier ones would meet their own rows.
+          if (error.state().equals(SqlState.UNIQUE_VIOLATION) && saved.endStaleReads()) {
+            continue;
+          }
+          throw error;
+        }
         rowCount += touched.size();
         if (returning) {
           result.take(RowBytes.onHeap(touched));

@@ -31,13 +31,15 @@ final class PlainWriter extends SqlWriter {
     }
     while (outcome == Outcome.UNKNOWN && !stage.isStopping()) {
       session.close();
-      outcome = send(insert(row), row, "").outcome();
+      // If an earlier try was saved, this one is refused.
+      outcome = send(insert(row), row, SqlState.UNIQUE_VIOLATION).outcome();
     }
   }
 
   /** A statement is checked whole, so the good row must not be saved either. */
   private void insertDuplicate(List<Long> before) throws InterruptedException {
-    List<List<Long>> both = List.of(rows.put(rows.newKey()), rows.put(before));
+    List<List<Long>> both =
+        List.of(rows.put(rows.newKey()), random.nextBoolean() ? before : rows.put(before));
     switch (send(insert(both), both, SqlState.UNIQUE_VIOLATION).outcome()) {
       case SAVED ->
           stage.recorder.breach(

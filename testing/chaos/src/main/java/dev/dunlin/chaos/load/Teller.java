@@ -47,9 +47,9 @@ final class Teller implements Client {
               .formatted(table, key));
     }
     session.define(
-        "INSERT INTO dunlin_chaos_wallets SELECT i, 0 FROM generate_series(0, %d) i"
+        "INSERT INTO dunlin_chaos_wallets SELECT i, 0 FROM generate_series(0, %d) i ON CONFLICT DO NOTHING"
             .formatted(COUNT - 1));
-    session.define("INSERT INTO dunlin_chaos_till VALUES (0, 0)");
+    session.define("INSERT INTO dunlin_chaos_till VALUES (0, 0) ON CONFLICT DO NOTHING");
   }
 
   @Override

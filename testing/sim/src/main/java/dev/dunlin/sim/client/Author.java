@@ -75,7 +75,7 @@ final class Author {
 
   private Draft insert(List<Row> rows) {
     for (Row row : rows) {
-      if (!stored(row).orElse(row).equals(row)) {
+      if (stored(row).isPresent()) {
         refusal = Optional.of(SqlState.UNIQUE_VIOLATION);
       }
       store(row);
