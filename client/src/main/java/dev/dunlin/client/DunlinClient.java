@@ -182,8 +182,7 @@ public final class DunlinClient implements AutoCloseable {
         new Subscriber(
             nodes,
             relation,
-            new Request.Subscribe(
-                relation.id(), snapshot, version, relation.stamp(), /* asksCause= */ true),
+            new Request.Subscribe(relation.id(), snapshot, version, relation.stamp()),
             options.deadline());
     subscriber.open();
     return subscriber;

@@ -104,6 +104,7 @@ public final class Subscriber implements AutoCloseable {
       Stream opened = new Stream(connection, connection.newCall());
       stream = opened;
       uncreditedBytes = 0;
+      connection.send(opened.call(), new Request.AskCauses());
       connection.start(
           opened.call(), resumePoint, (response, bytes) -> receive(opened, response, bytes));
     } catch (SqlException e) {

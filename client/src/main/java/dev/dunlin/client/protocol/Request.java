@@ -68,20 +68,22 @@ public sealed interface Request {
     }
   }
 
-  /**
-   * Starts with a snapshot at {@code version} or later, or else with the changes after it. Older
-   * clients do not ask for the cause of changes, and could not read it.
-   */
-  record Subscribe(
-      RelationId relation, boolean snapshot, long version, long stamp, boolean asksCause)
+  /** Starts with a snapshot at {@code version} or later, or else with the changes after it. */
+  record Subscribe(RelationId relation, boolean snapshot, long version, long stamp)
       implements Request {
     public Subscribe(RelationId relation, boolean snapshot, long version) {
-      this(relation, snapshot, version, 0, true);
+      this(relation, snapshot, version, 0);
     }
   }
 
   /** Lets the subscription with this call number send so many more bytes. */
   record Credit(int bytes) implements Request {}
+
+  /**
+   * Asks that this connection's changes name their cause, which older clients could not read. It is
+   * written as a {@link Credit} below zero, which older nodes ignore.
+   */
+  record AskCauses() implements Request {}
 
   /** Ends the subscription with this call number. */
   record Cancel() implements Request {}
@@ -119,13 +121,10 @@ public sealed interface Request {
             .writeInt(subscribe.relation().number())
             .writeBoolean(subscribe.snapshot())
             .writeLong(subscribe.version());
-        if (subscribe.asksCause()) {
-          out.writeLong(subscribe.stamp()).writeBoolean(true);
-        } else {
-          Frames.writeStamp(subscribe.stamp(), out);
-        }
+        Frames.writeStamp(subscribe.stamp(), out);
       }
       case Credit credit -> out.writeByte('C').writeInt(credit.bytes());
+      case AskCauses _ -> out.writeByte('C').writeInt(-1);
       case Cancel _ -> out.writeByte('X');
     }
     return out.toBytes();
@@ -159,9 +158,11 @@ public sealed interface Request {
                   new RelationId(in.readInt()),
                   in.readBoolean(),
                   in.readLong(),
-                  Frames.readStamp(in),
-                  in.remaining() > 0 && in.readBoolean());
-          case 'C' -> new Credit(in.readInt());
+                  Frames.readStamp(in));
+          case 'C' -> {
+            int bytes = in.readInt();
+            yield bytes < 0 ? new AskCauses() : new Credit(bytes);
+          }
           case 'X' -> new Cancel();
           default -> throw new MalformedException("unknown kind of request " + tag);
         };

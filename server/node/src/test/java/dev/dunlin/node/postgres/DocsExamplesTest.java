@@ -106,7 +106,8 @@ class DocsExamplesTest {
   private static List<String> outcome(String sql, Connection db) throws SQLException {
     try (Statement statement = db.createStatement()) {
       Matcher subscription =
-          Pattern.compile("(?:COPY \\()?(SUBSCRIBE [^)]*).*", Pattern.DOTALL).matcher(sql);
+          Pattern.compile("(?:COPY \\()?(SUBSCRIBE [^()]*(?:\\(\\w+\\))?).*", Pattern.DOTALL)
+              .matcher(sql);
       if (subscription.matches()) {
         return snapshot(subscription.group(1));
       }

@@ -276,6 +276,7 @@ public final class DirectSession {
         case Request.Write write -> write(call, write);
         case Request.Subscribe subscribe -> subscribe(call, subscribe);
         case Request.Credit credit -> post(call, () -> feeds.credit(call, credit.bytes()));
+        case Request.AskCauses _ -> post(call, feeds::tellCauses);
         case Request.Cancel _ -> post(call, () -> feeds.cancel(call));
       }
     } catch (SqlException e) {

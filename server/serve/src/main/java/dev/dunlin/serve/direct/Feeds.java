@@ -37,6 +37,7 @@ final class Feeds {
   private final Outbox outbox;
   private final Map<Long, Feed> feeds = new HashMap<>();
   private final Set<Long> announced = new HashSet<>();
+  private boolean tellsCause;
 
   Feeds(Database database, Principal principal, Outbox outbox) {
     this.database = database;
@@ -75,13 +76,13 @@ final class Feeds {
             : database.subscribe(relation, OptionalLong.of(request.version()), false, 0);
     Feed feed =
         new Feed(
-            call,
-            failedRows.applyTo(subscription),
-            principal.guard(List.of(relation)),
-            failedRows,
-            request.asksCause());
+            call, failedRows.applyTo(subscription), principal.guard(List.of(relation)), failedRows);
     feeds.put(call, feed);
     feed.advance();
+  }
+
+  void tellCauses() {
+    tellsCause = true;
   }
 
   void credit(long call, int bytes) {
@@ -110,20 +111,13 @@ final class Feeds {
     private final Subscription subscription;
     private final Runnable guard;
     private final FailedRows failedRows;
-    private final boolean tellsCause;
     private long creditBytes = Frames.WINDOW_BYTES;
     private boolean busy;
     private boolean closed;
     private @Nullable Changes unsent;
     private int rowsSent;
 
-    Feed(
-        long call,
-        Subscription subscription,
-        Runnable guard,
-        FailedRows failedRows,
-        boolean tellsCause) {
-      this.tellsCause = tellsCause;
+    Feed(long call, Subscription subscription, Runnable guard, FailedRows failedRows) {
       this.failedRows = failedRows;
       this.guard = guard;
       this.call = call;
