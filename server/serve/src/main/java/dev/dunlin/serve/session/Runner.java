@@ -55,6 +55,7 @@ final class Runner {
   }
 
   Result run(Statement statement) throws IOException {
+    session.pooledName().check(statement);
     if (!(statement instanceof Statement.Commit
         || statement instanceof Statement.Rollback
         || statement instanceof Statement.RollbackTo)) {

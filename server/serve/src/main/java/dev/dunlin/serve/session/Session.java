@@ -37,6 +37,7 @@ public final class Session implements AutoCloseable {
   private final SessionActivity activity;
   private final Settings settings = new Settings();
   private final Versions versions = new Versions();
+  private final PooledName pooledName = new PooledName(this);
   private final DeferredWrites deferred;
   private final Transaction transaction;
   private final Registry<Prepared> statements;
@@ -127,7 +128,7 @@ public final class Session implements AutoCloseable {
     settings.keepAsDefaults();
     identify();
     database.localSessions().add(processId, activity);
-    postgres.map(Postgres::backend).ifPresent(settings::report);
+    postgres.ifPresent(client -> settings.report(client.backend(), ""));
   }
 
   /** Ends the statements that were sent together, and asks the client for more. */
@@ -139,7 +140,7 @@ public final class Session implements AutoCloseable {
     constants.close();
     activity.rest(transaction.inBlock());
     Backend backend = backend();
-    settings.report(backend);
+    settings.report(backend, pooledName.endRequest());
     backend.readyForQuery(transaction.status());
     backend.flush();
   }
@@ -435,6 +436,10 @@ public final class Session implements AutoCloseable {
 
   Versions versions() {
     return versions;
+  }
+
+  PooledName pooledName() {
+    return pooledName;
   }
 
   DeferredWrites deferred() {

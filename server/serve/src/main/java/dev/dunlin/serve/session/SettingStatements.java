@@ -47,7 +47,9 @@ record SettingStatements(Session session) {
   void set(String name, Optional<String> value, boolean local) {
     switch (name) {
       case "min_version" -> session.versions().setMin(value);
-      case "write_id" -> session.deferred().changeName(value);
+      case "write_id" -> changeName(value);
+      case "datestyle" ->
+          session.settings().set(Setting.DATE_STYLE, session.pooledName().receive(value), local);
       case "last_version" -> throw Setting.cannotChange(name);
       case "transaction_read_only" -> {
         // As in PostgreSQL, its default is off, whatever default_transaction_read_only says.
@@ -63,7 +65,12 @@ record SettingStatements(Session session) {
   void resetAll() {
     session.settings().resetAll();
     session.versions().setMin(Optional.empty());
-    session.deferred().changeName(Optional.empty());
+    changeName(Optional.empty());
+  }
+
+  private void changeName(Optional<String> name) {
+    session.deferred().changeName(name);
+    session.pooledName().noteOwnName();
   }
 
   String value(String name) {

@@ -99,10 +99,10 @@ final class Settings {
     locals.clear();
   }
 
-  /** Tells the client the values that it has not been told. */
-  void report(Backend backend) {
+  /** Tells the client the values that it has not been told, with a {@link PooledName}. */
+  void report(Backend backend, String dateStyleSuffix) {
     for (Setting setting : Setting.REPORTED) {
-      String value = get(setting);
+      String value = get(setting) + (setting == Setting.DATE_STYLE ? dateStyleSuffix : "");
       if (!value.equals(reported.put(setting, value))) {
         backend.parameterStatus(setting.label(), value);
       }

@@ -54,8 +54,12 @@ final class Versions {
   }
 
   void setWriteId(Optional<String> text) {
+    setWriteId(text, 0);
+  }
+
+  void setWriteId(Optional<String> text, int definitionsSoFar) {
     nextWriteId = text.filter(given -> !given.isEmpty()).map(Versions::writeId);
-    definitionCount = 0;
+    definitionCount = definitionsSoFar;
   }
 
   void restoreWriteId(Optional<WriteId> id) {
