@@ -1,4 +1,4 @@
-"""Three nodes grow to seven. The three get their old folders back while the rest are down, and must not answer."""
+"""Three nodes grow to seven. The three get their old volumes back while the rest are down, and must not answer."""
 
 from rig import expect
 from rig.disks import back_up, put_back
@@ -16,6 +16,9 @@ def test(cluster):
     cluster.must("INSERT INTO t VALUES (2)")
     cluster.kill(*range(7))
     put_back(cluster, *FOUNDERS)
+    for node in FOUNDERS:
+        # A snapshot of a volume keeps inode numbers, so its folder does not count as a copy. Nor does one with no mark.
+        (cluster.data(node) / "original").unlink()
     cluster.start(*FOUNDERS)
     answer = cluster.insist("SELECT count(*) FROM t", seconds=60)
     expect(answer.error or answer.rows == [(2,)], f"of two saved rows, a read counts {answer}")

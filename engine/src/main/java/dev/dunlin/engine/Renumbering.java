@@ -11,6 +11,8 @@ import dev.dunlin.overlay.Roster;
 import dev.dunlin.plan.Numbering;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
 
 /** Says when and how far the {@linkplain Numbering versions} must skip ahead. */
 final class Renumbering {
@@ -42,16 +44,25 @@ final class Renumbering {
     long lastSharedEpoch =
         isFirst
             ? epochs.resumedAfter()
-            : roster.histories().forks().stream()
-                .filter(fork -> fork.roster() > numbering.roster())
-                .mapToLong(Histories.Fork::commonEpoch)
-                .reduce(lastToldEpoch(catalog, epochs), Math::min);
+            : newForks(roster, numbering).reduce(lastToldEpoch(catalog, epochs), Math::min);
     return new Command.Renumber(
         roster.routing(),
         lastSharedEpoch,
         isFirst && catalog.isUnused()
             ? 0
             : firstVersion(numbering.versionOf(epochs.versionWithAllSaved()), environment));
+  }
+
+  /** The version up to which no input is lost, if a holder was given up since the last skip. */
+  static OptionalLong lastKeptVersion(Roster roster, Numbering numbering) {
+    return newForks(roster, numbering).map(numbering::versionOf).min();
+  }
+
+  /** For each fork since the last skip, the last epoch that both histories have. */
+  private static LongStream newForks(Roster roster, Numbering numbering) {
+    return roster.histories().forks().stream()
+        .filter(fork -> fork.roster() > numbering.roster())
+        .mapToLong(Histories.Fork::commonEpoch);
   }
 
   /**

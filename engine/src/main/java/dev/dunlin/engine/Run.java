@@ -73,7 +73,7 @@ final class Run implements Cluster, Residents.Listener {
   private final boolean ownsFirstShard;
   private final Environment environment;
   private boolean hasLoggedUpgrade;
-  private boolean hasLoggedRenumber;
+  private boolean hasBegunRenumbering;
   private boolean turnQueued;
   private long wakeAtMillis = Long.MAX_VALUE;
   private boolean abandoned;
@@ -361,9 +361,19 @@ final class Run implements Cluster, Residents.Listener {
     if (!Renumbering.isDue(seat.roster, rules().catalog().numbering())) {
       return true;
     }
-    if (ownsFirstShard && !hasLoggedRenumber) {
-      hasLoggedRenumber = true;
-      log(Renumbering.notice(seat.roster, rules().catalog(), epochs, environment));
+    if (!hasBegunRenumbering) {
+      hasBegunRenumbering = true;
+      Renumbering.lastKeptVersion(seat.roster, rules().catalog().numbering())
+          .ifPresent(version ->
+              environment
+                  .observer()
+                  .log(
+                      "a holder was given up, and every input up to version "
+                          + version
+                          + " is kept"));
+      if (ownsFirstShard) {
+        log(Renumbering.notice(seat.roster, rules().catalog(), epochs, environment));
+      }
     }
     return false;
   }

@@ -26,11 +26,6 @@ final class Bulletin {
             + " shards active");
     if (roster.histories().isPending()) {
       line.add("a holder was given up, so the logs go on from what the others have");
-    } else if (before != null && before.roster.histories().isPending()) {
-      line.add(
-          "every input up to version "
-              + roster.histories().forks().getLast().commonEpoch()
-              + " is kept");
     }
     List<String> changes = before == null ? List.of() : changes(before, after);
     changes.stream().limit(CHANGES_SHOWN).forEach(line::add);

@@ -358,6 +358,9 @@ public final class Membership {
     if (rival.known().isPresent()) {
       return Rival.explain(rival.known().get().roster());
     }
+    if (self.origin().isCopy() && !wasNamed) {
+      return "not serving: this node's folder is a copy, and waits to be taken in by a majority of members that have their own. If most have copies, and nothing later is left, stop the nodes and run `dunlin accept-copy` on each folder";
+    }
     if (!view.isVoter(self.address()) && !view.mayGrow()) {
       return "waiting to join: a cluster of three takes a new member only while all three are up. Start %s, or give it up with `dunlin remove-node`"
           .formatted(
@@ -490,11 +493,10 @@ public final class Membership {
                     roster.memberAt(self.address()).filter(_ -> startedAsNewcomer).map(Member::id));
     file.replace(new RosterFile.Contents(roster, isInterim, member, pledge));
     wasNamed |= view.seat.isPresent();
+    Memory ofDisk = self.origin().isCopy() ? Memory.COPIED : Memory.UNVERIFIED;
     // At the founding every disk is blank, with nothing to have forgotten.
     Memory memory =
-        wasNamed
-            ? Memory.SURE
-            : member.isPresent() || roster.number() == 1 ? Memory.UNVERIFIED : Memory.BLANK;
+        wasNamed ? Memory.SURE : member.isPresent() || roster.number() == 1 ? ofDisk : Memory.BLANK;
     boolean grows = sitting != null && view.voters.size() > sitting.view.voters.size();
     out.log(Bulletin.of(sitting == null ? null : sitting.view, view));
     if (sitting != null) {

@@ -12,5 +12,8 @@ enum Memory {
   UNVERIFIED,
 
   /** The node started with no roster, and has not been named since. */
-  BLANK
+  BLANK,
+
+  /** The node started from a copy of its folder, of any age, and has not been named since. */
+  COPIED
 }

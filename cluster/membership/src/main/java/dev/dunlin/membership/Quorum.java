@@ -23,6 +23,7 @@ final class Quorum {
   private final Set<String> answered = new HashSet<>();
   private int unsure;
   private int blank;
+  private int copied;
 
   Quorum(View view) {
     this.view = view;
@@ -37,6 +38,7 @@ final class Quorum {
     }
     unsure += memory == Memory.SURE ? 0 : 1;
     blank += memory == Memory.BLANK ? 1 : 0;
+    copied += memory == Memory.COPIED ? 1 : 0;
     return true;
   }
 
@@ -70,6 +72,11 @@ final class Quorum {
   boolean isEnough(Set<NodeId> givenUp) {
     if (isBeyondDoubt()) {
       return true;
+    }
+    if (blank + copied >= Math.max(majority, Math.min(memberCount, Founding.GROUP_SIZE))) {
+      // The cluster may have gone on since, without the rest. Two of three cannot have: the third
+      // has stored every join and every input.
+      return false;
     }
     if (hasAll()) {
       // A majority that has lost its folders may have decided anything, and the rest be outdated.

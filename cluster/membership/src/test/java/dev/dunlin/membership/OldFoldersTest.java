@@ -195,6 +195,39 @@ class OldFoldersTest {
     return newcomers;
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5})
+  void threeKnownCopiesWaitForTheMembersThatCameLater(int founderCount) {
+    for (int seed = 0; seed < 10; seed++) {
+      World world = World.running(seed, founderCount);
+      List<Host> founders = List.copyOf(world.hosts);
+      copy(founders);
+      List<Host> later = grow(world, founderCount + 1);
+      world.hosts.forEach(Host::cutPower);
+      long last = world.newest().number();
+
+      // The other founders have been down since the copying.
+      putBack(founders, founders.subList(0, 3));
+      world.run(30_000);
+      assertThat(founders).noneMatch(Host::isSeated);
+      assertThat(world.newest().number()).isEqualTo(last);
+      assertThat(founders.getFirst().log.getLast()).contains("accept-copy");
+
+      later.forEach(Host::start);
+      world.await(30_000, world::isWhole);
+      assertThat(world.newest().members()).hasSize(2 * founderCount + 1);
+    }
+  }
+
+  @Test
+  void twoKnownCopiesOfThreeGoOnBesideTheThird() {
+    World world = World.running(1, 3);
+    List<Host> two = world.pick(2);
+    copy(two);
+    putBack(two, two);
+    world.await(10_000, world::isWhole);
+  }
+
   private static void assertStandAside(List<Host> hosts) {
     for (Host host : hosts) {
       assertThat(host.membership().isInTouch()).isFalse();
@@ -218,6 +251,11 @@ class OldFoldersTest {
 
   /** A host with no copy gets an empty folder. */
   private void putBack(List<Host> hosts) {
+    putBack(hosts, List.of());
+  }
+
+  /** Only the {@code knowing} can tell that their disks are copies. */
+  private void putBack(List<Host> hosts, List<Host> knowing) {
     for (Host host : hosts) {
       host.kill();
       host.disk.restore(copies.getOrDefault(host, Map.of()));
@@ -227,7 +265,8 @@ class OldFoldersTest {
               host.origin.machine(),
               "",
               Optional.empty(),
-              List.of("n:0", "n:1", "n:2"));
+              List.of("n:0", "n:1", "n:2"),
+              knowing.contains(host));
     }
     hosts.forEach(Host::start);
   }

@@ -9,6 +9,17 @@ import java.util.Optional;
  *
  * @param founding the first roster, if this node is one of the founders
  * @param seeds addresses to ask about the cluster
+ * @param isCopy whether its disk is known to be a copy, which may be old
  */
 public record Origin(
-    String address, String machine, String zone, Optional<Roster> founding, List<String> seeds) {}
+    String address,
+    String machine,
+    String zone,
+    Optional<Roster> founding,
+    List<String> seeds,
+    boolean isCopy) {
+  public Origin(
+      String address, String machine, String zone, Optional<Roster> founding, List<String> seeds) {
+    this(address, machine, zone, founding, seeds, false);
+  }
+}

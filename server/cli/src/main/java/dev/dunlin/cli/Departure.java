@@ -32,6 +32,9 @@ final class Departure {
   /** The command's last request has run out this long after it was sent, with time for a vote. */
   private static final Duration LAPSE = Duration.ofMillis(Membership.REMOVAL_MILLIS).plus(TIMEOUT);
 
+  private static final String NO_MAJORITY =
+      "That takes a majority of the members: see `dunlin salvage` if that is gone for good";
+
   @Parameters(paramLabel = "NODE", description = "A node_id of dunlin.nodes, or an address.")
   private String name = "";
 
@@ -73,11 +76,14 @@ final class Departure {
     String title = "node " + leaver.node().number() + " at " + leaver.address();
     String said = "";
     long heededNanos = System.nanoTime();
+    boolean hasPleaded = false;
+    boolean isAnswered = true;
+    String obstacle = NO_MAJORITY;
     for (Optional<MemberInfo> now = Optional.of(leaver);
         now.isPresent();
         now = witness.info().member(leaver.node())) {
       Optional<String> line = progress.apply(now.get());
-      if (line.isPresent()) {
+      if (line.isPresent() && isAnswered) {
         heededNanos = System.nanoTime();
         if (!line.get().equals(said)) {
           said = line.get();
@@ -85,13 +91,29 @@ final class Departure {
         }
       } else if (System.nanoTime() - heededNanos > HEED_WAIT.toNanos()) {
         throw new CommandFailure(
-            "%s has not left after %d s. That takes a majority of the members: see `dunlin salvage` if that is gone for good"
-                .formatted(title, HEED_WAIT.toSeconds()));
+            "%s has not left after %d s. %s. If a vote on it was cut off, the next one finishes that: see SELECT * FROM dunlin.nodes"
+                .formatted(title, HEED_WAIT.toSeconds(), obstacle));
       } else if (System.nanoTime() - heededNanos < HEED_WAIT.minus(LAPSE).toNanos()) {
-        send(plea, witness.address(), leaver.node());
+        try {
+          send(plea, witness.address(), leaver.node());
+          hasPleaded = true;
+        } catch (SqlException refusal) {
+          // An earlier plea may be on its way through a vote, so only the roster can tell.
+          if (!hasPleaded) {
+            throw refusal;
+          }
+          obstacle = "The last request was refused: " + refusal.getMessage();
+        }
       }
       Thread.sleep(POLL);
-      witness = ask(witnesses(witness.info(), leaver, given), witness.info().rosterNumber());
+      try {
+        witness = ask(witnesses(witness.info(), leaver, given), witness.info().rosterNumber());
+        isAnswered = true;
+      } catch (CommandFailure silence) {
+        // Giving up a member can make the others stop, to be started again.
+        obstacle = "No member has answered: " + silence.getMessage();
+        isAnswered = false;
+      }
     }
     // The first witness may have had an old roster, in which the address was another member's.
     if (witness.info().members().contains(name)) {

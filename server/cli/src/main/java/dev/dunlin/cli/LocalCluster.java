@@ -5,6 +5,7 @@ import dev.dunlin.client.NodeInfo;
 import dev.dunlin.node.Address;
 import dev.dunlin.node.DataFolder;
 import dev.dunlin.node.DurableFiles;
+import dev.dunlin.node.FolderCopies;
 import dev.dunlin.node.FoundingOrder;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -169,6 +170,7 @@ public final class LocalCluster {
                 .formatted(node.index(), node.address()));
       }
     }
+    refuseIfAllAreCopies(missing);
     settings.write(directory.resolve(SETTINGS_FILE));
     Map<NodeProcess, Process> launched = new LinkedHashMap<>();
     boolean isFounded = nodes.stream().anyMatch(node -> DataFolder.isFounded(node.folder()));
@@ -191,6 +193,20 @@ public final class LocalCluster {
       throw e;
     }
     return launched;
+  }
+
+  /** They would wait for ever, unless a member that was joined by hand takes them in. */
+  private void refuseIfAllAreCopies(List<NodeProcess> missing) throws IOException {
+    for (NodeProcess node : members()) {
+      if (!missing.contains(node) || !FolderCopies.isCopy(node.folder())) {
+        return;
+      }
+    }
+    if (!missing.isEmpty()) {
+      throw new CommandFailure(
+          "the nodes' folders in %s are copies, so they may be old. To go on from them, run `dunlin accept-copy --dir %s` and start again"
+              .formatted(directory, directory));
+    }
   }
 
   /** Nodes that were started beside running ones stay, since the majority may now need them. */

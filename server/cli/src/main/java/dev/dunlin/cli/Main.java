@@ -41,6 +41,7 @@ import picocli.CommandLine.ScopeType;
       DrainCommand.class,
       RemoveNodeCommand.class,
       SalvageCommand.class,
+      AcceptCopyCommand.class,
       SqlCommand.class,
     })
 public final class Main {

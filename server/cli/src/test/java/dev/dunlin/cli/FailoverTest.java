@@ -130,6 +130,7 @@ class FailoverTest {
       loseFolder(node.index());
       Files.move(directory.resolve("copy-" + node.index()), node.folder());
     }
+    Run.dunlin("accept-copy", "--dir", directory).assertSuccess();
 
     assertThat(cluster.members()).hasSize(4);
     startMissing();

@@ -12,14 +12,24 @@ import java.nio.file.attribute.FileAttribute;
 
 /** Changes to files that survive a power cut. */
 public final class DurableFiles {
+  interface Content {
+    byte[] of(Path file) throws IOException;
+  }
+
   private DurableFiles() {}
 
   /** After a crash, the file is all old or all new. */
   public static void replace(Path file, byte[] content, FileAttribute<?>... attributes)
       throws IOException {
+    replace(file, _ -> content, attributes);
+  }
+
+  /** The content may depend on the new file, which is still empty and has another name. */
+  static void replace(Path file, Content content, FileAttribute<?>... attributes)
+      throws IOException {
     Path draft = file.resolveSibling(file.getFileName() + ".new");
     Files.deleteIfExists(draft);
-    Files.write(Files.createFile(draft, attributes), content);
+    Files.write(Files.createFile(draft, attributes), content.of(draft));
     sync(draft);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     sync(requireNonNull(file.toAbsolutePath().getParent()));

@@ -81,6 +81,8 @@ final class FileDisk implements Disk, AutoCloseable {
         sizes.put(file.getFileName().toString(), Files.size(file));
         // A killed process may have left bytes in the page cache alone, and they will be read.
         DurableFiles.sync(file);
+        // After a failed sync, Linux keeps pages that the disk lacks, and counts them as clean.
+        Linux.evict(file);
       }
     }
     DurableFiles.sync(folder);

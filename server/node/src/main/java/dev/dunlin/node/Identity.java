@@ -23,7 +23,7 @@ record Identity(String address, String machine, String zone, Roster first) {
    * The engine asks the {@code preferred} addresses about the cluster first, and then the members
    * that follow this one, so that not all ask the same.
    */
-  Origin origin(List<Address> preferred) {
+  Origin origin(List<Address> preferred, boolean isCopy) {
     List<String> seeds =
         Stream.concat(
                 preferred.stream().map(Address::toString),
@@ -35,7 +35,12 @@ record Identity(String address, String machine, String zone, Roster first) {
             .limit(SEEDS_MAX)
             .toList();
     return new Origin(
-        address, machine, zone, Optional.of(first).filter(roster -> roster.number() == 1), seeds);
+        address,
+        machine,
+        zone,
+        Optional.of(first).filter(roster -> roster.number() == 1),
+        seeds,
+        isCopy);
   }
 
   void write(WireWriter out) {

@@ -1,16 +1,20 @@
 package dev.dunlin.node;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.charset.Charset;
+import java.nio.file.Path;
 import java.time.Duration;
 
-/** Hints to Linux for which the JDK has no call. A kernel may refuse one, which only costs time. */
+/** System calls that the JDK lacks. A kernel may refuse a hint, which only costs time. */
 final class Linux {
   private static final String ARCHITECTURE = System.getProperty("os.arch");
   private static final boolean IS_X86 = ARCHITECTURE.equals("amd64");
@@ -23,6 +27,14 @@ final class Linux {
   private static final long SCHED_SETATTR = IS_X86 ? 314 : 274;
   private static final long SCHED_GETATTR = IS_X86 ? 315 : 275;
 
+  private static final long OPENAT = IS_X86 ? 257 : 56;
+  private static final long FADVISE = IS_X86 ? 221 : 223;
+  private static final long CLOSE = IS_X86 ? 3 : 57;
+
+  private static final long AT_FDCWD = -100;
+  private static final long O_RDONLY_CLOEXEC = 0x80000;
+  private static final long FADV_DONTNEED = 4;
+  private static final long TO_THE_END = 0;
   private static final long MADV_POPULATE_WRITE = 23;
   private static final long SCHED_ATTR_BYTES = 48;
   private static final long SCHED_NICE_OFFSET = 16;
@@ -53,9 +65,30 @@ final class Linux {
     }
   }
 
+  /** Drops a synced file's pages from the page cache, so that the next reads come from the disk. */
+  static void evict(Path file) throws IOException {
+    if (!IS_KNOWN) {
+      return;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      Charset ofNames = Charset.forName(System.getProperty("native.encoding"));
+      long name = arena.allocateFrom(JAVA_BYTE, (file + "\0").getBytes(ofNames)).address();
+      long descriptor = call(OPENAT, AT_FDCWD, name, O_RDONLY_CLOEXEC, 0);
+      boolean isEvicted = call(FADVISE, descriptor, 0, TO_THE_END, FADV_DONTNEED) == 0;
+      var _ = call(CLOSE, descriptor, 0, 0);
+      if (!isEvicted) {
+        throw new IOException("cannot drop " + file + " from the page cache");
+      }
+    }
+  }
+
   private static boolean call(long number, long first, long second, long third) {
+    return IS_KNOWN && call(number, first, second, third, 0) == 0;
+  }
+
+  private static long call(long number, long first, long second, long third, long fourth) {
     try {
-      return IS_KNOWN && (long) Library.SYSCALL.invokeExact(number, first, second, third, 0L) == 0;
+      return (long) Library.SYSCALL.invokeExact(number, first, second, third, fourth);
     } catch (Throwable failure) {
       throw new IllegalStateException("cannot make system call " + number, failure);
     }

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -144,6 +145,11 @@ public final class RunningNode implements AutoCloseable {
           Level.WARNING,
           "stopping before all shards were handed over. Nothing saved is lost: the others take them over, after a pause");
     }
+    try {
+      FolderCopies.noteStop(options.directory());
+    } catch (IOException e) {
+      LOG.log(Level.WARNING, "could not note in the folder that the node has stopped: " + e);
+    }
   }
 
   public int port() {
@@ -184,6 +190,7 @@ public final class RunningNode implements AutoCloseable {
       folder.writeIdentity(identity);
     }
     FoundingOrder.useUp(options.directory());
+    boolean isCopy = FolderCopies.noteStart(options.directory());
     doorway.introduceAs(() -> new Answer.Founded(newestRoster(identity)));
     LOG.log(
         Level.INFO,
@@ -205,13 +212,16 @@ public final class RunningNode implements AutoCloseable {
     FileScratch scratch = keep(new FileScratch(folder.cold(), space::isFull));
     Switchboard links =
         startEngine(
-            identity.origin(entrance.seeds()),
+            identity.origin(entrance.seeds(), isCopy),
             identity.first().cluster(),
             tls,
             folder,
             space,
             scratch,
             memory);
+    if (isCopy) {
+      keep(new Watcher("copy", guard, this::adoptFolderIfReady));
+    }
     Monitor monitor = new Monitor(database(), options.cores());
     keep(new Watcher("monitor", guard, monitor::sample));
     monitor.gauge(
@@ -235,6 +245,18 @@ public final class RunningNode implements AutoCloseable {
     doorway.serve(links, new ClientServer(monitor, memory, scratch, admin, options.hosts())::serve);
     keep(new ConnectorHost(monitor.database()));
     keep(doorway::stopListening);
+  }
+
+  /** A copy is as good as an original once the cluster has brought it up to date. */
+  private Duration adoptFolderIfReady() {
+    try {
+      if (database().status().ready()) {
+        FolderCopies.noteCaughtUp(options.directory());
+      }
+    } catch (IOException e) {
+      LOG.log(Level.DEBUG, "could not mark the folder as this node's own yet", e);
+    }
+    return Duration.ofSeconds(1);
   }
 
   private Roster newestRoster(Identity identity) {

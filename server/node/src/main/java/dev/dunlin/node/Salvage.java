@@ -44,6 +44,7 @@ public final class Salvage {
                   loop)
               .join();
       synced.join();
+      FolderCopies.markOriginal(directory);
       return salvaged;
     } catch (CompletionException e) {
       throw new NodeException(

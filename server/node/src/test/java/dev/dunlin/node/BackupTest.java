@@ -37,6 +37,7 @@ class BackupTest {
       cluster.stopAll();
       Files.move(live, directory.resolve("aside"));
       copy(backup, live);
+      cluster.acceptCopies();
 
       cluster.startStopped();
       assertThat(total(cluster)).isEqualTo(3);
@@ -64,6 +65,7 @@ class BackupTest {
       cluster.stopAll();
       Files.move(live, directory.resolve("aside"));
       copy(backup, live);
+      cluster.acceptCopies();
 
       cluster.startStopped();
       List<String> changes = new ArrayList<>();

@@ -1,9 +1,12 @@
 package dev.dunlin.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -70,6 +73,24 @@ class FileDiskTest {
       assertThat(failure.get()).hasMessageContaining("cannot write to " + folder);
     }
     assertThat(callbacks).isEmpty();
+  }
+
+  /** After a failed sync, the page cache has bytes that the disk lacks. */
+  @Test
+  void aStartReadsNothingFromThePageCache() throws Exception {
+    assumeTrue(Linux.IS_KNOWN && !Files.getFileStore(folder).type().equals("tmpfs"));
+    Path file = Files.write(folder.resolve("a"), new byte[100]);
+    assertThat(isCached(file)).isTrue();
+    try (FileDisk _ = open()) {
+      assertThat(isCached(file)).isFalse();
+    }
+  }
+
+  private static boolean isCached(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file);
+        Arena arena = Arena.ofConfined()) {
+      return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena).isLoaded();
+    }
   }
 
   private FileDisk open() throws IOException {

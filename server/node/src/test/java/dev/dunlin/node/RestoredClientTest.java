@@ -46,6 +46,7 @@ class RestoredClientTest {
       cluster.stopAll();
       Files.move(live, directory.resolve("lost"));
       Files.move(backup, live);
+      cluster.acceptCopies();
       cluster.startStopped();
       run(cluster, CREATE.formatted("refunds"));
       assertThat(client.describe("refunds").id()).isEqualTo(lostId);

@@ -224,6 +224,13 @@ public final class TestCluster implements AutoCloseable {
     awaitReady();
   }
 
+  /** Has the stopped nodes go on from the copies that were put in their folders' places. */
+  public void acceptCopies() throws IOException, InterruptedException {
+    for (int node = 0; node < size(); node++) {
+      FolderCopies.accept(options(node).directory(), true);
+    }
+  }
+
   public void awaitReady() {
     // Twice: a node that never stopped may have looked ready before it heard of the others.
     for (int pass = 0; pass < 2; pass++) {
