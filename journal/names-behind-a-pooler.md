@@ -26,7 +26,7 @@ A pooler notes each parameter that the server reports to a client. When it gives
 Drivers check only that the value starts with `ISO`, and programs set it only as they connect. `SHOW DateStyle` has no suffix.
 
 - PgBouncer compares values whatever their case, so a digest tells `till` from `Till`.
-- It passes over a value that does not fit in 128 bytes, with no error. A long name is therefore reported as its digest alone. That still clears it for others, and its owner's next statement is refused.
+- It passes over a value whose `SET` does not fit in 128 bytes, with no error. I first allowed 120 characters, and a test at that length counted its write twice. 110 fit. A long name is therefore reported as its digest alone. That still clears it for others, and its owner's next statement is refused.
 - The count is of the definitions that were made under the name, by which their repeats are told apart.
 
 **Cost.** Two more small messages for a name that outlasts its request, and behind a pooler one `SET` for each change of hands. A direct client that sets `DateStyle` in a later request loses its name, and is warned.

@@ -59,7 +59,7 @@ class PoolerTest {
   void aNameSkipsTheClientThatHasItsConnectionMeanwhile() throws SQLException {
     for (int tries = 0; tries < 2; tries++) {
       // The longest that is reported whole.
-      run(ann, name(producer + "x".repeat(36)));
+      run(ann, name(producer + "x".repeat(26)));
       run(bob, charge(2));
       run(ann, charge(1));
     }

@@ -23,15 +23,15 @@ import java.util.regex.Pattern;
  * programs set it only as they connect. See journal/names-behind-a-pooler.md.
  */
 final class PooledName {
-  /** PgBouncer passes over a value of about 128 bytes or more, with no error. */
-  private static final int VALUE_LENGTH_MAX = 120;
+  /** PgBouncer passes over a value whose SET does not fit in 128 bytes, with no error. */
+  private static final int VALUE_LENGTH_MAX = 110;
 
   /** Poolers compare values whatever their case, so a digest tells such names apart. */
   private static final int DIGEST_BYTES = 8;
 
   private static final Pattern VALUE =
       Pattern.compile(
-          "(.*), write_id ([0-9a-f]{16}) (\\d{1,9})(?: ((?:[\\w.*+-]|%[0-9A-F]{2}){1,120}))?");
+          "(.*), write_id ([0-9a-f]{16}) (\\d{1,9})(?: ((?:[\\w.*+-]|%[0-9A-F]{2}){1,110}))?");
 
   /**
    * @param definitionCount how many definitions have been made under it
