@@ -138,6 +138,12 @@ public interface Database {
    */
   CompletableFuture<List<Batch>> tombstones(RelationId table, Batch keys);
 
+  /**
+   * The place after the last that any shard has taken of a source's partition. Both are as {@link
+   * Mutation.Sourced} has them.
+   */
+  CompletableFuture<Long> nextSourcePlace(int source, long partition);
+
   /** The heap that this node has, which sets the size of a {@link Commit}. */
   Memory memory();
 

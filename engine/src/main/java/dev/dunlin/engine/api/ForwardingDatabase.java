@@ -136,6 +136,11 @@ public abstract class ForwardingDatabase implements Database {
   }
 
   @Override
+  public CompletableFuture<Long> nextSourcePlace(int source, long partition) {
+    return inner.nextSourcePlace(source, partition);
+  }
+
+  @Override
   public Memory memory() {
     return inner.memory();
   }

@@ -290,6 +290,12 @@ public final class Gateway implements Database {
   }
 
   @Override
+  public CompletableFuture<Long> nextSourcePlace(int source, long partition) {
+    Question.SourcePlace question = new Question.SourcePlace(source, partition);
+    return request(result -> desk.hub.execute(() -> lookout.nextSourcePlace(question, result)));
+  }
+
+  @Override
   public Memory memory() {
     return desk.memory;
   }

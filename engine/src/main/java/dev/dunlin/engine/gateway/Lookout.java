@@ -77,6 +77,15 @@ final class Lookout {
         answers -> answers.stream().map(Tagged::rows).toList());
   }
 
+  void nextSourcePlace(Question.SourcePlace question, CompletableFuture<Long> result) {
+    ask(
+        question,
+        Optional.empty(),
+        true,
+        result,
+        answers -> answers.stream().mapToLong(Tagged::tag).max().orElse(0));
+  }
+
   /** It waits out a change of roster, as other queries do. */
   void hotKeys(CompletableFuture<List<HotKey>> result) {
     ask(

@@ -108,6 +108,9 @@ public sealed interface Question {
   /** The tombstones that some distinct keys of a table have now. */
   record Tombstones(RelationId table, Tagged keys) implements Question {}
 
+  /** The first place of a source's partition that a shard would take now, as its tag. */
+  record SourcePlace(int source, long partition) implements Question {}
+
   /** What each operator costs. */
   record Uses() implements Question {}
 
@@ -131,6 +134,7 @@ public sealed interface Question {
               .writeInt(keys.rowsMax());
       case Tombstones graves ->
           graves.keys().write(out.writeByte(41).writeInt(graves.table().number()));
+      case SourcePlace place -> out.writeByte(81).writeInt(place.source()).writeLong(place.partition());
       case Uses _ -> out.writeByte(21);
       case Withdrawal _ -> out.writeByte(22);
       case History history -> out.writeByte(2).writeList(history.ranges(), ChangeRange::write);
@@ -157,6 +161,7 @@ public sealed interface Question {
               in.readLong(),
               in.readInt());
       case 41 -> new Tombstones(new RelationId(in.readInt()), Tagged.read(in));
+      case 81 -> new SourcePlace(in.readInt(), in.readLong());
       case 21 -> new Uses();
       case 22 -> new Withdrawal();
       default -> throw new MalformedException("unknown question " + tag);

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.shard;
 
+import dev.dunlin.engine.message.Question;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.LongColumn;
@@ -66,6 +67,10 @@ final class SourcePlaces {
       }
     }
     return count == places.length ? piece : piece.withRows(piece.rows().gather(fresh, 0, count));
+  }
+
+  long next(Question.SourcePlace question) {
+    return firstFresh(question.source(), question.partition(), placesOf(question.source()));
   }
 
   void close(long epoch) {

@@ -61,7 +61,7 @@ final class Tables {
 
   private final Shard shard;
   private final StateTree state;
-  private final SourcePlaces sourcePlaces;
+  final SourcePlaces sourcePlaces;
 
   /** The weights of its rows add up to the shard's clock. */
   private final RowSet clock;

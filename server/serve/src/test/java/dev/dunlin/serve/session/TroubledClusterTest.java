@@ -233,6 +233,11 @@ class TroubledClusterTest {
     }
 
     @Override
+    public CompletableFuture<Long> nextSourcePlace(int source, long partition) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<List<Batch>> tombstones(RelationId table, Batch keys) {
       throw new UnsupportedOperationException();
     }
