@@ -134,7 +134,8 @@ public sealed interface Question {
               .writeInt(keys.rowsMax());
       case Tombstones graves ->
           graves.keys().write(out.writeByte(41).writeInt(graves.table().number()));
-      case SourcePlace place -> out.writeByte(81).writeInt(place.source()).writeLong(place.partition());
+      case SourcePlace place ->
+          out.writeByte(81).writeInt(place.source()).writeLong(place.partition());
       case Uses _ -> out.writeByte(21);
       case Withdrawal _ -> out.writeByte(22);
       case History history -> out.writeByte(2).writeList(history.ranges(), ChangeRange::write);

@@ -1,10 +1,10 @@
 package dev.dunlin.engine.shard;
 
-import dev.dunlin.engine.message.Question;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Type;
+import dev.dunlin.engine.message.Question;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.connect.Connectors;
 import dev.dunlin.segment.RowSet;

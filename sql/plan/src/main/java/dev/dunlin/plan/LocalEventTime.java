@@ -48,15 +48,13 @@ public record LocalEventTime(Field column, RetentionZone zone, boolean isRevisio
         : writer;
   }
 
-  /**
-   * The value for a reading of clocks that are this far east of Greenwich. A revision must not fall
-   * when summer time ends, so it keeps one offset all year.
-   */
-  public long ofReading(long micros, int offsetSeconds) {
-    if (offsetSeconds >= zone.offsetSeconds()) {
-      return micros;
-    }
-    long instant = micros - offsetSeconds * Timestamps.SECOND;
+  /** The value for a time that is read in UTC, unless it would then expire early. */
+  public long ofUtcReading(long micros) {
+    return zone.offsetSeconds() <= 0 ? micros : ofInstant(micros);
+  }
+
+  /** A revision must not fall when summer time ends, so it keeps one offset all year. */
+  public long ofInstant(long instant) {
     return isRevision
         ? instant + zone.offsetSeconds() * Timestamps.SECOND
         : Zones.toLocal(Zones.named(zone.name()), instant);

@@ -11,6 +11,7 @@ import dev.dunlin.expr.value.Timestamps;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a table has besides its columns and its key.
@@ -62,6 +63,11 @@ public record TableOptions(
       return column < 0
           ? new Retention(~column, in.readLong(), RetentionZone.read(in))
           : new Retention(column, in.readLong(), RetentionZone.UTC);
+    }
+
+    /** Whether a row, given as its cells, is too old at this time. */
+    public boolean isTooOld(@Nullable Object[] row, long clockMicros) {
+      return row[column] instanceof Long time && time < horizon(clockMicros);
     }
 
     /** The first row to be stored that is too old at this time, or -1. */

@@ -67,19 +67,23 @@ public final class Violations {
         .ifPresent(retention -> {
           int row = retention.firstTooOld(rows, clockMicros);
           if (row >= 0) {
-            Field time = table.fields().get(retention.column());
-            throw new SqlException(
-                    SqlState.CHECK_VIOLATION,
-                    "new row for relation \"%s\" is older than its retention"
-                        .formatted(table.name()))
-                .withDetail(
-                    "%s The table keeps rows whose %s is %s or later."
-                        .formatted(
-                            failingRow(table, rows, row),
-                            time.name(),
-                            TextFormat.format(time.type(), retention.horizon(clockMicros))));
+            throw tooOld(table, rows, row, clockMicros);
           }
         });
+  }
+
+  public static SqlException tooOld(Relation.Table table, Batch rows, int row, long clockMicros) {
+    TableOptions.Retention retention = table.options().retention().orElseThrow();
+    Field time = table.fields().get(retention.column());
+    return new SqlException(
+            SqlState.CHECK_VIOLATION,
+            "new row for relation \"%s\" is older than its retention".formatted(table.name()))
+        .withDetail(
+            "%s The table keeps rows whose %s is %s or later."
+                .formatted(
+                    failingRow(table, rows, row),
+                    time.name(),
+                    TextFormat.format(time.type(), retention.horizon(clockMicros))));
   }
 
   public static SqlException notNull(Relation.Table table, Field field) {

@@ -209,7 +209,7 @@ class DebeziumTest {
 
   @Test
   void aPlaceholderIsNotFilledInAfterARejectThatChangedItsValue(Rig rig) throws Exception {
-    Feed feed = new Feed(rig, "spoiled", false, 1, 2, "");
+    Feed feed = new Feed(rig, "spoiled", false, 1, 2, ", skip_corrections = 'all'");
     String row = "{'id':%d,'day':'%s','note':'%s'}";
     String unsent = "__debezium_unavailable_value";
     for (int id = 1; id <= 3; id++) {
@@ -298,7 +298,8 @@ class DebeziumTest {
           "{" + key + "}",
           "{'op':'d','before':{%s,%s}}".formatted(key, olds.get(bill - 1)));
     }
-    rig.awaitRead("lines");
+    rig.awaitRows(
+        "SELECT state, next_offset FROM dunlin.sources WHERE name = 'lines'", "stalled|3");
     assertThat(rig.sql("SELECT bill FROM lines"))
         .as("only one is another row")
         .containsExactly("4");

@@ -217,6 +217,29 @@ class SourceTest {
   }
 
   @Test
+  void recordsBehindAnotherProducersOpenTransactionShowAsLagAndThenAsAStall(Rig rig)
+      throws Exception {
+    Feed feed = Feed.create(rig, "behind", 1, "(id INT PRIMARY KEY)", "");
+    String state = "SELECT state, next_offset, lag FROM dunlin.sources WHERE name = 'behind'";
+    try (KafkaProducer<String, String> slow = rig.producer(Map.of("transactional.id", "behind"))) {
+      slow.initTransactions();
+      slow.beginTransaction();
+      slow.send(new ProducerRecord<>("behind", Rig.json("{'id': 1}"))).get();
+      feed.send(2, "{'id': 2}");
+      rig.awaitRows(state, "stalled|0|2");
+      assertThat(rig.sql("SELECT last_error FROM dunlin.sources WHERE name = 'behind'"))
+          .singleElement()
+          .asString()
+          .contains("transaction is open from offset 0");
+      feed.send(3, "{'id': 3}");
+      rig.awaitRows(state, "stalled|0|3");
+      slow.abortTransaction();
+    }
+    rig.awaitRows(state, "running|4|0");
+    assertThat(feed.rows()).containsExactly("2", "3");
+  }
+
+  @Test
   void aKeyThatMovesToANewPartitionKeepsItsOrder(Rig rig) throws Exception {
     rig.createTopic("grown", 1);
     rig.sql("CREATE TABLE grown (id INT PRIMARY KEY, n INT)");

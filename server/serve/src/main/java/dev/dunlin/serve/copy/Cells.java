@@ -10,13 +10,16 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.BinaryFormat;
 import dev.dunlin.expr.TextFormat;
 import dev.dunlin.expr.value.PlainText;
+import dev.dunlin.expr.value.Zones;
 import dev.dunlin.plan.LocalEventTime;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.serve.json.ExactValues;
 import dev.dunlin.serve.room.ClientMemory;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Turns fields of text into cells, and counts the memory of the objects that this makes. */
@@ -36,6 +39,9 @@ final class Cells {
   private final Encoding encoding;
   private final ZoneId zone;
 
+  /** Whether a value that would be rounded or lose its offset is refused, unlike in COPY. */
+  private final boolean isExact;
+
   /** For each column, the first values seen. Codes and statuses then cost one object in all. */
   private final List<Map<String, Object>> sharedValues;
 
@@ -43,11 +49,17 @@ final class Cells {
   private long objectBytes;
 
   Cells(Relation.Table table, List<Field> columns, Encoding encoding, ZoneId zone) {
+    this(table, columns, encoding, zone, false);
+  }
+
+  Cells(
+      Relation.Table table, List<Field> columns, Encoding encoding, ZoneId zone, boolean isExact) {
     this(
         columns,
         LocalEventTime.of(table),
         encoding,
         zone,
+        isExact,
         columns.stream().<Map<String, Object>>map(_ -> new ConcurrentHashMap<>()).toList());
   }
 
@@ -56,17 +68,19 @@ final class Cells {
       Optional<LocalEventTime> eventTime,
       Encoding encoding,
       ZoneId zone,
+      boolean isExact,
       List<Map<String, Object>> sharedValues) {
     this.eventTime = eventTime;
     this.columns = columns;
     this.encoding = encoding;
     this.zone = zone;
+    this.isExact = isExact;
     this.sharedValues = sharedValues;
   }
 
   /** One for another thread, which shares values with this. */
   Cells another() {
-    return new Cells(columns, eventTime, encoding, zone, sharedValues);
+    return new Cells(columns, eventTime, encoding, zone, isExact, sharedValues);
   }
 
   /** A short line still makes a cell for each of its table's columns. */
@@ -126,14 +140,32 @@ final class Cells {
     String text = null;
     try {
       text = row.text(field, encoding);
-      if (eventTime.isPresent() && eventTime.get().column().equals(columns.get(column))) {
+      boolean isEventTime =
+          eventTime.isPresent() && eventTime.get().column().equals(columns.get(column));
+      if (isEventTime) {
         eventTime.get().checkText(text);
       }
-      return type.heldAsLong()
-          ? TextFormat.parse(type, text, zone)
-          : sharedValue(column, text, row.length(field));
+      Object cell =
+          type.heldAsLong()
+              ? TextFormat.parse(type, text, zone)
+              : sharedValue(column, text, row.length(field));
+      if (isExact) {
+        checkExact(type, text, cell, isEventTime);
+      }
+      return cell;
     } catch (SqlException error) {
       throw error.withContext(place(column) + (text == null ? "" : ": \"" + shorten(text) + "\""));
+    }
+  }
+
+  private void checkExact(Type type, String text, Object cell, boolean isEventTime) {
+    ExactValues.checkNotRounded(type, text, cell, "Round it before you send it.");
+    OptionalLong instant = ExactValues.instantOf(type, text, cell);
+    if (instant.isPresent()) {
+      ZoneId own = isEventTime ? Zones.named(eventTime.orElseThrow().zone().name()) : zone;
+      if (Zones.toLocal(own, instant.getAsLong()) != (Long) cell) {
+        throw ExactValues.offsetDropped(Zones.name(own));
+      }
     }
   }
 

@@ -9,10 +9,10 @@ import dev.dunlin.expr.value.PlainText;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -45,8 +45,16 @@ public final class JsonRow {
     @Nullable String text(Field column, JsonToken token, String given);
   }
 
+  /** Has the last word on a value that is not written in its type's plainest way. */
+  public interface Review {
+    /** The cell to store in place of {@code cell}, which was parsed from {@code text}. */
+    Object cell(int column, String text, Object cell);
+  }
+
   private final List<Field> fields;
-  private final Map<String, Integer> places = new HashMap<>();
+  private final FieldNames names;
+  private final List<String> unknownFields = new ArrayList<>();
+  private final Map<String, String> metadata = new HashMap<>();
   private final @Nullable JsonToken[] tokens;
   private final String[] texts;
 
@@ -54,7 +62,7 @@ public final class JsonRow {
     this.fields = fields;
     tokens = new JsonToken[fields.size()];
     texts = new String[fields.size()];
-    fields.forEach(field -> places.putIfAbsent(field.name(), places.size()));
+    names = new FieldNames(fields);
   }
 
   /**
@@ -89,14 +97,18 @@ public final class JsonRow {
 
   public void clear() {
     Arrays.fill(tokens, null);
+    unknownFields.clear();
+    metadata.clear();
   }
 
   /**
    * Takes the object that the parser is at, in place of the last. A field goes to the column with
-   * its name, or else with that name in lower case. Any other is left out.
+   * its name, or else with that name {@linkplain FieldNames in another style}. Any other is
+   * {@linkplain #metadata metadata} if it begins with an underscore, and otherwise {@linkplain
+   * #unknownFields unknown}.
    */
   public void read(JsonParser parser) {
-    read(parser, this::placeOf);
+    read(parser, name -> placeOf(name, parser));
   }
 
   /** The same, with each field's column given by its name: -1 leaves it out. */
@@ -136,6 +148,16 @@ public final class JsonRow {
     return has(column) && tokens[column] != JsonToken.VALUE_NULL ? texts[column] : "";
   }
 
+  /** The names of the fields that are for no column. */
+  public List<String> unknownFields() {
+    return unknownFields;
+  }
+
+  /** The value of a field such as {@code _op}: empty if there is none, or null. */
+  public String metadata(String name) {
+    return metadata.getOrDefault(name, "");
+  }
+
   /** Whether no field was of a column. */
   public boolean isEmpty() {
     return Arrays.stream(tokens).allMatch(Objects::isNull);
@@ -162,24 +184,37 @@ public final class JsonRow {
    * client.
    */
   public @Nullable Object cell(int column, Spelling spelling) {
+    return cell(column, spelling, (_, _, cell) -> cell);
+  }
+
+  public @Nullable Object cell(int column, Spelling spelling, Review review) {
     try {
       String text = text(column, spelling);
-      return text == null ? null : parse(fields.get(column).type(), text);
+      return text == null ? null : parse(column, text, review);
     } catch (SqlException error) {
       throw error.withContext("column " + fields.get(column).name());
     }
   }
 
-  private int placeOf(String name) {
-    Integer exact = places.get(name);
-    if (exact != null) {
+  private int placeOf(String name, JsonParser value) {
+    int exact = names.exact(name);
+    if (exact != FieldNames.NONE) {
       return exact;
     }
-    int place = places.getOrDefault(name.toLowerCase(Locale.ROOT), -1);
-    return place < 0 || has(place) ? -1 : place;
+    int place = names.inAnotherStyle(name);
+    if (place != FieldNames.NONE) {
+      return has(place) ? -1 : place;
+    }
+    if (!name.startsWith("_")) {
+      unknownFields.add(name);
+    } else if (value.currentToken() != JsonToken.VALUE_NULL) {
+      metadata.put(name, value.getString());
+    }
+    return -1;
   }
 
-  private static Object parse(Type type, String text) {
+  private Object parse(int column, String text, Review review) {
+    Type type = fields.get(column).type();
     if (type.heldAsLong()) {
       byte[] bytes = text.getBytes(StandardCharsets.ISO_8859_1);
       long plain = PlainText.parse(type, bytes, 0, bytes.length, ZoneOffset.UTC);
@@ -188,7 +223,7 @@ public final class JsonRow {
       }
     }
     checkCharacters(text);
-    return TextFormat.parse(type, text, ZoneOffset.UTC);
+    return review.cell(column, text, TextFormat.parse(type, text, ZoneOffset.UTC));
   }
 
   /** An escape can give what no text may hold. */

@@ -9,6 +9,7 @@ import dev.dunlin.expr.TextFormat;
 import dev.dunlin.expr.value.Timestamps;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Option;
+import dev.dunlin.serve.json.FieldNames;
 import dev.dunlin.serve.json.JsonRow;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -16,9 +17,12 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
@@ -31,6 +35,9 @@ import tools.jackson.databind.json.JsonMapper;
  */
 final class ConnectValues {
   private static final int DIGITS_MAX = 20_000;
+
+  /** No column's name has this, so a folded name is not taken for an exact one. */
+  private static final String FOLDED = "\0";
 
   private ConnectValues() {}
 
@@ -74,8 +81,11 @@ final class ConnectValues {
     for (JsonNode field : rowFields(schema)) {
       putByName(byName, field, of(field));
     }
+    Map<String, JsonRow.Spelling> byColumn = new HashMap<>();
+    Function<String, JsonRow.Spelling> find =
+        name -> Objects.requireNonNullElse(ofColumn(byName, name), JsonRow.Spelling.PLAIN);
     return (column, token, given) ->
-        byName.getOrDefault(column.name(), JsonRow.Spelling.PLAIN).text(column, token, given);
+        byColumn.computeIfAbsent(column.name(), find).text(column, token, given);
   }
 
   /** The defaults that the schema of a change event or a key has, by name. */
@@ -102,6 +112,13 @@ final class ConnectValues {
     String name = field.path("field").asString("");
     byName.put(name, value);
     byName.putIfAbsent(name.toLowerCase(Locale.ROOT), value);
+    byName.putIfAbsent(FOLDED + FieldNames.fold(name), value);
+  }
+
+  /** What a schema says of the field that goes to a column. */
+  static <T> @Nullable T ofColumn(Map<String, T> byName, String column) {
+    T exact = byName.get(column);
+    return exact != null || byName.isEmpty() ? exact : byName.get(FOLDED + FieldNames.fold(column));
   }
 
   private static JsonNode rowFields(JsonNode schema) {
@@ -116,6 +133,8 @@ final class ConnectValues {
   static long micros(long count, String unit) {
     return Timestamps.checked(
         switch (unit) {
+          case "seconds" ->
+              Math.clamp(count, Long.MIN_VALUE / 1_000_000, Long.MAX_VALUE / 1_000_000) * 1_000_000;
           case "millis" -> Math.clamp(count, Long.MIN_VALUE / 1000, Long.MAX_VALUE / 1000) * 1000;
           case "nanos" -> Math.floorDiv(count, 1000);
           default -> count;

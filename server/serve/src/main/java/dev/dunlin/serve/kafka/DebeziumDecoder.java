@@ -6,17 +6,19 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.serve.json.FieldNames;
 import dev.dunlin.serve.json.JsonRow;
 import dev.dunlin.serve.kafka.Decoder.Effect;
 import dev.dunlin.serve.kafka.Decoder.Expected;
 import dev.dunlin.serve.kafka.Decoder.Needs;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Says what one of Debezium's change events does to a table. A bad one throws its reason. */
-final class DebeziumDecoder {
+final class DebeziumDecoder implements Decoder.Format {
   /** A change of key is a delete and a create, each with the other's key in a header. */
   private static final String NEW_KEY = "__debezium.newkey";
 
@@ -38,8 +40,11 @@ final class DebeziumDecoder {
   private final Envelope valueEnvelope;
   private final Envelope keyEnvelope;
 
-  /** For each partition, the key of its last delete. */
-  private final Map<Integer, byte[]> deletedKeys = new HashMap<>();
+  private final OldRevisions oldRevisions;
+  private final TrailingTombstones tombstones = new TrailingTombstones();
+
+  /** How the last record's values are written, or null if it has none that could be read. */
+  private JsonRow.@Nullable Spelling valueSpelling;
 
   private final Map<Integer, DeferredKeys> deferredKeys = new HashMap<>();
 
@@ -52,6 +57,7 @@ final class DebeziumDecoder {
     this.source = source;
     this.table = table;
     this.rows = rows;
+    oldRevisions = new OldRevisions(table, rows);
     key = new JsonRow(table.fields());
     event = new ChangeEvent(table.fields());
     valueEnvelope = new Envelope(source);
@@ -59,17 +65,20 @@ final class DebeziumDecoder {
     snapshotsAllowedThrough = Offsets.startsOf(source);
   }
 
-  Effect decode(ConsumerRecord<byte[], byte[]> record) {
-    byte[] deletedKey = deletedKeys.remove(record.partition());
+  @Override
+  public Effect decode(ConsumerRecord<byte[], byte[]> record) {
+    valueSpelling = null;
+    if (tombstones.take(record)) {
+      return Effect.NONE;
+    }
     if (record.value() == null) {
-      // Its delete has been judged, and could tell more than the key does.
-      boolean followsDelete = deletedKey != null && Arrays.equals(deletedKey, record.key());
-      return followsDelete ? Effect.NONE : deleteByKey(record);
+      return deleteByKey(record);
     }
     JsonRow.Spelling spelling = valueEnvelope.open(record.value(), event::read);
+    valueSpelling = spelling;
     SqlException stall = missingColumn();
     if (stall != null) {
-      return new Effect(null, null, Needs.NONE, stall);
+      return Effect.stalling(stall);
     }
     if (beginsSnapshot(record)) {
       return Effect.NEW_SNAPSHOT;
@@ -89,7 +98,7 @@ final class DebeziumDecoder {
               spelling,
               record);
       case "d" -> {
-        deletedKeys.put(record.partition(), record.key());
+        tombstones.noteDelete(record);
         yield hasOldKey ? delete(spelling, record) : deleteByKey(record);
       }
       case "t" -> Effect.TRUNCATE;
@@ -99,13 +108,14 @@ final class DebeziumDecoder {
     };
   }
 
-  void restart(int partition, boolean followsRecords) {
-    deletedKeys.remove(partition);
+  @Override
+  public void restart(int partition, boolean followsRecords) {
+    tombstones.restart(partition);
     lastMarks.compute(partition, (_, _) -> followsRecords ? SnapshotMark.NONE : null);
   }
 
-  /** Takes up what a record says about those that follow it. */
-  void recall(ConsumerRecord<byte[], byte[]> record) {
+  @Override
+  public void recall(ConsumerRecord<byte[], byte[]> record) {
     if (record.value() == null) {
       return;
     }
@@ -118,8 +128,24 @@ final class DebeziumDecoder {
     lastMarks.put(record.partition(), SnapshotMark.of(event));
     deferredKeys(record).resume(event.transaction());
     if (event.op().equals("d")) {
-      deletedKeys.put(record.partition(), record.key());
+      tombstones.noteDelete(record);
     }
+  }
+
+  @Override
+  public List<Supplier<@Nullable Object[]>> targetsOf(ConsumerRecord<byte[], byte[]> record) {
+    Supplier<@Nullable Object[]> byKey = () -> rows.key(key, openKey(record), record);
+    JsonRow.Spelling spelling = valueSpelling;
+    if (spelling == null) {
+      return List.of(byKey);
+    }
+    return Stream.<Supplier<@Nullable Object[]>>of(
+            byKey,
+            () -> rows.key(event.before, spelling, record),
+            () -> rows.key(event.after, spelling, record))
+        .<Supplier<@Nullable Object[]>>map(
+            target -> () -> rows.withAnyRevision(target.get(), event.after, spelling))
+        .toList();
   }
 
   private DeferredKeys deferredKeys(ConsumerRecord<byte[], byte[]> record) {
@@ -174,18 +200,48 @@ final class DebeziumDecoder {
         old != null
             && table.primaryKey().stream()
                 .anyMatch(c -> old[c] != null && !Objects.equals(old[c], row[c]));
-    return new Effect(
-        hasMoved ? old : null,
-        row,
+    Needs needs =
         new Needs(
-            unsent, rows.omitted(event.after), hasMoved && !unsent.isEmpty() ? row : null, null));
+            unsent, rows.omitted(event.after), hasMoved && !unsent.isEmpty() ? row : null, null);
+    return old != null && hasMoved
+        ? atOldRevision(old, row, needs, spelling, record)
+        : new Effect(null, row, needs);
   }
 
   private Effect delete(JsonRow.Spelling spelling, ConsumerRecord<byte[], byte[]> record) {
-    return new Effect(
+    return atOldRevision(
         rows.key(event.before, spelling, record),
         null,
-        new Needs(List.of(), List.of(), newKey(record), expected(spelling, record)));
+        new Needs(List.of(), List.of(), newKey(record), expected(spelling, record)),
+        spelling,
+        record);
+  }
+
+  /** An effect that deletes {@code old} at the revision which it had, if that was sent. */
+  private Effect atOldRevision(
+      @Nullable Object[] old,
+      @Nullable Object @Nullable [] stored,
+      Needs needs,
+      JsonRow.Spelling spelling,
+      ConsumerRecord<byte[], byte[]> record) {
+    boolean hasSchema = valueEnvelope.hadSchema();
+    OldRevisions.Verdict verdict =
+        oldRevisions.judge(
+            event.before,
+            spelling,
+            hasSchema ? valueEnvelope.defaults() : null,
+            () -> hasSchema && hasWholeRow(record));
+    return new Effect(
+        verdict == OldRevisions.Verdict.NOT_SENT
+            ? old
+            : rows.withRevision(old, event.before, spelling),
+        stored,
+        needs.withRevision(verdict));
+  }
+
+  /** An index that is a replica identity has no nullable column. */
+  private boolean hasWholeRow(ConsumerRecord<byte[], byte[]> record) {
+    return sentFields(record).stream().anyMatch(valueEnvelope.nullable()::contains);
   }
 
   private @Nullable Expected expected(
@@ -196,7 +252,7 @@ final class DebeziumDecoder {
     if (!changesKey && !isCreated && !hasFiller(event.before, valueEnvelope)) {
       return null;
     }
-    if (sentFields(record).stream().anyMatch(valueEnvelope.nullable()::contains)) {
+    if (hasWholeRow(record)) {
       keys.noteWholeRow();
     }
     if (!keys.hasWholeRows()) {
@@ -253,10 +309,12 @@ final class DebeziumDecoder {
       return false;
     }
     List<String> keyNames =
-        table.primaryKey().stream().map(c -> table.fields().get(c).name()).toList();
+        table.primaryKey().stream()
+            .map(c -> FieldNames.fold(table.fields().get(c).name()))
+            .toList();
     List<String> sent = sentFields(record);
     return sent.stream().noneMatch(valueEnvelope.nullable()::contains)
-        && sent.stream().anyMatch(name -> keyNames.stream().noneMatch(name::equalsIgnoreCase));
+        && sent.stream().anyMatch(name -> !keyNames.contains(FieldNames.fold(name)));
   }
 
   private List<String> sentFields(ConsumerRecord<byte[], byte[]> record) {
@@ -276,7 +334,7 @@ final class DebeziumDecoder {
           .filter(c -> !table.primaryKey().contains(c) && !rows.isStamped(c))
           .filter(c -> !isFiller(event.before, c, valueEnvelope))
           .filter(c -> !Placeholder.is(event.before.given(c)))
-          .forEach(c -> cells.put(c, requireNonNull(event.before.cell(c, spelling))));
+          .forEach(c -> cells.put(c, requireNonNull(rows.cell(event.before, c, spelling))));
       return cells;
     } catch (SqlException _) {
       // The change that gave the row this value was rejected, so the stored row is an older one.

@@ -1,17 +1,18 @@
 package dev.dunlin.serve.kafka;
 
+import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.TableOptions;
+import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.connect.Connector;
-import dev.dunlin.serve.json.JsonRow;
-import dev.dunlin.serve.wire.Utf8;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonToken;
 
 /** Says what one record does to a table, by its source's format. A bad record throws its reason. */
 final class Decoder {
@@ -19,20 +20,31 @@ final class Decoder {
    * Both rows have all the table's columns. A row that is deleted goes first.
    *
    * @param stall why the source may not pass the record
+   * @param reject why the record is listed as bad, though its delete holds
    */
   @SuppressWarnings("ArrayRecordComponent") // They are handed on, and never compared.
   record Effect(
       @Nullable Object @Nullable [] deleted,
       @Nullable Object @Nullable [] stored,
       Needs needs,
-      @Nullable SqlException stall) {
+      @Nullable SqlException stall,
+      @Nullable SqlException reject) {
     static final Effect NONE = new Effect(null, null, Needs.NONE);
     static final Effect TRUNCATE = new Effect(null, null, Needs.NONE);
     static final Effect NEW_SNAPSHOT = new Effect(null, null, Needs.NONE);
 
     Effect(
         @Nullable Object @Nullable [] deleted, @Nullable Object @Nullable [] stored, Needs needs) {
-      this(deleted, stored, needs, null);
+      this(deleted, stored, needs, null, null);
+    }
+
+    static Effect stalling(SqlException cause) {
+      return new Effect(null, null, Needs.NONE, cause, null);
+    }
+
+    /** For a record that ends the old row, and has no new one that the table can hold. */
+    static Effect leaving(@Nullable Object[] key, SqlException why) {
+      return new Effect(key, null, Needs.NONE, null, why);
     }
 
     @SuppressWarnings("ReferenceEquality") // It has the components of NONE.
@@ -50,7 +62,8 @@ final class Decoder {
       return !needs.unsent().isEmpty()
           || !needs.omitted().isEmpty()
           || needs.movesTo() != null
-          || needs.expected() != null;
+          || needs.expected() != null
+          || needs.isRevisionInDoubt();
     }
   }
 
@@ -60,14 +73,29 @@ final class Decoder {
    * @param unsent the columns that keep their stored values
    * @param omitted the columns that have their defaults only because the record leaves them out
    * @param movesTo the key that the deleted row is about to get
+   * @param isRevisionInDoubt whether the delete is rejected if it loses. See {@link OldRevisions}
    */
   @SuppressWarnings("ArrayRecordComponent")
   record Needs(
       List<Integer> unsent,
       List<Integer> omitted,
       @Nullable Object @Nullable [] movesTo,
-      @Nullable Expected expected) {
+      @Nullable Expected expected,
+      boolean isRevisionInDoubt) {
     static final Needs NONE = new Needs(List.of(), List.of(), null, null);
+
+    Needs(
+        List<Integer> unsent,
+        List<Integer> omitted,
+        @Nullable Object @Nullable [] movesTo,
+        @Nullable Expected expected) {
+      this(unsent, omitted, movesTo, expected, false);
+    }
+
+    Needs withRevision(OldRevisions.Verdict verdict) {
+      return new Needs(
+          unsent, omitted, movesTo, expected, verdict == OldRevisions.Verdict.IN_DOUBT);
+    }
   }
 
   /**
@@ -90,23 +118,34 @@ final class Decoder {
     }
   }
 
-  final RowMaker rows;
+  /** Decodes one format's records, which it gets in each partition's order. */
+  interface Format {
+    Effect decode(ConsumerRecord<byte[], byte[]> record);
 
-  private final String format;
+    /** A partition is read again from an earlier place, which {@link #recall} may say more of. */
+    void restart(int partition, boolean followsRecords);
+
+    /** Reading goes on after this record, which has been taken. */
+    void recall(ConsumerRecord<byte[], byte[]> record);
+
+    /** The ways to read a key from the record that has just failed. Each may fail too. */
+    List<Supplier<@Nullable Object[]>> targetsOf(ConsumerRecord<byte[], byte[]> record);
+  }
+
+  final RowMaker rows;
+  final Format format;
+
   private final Relation.Table table;
-  private final JsonRow value;
-  private final JsonRow key;
-  private final JsonRow.Spelling plain;
-  private final DebeziumDecoder events;
+  private final TableOptions.@Nullable Retention retention;
 
   Decoder(Connector source, Relation.Table table) {
     this.table = table;
-    format = source.format();
+    retention = table.options().retention().orElse(null);
     rows = new RowMaker(source, table);
-    value = new JsonRow(table.fields());
-    key = new JsonRow(table.fields());
-    plain = ConnectValues.ofPlainJson(source);
-    events = new DebeziumDecoder(source, table, rows);
+    format =
+        source.format().equals("debezium")
+            ? new DebeziumDecoder(source, table, rows)
+            : new RowDecoder(source, table, rows);
   }
 
   static byte[] requireKey(ConsumerRecord<byte[], byte[]> record) {
@@ -117,70 +156,36 @@ final class Decoder {
     return record.key();
   }
 
-  Effect decode(ConsumerRecord<byte[], byte[]> record) {
-    Effect effect = format.equals("debezium") ? events.decode(record) : decodeRow(record);
+  Effect decode(ConsumerRecord<byte[], byte[]> record, long clockMicros) {
+    Effect effect = format.decode(record);
     rows.pass(record);
-    return effect;
-  }
-
-  /** A partition is read again from an earlier place, which {@link #recall} may say more of. */
-  void restart(int partition, boolean followsRecords) {
-    events.restart(partition, followsRecords);
-  }
-
-  /** Reading goes on after this record, which has been taken. */
-  void recall(ConsumerRecord<byte[], byte[]> record) {
-    if (format.equals("debezium")) {
-      events.recall(record);
+    @Nullable Object[] row = effect.stored();
+    if (retention == null || row == null || !retention.isTooOld(row, clockMicros)) {
+      return effect;
     }
+    SqlException why =
+        Violations.tooOld(
+            table, new BatchBuilder(table.types(), 1).add(1, row).build(), 0, clockMicros);
+    if (table.key().isEmpty()) {
+      throw why;
+    }
+    // Had the row been stored, it would have replaced the old one and then expired.
+    return Effect.leaving(effect.deleted() != null ? effect.deleted() : rows.keyOf(row), why);
   }
 
-  private Effect decodeRow(ConsumerRecord<byte[], byte[]> record) {
-    byte[] bytes = record.value();
-    if (bytes == null) {
-      if (format.equals("json")) {
-        throw new SqlException(SqlState.INVALID_TEXT, "the record has no value")
-            .withDetail("For tombstones, use the format upsert.");
+  /**
+   * The rows that a record which has just failed was for, as far as it can be read. Each has its
+   * key, and its revision if that is known.
+   */
+  List<@Nullable Object[]> targetsOf(ConsumerRecord<byte[], byte[]> record) {
+    List<@Nullable Object[]> targets = new ArrayList<>();
+    for (Supplier<@Nullable Object[]> target : format.targetsOf(record)) {
+      try {
+        targets.add(target.get());
+      } catch (SqlException _) {
+        // No stored row has a key that cannot be read.
       }
-      return new Effect(keyOf(record), null, Needs.NONE);
     }
-    JsonRow.parse(bytes, 0, bytes.length, value::read);
-    @Nullable Object[] row = rows.row(value, List.of(), plain, record);
-    if (format.equals("upsert") && record.key() != null) {
-      takeKey(keyOf(record), row);
-    }
-    return new Effect(null, row, new Needs(List.of(), rows.omitted(value), null, null));
-  }
-
-  /** A key is an object, or for one column a JSON string or the bare text. */
-  private @Nullable Object[] keyOf(ConsumerRecord<byte[], byte[]> record) {
-    byte[] bytes = requireKey(record);
-    byte first = bytes.length == 0 ? 0 : bytes[0];
-    key.clear();
-    if (first == '{' || table.primaryKey().size() > 1) {
-      JsonRow.parse(bytes, 0, bytes.length, key::read);
-    } else if (first == '"') {
-      JsonRow.parse(
-          bytes, 0, bytes.length, parser -> key.set(table.primaryKey().getFirst(), parser));
-    } else {
-      key.set(
-          table.primaryKey().getFirst(),
-          JsonToken.VALUE_STRING,
-          Utf8.decode(bytes, 0, bytes.length));
-    }
-    return rows.key(key, plain, record);
-  }
-
-  /** A tombstone has only the key, so the key must be the row's. */
-  private void takeKey(@Nullable Object[] given, @Nullable Object[] row) {
-    for (int c : table.primaryKey()) {
-      if (value.has(c) && !Objects.equals(given[c], row[c])) {
-        throw new SqlException(
-            SqlState.INVALID_PARAMETER,
-            "the record's key and its value differ in \"%s\""
-                .formatted(table.fields().get(c).name()));
-      }
-      row[c] = given[c];
-    }
+    return targets;
   }
 }

@@ -21,6 +21,7 @@ import java.util.zip.CRC32C;
  * with events, since a stored row may differ from the database's for other reasons.
  */
 final class DeferredKeys {
+  private static final String TWIN_STAYS = "the deleted row is not the one that has its key now";
   private static final long UNKNOWN = -1;
   private static final long NULL = -2;
 
@@ -50,10 +51,13 @@ final class DeferredKeys {
   }
 
   static SqlException twinStays() {
-    return new SqlException(
-            SqlState.UNIQUE_VIOLATION, "the deleted row is not the one that has its key now")
+    return new SqlException(SqlState.UNIQUE_VIOLATION, TWIN_STAYS)
         .withDetail(
             "That one stays, which is right if the database's key is deferrable. Delete it only if the database no longer has it.");
+  }
+
+  static boolean isTwinStays(SqlException error) {
+    return TWIN_STAYS.equals(error.getMessage());
   }
 
   /** The next event is of this transaction, or of none that is known if the id is empty. */

@@ -11,6 +11,7 @@ import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -43,6 +44,15 @@ final class KeyLookup implements StoredRows.Lookup {
     return new StoredRows.Found(keys, rows);
   }
 
+  @Override
+  public boolean hasRowWith(Map<Integer, Object> cells) {
+    Expr all =
+        Ops.and(cells.entrySet().stream().map(at -> hasCell(at.getKey(), at.getValue())).toList());
+    return !reads
+        .scan(new Query(new Rel.Filter(table.scan(), all), table.fields(), List.of(), 0, 1))
+        .isEmpty();
+  }
+
   private Batch read(List<List<@Nullable Object>> keys) {
     if (keys.isEmpty()) {
       return Batch.empty(table.types());
@@ -71,14 +81,15 @@ final class KeyLookup implements StoredRows.Lookup {
   private Expr hasKey(List<@Nullable Object> key) {
     return Ops.and(
         IntStream.range(0, key.size())
-            .<Expr>mapToObj(k -> {
-              int column = table.primaryKey().get(k);
-              Type type = table.types().get(column);
-              return new Expr.Call(
-                  Ops.EQUAL,
-                  List.of(new Expr.Input(column, type), new Expr.Literal(type, key.get(k))),
-                  Type.BOOLEAN);
-            })
+            .mapToObj(k -> hasCell(table.primaryKey().get(k), key.get(k)))
             .toList());
+  }
+
+  private Expr hasCell(int column, @Nullable Object cell) {
+    Type type = table.types().get(column);
+    return new Expr.Call(
+        Ops.EQUAL,
+        List.of(new Expr.Input(column, type), new Expr.Literal(type, cell)),
+        Type.BOOLEAN);
   }
 }

@@ -59,7 +59,12 @@ final class Offsets {
         .formatted(source.name(), partition, offset, rewindsOf(source, partition) + 1);
   }
 
-  private static Map<Integer, Long> parse(Connector source, Option option) {
+  static String skipStatement(Connector source, int partition, long offset) {
+    return "ALTER SOURCE %s SET (start_offsets = '%d:%d')"
+        .formatted(source.name(), partition, offset);
+  }
+
+  static Map<Integer, Long> parse(Connector source, Option option) {
     Map<Integer, Long> offsets = new TreeMap<>();
     for (String given : source.list(option)) {
       Matcher pair = PAIR.matcher(given);

@@ -46,6 +46,7 @@ public final class Preflight {
 
   private static Map<Option, String> learn(Connector connector, Optional<Connector> before) {
     var _ = new TimeUnits(connector);
+    var _ = RejectedCorrections.skippedOf(connector);
     try (Topic topic = new Topic(connector)) {
       Topic.Shape shape = topic.shape();
       Map<Option, String> learned = new TreeMap<>();

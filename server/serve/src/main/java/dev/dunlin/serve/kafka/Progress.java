@@ -105,7 +105,7 @@ public record Progress(
     return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
   }
 
-  Progress at(Position reached, long newLag) {
+  Progress at(Position reached, long newLag, boolean isStalled) {
     return new Progress(
         connector,
         part,
@@ -115,7 +115,7 @@ public record Progress(
         reached.exposure(),
         newLag,
         node,
-        false,
+        isStalled,
         error,
         errorAtMicros,
         reportedAtMicros);

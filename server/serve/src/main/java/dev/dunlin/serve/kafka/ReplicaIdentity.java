@@ -15,6 +15,8 @@ import tools.jackson.databind.JsonNode;
  * But such an index has only NOT NULL columns, so a value in any other shows that all were sent.
  */
 final class ReplicaIdentity {
+  private static final String KEY_NOT_SENT =
+      "the database may not have sent the key of the deleted row";
   private static final Pattern ZERO =
       Pattern.compile(
           "|false|0(\\.0*)?|AA==|\\{}|\\[]|\\{\"scale\":0,\"value\":\"AA==\"}|0{8}(-0{4}){3}-0{12}"
@@ -48,7 +50,7 @@ final class ReplicaIdentity {
 
   /** {@code defaults} are the schema's, by name. */
   static boolean isFiller(String name, String text, Map<String, String> defaults) {
-    return text.equals(defaults.get(name)) || isZero(text);
+    return text.equals(ConnectValues.ofColumn(defaults, name)) || isZero(text);
   }
 
   private static boolean isZero(String text) {
@@ -71,8 +73,11 @@ final class ReplicaIdentity {
   }
 
   static SqlException keyNotSent() {
-    return new SqlException(
-            SqlState.INVALID_TEXT, "the database may not have sent the key of the deleted row")
+    return new SqlException(SqlState.INVALID_TEXT, KEY_NOT_SENT)
         .withDetail("Give its table REPLICA IDENTITY DEFAULT or FULL.");
+  }
+
+  static boolean isKeyNotSent(SqlException error) {
+    return KEY_NOT_SENT.equals(error.getMessage());
   }
 }

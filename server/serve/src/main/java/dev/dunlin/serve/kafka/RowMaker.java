@@ -1,23 +1,26 @@
 package dev.dunlin.serve.kafka;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
-import dev.dunlin.expr.value.DateTimeParser;
 import dev.dunlin.plan.LocalEventTime;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.TableOptions;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorTables;
+import dev.dunlin.plan.connect.Option;
+import dev.dunlin.serve.json.ExactValues;
 import dev.dunlin.serve.json.JsonRow;
 import dev.dunlin.serve.session.RowDefaults;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,16 @@ final class RowMaker {
   private final OptionalInt timestampColumn;
   private final boolean replacesWholeRows;
   private final int eventColumn;
+  private final UnknownFields unknownFields;
+  private final JsonRow.Review review = this::exactCell;
+
+  /**
+   * The option {@code extra_decimals = 'round'} takes numbers such as a float's
+   * 0.30000000000000004. It is off because it also rounds true digits in silence. Choose it if
+   * producers compute amounts in floats. See journal/bugs/source-misreads-values.md.
+   */
+  private final boolean rounds;
+
   private final @Nullable LocalEventTime eventTime;
   private List<@Nullable Object> defaults = List.of();
   private Instant renewedAt = Instant.EPOCH;
@@ -39,6 +52,8 @@ final class RowMaker {
     this.table = table;
     eventColumn = table.options().retention().map(TableOptions.Retention::column).orElse(-1);
     eventTime = LocalEventTime.of(table).orElse(null);
+    unknownFields = new UnknownFields(source, table);
+    rounds = source.option(Option.EXTRA_DECIMALS).equals(Optional.of("round"));
     timestampColumn = ConnectorTables.timestampColumn(source, table);
     stampsAreRevisions =
         timestampColumn.isPresent() && timestampColumn.equals(table.options().revision());
@@ -64,6 +79,15 @@ final class RowMaker {
     return defaults.get(column) == null;
   }
 
+  /** Whether a field has the value that its column takes by default. */
+  boolean isDefault(JsonRow given, int column, JsonRow.Spelling spelling) {
+    try {
+      return Objects.equals(defaults.get(column), cell(given, column, spelling));
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
   /** The columns {@code unsent} are left to the caller. */
   @Nullable Object[] row(
       JsonRow given,
@@ -74,6 +98,7 @@ final class RowMaker {
       throw new SqlException(
           SqlState.UNDEFINED_COLUMN, "the record has no column of \"%s\"".formatted(table.name()));
     }
+    unknownFields.check(given);
     @Nullable Object[] cells = new Object[defaults.size()];
     for (int c = 0; c < cells.length; c++) {
       if (unsent.isEmpty() || !unsent.contains(c)) {
@@ -111,6 +136,33 @@ final class RowMaker {
     return stamped(cells, record);
   }
 
+  /** The same of a whole row, with its revision. */
+  @Nullable Object[] keyOf(@Nullable Object[] row) {
+    @Nullable Object[] cells = new Object[row.length];
+    table.primaryKey().forEach(c -> cells[c] = row[c]);
+    table.options().revision().ifPresent(c -> cells[c] = row[c]);
+    return cells;
+  }
+
+  /** Gives a {@link #key} the revision that some fields have, unless timestamps are revisions. */
+  @Nullable Object[] withRevision(
+      @Nullable Object[] key, JsonRow given, JsonRow.Spelling spelling) {
+    if (!stampsAreRevisions) {
+      table.options().revision().ifPresent(c -> key[c] = cell(given, c, spelling));
+    }
+    return key;
+  }
+
+  /** The same, but a revision that cannot be read is left out. */
+  @Nullable Object[] withAnyRevision(
+      @Nullable Object[] key, JsonRow given, JsonRow.Spelling spelling) {
+    try {
+      return withRevision(key, given, spelling);
+    } catch (SqlException _) {
+      return key;
+    }
+  }
+
   /** All of a record's rows are made. */
   void pass(ConsumerRecord<byte[], byte[]> record) {
     if (stampsAreRevisions && record.timestamp() >= 0) {
@@ -118,24 +170,36 @@ final class RowMaker {
     }
   }
 
-  /** Nobody is there to correct a record, so an event time from further west is converted. */
-  private @Nullable Object cell(JsonRow given, int column, JsonRow.Spelling spelling) {
-    Object cell = given.cell(column, spelling);
-    LocalEventTime time = column == eventColumn ? eventTime : null;
-    if (time == null || !(cell instanceof Long reading)) {
+  @Nullable Object cell(JsonRow given, int column, JsonRow.Spelling spelling) {
+    return given.cell(column, spelling, review);
+  }
+
+  /** Nobody is there to correct a record, so a time with an offset is converted. */
+  private Object exactCell(int column, String text, Object cell) {
+    Type type = table.fields().get(column).type();
+    if (!rounds) {
+      ExactValues.checkNotRounded(
+          type,
+          text,
+          cell,
+          "To round such values, set the source's option extra_decimals to round.");
+    }
+    OptionalLong instant = ExactValues.instantOf(type, text, cell);
+    if (instant.isEmpty()) {
       return cell;
     }
-    String text = requireNonNull(given.text(column, spelling));
-    if (table.primaryKey().contains(column)) {
-      // A converted key would miss the row that an earlier release stored.
-      time.checkText(text);
+    LocalEventTime time = column == eventColumn ? eventTime : null;
+    Long converted = time == null ? instant.getAsLong() : time.ofInstant(instant.getAsLong());
+    // A converted key would miss the row that any other writer has stored from the same text.
+    if (!converted.equals(cell) && table.primaryKey().contains(column)) {
+      throw ExactValues.offsetDropped(time == null ? "UTC" : time.zone().name());
     }
-    return time.ofReading(reading, DateTimeParser.offsetSecondsIn(text).orElse(Integer.MAX_VALUE));
+    return converted;
   }
 
   private long stamp(ConsumerRecord<byte[], byte[]> record, int column) {
     long utc = stamps.of(record);
-    return column == eventColumn && eventTime != null ? eventTime.ofReading(utc, 0) : utc;
+    return column == eventColumn && eventTime != null ? eventTime.ofUtcReading(utc) : utc;
   }
 
   private @Nullable Object[] stamped(

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.Query;
@@ -11,6 +12,7 @@ import dev.dunlin.plan.connect.Connector;
 import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +51,9 @@ final class Shift {
   private long reportedAtMillis;
   private long pauseMillis;
   private String trouble = "";
+
+  /** Where a source's partitions end, if this try has found out. */
+  private Map<Integer, Long> ends = Map.of();
 
   private Shift(
       Database database,
@@ -147,7 +152,7 @@ final class Shift {
     List<Progress> rows =
         newParts.stream()
             .filter(part -> !saved.containsKey(part))
-            .map(part -> Progress.none(connector.id(), part).at(start, 0))
+            .map(part -> Progress.none(connector.id(), part).at(start, 0, false))
             .toList();
     if (!rows.isEmpty()) {
       await(Progress.write(database, rows, 1));
@@ -156,7 +161,7 @@ final class Shift {
 
   /** A part is working, and has come this far. */
   void reached(int part, Position position, long lag) {
-    progress.put(part, requireNonNull(progress.get(part)).at(position, lag));
+    progress.put(part, requireNonNull(progress.get(part)).at(position, lag, false));
     pauseMillis = 0;
     if (!trouble.isEmpty()) {
       LOG.log(Level.INFO, connector + " is running again");
@@ -164,14 +169,38 @@ final class Shift {
     }
   }
 
-  /** Whether its last news is a failure. */
+  /** A source's part has come this far, and is yet to pass its obstacle, which may be a new one. */
+  void stillStalled(int part, Position position, Optional<String> cause) {
+    Progress row = requireNonNull(progress.get(part));
+    if (cause.isPresent() && !(row.stalled() && cause.get().equals(row.error()))) {
+      LOG.log(Level.WARNING, "%s has stalled: %s".formatted(connector, cause.get()));
+      row = row.stalledBy(cause.get(), row.lag());
+    }
+    // A try begins a little before the saved position, which must not fall.
+    Position reached =
+        position.offset() > row.position()
+            ? position
+            : new Position(row.position(), row.last(), row.exposure());
+    progress.put(part, row.at(reached, lagAt(part, reached.offset()), row.stalled()));
+  }
+
+  void sawEnds(Map<Integer, Long> newEnds) {
+    ends = newEnds;
+  }
+
+  /** How many offsets a source's partition has after this one. */
+  long lagAt(int part, long offset) {
+    return Math.max(0, ends.getOrDefault(part, 0L) - offset);
+  }
+
+  /** Whether its last news is a failure, also if an earlier shift has met that. */
   boolean hasStalled() {
-    return !trouble.isEmpty();
+    return progress.values().stream().anyMatch(Progress::stalled);
   }
 
   /** The cluster refuses input for now. It may refuse this news too. */
   void heldUp(String cause) {
-    progress.replaceAll((_, row) -> row.stalledBy(cause, row.lag()));
+    progress.replaceAll((part, row) -> row.stalledBy(cause, lagAt(part, row.position())));
     report();
   }
 
@@ -207,6 +236,11 @@ final class Shift {
       } catch (RuntimeException | Error failure) {
         // A codec whose native library cannot be loaded throws an Error, and harms nothing else.
         if (!stopped.isDone()) {
+          if (!(failure instanceof SqlException error)
+              || error.state().equals(SqlState.CONNECTION_FAILURE)) {
+            // The brokers may be down, so how far the topic has gone on is not known.
+            ends = Map.of();
+          }
           stall(Outcomes.describe(failure, connector));
         }
       }
@@ -229,6 +263,7 @@ final class Shift {
   }
 
   private void work() {
+    ends = Map.of();
     Map<Integer, Progress> saved = saved();
     for (int part : parts) {
       long rewinds = Offsets.rewindsOf(connector, part);
@@ -265,13 +300,14 @@ final class Shift {
     }
     trouble = cause;
     pauseMillis = Math.clamp(2 * pauseMillis, PAUSE_MILLIS_MIN, PAUSE_MILLIS_MAX);
-    // How far a topic has gone on is not known.
-    progress.replaceAll((_, row) ->
-        row.stalledBy(
-            cause,
-            connector.kind() == Connector.Kind.SINK
-                ? Long.valueOf(versionsSince(row.position()))
-                : null));
+    progress.replaceAll((_, row) -> row.stalledBy(cause, lagAfterFailure(row)));
     reporting = send();
+  }
+
+  private @Nullable Long lagAfterFailure(Progress row) {
+    if (connector.kind() == Connector.Kind.SINK) {
+      return versionsSince(row.position());
+    }
+    return ends.isEmpty() ? null : lagAt(row.part(), row.position());
   }
 }

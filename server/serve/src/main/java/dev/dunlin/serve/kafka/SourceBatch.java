@@ -4,6 +4,7 @@ import dev.dunlin.core.SqlException;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -11,21 +12,48 @@ import org.jspecify.annotations.Nullable;
 final class SourceBatch {
   private static final int RECORDS_MAX = 32_768;
 
-  /** A bad record has an error, and no effect. */
+  /**
+   * A bad record has an error, and no effect unless that {@linkplain Decoder.Effect#reject says
+   * so}.
+   *
+   * @param targets for a record that could not be decoded, see {@link Decoder#targetsOf}
+   * @param nextStampMicros see {@link RecordStamps}
+   */
   record Event(
-      ConsumerRecord<byte[], byte[]> record, Decoder.Effect effect, @Nullable SqlException error) {}
+      ConsumerRecord<byte[], byte[]> record,
+      Decoder.Effect effect,
+      @Nullable SqlException error,
+      List<@Nullable Object[]> targets,
+      long nextStampMicros) {}
+
+  /** The events from this one on may not be saved. */
+  record Stall(int event, SqlException cause) {}
+
+  /** The cluster's time, by which the records' ages are judged. */
+  final long clockMicros;
 
   private final Decoder decoder;
   private final InstantSource clock;
   private final List<Event> events = new ArrayList<>();
+  private Optional<Stall> stall = Optional.empty();
 
-  SourceBatch(Decoder decoder, InstantSource clock) {
+  /** {@code clock} gives {@code now()} for defaults. */
+  SourceBatch(Decoder decoder, InstantSource clock, long clockMicros) {
     this.clock = clock;
     this.decoder = decoder;
+    this.clockMicros = clockMicros;
   }
 
   List<Event> events() {
     return events;
+  }
+
+  Optional<Stall> stall() {
+    return stall;
+  }
+
+  void stallAt(int event, SqlException cause) {
+    stall = Optional.of(new Stall(event, cause));
   }
 
   boolean isFull() {
@@ -47,15 +75,24 @@ final class SourceBatch {
       decoder.rows.renewDefaults(clock.instant());
     }
     try {
-      Decoder.Effect effect = decoder.decode(record);
+      Decoder.Effect effect = decoder.decode(record, clockMicros);
       if (effect.deleted() != null || effect.stored() != null) {
-        events.add(new Event(record, effect, null));
+        add(record, effect, effect.reject(), List.of());
       }
       return effect;
     } catch (RuntimeException failure) {
-      // Even a bug in reading one record must not hold up its partition.
-      events.add(new Event(record, Decoder.Effect.NONE, SqlException.of(failure)));
+      // Even a bug in reading one record makes only that record bad.
+      add(record, Decoder.Effect.NONE, SqlException.of(failure), decoder.targetsOf(record));
       return Decoder.Effect.NONE;
     }
+  }
+
+  private void add(
+      ConsumerRecord<byte[], byte[]> record,
+      Decoder.Effect effect,
+      @Nullable SqlException error,
+      List<@Nullable Object[]> targets) {
+    long nextStampMicros = decoder.rows.stamps.next(record.partition());
+    events.add(new Event(record, effect, error, targets, nextStampMicros));
   }
 }

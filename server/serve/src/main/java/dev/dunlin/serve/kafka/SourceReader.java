@@ -11,6 +11,7 @@ import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.session.Clocks;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -38,6 +39,7 @@ final class SourceReader {
   private final Connector source;
   private final Topic topic;
   private final KafkaConsumer<byte[], byte[]> consumer;
+  private final PartitionEnds ends;
   private final SourceWrites writes;
   private final NewPartitions newPartitions;
   private final SourceBudget.Account account;
@@ -48,7 +50,9 @@ final class SourceReader {
   /** For each partition, how far it has been sent to be saved. */
   private Map<Integer, Position> sent = new TreeMap<>();
 
-  private Map<Integer, Long> ends = Map.of();
+  /** For each partition, how far it was saved when this reader began. */
+  private final Map<Integer, Long> began = new HashMap<>();
+
   private int partitionCount;
   private long lookAtMillis = Shift.nowMillis();
 
@@ -62,12 +66,14 @@ final class SourceReader {
     this.consumer = consumer;
     this.account = account;
     source = shift.connector;
-    writes = new SourceWrites(shift);
+    ends = new PartitionEnds(shift, topic);
+    writes = new SourceWrites(shift, ends::look);
     decoder = new Decoder(source, writes.table());
     Map<Integer, Long> starts = Offsets.startsOf(source);
     consumer.assign(shift.parts.stream().map(topic::partition).toList());
     for (int part : shift.parts) {
       long start = starts.getOrDefault(part, 0L);
+      began.put(part, shift.position(part));
       // A skip keeps the last record, or it would hide that the brokers have lost that one.
       sent.put(
           part,
@@ -109,7 +115,8 @@ final class SourceReader {
   }
 
   private boolean step() {
-    SourceBatch batch = new SourceBatch(decoder, () -> Clocks.now(shift.database));
+    SourceBatch batch =
+        new SourceBatch(decoder, () -> Clocks.now(shift.database), shift.database.clockMicros());
     Map<Integer, Taken> taken = new HashMap<>();
     Optional<Stop> stop = gather(batch, taken);
     Map<Integer, Position> gathered = new TreeMap<>();
@@ -133,6 +140,12 @@ final class SourceReader {
     if (!writes.start(batch, partitionCount == 1, decoder.rows.stampsAreRevisions)) {
       return false;
     }
+    if (batch.stall().isPresent()) {
+      SourceBatch.Stall stall = batch.stall().get();
+      passOnly(batch.events().subList(0, stall.event()), gathered);
+      settle();
+      throw stall.cause();
+    }
     sent = gathered;
     stop.ifPresent(at -> {
       settle();
@@ -145,6 +158,19 @@ final class SourceReader {
     return true;
   }
 
+  /** Only the first events of a batch were sent, and not all that was {@code gathered}. */
+  private void passOnly(List<SourceBatch.Event> events, Map<Integer, Position> gathered) {
+    Map<Integer, SourceBatch.Event> last = new HashMap<>();
+    events.forEach(event -> last.put(event.record().partition(), event));
+    last.forEach((part, event) ->
+        sent.put(
+            part,
+            new Position(
+                event.record().offset() + 1,
+                LastRecord.of(event.record(), event.nextStampMicros()),
+                requireNonNull(gathered.get(part)).exposure())));
+  }
+
   /** Reads on after what was sent, if the topic still has that. What was gathered is dropped. */
   private void resume() {
     if (!writes.isSettled()) {
@@ -152,8 +178,8 @@ final class SourceReader {
     }
     account.releaseAll();
     partitionCount = topic.shape().partitions();
-    sent.forEach((part, at) -> decoder.restart(part, at.last() != null));
-    sent = continuity.check(sent, decoder::recall);
+    sent.forEach((part, at) -> decoder.format.restart(part, at.last() != null));
+    sent = continuity.check(sent, decoder.format::recall);
     seek();
   }
 
@@ -222,20 +248,25 @@ final class SourceReader {
 
   private void settle() {
     writes.finish();
-    if (shift.hasStalled() && !hasGotOn()) {
-      return;
-    }
-    sent.forEach((part, at) ->
-        shift.reached(part, at, Math.max(0, ends.getOrDefault(part, 0L) - at.offset())));
+    boolean isRunning = !shift.hasStalled() || hasGotOn();
+    sent.forEach((part, at) -> {
+      Optional<String> obstacle = ends.obstacle(part, at.offset());
+      if (isRunning && obstacle.isEmpty()) {
+        shift.reached(part, at, shift.lagAt(part, at.offset()));
+      } else {
+        shift.stillStalled(part, at, obstacle);
+      }
+    });
     shift.report();
   }
 
-  /** Until it has passed a record, or has none to pass, a reader may yet meet the same obstacle. */
+  /** Until each partition has passed a record, or has none to pass, the same obstacle may come. */
   private boolean hasGotOn() {
     return sent.entrySet().stream()
-            .anyMatch(at -> at.getValue().offset() > shift.position(at.getKey()))
-        || sent.entrySet().stream()
-            .allMatch(at -> at.getValue().offset() >= ends.getOrDefault(at.getKey(), 0L));
+        .allMatch(at ->
+            at.getValue().offset() > began.getOrDefault(at.getKey(), 0L)
+                || at.getValue().offset() >= ends.readable().getOrDefault(at.getKey(), 0L)
+                || consumer.paused().contains(topic.partition(at.getKey())));
   }
 
   /** No later row may be saved until no reader can start before the truncate. */
@@ -257,11 +288,8 @@ final class SourceReader {
     ConsumerRecord<byte[], byte[]> record = stop.record();
     Optional<String> obstacle = writes.whyNotEmptied(partitionCount);
     String skip =
-        "ALTER SOURCE %s SET (start_offsets = '%d:%d')"
-            .formatted(
-                source.name(),
-                record.partition(),
-                record.offset() + (stop.effect().truncates() ? 1 : 0));
+        Offsets.skipStatement(
+            source, record.partition(), record.offset() + (stop.effect().truncates() ? 1 : 0));
     if (stop.effect().truncates()) {
       // A reject would leave the table with rows that the database no longer has, and go on.
       if (obstacle.isPresent()) {
@@ -293,6 +321,7 @@ final class SourceReader {
   private void look() {
     lookAtMillis = Shift.nowMillis() + LOOK_MILLIS;
     partitionCount = topic.shape().partitions();
+    ends.look();
     if (partitionCount > source.partitions()) {
       // They are newer than this reader's last look, and so are their tombstones.
       shift.introduce(
@@ -322,9 +351,8 @@ final class SourceReader {
               "It now starts at %s. To go on without them, use ALTER SOURCE ... SET (start_offsets = 'partition:offset')."
                   .formatted(Offsets.text(starts)));
     }
-    ends = topic.offsets(shift.parts, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
-    newPartitions.review(ends);
-    compaction.sawEnds(ends);
+    newPartitions.review(ends.readable());
+    compaction.sawEnds(ends.readable());
   }
 
   private record Stop(ConsumerRecord<byte[], byte[]> record, Decoder.Effect effect) {}

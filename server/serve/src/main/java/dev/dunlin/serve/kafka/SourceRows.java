@@ -10,12 +10,14 @@ import dev.dunlin.core.Type;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.TableOptions;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.json.BadRows;
 import dev.dunlin.serve.session.RowDefaults;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +39,7 @@ final class SourceRows {
   private final BatchBuilder rows;
   private final BatchBuilder rejects;
   private final List<ConsumerRecord<byte[], byte[]>> recordOfRow = new ArrayList<>();
+  private final Map<ConsumerRecord<byte[], byte[]>, SqlException> reasons = new HashMap<>();
   private final Map<Integer, Long> rewinds;
   private final BiConsumer<ConsumerRecord<byte[], byte[]>, SqlException> onReject;
   private boolean isGuarded;
@@ -67,18 +70,22 @@ final class SourceRows {
         | record.partition();
   }
 
-  /** Judges the rows by the table's constraints. */
-  Sorted sort(long clockMicros) {
+  /** The records that are bad, with their reasons. */
+  Map<ConsumerRecord<byte[], byte[]>, SqlException> reasons() {
+    return reasons;
+  }
+
+  /** Judges the rows by the table's constraints. Their ages were judged as they were decoded. */
+  Sorted sort() {
     Batch all = RowDefaults.withNewUuids(rows.build(), table);
     Set<ConsumerRecord<byte[], byte[]>> bad = new HashSet<>();
     BadRows.find(
         table,
         AddedColumns.first(all, table.fields().size()),
-        clockMicros,
+        TableOptions.Retention.BEFORE_ALL_MICROS,
         (row, error) -> {
-          if (bad.add(recordOfRow.get(row))) {
-            reject(recordOfRow.get(row), error);
-          }
+          bad.add(recordOfRow.get(row));
+          reject(recordOfRow.get(row), error);
         });
     Batch good = bad.isEmpty() ? all : all.where(row -> !bad.contains(recordOfRow.get(row)));
     return new Sorted(
@@ -105,6 +112,9 @@ final class SourceRows {
   }
 
   void reject(ConsumerRecord<byte[], byte[]> record, SqlException error) {
+    if (reasons.putIfAbsent(record, error) != null) {
+      return;
+    }
     onReject.accept(record, error);
     // After a rewind, an offset is another record's.
     long rewind = rewinds.getOrDefault(record.partition(), 0L);

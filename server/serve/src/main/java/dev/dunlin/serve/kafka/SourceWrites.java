@@ -24,7 +24,9 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.connect.Connector;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -43,13 +45,16 @@ final class SourceWrites {
   private record Sent(Database.Write write, CompletableFuture<Database.Saved> result) {}
 
   private final Shift shift;
+  private final Runnable renewLag;
   private final Relation.Table table;
   private final SettledReads reads;
   private final KeyLookup lookup;
   private Optional<Sent> sent = Optional.empty();
 
-  SourceWrites(Shift shift) {
+  /** {@code renewLag} runs while the cluster refuses a batch. */
+  SourceWrites(Shift shift, Runnable renewLag) {
     this.shift = shift;
+    this.renewLag = renewLag;
     table = find(shift.connector.relation());
     reads = SettledReads.of(shift, table);
     lookup = new KeyLookup(reads);
@@ -81,13 +86,18 @@ final class SourceWrites {
     int source = shift.connector.id();
     RejectedValues rejected =
         new RejectedValues(shift.connector, table, batch.events(), this::rejectsOf);
-    Waves waves = new Waves(shift.connector, table, batch, hasOnePartition, lookup, rejected);
+    Map<Long, Long> nextPlaces = new HashMap<>();
+    RejectedCorrections corrections =
+        new RejectedCorrections(
+            shift.connector, table, lookup, record -> wasPassed(record, nextPlaces));
+    Waves waves =
+        new Waves(shift.connector, table, batch, hasOnePartition, lookup, rejected, corrections);
     while (waves.hasNext()) {
       finish();
       if (isTableAltered()) {
         return false;
       }
-      Waves.Wave wave = waves.next(shift.database.clockMicros());
+      Waves.Wave wave = waves.next();
       if (!wave.rejects().isEmpty()) {
         Relation.Table rejects = find(shift.connector.rejects());
         send(rejects, new Mutation.Insert(AddedColumns.fit(wave.rejects(), rejects), true));
@@ -105,6 +115,16 @@ final class SourceWrites {
       }
     }
     return true;
+  }
+
+  /** It asks the shards once for each partition, and keeps their answers in {@code nextPlaces}. */
+  private boolean wasPassed(ConsumerRecord<byte[], byte[]> record, Map<Long, Long> nextPlaces) {
+    long next =
+        nextPlaces.computeIfAbsent(
+            SourceRows.partition(record, Offsets.rewindsOf(shift.connector)),
+            partition ->
+                shift.await(shift.database.nextSourcePlace(shift.connector.id(), partition)));
+    return SourceRows.place(record.offset()) < next;
   }
 
   private boolean haveGuardsHeld() {
@@ -134,6 +154,7 @@ final class SourceWrites {
         if (!mayPass(error)) {
           throw error;
         }
+        renewLag.run();
         shift.heldUp(Outcomes.describe(error));
         shift.pause(pauseMillis);
         send(write.table(), write.mutation());

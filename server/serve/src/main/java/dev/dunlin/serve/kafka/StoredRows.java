@@ -35,6 +35,9 @@ final class StoredRows {
   /** Reads the table, at one version. It chooses for how many events. */
   interface Lookup {
     Found find(IntFunction<Collection<List<@Nullable Object>>> keysOfEvents);
+
+    /** Whether any row has these cells, by column. It scans the table. */
+    boolean hasRowWith(Map<Integer, Object> cells);
   }
 
   private final Relation.Table table;
@@ -107,6 +110,9 @@ final class StoredRows {
     @Nullable Object[] stored = effect.stored();
     if (!isAsExpected(effect)) {
       throw requireNonNull(effect.needs().expected()).misfit();
+    }
+    if (deleted != null && effect.needs().isRevisionInDoubt() && loses(deleted)) {
+      throw OldRevisions.inDoubt();
     }
     String guard = null;
     if (stored != null) {

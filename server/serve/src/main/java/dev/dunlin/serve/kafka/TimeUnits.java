@@ -8,8 +8,11 @@ import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Option;
 import java.time.LocalDate;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -17,19 +20,31 @@ import java.util.regex.Pattern;
  * The option {@code timestamps}, as in {@code micros, seen:millis}: a unit for all columns, and
  * units for single ones.
  *
+ * <p>Producers mistake one unit for another. A number that is a recent time in another unit is
+ * therefore refused, unless the entry has the word {@code always} before its unit.
+ *
  * <p>Debezium picks a column's unit by its precision in the database, so one record may mix them.
  * The unit for all is therefore trusted only where milliseconds could not be mistaken for it.
  */
 final class TimeUnits {
   private static final Pattern ENTRY =
-      Pattern.compile("\\s*(?:(.+):)?(millis|micros|nanos)\\s*", Pattern.CASE_INSENSITIVE);
+      Pattern.compile(
+          "\\s*(?:(.+):)?\\s*(always\\s+)?(seconds|millis|micros|nanos)\\s*",
+          Pattern.CASE_INSENSITIVE);
   private static final String ALL = "";
   private static final long YEAR_1 = LocalDate.of(1, 1, 1).toEpochDay() * Timestamps.DAY;
   private static final long YEAR_1800 = LocalDate.of(1800, 1, 1).toEpochDay() * Timestamps.DAY;
   private static final long YEAR_2200 = LocalDate.of(2200, 1, 1).toEpochDay() * Timestamps.DAY;
   private static final long YEAR_10000 = LocalDate.of(10_000, 1, 1).toEpochDay() * Timestamps.DAY;
 
+  /** The years 1990 to 2099, in which no count of one unit is also that of another. */
+  private static final long RECENT_SECONDS_MIN = 631_152_000L;
+
+  private static final long RECENT_SECONDS_END = 4_102_444_800L;
+  private static final List<String> UNITS = List.of("seconds", "millis", "micros", "nanos");
+
   private final Map<String, String> byColumn = new HashMap<>();
+  private final Set<String> unchecked = new HashSet<>();
   private final boolean mayBeMixed;
 
   /** Throws an error for the client if the option cannot be read. */
@@ -39,27 +54,51 @@ final class TimeUnits {
       Matcher entry = ENTRY.matcher(given);
       if (!entry.matches()) {
         throw Option.TIMESTAMPS.invalid(
-            "Give millis, micros or nanos, or column:unit, with commas between them.");
+            "Give seconds, millis, micros or nanos, or column:unit, with commas between them.");
       }
-      byColumn.put(
-          entry.group(1) == null ? ALL : entry.group(1), entry.group(2).toLowerCase(Locale.ROOT));
+      String column = entry.group(1) == null ? ALL : entry.group(1);
+      byColumn.put(column, entry.group(3).toLowerCase(Locale.ROOT));
+      // A column of a database has one unit.
+      if (entry.group(2) != null || (mayBeMixed && !column.equals(ALL))) {
+        unchecked.add(column);
+      }
     }
   }
 
   long timestampMicros(Field column, long count) {
-    String unit = byColumn.getOrDefault(column.name(), byColumn.get(ALL));
+    String entry = byColumn.containsKey(column.name()) ? column.name() : ALL;
+    String unit = byColumn.get(entry);
     if (unit == null) {
       throw unknown(column);
     }
     long micros = ConnectValues.micros(count, unit);
+    if (unchecked.contains(entry)) {
+      return micros;
+    }
     boolean fitsAnother =
-        unit.equals("millis")
+        (unit.equals("millis") || unit.equals("seconds"))
             ? micros < YEAR_1800 || micros >= YEAR_2200
             : micros >= YEAR_1 / 1000 && micros < YEAR_10000 / 1000;
-    if (mayBeMixed && fitsAnother && count != 0 && !byColumn.containsKey(column.name())) {
+    if (mayBeMixed && fitsAnother && count != 0) {
       throw unknown(column);
     }
+    checkUnit(column, count, unit);
     return micros;
+  }
+
+  private static void checkUnit(Field column, long count, String unit) {
+    long seconds = count;
+    for (String likely : UNITS) {
+      if (seconds >= RECENT_SECONDS_MIN && seconds < RECENT_SECONDS_END && !likely.equals(unit)) {
+        throw new SqlException(
+                SqlState.INVALID_DATETIME,
+                "%d looks like a time in %s, and not in %s".formatted(count, likely, unit))
+            .withDetail(
+                "Add %1$s:%2$s to the source's option timestamps, or %1$s:always %3$s if it is right."
+                    .formatted(column.name(), likely, unit));
+      }
+      seconds /= 1000;
+    }
   }
 
   /** A duration is in microseconds, but a time of day may be in milliseconds. */
@@ -75,7 +114,7 @@ final class TimeUnits {
     return new SqlException(
             SqlState.INVALID_DATETIME, "nothing says in which unit this number counts time")
         .withDetail(
-            "Add %s:millis, or micros or nanos, to the source's option timestamps."
+            "Add %s:millis, or seconds, micros or nanos, to the source's option timestamps."
                 .formatted(column.name()));
   }
 }

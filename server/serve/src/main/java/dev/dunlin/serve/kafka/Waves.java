@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Cuts a batch into <em>waves</em>, each of which is made once the one before is saved. Most
  * batches are one wave. A wave ends when the stored rows that it needs fill its share of memory,
- * and around a <em>move</em>: a change of key that takes values of the old row along.
+ * before a {@linkplain RejectedCorrections rejected correction}, and around a <em>move</em>: a
+ * change of key that takes values of the old row along.
  *
  * <p>A reader may die when only some shards have a wave, and the next one then finds the table in
  * that state. Two rules keep a move right. Its new row is saved ahead of the wave, so the values
@@ -35,7 +37,9 @@ final class Waves {
 
   private final Connector source;
   private final Relation.Table table;
+  private final SourceBatch batch;
   private final List<SourceBatch.Event> events;
+  private final RejectedCorrections corrections;
   private final StoredRows.Lookup lookup;
   private final RejectedValues rejected;
   private final boolean needsStoredRows;
@@ -45,6 +49,10 @@ final class Waves {
 
   private int next;
   private int firstOfWave;
+
+  /** The wave that is being made may not have this event. */
+  private int end;
+
   private int eventsMax = Integer.MAX_VALUE;
 
   Waves(
@@ -53,7 +61,10 @@ final class Waves {
       SourceBatch batch,
       boolean hasOnePartition,
       StoredRows.Lookup lookup,
-      RejectedValues rejected) {
+      RejectedValues rejected,
+      RejectedCorrections corrections) {
+    this.batch = batch;
+    this.corrections = corrections;
     this.rejected = rejected;
     this.source = source;
     this.table = table;
@@ -64,7 +75,7 @@ final class Waves {
   }
 
   boolean hasNext() {
-    return next < events.size();
+    return next < events.size() && batch.stall().isEmpty();
   }
 
   /**
@@ -76,27 +87,46 @@ final class Waves {
     next = firstOfWave;
   }
 
-  Wave next(long clockMicros) {
+  /** It is empty if the batch {@linkplain SourceBatch#stall stalls} at its first event. */
+  Wave next() {
     firstOfWave = next;
+    end = events.size();
+    while (true) {
+      SourceRows rows = new SourceRows(source, table, rejected::add);
+      Wave wave = make(rows);
+      OptionalInt correction =
+          corrections.findFirst(
+              events.subList(firstOfWave, next), rows.reasons(), batch.clockMicros);
+      if (correction.isEmpty()) {
+        return wave;
+      }
+      next = firstOfWave;
+      end = firstOfWave + correction.getAsInt();
+      if (end == firstOfWave) {
+        ConsumerRecord<byte[], byte[]> record = events.get(end).record();
+        batch.stallAt(end, corrections.stallAt(record, requireNonNull(rows.reasons().get(record))));
+      }
+    }
+  }
+
+  private Wave make(SourceRows rows) {
     SourceRows ahead = new SourceRows(source, table, (_, _) -> {});
-    SourceRows rows = new SourceRows(source, table, rejected::add);
     if (needsStoredRows) {
       takeWithStoredRows(ahead, rows, new StoredRows(table));
     } else {
-      events.forEach(event -> add(event, rows, null));
-      next = events.size();
+      events.subList(next, end).forEach(event -> add(event, rows, null));
+      next = end;
     }
-    SourceRows.Sorted sorted = rows.sort(clockMicros);
+    SourceRows.Sorted sorted = rows.sort();
     // A bad row that would go ahead is rejected with its own record.
-    return new Wave(
-        ahead.sort(clockMicros).rows(), sorted.rows(), sorted.isGuarded(), sorted.rejects());
+    return new Wave(ahead.sort().rows(), sorted.rows(), sorted.isGuarded(), sorted.rejects());
   }
 
   private void takeWithStoredRows(SourceRows ahead, SourceRows rows, StoredRows stored) {
     // For each key, the columns that its last event has left out.
     Map<List<@Nullable Object>, List<Integer>> touched = new HashMap<>();
     Set<List<@Nullable Object>> moved = new HashSet<>();
-    while (hasNext() && !stored.isFull() && next - firstOfWave < eventsMax) {
+    while (next < end && !stored.isFull() && next - firstOfWave < eventsMax) {
       Decoder.Effect effect = events.get(next).effect();
       boolean isMove = isMove(next);
       List<List<@Nullable Object>> keys = keysOf(next);
@@ -174,7 +204,7 @@ final class Waves {
 
   private Optional<Decoder.Effect> createAfter(int at) {
     @Nullable Object[] to = requireNonNull(events.get(at).effect().needs().movesTo());
-    return events.subList(at + 1, events.size()).stream()
+    return events.subList(at + 1, end).stream()
         .map(SourceBatch.Event::effect)
         .findFirst()
         .filter(create ->
@@ -195,7 +225,7 @@ final class Waves {
 
   /** The unknown keys of as many of the next events. */
   private Collection<List<@Nullable Object>> wantedKeys(int count, StoredRows stored) {
-    return IntStream.range(next, events.size())
+    return IntStream.range(next, end)
         .filter(this::wantsRows)
         .limit(count)
         .boxed()

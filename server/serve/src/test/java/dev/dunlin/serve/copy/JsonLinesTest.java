@@ -16,6 +16,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class JsonLinesTest {
@@ -56,6 +58,22 @@ class JsonLinesTest {
             .isEqualTo(load(type, "{\"\\u0076\": " + value + "}\r\n"));
       }
     }
+  }
+
+  @Test
+  void aValueThatWouldBeRoundedOrLoseItsOffsetIsRefused() throws IOException {
+    for (Type type : List.of(Type.numeric(6, 2), Type.numeric(30, 2))) {
+      assertThat(refusals(type, "1.2300", "\"12e-2\"", "1.234", "\"5e-3\"", "1.234"))
+          .containsExactly("22003", "22003", "22003");
+    }
+    assertThat(refusals(Type.TIMESTAMP, "\"2027-01-03T10:00:00Z\"", "\"2027-01-03 10:00+00\""))
+        .isEmpty();
+    assertThat(refusals(Type.TIMESTAMP, "\"2027-01-03T12:00:00+02:00\"", "1798970400")).hasSize(2);
+  }
+
+  private static List<Object> refusals(Type type, String... values) throws IOException {
+    String lines = Stream.of(values).map("{\"v\": %s}\n"::formatted).collect(Collectors.joining());
+    return List.copyOf((List<?>) load(type, lines).getLast());
   }
 
   private static List<Object> load(Type type, String line) throws IOException {

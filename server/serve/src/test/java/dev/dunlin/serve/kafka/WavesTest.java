@@ -14,6 +14,7 @@ import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Option;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,8 @@ class WavesTest {
   private final Map<Long, List<Object>> database = new TreeMap<>();
   private final Map<Long, List<Object>> table = new TreeMap<>();
   private final long[] nextPlaces = new long[SHARDS];
+  private Connector source = SOURCE;
+  private SourceBatch batch;
 
   @Test
   void theTableEndsEqualToTheDatabaseWhereverReadersDie() {
@@ -64,7 +67,7 @@ class WavesTest {
     Waves waves = waves(0, topic.size(), 4);
     int rows = 0;
     while (waves.hasNext()) {
-      int size = waves.next(0).rows().size();
+      int size = waves.next().rows().size();
       assertThat(size).isBetween(1, 16);
       rows += size;
     }
@@ -76,17 +79,18 @@ class WavesTest {
     table.put(1L, List.of(1L, 0L, "old"));
     emit(1, "u", null, row(1, 1, UNSENT));
     Waves waves = waves(0, 1, 1);
-    Waves.Wave first = waves.next(0);
+    Waves.Wave first = waves.next();
     assertThat(first.isGuarded()).isTrue();
     assertThat(first.rows().row(0)).startsWith(1L, 1L, "old").endsWith("++=");
 
     table.put(1L, List.of(1L, 0L, "new"));
     waves.takeBack();
-    assertThat(waves.next(0).rows().row(0)).startsWith(1L, 1L, "new");
+    assertThat(waves.next().rows().row(0)).startsWith(1L, 1L, "new");
   }
 
   @Test
   void aRejectBarsAChangeOfKeyOnlyIfItHadAValueThatIsNotSent() {
+    source = SOURCE.with(Map.of(Option.SKIP_CORRECTIONS, "all"));
     for (long id = 0; id < 2; id++) {
       table.put(id, List.of(id, 0L, "old"));
       emit(id, "u", null, row(id, 1, id == 0 ? UNSENT : "new").replace("\"n\":1", "\"n\":\"bad\""));
@@ -97,7 +101,7 @@ class WavesTest {
     Waves waves = waves(0, topic.size(), 4);
     List<Object> stored = new ArrayList<>();
     while (waves.hasNext()) {
-      Batch rows = waves.next(0).rows();
+      Batch rows = waves.next().rows();
       IntStream.range(0, rows.size())
           .filter(row -> rows.weights()[row] > 0)
           .forEach(row -> stored.add(rows.row(row).subList(0, 3)));
@@ -107,6 +111,7 @@ class WavesTest {
 
   @Test
   void aChangeOfKeyWhoseCreateComesLaterTakesNoOutdatedLargeValue() {
+    source = SOURCE.with(Map.of(Option.SKIP_CORRECTIONS, "all"));
     for (String body : List.of("short", "long".repeat(10))) {
       topic.clear();
       table.put(1L, List.of(1L, 0L, "old"));
@@ -116,7 +121,7 @@ class WavesTest {
       Waves waves = waves(0, topic.size(), 4);
       int copies = 0;
       while (waves.hasNext()) {
-        copies += waves.next(0).ahead().size();
+        copies += waves.next().ahead().size();
       }
       assertThat(copies).as(body).isEqualTo(body.equals("short") ? 1 : 0);
     }
@@ -129,7 +134,7 @@ class WavesTest {
     emit(1, "u", null, row(1, 3, "body").replace("}", ",\"cover\":\"" + UNSENT + "\"}"));
     Relation.Table covered =
         tableOf(Lists.concat(FIELDS, List.of(new Field("cover", Type.TEXT, true))));
-    Waves.Wave wave = waves(covered, 0, 3, 4).next(0);
+    Waves.Wave wave = waves(covered, 0, 3, 4).next();
     assertThat(wave.rejects().size()).isOne();
     assertThat(wave.rows().row(1)).startsWith(1L, 3L, "body", "new");
   }
@@ -139,7 +144,7 @@ class WavesTest {
     table.put(1L, List.of(1L, 0L, "old"));
     emit(1, "u", null, row(1, 1, UNSENT));
     emit(1, "u", null, row(1, 2, UNSENT));
-    Batch rows = waves(0, 2, 4).next(0).rows();
+    Batch rows = waves(0, 2, 4).next().rows();
     assertThat(rows.row(1).getLast()).isNotNull().isEqualTo(rows.row(0).getLast());
   }
 
@@ -147,7 +152,7 @@ class WavesTest {
   void aWholeOldRowProvesItsKeyThoughThatIsZero() {
     table.put(0L, List.of(0L, 5L, "stale"));
     emitWithSchema(0, "d", row(0, 6, "newer"), null);
-    Waves.Wave wave = waves(0, 1, 4).next(0);
+    Waves.Wave wave = waves(0, 1, 4).next();
     assertThat(wave.rejects().size()).isZero();
     assertThat(wave.rows().weights()[0]).isEqualTo(-1);
   }
@@ -163,7 +168,7 @@ class WavesTest {
         topic.getLast().headers().add("__debezium.newkey", key(id + 1).getBytes(UTF_8));
         emitWithSchema(id + 1, "c", null, rows.get(id - 1).formatted(id + 1));
       }
-      Batch changes = waves(0, topic.size(), 4).next(0).rows();
+      Batch changes = waves(0, topic.size(), 4).next().rows();
       assertThat(
               IntStream.range(0, changes.size())
                   .mapToObj(row -> changes.weights()[row] * (Long) changes.row(row).getFirst()))
@@ -187,7 +192,7 @@ class WavesTest {
     for (int from = 0; from < topic.size(); from += 2) {
       Waves waves = waves(from, from + 2, 4);
       while (waves.hasNext()) {
-        assertThat(waves.next(0).rejects().size()).as("from " + from).isZero();
+        assertThat(waves.next().rejects().size()).as("from " + from).isZero();
       }
     }
   }
@@ -200,7 +205,7 @@ class WavesTest {
       topic.getLast().headers().add("__debezium.newkey", key(id + 1).getBytes(UTF_8));
       emit(id + 1, event.formatted("c", "after", row(id + 1, 0, "body " + id)));
     }
-    assertThat(waves(0, topic.size(), 4).next(0).rejects().size()).isOne();
+    assertThat(waves(0, topic.size(), 4).next().rejects().size()).isOne();
   }
 
   private void changeDatabase(Random random) {
@@ -209,6 +214,10 @@ class WavesTest {
       long other = random.nextInt(KEYS);
       List<Object> old = database.remove(id);
       if (old == null) {
+        if (random.nextInt(4) == 0) {
+          // It is no correction, though a reader that reads it again may find a row.
+          emit(id, "c", null, "{\"id\":%d,\"n\":\"bad\"}".formatted(id));
+        }
         database.put(id, List.of(id, n, "body " + n));
         emit(id, "c", null, row(id, n, "body " + n));
       } else if (other == id || database.containsKey(other)) {
@@ -232,9 +241,10 @@ class WavesTest {
       Waves waves = waves(at, end, 1 + random.nextInt(5));
       boolean lives = true;
       while (lives && waves.hasNext()) {
-        Waves.Wave wave = waves.next(0);
+        Waves.Wave wave = waves.next();
         lives = save(wave.ahead(), false, random) && save(wave.rows(), true, random);
       }
+      assertThat(batch.stall()).as("no reader stalls for another's death").isEmpty();
       if (lives && random.nextBoolean()) {
         progress = end;
       }
@@ -256,15 +266,34 @@ class WavesTest {
   }
 
   private Waves waves(Relation.Table into, int from, int to, int eventsInRead) {
-    SourceBatch batch = new SourceBatch(new Decoder(SOURCE, into), InstantSource.system());
+    batch = new SourceBatch(new Decoder(SOURCE, into), InstantSource.system(), 0);
     topic.subList(from, to).forEach(batch::add);
+    StoredRows.Lookup lookup =
+        new StoredRows.Lookup() {
+          @Override
+          public StoredRows.Found find(IntFunction<Collection<List<Object>>> keys) {
+            return WavesTest.this.find(keys, eventsInRead);
+          }
+
+          @Override
+          public boolean hasRowWith(Map<Integer, Object> cells) {
+            return table.values().stream()
+                .anyMatch(
+                    row -> cells.keySet().stream().allMatch(c -> cells.get(c).equals(row.get(c))));
+          }
+        };
     return new Waves(
         SOURCE,
         into,
         batch,
         true,
-        keys -> find(keys, eventsInRead),
-        new RejectedValues(SOURCE, into, batch.events(), _ -> List.of()));
+        lookup,
+        new RejectedValues(SOURCE, into, batch.events(), _ -> List.of()),
+        new RejectedCorrections(source, into, lookup, this::wasPassed));
+  }
+
+  private boolean wasPassed(ConsumerRecord<byte[], byte[]> record) {
+    return Arrays.stream(nextPlaces).anyMatch(next -> SourceRows.place(record.offset()) < next);
   }
 
   private StoredRows.Found find(IntFunction<Collection<List<Object>>> keysOfEvents, int events) {

@@ -1,0 +1,55 @@
+package dev.dunlin.serve.json;
+
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.value.DateTimeParser;
+import dev.dunlin.expr.value.Decimals;
+import dev.dunlin.expr.value.Texts;
+import dev.dunlin.expr.value.Timestamps;
+import java.math.BigDecimal;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+
+/**
+ * SQL reads a quoted text into a NUMERIC by rounding it, and into a TIMESTAMP by dropping its
+ * offset. The author of a statement knows the column's type, but a producer of JSON does not, so
+ * its values are checked for both losses.
+ */
+public final class ExactValues {
+  private ExactValues() {}
+
+  /** Throws if {@code cell}, which was parsed from {@code text}, is a rounded number. */
+  public static void checkNotRounded(Type type, String text, Object cell, String advice) {
+    if (type.kind() == Type.Kind.NUMERIC
+        && type.scale() != Type.ANY
+        && new BigDecimal(Texts.trimSpace(text)).compareTo(Decimals.value(type, cell)) != 0) {
+      throw new SqlException(
+              SqlState.NUMBER_OUT_OF_RANGE,
+              "the value has more than the column's %d decimals, and would be rounded"
+                  .formatted(type.scale()))
+          .withDetail(advice);
+    }
+  }
+
+  /** The instant that {@code text} names, if it has an offset which the TIMESTAMP has dropped. */
+  public static OptionalLong instantOf(Type type, String text, Object cell) {
+    if (type.kind() != Type.Kind.TIMESTAMP) {
+      return OptionalLong.empty();
+    }
+    // The commonest offset needs no second parse.
+    boolean isUtc = text.endsWith("Z") && Character.isDigit(text.charAt(text.length() - 2));
+    OptionalInt offset = isUtc ? OptionalInt.of(0) : DateTimeParser.offsetSecondsIn(text);
+    return offset.isEmpty()
+        ? OptionalLong.empty()
+        : OptionalLong.of(Timestamps.checked((Long) cell - offset.getAsInt() * Timestamps.SECOND));
+  }
+
+  public static SqlException offsetDropped(String zone) {
+    return new SqlException(
+            SqlState.INVALID_PARAMETER,
+            "the column holds times of the zone %s, so this one would lose its offset"
+                .formatted(zone))
+        .withDetail("Write the time in that zone, or use a timestamptz column.");
+  }
+}

@@ -1,0 +1,190 @@
+package dev.dunlin.serve.kafka;
+
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.RowIds;
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.serve.json.JsonRow;
+import dev.dunlin.serve.kafka.Decoder.Effect;
+import dev.dunlin.serve.kafka.Decoder.Needs;
+import dev.dunlin.serve.wire.Utf8;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonToken;
+
+/** Decodes the formats {@code json} and {@code upsert}, whose values are rows. */
+final class RowDecoder implements Decoder.Format {
+  private final Connector source;
+  private final Relation.Table table;
+  private final RowMaker rows;
+  private final OldRevisions oldRevisions;
+  private final boolean isUpsert;
+  private final JsonRow value;
+  private final JsonRow key;
+  private final JsonRow.Spelling plain;
+  private final TrailingTombstones tombstones = new TrailingTombstones();
+
+  /** The partitions of which the source has read a record. */
+  private final BitSet begun = new BitSet();
+
+  RowDecoder(Connector source, Relation.Table table, RowMaker rows) {
+    this.source = source;
+    this.table = table;
+    this.rows = rows;
+    oldRevisions = new OldRevisions(table, rows);
+    isUpsert = source.format().equals("upsert");
+    value = new JsonRow(table.fields());
+    key = new JsonRow(table.fields());
+    plain = ConnectValues.ofPlainJson(source);
+  }
+
+  @Override
+  public Effect decode(ConsumerRecord<byte[], byte[]> record) {
+    value.clear();
+    if (tombstones.take(record)) {
+      return Effect.NONE;
+    }
+    byte[] bytes = record.value();
+    if (bytes == null) {
+      return decodeTombstone(record);
+    }
+    begun.set(record.partition());
+    JsonRow.parse(bytes, 0, bytes.length, value::read);
+    Operation operation = Operation.ofValue(value);
+    return switch (operation) {
+      case STORE -> store(record);
+      case DELETE, FLATTENED_DELETE -> delete(record, operation == Operation.FLATTENED_DELETE);
+      case ERROR -> leave(record);
+      case RESET ->
+          throw new SqlException(SqlState.INVALID_PARAMETER, "a reset cannot have a value");
+    };
+  }
+
+  @Override
+  public void restart(int partition, boolean followsRecords) {
+    tombstones.restart(partition);
+    begun.set(partition, followsRecords);
+  }
+
+  @Override
+  public void recall(ConsumerRecord<byte[], byte[]> record) {
+    byte[] bytes = record.value();
+    if (bytes == null) {
+      return;
+    }
+    try {
+      JsonRow.parse(bytes, 0, bytes.length, value::read);
+      Operation operation = Operation.ofValue(value);
+      if (operation == Operation.DELETE || operation == Operation.FLATTENED_DELETE) {
+        tombstones.noteDelete(record);
+      }
+    } catch (SqlException _) {
+      // It is among the rejects.
+    }
+  }
+
+  @Override
+  public List<Supplier<@Nullable Object[]>> targetsOf(ConsumerRecord<byte[], byte[]> record) {
+    return isUpsert
+        ? List.of(
+            () -> rows.withAnyRevision(keyOf(record), value, plain),
+            () -> rows.withAnyRevision(rows.key(value, plain, record), value, plain))
+        : List.of();
+  }
+
+  private Effect store(ConsumerRecord<byte[], byte[]> record) {
+    @Nullable Object[] row = withKey(rows.row(value, List.of(), plain, record), record);
+    return new Effect(null, row, new Needs(List.of(), rows.omitted(value), null, null));
+  }
+
+  private Effect delete(ConsumerRecord<byte[], byte[]> record, boolean mayHaveFillers) {
+    if (table.key().isEmpty()) {
+      throw RowIds.noDeleteByKey();
+    }
+    tombstones.noteDelete(record);
+    OldRevisions.Verdict verdict =
+        mayHaveFillers
+            ? oldRevisions.judge(value, plain, null, () -> false)
+            : OldRevisions.Verdict.SENT;
+    @Nullable Object[] row = withKey(rows.key(value, plain, record), record);
+    return new Effect(
+        verdict == OldRevisions.Verdict.NOT_SENT ? row : rows.withRevision(row, value, plain),
+        null,
+        Needs.NONE.withRevision(verdict));
+  }
+
+  /** An error takes the place of the row with its key, and a table cannot hold one. */
+  private Effect leave(ConsumerRecord<byte[], byte[]> record) {
+    SqlException why =
+        new SqlException(SqlState.INVALID_PARAMETER, "the row of the sink's view is an error");
+    if (table.key().isEmpty()) {
+      throw why;
+    }
+    return Effect.leaving(withKey(rows.key(value, plain, record), record), why);
+  }
+
+  private Effect decodeTombstone(ConsumerRecord<byte[], byte[]> record) {
+    Operation operation = Operation.ofHeader(record);
+    if (operation == Operation.RESET) {
+      return begun.get(record.partition()) ? Effect.stalling(resetAt(record)) : Effect.NONE;
+    }
+    begun.set(record.partition());
+    if (!isUpsert && (operation != Operation.DELETE || table.key().isEmpty())) {
+      throw new SqlException(SqlState.INVALID_TEXT, "the record has no value")
+          .withDetail("For tombstones, use the format upsert.");
+    }
+    return new Effect(keyOf(record), null, Needs.NONE);
+  }
+
+  private SqlException resetAt(ConsumerRecord<byte[], byte[]> record) {
+    return new SqlException(
+            SqlState.VERSION_TOO_OLD,
+            "the topic's sink has begun another snapshot, which does not say which rows have gone")
+        .withDetail(
+            "Delete the rows that the sink's relation no longer has, and go on with "
+                + Offsets.skipStatement(source, record.partition(), record.offset() + 1));
+  }
+
+  /** A key is an object, or for one column a JSON string or the bare text. */
+  private @Nullable Object[] keyOf(ConsumerRecord<byte[], byte[]> record) {
+    byte[] bytes = Decoder.requireKey(record);
+    byte first = bytes.length == 0 ? 0 : bytes[0];
+    key.clear();
+    if (first == '{' || table.primaryKey().size() > 1) {
+      JsonRow.parse(bytes, 0, bytes.length, key::read);
+    } else if (first == '"') {
+      JsonRow.parse(
+          bytes, 0, bytes.length, parser -> key.set(table.primaryKey().getFirst(), parser));
+    } else {
+      key.set(
+          table.primaryKey().getFirst(),
+          JsonToken.VALUE_STRING,
+          Utf8.decode(bytes, 0, bytes.length));
+    }
+    return rows.key(key, plain, record);
+  }
+
+  /** Under {@code upsert} a tombstone has only the record's key, so that must be the row's. */
+  private @Nullable Object[] withKey(
+      @Nullable Object[] row, ConsumerRecord<byte[], byte[]> record) {
+    if (!isUpsert || record.key() == null) {
+      return row;
+    }
+    @Nullable Object[] given = keyOf(record);
+    for (int c : table.primaryKey()) {
+      if (value.has(c) && !Objects.equals(given[c], row[c])) {
+        throw new SqlException(
+            SqlState.INVALID_PARAMETER,
+            "the record's key and its value differ in \"%s\""
+                .formatted(table.fields().get(c).name()));
+      }
+      row[c] = given[c];
+    }
+    return row;
+  }
+}
