@@ -36,6 +36,43 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: A view has run away. dunlin.queries has the reason. Replace it or drop it.
+      - alert: DunlinSourceIsNotRunning
+        expr: max by (job, source) (dunlin_source_state{state="running"}) == 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "The source {{ $labels.source }} does not feed its table. dunlin.sources has the cause, and how to go on."
+      - alert: DunlinSourceIsBehind
+        expr: max by (job, source) (dunlin_source_lag_offsets) > 1e6
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The source {{ $labels.source }} is over a million records behind. Add nodes or partitions."
+      - alert: DunlinSourceRejectsRecords
+        expr: sum by (job, source) (increase(dunlin_source_rejects_total[10m])) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "Records are missing from a table. {{ $labels.source }}_rejects has them, each with its reason."
+      - alert: DunlinSinkIsNotRunning
+        expr: max by (job, sink) (dunlin_sink_state{state="running"}) == 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "The sink {{ $labels.sink }} does not write to its topic. dunlin.sinks has the cause."
+      - alert: DunlinSinkIsBehind
+        expr: max by (job, sink) (dunlin_sink_lag_versions) > 1000
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The view of the sink {{ $labels.sink }} changes faster than its one writer can follow."
+      - alert: DunlinConnectorKeepsFailing
+        expr: >-
+          max by (job, source) (changes(dunlin_source_last_error_timestamp_seconds[15m])) > 3
+          or max by (job, sink) (changes(dunlin_sink_last_error_timestamp_seconds[15m])) > 3
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.source }}{{ $labels.sink }} stalls again and again. Its last_error says why."
       - alert: DunlinDiskFills
         expr: predict_linear(dunlin_disk_free_bytes[1h], 4 * 3600) < 2^30
         for: 15m

@@ -50,9 +50,9 @@ class MonitoringTest {
         String metrics = node.get("/metrics").body();
         assertThat(metrics.lines()).hasSize((int) lines);
         promtool(metrics, "check", "metrics");
-        // The one that is missing exists only with credentials.
+        // The one that is missing exists only with credentials. ConnectorMetricsTest has Kafka's.
         assertThat(
-                Pattern.compile("dunlin_\\w+")
+                Pattern.compile("dunlin_(?!source_|sink_)\\w+")
                     .matcher(Files.readString(EXAMPLES.resolve("alerts.yml")))
                     .results()
                     .map(name -> name.group())

@@ -17,3 +17,25 @@ tests:
         exp_samples:
           - { labels: '{alertname="DunlinTakesNoWrites"}', value: 1 }
           - { labels: '{alertname="DunlinRefusesWrites"}', value: 1 }
+  - interval: 1m
+    input_series:
+      - { series: 'dunlin_source_state{job="dunlin",source="s",state="running"}', values: 1x9 0x40 }
+      - { series: 'dunlin_source_lag_offsets{job="dunlin",source="s"}', values: 5x9 2000000x40 }
+      - { series: 'dunlin_source_rejects_total{job="dunlin",source="s"}', values: 3x9 4+1x40 }
+      - { series: 'dunlin_source_last_error_timestamp_seconds{job="dunlin",source="s"}', values: 0x9 600+60x40 }
+      - { series: 'dunlin_sink_state{job="dunlin",sink="k",state="running"}', values: 1x9 0x40 }
+      - { series: 'dunlin_sink_lag_versions{job="dunlin",sink="k"}', values: 5x9 2000x40 }
+      - { series: 'dunlin_sink_last_error_timestamp_seconds{job="dunlin",sink="k"}', values: 0x9 600+60x40 }
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 9m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - { labels: '{alertname="DunlinSourceIsNotRunning"}', value: 1 }
+          - { labels: '{alertname="DunlinSourceIsBehind"}', value: 1 }
+          - { labels: '{alertname="DunlinSourceRejectsRecords"}', value: 1 }
+          - { labels: '{alertname="DunlinSinkIsNotRunning"}', value: 1 }
+          - { labels: '{alertname="DunlinSinkIsBehind"}', value: 1 }
+          - { labels: '{alertname="DunlinConnectorKeepsFailing"}', value: 2 }

@@ -24,17 +24,24 @@ import java.util.stream.IntStream;
 public final class ConnectorHost implements AutoCloseable {
   static final long LOOK_MILLIS = 100;
 
+  /** Is told of the records that sources reject. Any thread may call. */
+  public interface RejectCounter {
+    void add(Connector source, long count);
+  }
+
   private record Duty(Connector connector, List<Integer> parts) {}
 
   private final Database database;
   private final Map<Duty, Shift> shifts = new HashMap<>();
   private final SourceBudget budget;
   private final SinkBudget sinkBudget;
+  private final RejectCounter rejects;
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
   private Connectors placed = Connectors.NONE;
   private long placedRoster;
 
-  public ConnectorHost(Database database) {
+  public ConnectorHost(Database database, RejectCounter rejects) {
+    this.rejects = rejects;
     this.database = database;
     budget = new SourceBudget(database.memory().requests());
     sinkBudget = new SinkBudget(database.memory().requests());
@@ -102,7 +109,10 @@ public final class ConnectorHost implements AutoCloseable {
     }
     duties.forEach(duty ->
         shifts.computeIfAbsent(
-            duty, _ -> Shift.start(database, duty.connector(), duty.parts(), budget, sinkBudget)));
+            duty,
+            _ ->
+                Shift.start(
+                    database, duty.connector(), duty.parts(), budget, sinkBudget, rejects)));
     placed = connectors;
     placedRoster = status.roster().number();
   }

@@ -3,6 +3,7 @@ package dev.dunlin.serve.kafka;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorChange;
 import dev.dunlin.plan.connect.Connectors;
@@ -28,7 +29,7 @@ public final class Preflight {
     return switch (change) {
       case ConnectorChange.Create create ->
           new ConnectorChange.Create(
-              create.connector().with(learn(create.connector(), Optional.empty())),
+              create.connector().with(learn(create.connector(), Optional.empty(), catalog)),
               create.ifNotExists());
       case ConnectorChange.Alter alter -> {
         Map<Option, String> options = new TreeMap<>(alter.options());
@@ -36,7 +37,12 @@ public final class Preflight {
         if (altered.option(Option.REWIND).isPresent()) {
           options.putAll(Offsets.rewound(altered));
         }
-        options.putAll(learn(altered.with(options), catalog.connectors().find(alter.name())));
+        options.putAll(
+            learn(altered.with(options), catalog.connectors().find(alter.name()), catalog));
+        if (options.containsKey(Option.ACCEPT_PARTITIONS)
+            && MovedKeys.isAccepted(altered, altered.partitions())) {
+          options.put(Option.KEYS_MOVED, "");
+        }
         yield new ConnectorChange.Alter(alter.kind(), alter.name(), alter.id(), options);
       }
 
@@ -44,7 +50,8 @@ public final class Preflight {
     };
   }
 
-  private static Map<Option, String> learn(Connector connector, Optional<Connector> before) {
+  private static Map<Option, String> learn(
+      Connector connector, Optional<Connector> before, Catalog catalog) {
     var _ = new TimeUnits(connector);
     var _ = RejectedCorrections.skippedOf(connector);
     try (Topic topic = new Topic(connector)) {
@@ -58,9 +65,14 @@ public final class Preflight {
         if (before.isEmpty() && connector.option(Option.PARTIAL).isEmpty()) {
           learned.put(Option.PARTIAL, "reject");
         }
-        learned.put(
-            Option.START_OFFSETS,
-            Offsets.text(starts(connector, before, topic, shape.partitions())));
+        Map<Integer, Long> starts = starts(connector, before, topic, shape.partitions());
+        learned.put(Option.START_OFFSETS, Offsets.text(starts));
+        if (!MovedKeys.isAccepted(connector, shape.partitions())
+            && before.isEmpty()
+            && catalog.find(connector.relation()).flatMap(Relation::key).isPresent()
+            && KeySample.showsMovedKeys(connector, topic, starts)) {
+          learned.putAll(MovedKeys.FOUND);
+        }
       }
       return learned;
     } catch (SqlException error) {

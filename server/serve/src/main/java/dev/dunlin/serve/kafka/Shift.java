@@ -33,13 +33,14 @@ final class Shift {
   private static final long REPORT_MILLIS = 200;
 
   /** It puts right what a node that was left behind may have reported. */
-  private static final long HEARTBEAT_MILLIS = 30_000;
+  static final long HEARTBEAT_MILLIS = 30_000;
 
   final Database database;
   final Connector connector;
   final List<Integer> parts;
   final SourceBudget budget;
   final SinkBudget sinkBudget;
+  final ConnectorHost.RejectCounter rejects;
 
   /** For {@link SinkWriter}, whose next try must know of it. */
   final OversizedRecord oversized = new OversizedRecord();
@@ -60,7 +61,9 @@ final class Shift {
       Connector connector,
       List<Integer> parts,
       SourceBudget budget,
-      SinkBudget sinkBudget) {
+      SinkBudget sinkBudget,
+      ConnectorHost.RejectCounter rejects) {
+    this.rejects = rejects;
     this.database = database;
     this.connector = connector;
     this.parts = parts;
@@ -73,8 +76,9 @@ final class Shift {
       Connector connector,
       List<Integer> parts,
       SourceBudget budget,
-      SinkBudget sinkBudget) {
-    Shift shift = new Shift(database, connector, parts, budget, sinkBudget);
+      SinkBudget sinkBudget,
+      ConnectorHost.RejectCounter rejects) {
+    Shift shift = new Shift(database, connector, parts, budget, sinkBudget, rejects);
     Thread.ofPlatform()
         .daemon()
         .name(connector.kind().word() + "-" + connector.id())

@@ -42,6 +42,7 @@ final class SourceReader {
   private final PartitionEnds ends;
   private final SourceWrites writes;
   private final NewPartitions newPartitions;
+  private final MovedKeys movedKeys;
   private final SourceBudget.Account account;
   private final Continuity continuity;
   private final Compaction compaction;
@@ -82,6 +83,7 @@ final class SourceReader {
     }
     seek();
     newPartitions = new NewPartitions(shift, topic, consumer, writes.table());
+    movedKeys = new MovedKeys(source, writes.table());
     partitionCount = topic.shape().partitions();
     compaction = new Compaction(source, topic);
     continuity = new Continuity(shift, topic, consumer, account);
@@ -133,9 +135,11 @@ final class SourceReader {
       return true;
     }
     settle();
-    if (writes.isTableAltered()) {
+    // Its next try notes the growth, before it saves a record that may be from after that.
+    if (writes.isTableAltered() || movedKeys.areMovedBy(partitionCount)) {
       return false;
     }
+    movedKeys.checkDeletes(batch);
     account.nextBatch();
     if (!writes.start(batch, partitionCount == 1, decoder.rows.stampsAreRevisions)) {
       return false;
@@ -323,22 +327,9 @@ final class SourceReader {
     partitionCount = topic.shape().partitions();
     ends.look();
     if (partitionCount > source.partitions()) {
-      // They are newer than this reader's last look, and so are their tombstones.
-      shift.introduce(
-          IntStream.range(source.partitions(), partitionCount).boxed().toList(),
-          shift.parts.stream()
-              .mapToLong(part -> shift.exposure(part).safeUntilMillis())
-              .min()
-              .orElse(0));
-      shift.await(
-          shift.database.define(
-              new Definition.ChangeConnector(
-                  new ConnectorChange.Alter(
-                      source.kind(),
-                      source.name(),
-                      source.id(),
-                      Map.of(Option.PARTITIONS, Integer.toString(partitionCount))))));
+      noteGrowth();
     }
+    movedKeys.checkTable();
     Map<Integer, Long> starts =
         topic.offsets(shift.parts, OffsetSpec.earliest(), IsolationLevel.READ_UNCOMMITTED);
     starts
@@ -353,6 +344,26 @@ final class SourceReader {
     }
     newPartitions.review(ends.readable());
     compaction.sawEnds(ends.readable());
+  }
+
+  /** Logs the count of partitions. The host then replaces the source's readers. */
+  private void noteGrowth() {
+    // They are newer than this reader's last look, and so are their tombstones.
+    shift.introduce(
+        IntStream.range(source.partitions(), partitionCount).boxed().toList(),
+        shift.parts.stream()
+            .mapToLong(part -> shift.exposure(part).safeUntilMillis())
+            .min()
+            .orElse(0));
+    Map<Option, String> learned = new TreeMap<>();
+    learned.put(Option.PARTITIONS, Integer.toString(partitionCount));
+    if (movedKeys.areMovedBy(partitionCount)) {
+      learned.putAll(MovedKeys.FOUND);
+    }
+    shift.await(
+        shift.database.define(
+            new Definition.ChangeConnector(
+                new ConnectorChange.Alter(source.kind(), source.name(), source.id(), learned))));
   }
 
   private record Stop(ConsumerRecord<byte[], byte[]> record, Decoder.Effect effect) {}

@@ -102,6 +102,7 @@ final class SourceWrites {
         Relation.Table rejects = find(shift.connector.rejects());
         send(rejects, new Mutation.Insert(AddedColumns.fit(wave.rejects(), rejects), true));
         finish();
+        shift.rejects.add(shift.connector, wave.rejects().size());
       }
       if (!wave.ahead().isEmpty()) {
         send(table, new Mutation.Sourced(wave.ahead(), source, false, winsTies));

@@ -7,6 +7,7 @@ import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.overlay.Holdings;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.connect.Connector;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -21,7 +22,10 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/** One node's metrics. Their number is fixed: no label names a view, a user or another node. */
+/**
+ * One node's metrics. Their number grows only with the sources and sinks: no label names a view, a
+ * user or another node.
+ */
 public final class Monitor {
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -29,6 +33,7 @@ public final class Monitor {
   private final Database database;
   private final Traffic traffic;
   private final ViewMetrics views;
+  private final ConnectorMetrics connectors;
   private final int cores;
   private final Deque<Vitals.Step> steps = new ArrayDeque<>();
   private Totals last;
@@ -39,6 +44,7 @@ public final class Monitor {
   public Monitor(Database inner, int cores) {
     this.cores = cores;
     views = new ViewMetrics(inner);
+    connectors = new ConnectorMetrics(inner);
     traffic = new Traffic(inner, registry);
     database = new MeteredDatabase(inner, traffic);
     last = totals();
@@ -64,7 +70,12 @@ public final class Monitor {
 
   /** In Prometheus's text format. */
   public String scrape() {
-    return registry.scrape();
+    return registry.scrape() + connectors.scrape();
+  }
+
+  /** A source's reader on this node has rejected some records. */
+  public void countRejects(Connector source, long count) {
+    connectors.countRejects(source, count);
   }
 
   /** The same for the cost of each view. */

@@ -1,0 +1,29 @@
+package dev.dunlin.serve.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.Option;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class PartStatusTest {
+  @Test
+  void aPartWhoseReportsHaveStoppedIsNotShownAsRunning() {
+    Connector source =
+        new Connector(1, Connector.Kind.SOURCE, "s", "t", Map.of(Option.PARTITIONS, "4"));
+    List<Progress> saved =
+        List.of(reported(0, false, 1), reported(1, false, 600), reported(2, true, 600));
+    assertThat(PartStatus.of(List.of(source), saved))
+        .extracting(part -> part.state().word() + " " + part.lag())
+        .containsExactly("running 7", "unknown null", "stalled null", "starting null");
+  }
+
+  private static Progress reported(int part, boolean isStalled, long secondsAgo) {
+    long at = Progress.nowMicros() - TimeUnit.SECONDS.toMicros(secondsAgo);
+    return new Progress(
+        1, part, 0, 0, null, Compaction.Exposure.NONE, 7L, 1L, isStalled, null, null, at);
+  }
+}

@@ -1,0 +1,96 @@
+package dev.dunlin.brokers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** A topic that gains partitions may have a key's records in several, in no known order. */
+@ExtendWith(SharedRig.class)
+@Timeout(300)
+class GrowthTest {
+  private static final String PLAIN = "(id INT PRIMARY KEY, n INT)";
+  private static final String UPSERT = ", format = 'upsert'";
+
+  @Test
+  void keysThatMoveBetweenOldPartitionsStallTheSourceUntilThatIsAccepted(Rig rig) throws Exception {
+    Feed feed = Feed.create(rig, "thirds", 2, PLAIN, UPSERT);
+    feed.send(1, "{'n':1}");
+    rig.awaitRead("thirds");
+    grow(rig, "thirds", 3);
+    rig.send("thirds", 1, "{'id':1}", "{'n':2}");
+    String accept = feed.awaitStallAt(1, "keys have moved");
+    assertThat(rig.sql("SELECT * FROM thirds")).containsExactly("1|1");
+    rig.sql(accept);
+    assertThat(feed.rows()).containsExactly("1|2");
+
+    grow(rig, "thirds", 6);
+    rig.sql("ALTER SOURCE thirds SET (accept_partitions = '7')");
+    rig.awaitRows("SELECT count(*) FROM dunlin.sources WHERE name = 'thirds'", "6");
+    grow(rig, "thirds", 7);
+    rig.send("thirds", 6, "{'id':1}", "{'n':3}");
+    assertThat(feed.rows()).containsExactly("1|3");
+  }
+
+  @Test
+  void revisionsKeepTheOrderButForADeleteThatHasNone(Rig rig) throws Exception {
+    Feed feed = Feed.create(rig, "sorted", 2, PLAIN + " WITH (revision = 'n')", UPSERT);
+    Feed events = Feed.create(rig, "appended", 2, "(id INT)", "");
+    grow(rig, "sorted", 3);
+    grow(rig, "appended", 3);
+    events.send(1, "{'id':1}");
+    rig.send("sorted", 1, "{'id':1}", "{'n':2}");
+    rig.awaitRead("sorted");
+    feed.send(1, "{'n':1}");
+    assertThat(feed.rows()).containsExactly("1|2");
+    assertThat(events.rows()).containsExactly("1");
+    feed.send(2, null);
+    var _ = feed.awaitStallAt(1, "a delete with no revision");
+  }
+
+  @Test
+  void growthBeforeTheSourceWasCreatedIsNoticed(Rig rig) throws Exception {
+    // No key is among both the oldest and the newest records of "large".
+    Map<String, Integer> keyCounts = Map.of("small", 10, "large", 6000);
+    for (Map.Entry<String, Integer> topic : keyCounts.entrySet()) {
+      String name = "grew_" + topic.getKey();
+      rig.createTopic(name, 2);
+      fill(rig, name, 2, topic.getValue());
+      grow(rig, name, 3);
+      fill(rig, name, 3, topic.getValue());
+      rig.sql("CREATE TABLE " + name + PLAIN);
+      rig.createSource(name, UPSERT);
+      var _ = new Feed(rig, name).awaitStallAt(0, "keys have moved");
+    }
+    rig.createTopic("never_grew", 3);
+    fill(rig, "never_grew", 3, 6000);
+    rig.sql("CREATE TABLE never_grew" + PLAIN);
+    rig.createSource("never_grew", UPSERT);
+    rig.awaitRows("SELECT count(*) FROM never_grew", "6000");
+  }
+
+  private static void grow(Rig rig, String topic, int count) throws Exception {
+    rig.admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(count))).all().get();
+    Rig.await(() -> partitionsOf(rig, topic), count);
+  }
+
+  private static int partitionsOf(Rig rig, String topic) {
+    try (KafkaProducer<String, String> fresh = rig.producer(Map.of())) {
+      return fresh.partitionsFor(topic).size();
+    }
+  }
+
+  /** A new producer knows the topic's partitions, and its partitioner places the keys. */
+  private static void fill(Rig rig, String topic, int value, int keyCount) {
+    try (KafkaProducer<String, String> producer = rig.producer(Map.of())) {
+      for (int id = 0; id < keyCount; id++) {
+        var _ = producer.send(new ProducerRecord<>(topic, "" + id, "{\"n\":" + value + "}"));
+      }
+    }
+  }
+}
