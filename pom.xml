@@ -26,6 +26,7 @@
     <module>client</module>
     <module>server/serve</module>
     <module>server/node</module>
+    <module>server/backup</module>
     <module>testing/sim</module>
     <module>bench</module>
     <module>testing/chaos</module>
@@ -137,6 +138,11 @@
       <dependency>
         <groupId>dev.dunlin</groupId>
         <artifactId>dunlin-node</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.dunlin</groupId>
+        <artifactId>dunlin-backup</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

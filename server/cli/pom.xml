@@ -23,6 +23,10 @@
     </dependency>
     <dependency>
       <groupId>dev.dunlin</groupId>
+      <artifactId>dunlin-backup</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.dunlin</groupId>
       <artifactId>dunlin-bench</artifactId>
     </dependency>
     <dependency>

@@ -107,7 +107,12 @@ public final class Engine {
             environment.control().loop(),
             environment.random(),
             new FromMembership());
-    gateway = new Gateway(environment, settings.lifetimes(), membership, process);
+    keeper =
+        new Keeper(
+            environment,
+            settings.checkpoints().within(environment.memory().heapBytes()),
+            new FromKeeper());
+    gateway = new Gateway(environment, settings.lifetimes(), membership, keeper, process);
     health = new Health(environment, membership::setFitness);
     straggling = new Straggling(membership::setSlow);
     workerTimes =
@@ -120,11 +125,6 @@ public final class Engine {
             new FromLog(),
             settings.log().withSegmentsUpTo(environment.disks().room().logSegmentBytesMax()));
     syncPace = new SyncPace(environment.hub(), log::flush);
-    keeper =
-        new Keeper(
-            environment,
-            settings.checkpoints().within(environment.memory().heapBytes()),
-            new FromKeeper());
     residents =
         new Residents(
             new Ledger(gateway.events(), settings.recapBytesMin()),

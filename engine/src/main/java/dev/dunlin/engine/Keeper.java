@@ -137,6 +137,11 @@ final class Keeper implements Archive {
   }
 
   @Override
+  public void hold(ShardId shard, long cut, Checkpoints.Reader<Manifest> reader) {
+    onKeeper(files -> files.hold(shard, cut, reader));
+  }
+
+  @Override
   public void read(
       ShardId shard,
       long cut,

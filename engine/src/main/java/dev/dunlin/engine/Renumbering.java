@@ -4,21 +4,15 @@ import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.epoch.Epochs;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.rules.CatalogVersion;
-import dev.dunlin.expr.value.Timestamps;
 import dev.dunlin.overlay.Descent;
 import dev.dunlin.overlay.Histories;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.plan.Numbering;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 
 /** Says when and how far the {@linkplain Numbering versions} must skip ahead. */
 final class Renumbering {
-  /** So wide that two histories which both skip at random hardly ever share a version. */
-  private static final long RANDOM_GAP_MAX = 1L << 36;
-
   private Renumbering() {}
 
   /**
@@ -50,7 +44,10 @@ final class Renumbering {
         lastSharedEpoch,
         isFirst && catalog.isUnused()
             ? 0
-            : firstVersion(numbering.versionOf(epochs.versionWithAllSaved()), environment));
+            : Numbering.versionPast(
+                numbering.versionOf(epochs.versionWithAllSaved()),
+                environment.calendar().instant(),
+                environment.random()));
   }
 
   /** The version up to which no input is lost, if a holder was given up since the last skip. */
@@ -73,17 +70,5 @@ final class Renumbering {
     return catalog.relations().stream()
         .mapToLong(relation -> catalog.queryVersions(relation).live().firstVersion())
         .reduce(Math.max(epochs.resumedAfter(), epochs.lastInputEpoch()), Math::max);
-  }
-
-  /**
-   * The time in microseconds is past every version of a lost history, since that began earlier and
-   * made fewer than one each microsecond. It will not do if this clock, or an earlier one, is
-   * wrong.
-   */
-  private static long firstVersion(long present, Environment environment) {
-    long micros = ChronoUnit.MICROS.between(Instant.EPOCH, environment.calendar().instant());
-    return micros > present + Timestamps.SECOND
-        ? micros
-        : present + environment.random().nextLong(Timestamps.SECOND, RANDOM_GAP_MAX);
   }
 }

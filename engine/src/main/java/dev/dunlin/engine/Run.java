@@ -222,6 +222,17 @@ final class Run implements Cluster, Residents.Listener {
   }
 
   @Override
+  public long safeCut() {
+    return residents.ledger().safeCut();
+  }
+
+  @Override
+  public void wantSafeCut(long epochMin) {
+    epochs.wantSafeCut(epochMin);
+    queueTurn();
+  }
+
+  @Override
   public boolean isBehindWithCheckpoints() {
     return epochs.isBehindWithCheckpoints();
   }

@@ -76,6 +76,12 @@ public sealed interface Request {
     }
   }
 
+  /**
+   * A part of a step of {@code dunlin backup} or {@code dunlin restore}, for administrators. Only
+   * the last part is answered.
+   */
+  record Backup(Bytes part, boolean isLast) implements Request {}
+
   /** Lets the subscription with this call number send so many more bytes. */
   record Credit(int bytes) implements Request {}
 
@@ -123,6 +129,8 @@ public sealed interface Request {
             .writeLong(subscribe.version());
         Frames.writeStamp(subscribe.stamp(), out);
       }
+      case Backup backup ->
+          out.writeByte('B').writeBytes(backup.part().array()).writeBoolean(backup.isLast());
       case Credit credit -> out.writeByte('C').writeInt(credit.bytes());
       case AskCauses _ -> out.writeByte('C').writeInt(-1);
       case Cancel _ -> out.writeByte('X');
@@ -163,6 +171,7 @@ public sealed interface Request {
             int bytes = in.readInt();
             yield bytes < 0 ? new AskCauses() : new Credit(bytes);
           }
+          case 'B' -> new Backup(new Bytes(in.readBytes()), in.readBoolean());
           case 'X' -> new Cancel();
           default -> throw new MalformedException("unknown kind of request " + tag);
         };

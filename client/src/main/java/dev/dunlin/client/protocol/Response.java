@@ -5,6 +5,7 @@ import dev.dunlin.client.NodeInfo;
 import dev.dunlin.client.RelationInfo;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchCodec;
+import dev.dunlin.core.Bytes;
 import dev.dunlin.core.ChangeCause;
 import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
@@ -45,6 +46,9 @@ public sealed interface Response {
 
   record Written(long version, LongColumn positions) implements Response {}
 
+  /** Answers a {@link Request.Backup}. */
+  record Backup(Bytes encoded) implements Response {}
+
   /** Some or all of one version of a subscription, so its rows have one cause. */
   record Changed(Changes changes, boolean tellsCause) implements Response {}
 
@@ -74,6 +78,7 @@ public sealed interface Response {
               .writeLong(written.version())
               .writeInt(written.positions().size())
               .writePacked(written.positions().values());
+      case Backup backup -> out.writeByte('B').writeBytes(backup.encoded().array());
       case Changed changed -> writeChanged(changed, out.writeByte('C'));
       case Progress progress ->
           out.writeByte('P').writeLong(progress.version()).writeInt(progress.queryVersion());
@@ -97,6 +102,7 @@ public sealed interface Response {
                   in.remaining() > 0 ? in.readLong() : 0);
           case 'D' -> new Described(readRelation(in));
           case 'W' -> new Written(in.readLong(), readPositions(in));
+          case 'B' -> new Backup(new Bytes(in.readBytes()));
           case 'C' -> readChanged(in);
           case 'P' -> new Progress(in.readLong(), in.readInt());
           default -> throw new MalformedException("unknown kind of response " + tag);

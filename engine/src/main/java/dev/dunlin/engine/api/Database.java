@@ -144,6 +144,8 @@ public interface Database {
    */
   CompletableFuture<Long> nextSourcePlace(int source, long partition);
 
+  Backups backups();
+
   /** The heap that this node has, which sets the size of a {@link Commit}. */
   Memory memory();
 

@@ -141,6 +141,11 @@ public abstract class ForwardingDatabase implements Database {
   }
 
   @Override
+  public Backups backups() {
+    return inner.backups();
+  }
+
+  @Override
   public Memory memory() {
     return inner.memory();
   }

@@ -81,6 +81,7 @@ public final class Epochs {
   private long memberCount;
   private boolean areOwnersMajority;
   private long safeCut;
+  private long safeCutWanted;
   private long trimmedThrough = -1;
   private long shortages;
   private long followersShortages;
@@ -244,6 +245,11 @@ public final class Epochs {
     pace.want(version);
   }
 
+  /** Has cuts come soon, even with no input, until one from this epoch on is safe. */
+  public void wantSafeCut(long epochMin) {
+    safeCutWanted = Math.max(safeCutWanted, epochMin);
+  }
+
   /** Another node has closed this epoch. */
   public void heardOf(long epoch) {
     pace.wantAtOnce(epoch);
@@ -309,7 +315,7 @@ public final class Epochs {
       trim();
     }
     straggling.waited(pace.unfinishedMillis());
-    pace.setCutAwaited(residents.isCutAwaited());
+    pace.setCutAwaited(residents.isCutAwaited() || ledger.safeCut() < safeCutWanted);
     residents.allowWarming(timeline.isOver() && pace.isPrompt());
     if (hasCaughtUp()) {
       closer.callForCutIfDue();

@@ -8,6 +8,7 @@ import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.RestoreMarker;
 import dev.dunlin.plan.Stage;
 import dev.dunlin.plan.StagedName;
 import java.util.HashSet;
@@ -40,7 +41,8 @@ final class AbandonedTables {
   @SuppressWarnings("ReferenceEquality") // A catalog is the same object until it changes.
   void tick() {
     Cluster cluster = desk.cluster();
-    if (cluster == null) {
+    // The hidden tables of a restore wait for its command, however long that takes.
+    if (cluster == null || RestoreMarker.in(cluster.rules().catalog()).isPresent()) {
       return;
     }
     if (cluster.rules().catalog() != searched) {

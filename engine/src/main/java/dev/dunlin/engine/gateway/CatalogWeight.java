@@ -9,6 +9,7 @@ import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.DefinitionCodec;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
+import dev.dunlin.plan.RestoreStep;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -42,6 +43,8 @@ final class CatalogWeight {
       return of(create.relation());
     } else if (definition instanceof Definition.Replace replace) {
       return replace.views().stream().mapToLong(CatalogWeight::of).sum();
+    } else if (definition instanceof Definition.Restore(RestoreStep.Begin begin)) {
+      return begin.catalog().relations().stream().mapToLong(CatalogWeight::of).sum();
     }
     return definition instanceof Definition.ReplacePlain replace ? of(replace.view()) : 0;
   }

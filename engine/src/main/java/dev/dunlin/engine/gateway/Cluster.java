@@ -49,6 +49,14 @@ public interface Cluster {
   /** How many bytes of changes one row of input has lately caused, going by this node's shards. */
   double bytesCausedByRow();
 
+  /** The newest cut that is known to be safe. */
+  default long safeCut() {
+    return 0;
+  }
+
+  /** Asks that a cut from this epoch on be made safe soon. */
+  default void wantSafeCut(long epochMin) {}
+
   /** Whether the last cut has long failed to become safe. */
   boolean isBehindWithCheckpoints();
 

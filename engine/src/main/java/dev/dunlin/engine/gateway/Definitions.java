@@ -142,7 +142,7 @@ final class Definitions {
           case Definition.ChangeAccess(AccessChange change) -> change.tag();
           case Definition.ChangeConnector(ConnectorChange change) -> change.name();
           case Definition.Alter alter -> alter.table();
-          case Definition.ChangeTables _ -> Long.toString(ticket);
+          case Definition.ChangeTables _, Definition.Restore _ -> Long.toString(ticket);
           case Definition.Drop drop -> drop.names().getFirst();
         };
     Pending entry =

@@ -10,6 +10,7 @@ import dev.dunlin.core.Section;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Activity;
+import dev.dunlin.engine.api.Backups;
 import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Environment;
@@ -28,6 +29,7 @@ import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.message.Tagged;
+import dev.dunlin.engine.resident.Archive;
 import dev.dunlin.engine.rules.Authorship;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.engine.rules.Ledger;
@@ -83,6 +85,7 @@ public final class Gateway implements Database {
   private final HistoryReads history;
   private final LargeWrites largeWrites;
   private final CommittedStages committedStages;
+  private final NodeBackups backups;
   private final Events events = new Events();
   private final LocalSessions localSessions = new LocalSessions();
 
@@ -101,7 +104,12 @@ public final class Gateway implements Database {
   /** The tenure in which the pending writes and definitions were taken. For the hub. */
   private Tenure pendingIn = Tenure.FIRST;
 
-  public Gateway(Environment environment, Lifetimes lifetimes, Sentry membership, long process) {
+  public Gateway(
+      Environment environment,
+      Lifetimes lifetimes,
+      Sentry membership,
+      Archive archive,
+      long process) {
     this.membership = membership;
     desk = new Desk(environment);
     gathers = new Gathers(desk);
@@ -119,6 +127,7 @@ public final class Gateway implements Database {
     WriteRequests requests = new WriteRequests(desk, new WriteHost(), this, writes, definitions);
     largeWrites = new LargeWrites(desk, this, requests);
     committedStages = new CommittedStages(desk, this, gathers, requests, writes.registrations);
+    backups = new NodeBackups(desk, environment, archive, this, this::rules, acknowledgments);
   }
 
   public Events events() {
@@ -293,6 +302,11 @@ public final class Gateway implements Database {
   public CompletableFuture<Long> nextSourcePlace(int source, long partition) {
     Question.SourcePlace question = new Question.SourcePlace(source, partition);
     return request(result -> desk.hub.execute(() -> lookout.nextSourcePlace(question, result)));
+  }
+
+  @Override
+  public Backups backups() {
+    return backups;
   }
 
   @Override
@@ -492,7 +506,7 @@ public final class Gateway implements Database {
     return current;
   }
 
-  private static <T> CompletableFuture<T> request(Consumer<CompletableFuture<T>> start) {
+  static <T> CompletableFuture<T> request(Consumer<CompletableFuture<T>> start) {
     CompletableFuture<T> result = new CompletableFuture<>();
     try {
       start.accept(result);
@@ -548,6 +562,7 @@ public final class Gateway implements Database {
         feeds.resume(cluster);
       }
       writes.finished(cluster.finished());
+      backups.loads.advance();
       reads.advance();
     }
 
@@ -596,12 +611,17 @@ public final class Gateway implements Database {
       desk.standstill = null;
       live = false;
       reads.startOver();
+      backups.lost();
     }
 
     public void reply(Message.Reply reply) {
       boolean hadRoom = gathers.hasRoom();
       switch (reply) {
-        case Message.Written written -> writes.written(written);
+        case Message.Written written -> {
+          if (!backups.loads.answered(written)) {
+            writes.written(written);
+          }
+        }
         case Message.Reserved reserved -> writes.reserved(reserved);
         case Message.Answered answered -> gathers.answered(answered);
         case Message.Failed failed -> gathers.failed(failed.ticket(), failed.error());
@@ -652,6 +672,7 @@ public final class Gateway implements Database {
       definitions.tick();
       abandonedTables.tick();
       committedStages.tick();
+      backups.tick();
       feeds.tick();
     }
 

@@ -47,6 +47,7 @@ public sealed interface Command {
   byte SETTLE = 46;
   byte RENUMBER = 59;
   byte UPGRADE = 60;
+  byte LOAD = 70;
 
   /** Never logged. A replay gives it to the writes that format 4 logged. */
   byte FORMAT_4_WRITE = 61;
@@ -277,6 +278,25 @@ public sealed interface Command {
       long attempt, long epoch, long since, List<Long> rivals, Optional<Define> definition)
       implements Command {}
 
+  /**
+   * A shard's part of a block of a backup. It leaves no outcome, since a repeat changes nothing. It
+   * counts only while that backup is being restored.
+   */
+  record Load(NodeId gateway, long ticket, ShardId shard, long backup, BackupBlock block)
+      implements OfPiece {
+    private static final WriteId NAME = new WriteId(WriteId.GATEWAY_MARK + "restore", 0);
+
+    @Override
+    public WriteId id() {
+      return NAME;
+    }
+
+    @Override
+    public int from() {
+      return 0;
+    }
+  }
+
   /** A write has failed its trial. Once this is logged, no copy of it can start on this shard. */
   record Refusal(NodeId gateway, long ticket, WriteId id, ShardId shard, SqlException error)
       implements OfPiece {
@@ -357,7 +377,7 @@ public sealed interface Command {
 
   static boolean isOfPiece(byte[] encoded) {
     return switch (encoded[0]) {
-      case WRITE, FORMAT_4_WRITE, REFUSAL, REGISTER, CLAIM, PREPARE, STAGE -> true;
+      case WRITE, FORMAT_4_WRITE, REFUSAL, REGISTER, CLAIM, PREPARE, STAGE, LOAD -> true;
       default -> false;
     };
   }
@@ -448,6 +468,14 @@ public sealed interface Command {
             .writeList(seal.stages(), (stage, to) -> to.writeInt(stage.number()))
             .writeList(seal.targets(), (table, to) -> to.writeInt(table.number()));
       }
+      case Load load ->
+          load.block()
+              .write(
+                  out.writeByte(LOAD)
+                      .writeInt(load.gateway().number())
+                      .writeLong(load.ticket())
+                      .writeInt(load.shard().number())
+                      .writeLong(load.backup()));
       case Decide decide ->
           out.writeByte(DECIDE)
               .writeLong(decide.attempt())
@@ -566,6 +594,13 @@ public sealed interface Command {
               new ShardId(in.readInt()),
               in.readList(from -> new RelationId(from.readInt())),
               in.readList(from -> new RelationId(from.readInt())));
+      case LOAD ->
+          new Load(
+              new NodeId(in.readInt()),
+              in.readLong(),
+              new ShardId(in.readInt()),
+              in.readLong(),
+              BackupBlock.read(in));
       case DECIDE ->
           new Decide(
               in.readLong(),

@@ -21,6 +21,8 @@ public interface Archive {
 
   void open(ShardId shard, long cut, Sieve sieve, Checkpoints.Reader<Manifest> reader);
 
+  void hold(ShardId shard, long cut, Checkpoints.Reader<Manifest> reader);
+
   void read(
       ShardId shard,
       long cut,

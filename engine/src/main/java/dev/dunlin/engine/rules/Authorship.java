@@ -52,6 +52,7 @@ public final class Authorship {
       }
       case Definition.Alter _, Definition.ChangeTables _ ->
           throw Permissions.denied("to alter a table");
+      case Definition.Restore _ -> throw Permissions.denied("to restore a backup");
       case Definition.ChangeConnector _ -> throw deniedConnectors();
       case Definition.Drop drop -> checkDrop(drop, permissions, catalog);
       case Definition.ChangeAccess(AccessChange change) -> {
@@ -76,6 +77,7 @@ public final class Authorship {
           Definition.ChangeTables _,
           Definition.Drop _,
           Definition.ChangeAccess _,
+          Definition.Restore _,
           Definition.ChangeConnector _ ->
           Optional.empty();
     };

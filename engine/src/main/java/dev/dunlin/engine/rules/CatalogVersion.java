@@ -256,6 +256,16 @@ public final class CatalogVersion implements Catalog {
     return next.with(tableDates.with(numbered, firstVersion));
   }
 
+  /** With relations whose ids and names it does not have. Thousands take only one copy. */
+  CatalogVersion withNew(List<Relation> numbered, long firstVersion) {
+    CatalogVersion next = without(List.of());
+    for (Relation relation : numbered) {
+      next.put(new Entry(relation, QueryVersions.first(relation, firstVersion)));
+      next = next.reserving(relation).with(next.tableDates.with(relation, firstVersion));
+    }
+    return next;
+  }
+
   /** With a table as it is from {@code version} on. It keeps its place, and its id. */
   CatalogVersion altered(Relation.Table table, long version) {
     CatalogVersion next = without(List.of());

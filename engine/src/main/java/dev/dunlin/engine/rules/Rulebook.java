@@ -18,6 +18,8 @@ import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.OldChecks;
 import dev.dunlin.plan.OldDefaults;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.RestoreMarker;
+import dev.dunlin.plan.RestoreStep;
 import dev.dunlin.plan.Stage;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.AccessChange;
@@ -302,6 +304,9 @@ public final class Rulebook {
                   .access()
                   .keeping(name -> catalog.find(name).isPresent() || viewChanges.creates(name)));
       Authorship.check(define.definition(), define.author(), catalog);
+      if (!(define.definition() instanceof Definition.Restore)) {
+        RestoreMarker.requireNone(catalog);
+      }
       Optional<String> newName =
           Authorship.definedName(define.definition()).filter(name -> catalog.find(name).isEmpty());
       switch (define.definition()) {
@@ -321,6 +326,13 @@ public final class Rulebook {
         case Definition.ChangeTables change -> {
           changeTables(TableChange.of(change, catalog, version));
           tableChanges.add(ticket);
+          listener.defined(ticket, version, true);
+        }
+        case Definition.Restore(RestoreStep step) -> {
+          catalog = Restores.apply(step, catalog, planner, version);
+          if (step instanceof RestoreStep.Finish) {
+            listener.forgetThrough(version);
+          }
           listener.defined(ticket, version, true);
         }
         case Definition.ReplacePlain replace -> {

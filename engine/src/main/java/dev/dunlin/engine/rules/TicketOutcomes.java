@@ -40,6 +40,11 @@ public final class TicketOutcomes implements Rulebook.Listener {
     return forgottenThrough;
   }
 
+  /** A backup has no tickets, so none from before its restore is known not to have been made. */
+  void forgetThrough(long epoch) {
+    forgottenThrough = epoch;
+  }
+
   /** For a ticket that can no longer take effect, and that has not been forgotten. */
   void tellAgain(long ticket, long epoch) {
     if (made.containsKey(ticket)) {

@@ -104,7 +104,7 @@ final class Answers {
             case Question.StagedKeys keys -> stagedKeys(ask.gateway(), keys);
             case Question.Tombstones graves -> tables.tombstones(graves).stream().toList();
             case Question.SourcePlace place ->
-                List.of(Tagged.of(tables.sourcePlaces.next(place), Batch.empty(List.of())));
+                List.of(Tagged.of(tables.nextPlace(place), Batch.empty(List.of())));
             case Question.Uses _ -> List.of(Tagged.of(0, Uses.ofShard(flow.uses())));
             // The hub has those.
             case Question.Notes _, Question.Sessions _ -> List.of();

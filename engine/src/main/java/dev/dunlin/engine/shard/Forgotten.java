@@ -42,6 +42,9 @@ final class Forgotten {
   private static final long DATE_FLOOR = 1;
   private static final long SEQUENCE_FLOOR = 2;
 
+  /** In a backup, a row with this limits a producer. Any other names a floor. */
+  static final long PRODUCER_LIMIT = -1;
+
   /** A producer may still be new with a date that is so many versions old. */
   private static final long RECENT_VERSIONS = 4 * 4096;
 
@@ -130,6 +133,29 @@ final class Forgotten {
       changes.add(-1, date, producer, table.get(producer));
     }
     leaving.putAll(table);
+  }
+
+  /** What a stored row limits, as a backup has it. */
+  static long limitOf(long date, long producer) {
+    return date == FLOORS ? producer : PRODUCER_LIMIT;
+  }
+
+  /**
+   * Takes the limits that the shards of a backed-up cluster had. The producers go to disk, since a
+   * smaller cluster may have no memory for them. A floor of epochs means nothing here.
+   */
+  void load(long[] limits, long[] producers, long[] sequences, long epoch) {
+    LongLongHashMap highest = new LongLongHashMap();
+    for (int row = 0; row < limits.length; row++) {
+      if (limits[row] == PRODUCER_LIMIT) {
+        long before = highest.getOrDefault(producers[row], Long.MIN_VALUE);
+        highest.put(producers[row], Math.max(before, sequences[row]));
+      } else if (limits[row] != EPOCH_FLOOR) {
+        raise(FLOORS, limits[row], sequences[row]);
+      }
+    }
+    spilled.add(epoch, highest);
+    flush(epoch);
   }
 
   void flush(long epoch) {

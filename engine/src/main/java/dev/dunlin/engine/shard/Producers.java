@@ -2,6 +2,7 @@ package dev.dunlin.engine.shard;
 
 import static dev.dunlin.engine.shard.OutcomeStore.keyOf;
 import static dev.dunlin.engine.shard.OutcomeStore.longs;
+import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Bytes;
@@ -12,6 +13,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.message.BackupBlock;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.message.Question;
@@ -29,6 +31,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -95,10 +98,24 @@ final class Producers {
 
   /** The answer for a piece that must not be applied now, or null if it is new. */
   @Nullable Outcome earlier(WriteId id, int from) {
+    return earlier(id, from, _ -> RestoredWrite.IN_PART);
+  }
+
+  /** The same. {@code judgeRestored} does that for the rows of a write that a backup had. */
+  @Nullable Outcome earlier(
+      WriteId id, int from, Function<List<RestoredWrite>, @Nullable Outcome> judgeRestored) {
     List<Piece> pieces = piecesOf(id);
     for (Piece piece : pieces) {
       if (piece.from() == from) {
         return outcomeOf(id, piece);
+      }
+    }
+    if (from >= 0 && pieces.stream().anyMatch(RestoredWrite::is)) {
+      Outcome restored =
+          judgeRestored.apply(
+              pieces.stream().filter(RestoredWrite::is).map(RestoredWrite::decode).toList());
+      if (restored != null) {
+        return restored;
       }
     }
     // The oldest are forgotten first, so what follows a remembered piece has not been forgotten.
@@ -166,7 +183,8 @@ final class Producers {
         table, _ -> new OutcomeStore(state, Store.ANSWERS.number(table.number())));
   }
 
-  private static Optional<RelationId> tableOf(Piece piece) {
+  /** The table whose store of answers has the outcome, if the piece only says so. */
+  static Optional<RelationId> tableOf(Piece piece) {
     WireReader in = new WireReader(piece.bytes().array());
     return in.readByte() == ELSEWHERE
         ? Optional.of(new RelationId(in.readInt()))
@@ -186,6 +204,44 @@ final class Producers {
     return encoded
         .map(bytes -> Outcome.read(new WireReader(bytes.array())))
         .orElseGet(() -> new Outcome.Rejected(Violations.dropped()));
+  }
+
+  /**
+   * Takes a backup's rows of {@link BackupBlock.Kind#WRITES}. Their positions were epochs of
+   * another cluster, so they get this one, and are remembered from now on.
+   */
+  void loadWrites(Batch rows, long epoch) {
+    for (int row = 0; row < rows.size(); row++) {
+      WriteId id =
+          new WriteId((String) requireNonNull(rows.column(2).cell(row)), longs(rows, 3)[row]);
+      Bytes saved = (Bytes) requireNonNull(rows.column(5).cell(row));
+      Outcome outcome =
+          switch (Outcome.read(new WireReader(saved.array()))) {
+            case Outcome.Applied applied ->
+                new Outcome.Applied(epoch, applied.to(), applied.touched(), applied.returned());
+            case Outcome.Committed committed ->
+                new Outcome.Committed(epoch, committed.description());
+            case Outcome other -> other;
+          };
+      List<Piece> known = piecesOf(id);
+      if (longs(rows, 4)[row] == Command.Register.PLACE) {
+        if (known.stream().noneMatch(piece -> piece.from() == Command.Register.PLACE)) {
+          remember(id, Command.Register.PLACE, epoch, outcome);
+        }
+        continue;
+      }
+      RestoredWrite part = new RestoredWrite(HashRange.of(rows, row), outcome);
+      List<RestoredWrite> parts =
+          known.stream().filter(RestoredWrite::is).map(RestoredWrite::decode).toList();
+      if (parts.stream().noneMatch(other -> other.range().equals(part.range()))) {
+        outcomes.add(id, RestoredWrite.LAST_PLACE - parts.size(), epoch, part.encode());
+      }
+    }
+  }
+
+  /** Takes a backup's rows of {@link BackupBlock.Kind#FORGOTTEN_WRITES}. */
+  void loadTraces(Batch rows, long epoch) {
+    forgotten.load(longs(rows, 2), longs(rows, 3), longs(rows, 4), epoch);
   }
 
   /** Whether all pieces that ever were under one name can be {@link #copy copied} to another. */

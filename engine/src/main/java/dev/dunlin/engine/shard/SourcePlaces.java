@@ -43,7 +43,7 @@ final class SourcePlaces {
   }
 
   /** Takes a piece, and gives those of its rows that are new. */
-  Mutation sift(Mutation.Sourced piece) {
+  Mutation.Sourced sift(Mutation.Sourced piece) {
     Map<Long, Long> next = placesOf(piece.source());
     long[] partitions = piece.partitions();
     long[] places = piece.places();
@@ -66,7 +66,9 @@ final class SourcePlaces {
             .add(after - first, partition);
       }
     }
-    return count == places.length ? piece : piece.withRows(piece.rows().gather(fresh, 0, count));
+    return count == places.length
+        ? piece
+        : (Mutation.Sourced) piece.withRows(piece.rows().gather(fresh, 0, count));
   }
 
   long next(Question.SourcePlace question) {

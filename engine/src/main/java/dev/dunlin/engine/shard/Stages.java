@@ -25,6 +25,11 @@ final class Stages {
         write.sequence());
   }
 
+  /** Whether a name only serves a stage. No client knows it. */
+  static boolean isOwnName(WriteId name) {
+    return name.producer().startsWith(WriteId.SCOPE_MARK + "stage ");
+  }
+
   void clear() {
     all = List.of();
   }

@@ -45,7 +45,9 @@ enum Store {
   /** Each power of two that a table's widest row has been within. The id is the table's number. */
   WIDTHS(13),
   /** The outcomes of named writes that have returned rows. The id is their table's number. */
-  ANSWERS(14);
+  ANSWERS(14),
+  /** How far the shards of a backed-up cluster had come in a source. The id is the source's. */
+  RESTORED_PLACES(20);
 
   /** Of a store that is read whole, and that both halves of a shard keep. */
   static final Layout SMALL = Layout.unkeyed(Placement.everywhere());
@@ -89,7 +91,8 @@ enum Store {
           case TABLE, TOMBSTONES, OVERTAKEN, WIDTHS, ANSWERS ->
               !rules.catalog().isDropped(tableOf(number));
           case OPERATOR -> !rules.plan().isDropped(idOf(number));
-          case SOURCE_PLACES -> !rules.catalog().connectors().isDropped(idOf(number));
+          case SOURCE_PLACES, RESTORED_PLACES ->
+              !rules.catalog().connectors().isDropped(idOf(number));
         };
   }
 
@@ -115,7 +118,7 @@ enum Store {
       case OUTCOMES, ANSWERS -> Producers.LAYOUT;
       case SPILLED_TRACES -> SpilledTraces.LAYOUT;
       case HISTORY, CHANGES -> History.LAYOUT;
-      case FORGOTTEN, CLOCK, SOURCE_PLACES, DATES, WIDTHS -> SMALL;
+      case FORGOTTEN, CLOCK, SOURCE_PLACES, RESTORED_PLACES, DATES, WIDTHS -> SMALL;
     };
   }
 

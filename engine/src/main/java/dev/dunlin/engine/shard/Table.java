@@ -132,6 +132,21 @@ final class Table {
             puts -> requireNonNull(tombstones).add(epoch, judge.tombstones().changesOf(puts)));
   }
 
+  /** Adds those rows of a backup whose keys it does not have yet. */
+  void load(long epoch, Batch saved) {
+    Batch all = AddedColumns.fit(saved, definition);
+    Batch keys = all.withColumns(all.columns(definition.primaryKey()));
+    Batch fresh = rows.known(rows.of(keys, Long.MAX_VALUE)).lookup(all).missingOf(all);
+    widestRow.note(epoch, fresh);
+    change(epoch, fresh);
+  }
+
+  /** The same for tombstones, whose first columns are {@code keys}. */
+  void loadTombstones(long epoch, Batch keys, Batch saved) {
+    Tombstones graves = requireNonNull(tombstones);
+    graves.add(epoch, graves.of(keys).lookup(saved).missingOf(saved));
+  }
+
   /** The rows that a piece wrote or removed, with the columns that its client knows and reads. */
   Batch returned(Command.Write write, Batch puts) {
     Batch touched = Batch.inserts(puts.columns(), puts.size());

@@ -14,6 +14,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.message.BackupBlock;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Outcome;
@@ -26,6 +27,7 @@ import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.RestoreMarker;
 import dev.dunlin.plan.RowIds;
 import dev.dunlin.plan.Stage;
 import dev.dunlin.plan.Violations;
@@ -44,6 +46,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One shard's tables: applies each logged write once, and collects each epoch's changes. */
 final class Tables {
@@ -61,7 +64,8 @@ final class Tables {
 
   private final Shard shard;
   private final StateTree state;
-  final SourcePlaces sourcePlaces;
+  private final SourcePlaces sourcePlaces;
+  private final RestoredPlaces restoredPlaces;
 
   /** The weights of its rows add up to the shard's clock. */
   private final RowSet clock;
@@ -84,6 +88,7 @@ final class Tables {
     producers = new Producers(state);
     dates = new EpochDates(state);
     sourcePlaces = new SourcePlaces(state);
+    restoredPlaces = new RestoredPlaces(state);
     clock = state.open(Store.CLOCK.number(0), Store.SMALL).withoutPastVersions();
   }
 
@@ -162,7 +167,10 @@ final class Tables {
 
   private Outcome apply(
       Command.OfPiece command, long epoch, CatalogVersion catalog, boolean isAwaited) {
-    Outcome outcome = producers.earlier(command.id(), command.from());
+    if (command instanceof Command.Load load) {
+      return orRejected(() -> load(load, epoch, catalog));
+    }
+    Outcome outcome = earlier(command, command.from(), catalog);
     if (outcome != null) {
       return outcome;
     }
@@ -188,7 +196,11 @@ final class Tables {
               new Outcome.Rejected(neverSaved());
           case Command.Write write -> applyNew(write, epoch, catalog);
           case Command.Refusal refusal -> new Outcome.Rejected(refusal.error());
-          case Command.Claim _, Command.Prepare _, Command.StagedWrite _, Command.Seal _ ->
+          case Command.Claim _,
+              Command.Prepare _,
+              Command.StagedWrite _,
+              Command.Seal _,
+              Command.Load _ ->
               throw new IllegalArgumentException("it settles no piece: " + command);
         };
     // Rejections are remembered too: a late copy must not succeed after the client was told no.
@@ -202,6 +214,47 @@ final class Tables {
     return outcome;
   }
 
+  /** The answer for a piece that must not be applied now, or null if it is new. */
+  private @Nullable Outcome earlier(Command.OfPiece command, int from, CatalogVersion catalog) {
+    Command.OfPiece piece =
+        command instanceof Command.StagedWrite staged ? staged.piece() : command;
+    return producers.earlier(
+        piece.id(),
+        from,
+        restored ->
+            piece instanceof Command.Write write && catalog.find(write.table()).isPresent()
+                ? RestoredWrite.answer(
+                    restored,
+                    write,
+                    new KeyByKey(table(write.table(), catalog), write, clockMicros).keyHashes())
+                : RestoredWrite.IN_PART);
+  }
+
+  /** After a split, each half takes its own keys of the whole's block, and all else. */
+  private Outcome load(Command.Load load, long epoch, CatalogVersion catalog) {
+    RestoreMarker.requireRestoring(load.backup(), catalog);
+    BackupBlock block = load.block();
+    RelationId owner = new RelationId(block.owner());
+    Batch rows = block.rows();
+    switch (block.kind()) {
+      case ROWS -> {
+        Table table = table(owner, catalog);
+        table.load(
+            epoch,
+            Hashing.within(rows, rows.columns(table.definition().primaryKey()), shard::holds));
+      }
+      case TOMBSTONES -> {
+        int keyWidth = rows.width() - 2;
+        Batch own = Hashing.within(rows, rows.columns().subList(0, keyWidth), shard::holds);
+        table(owner, catalog).loadTombstones(epoch, own.withColumns(0, keyWidth), own);
+      }
+      case WRITES -> producers.loadWrites(rows, epoch);
+      case FORGOTTEN_WRITES -> producers.loadTraces(rows, epoch);
+      case SOURCE_POSITIONS -> restoredPlaces.load(block.owner(), rows, epoch);
+    }
+    return new Outcome.Applied(epoch, Command.Write.END, Optional.empty(), Optional.empty());
+  }
+
   /** Says what a prepared piece will come to if its attempt wins, and changes no row. */
   private Outcome judge(Command.Prepare prepare, CatalogVersion catalog) {
     if (prepare.piece() instanceof Command.Seal seal) {
@@ -211,7 +264,7 @@ final class Tables {
             Outcome.Passed.NO_ROWS, prepared.rivalsOf(prepare, new long[0]));
       });
     }
-    Outcome earlier = producers.earlier(prepare.id(), prepare.from());
+    Outcome earlier = earlier(prepare.piece(), prepare.from(), catalog);
     if (earlier instanceof Outcome.Rejected) {
       return earlier;
     }
@@ -311,6 +364,10 @@ final class Tables {
         .map(table -> Tagged.of(0, table.tombstonesOf(own)));
   }
 
+  long nextPlace(Question.SourcePlace question) {
+    return Math.max(sourcePlaces.next(question), restoredPlaces.next(question));
+  }
+
   private void requireClaim(WriteId name, long token) {
     if (!producers.isClaimedBy(name, token)) {
       throw Conflicts.takenOver();
@@ -356,7 +413,12 @@ final class Tables {
     return catalog.connectors().isDropped(sourced.source())
         ? new Outcome.Rejected(Violations.dropped())
         : applyAfterStages(
-            new KeyByKey(table, write.with(sourcePlaces.sift(sourced.unguarded())), clockMicros),
+            new KeyByKey(
+                table,
+                write.with(
+                    restoredPlaces.sift(
+                        sourcePlaces.sift(sourced.unguarded()), table.definition().primaryKey())),
+                clockMicros),
             write.table(),
             epoch);
   }
@@ -383,7 +445,7 @@ final class Tables {
       long atMicros,
       CatalogVersion catalog) {
     // Once its first piece is settled, a trial could only find the write's own rows in the way.
-    Outcome earlier = producers.earlier(write.id(), 0);
+    Outcome earlier = earlier(write, 0, catalog);
     boolean judges = aim != Message.Try.Aim.WEIGH;
     if (judges && earlier instanceof Outcome.Rejected) {
       return earlier;
@@ -392,7 +454,7 @@ final class Tables {
     if (judges
         && earlier != null
         && !(write.mutation() instanceof Mutation.Put put && put.isPartial())
-        && producers.earlier(write.id(), write.from()) instanceof Outcome.Applied saved) {
+        && earlier(write, write.from(), catalog) instanceof Outcome.Applied saved) {
       return new Outcome.Settled(saved.to(), saved.returned().map(RowBytes::of).orElse(0L));
     }
     OptionalLong judgedAtMicros =
@@ -571,6 +633,7 @@ final class Tables {
     widestRowBytes.keySet().removeIf(catalog::isDropped);
     measured.removeIf(catalog::isDropped);
     sourcePlaces.removeDropped(catalog.connectors());
+    restoredPlaces.removeDropped(catalog.connectors());
   }
 
   @SuppressWarnings("ReferenceEquality") // A catalog is the same object until it changes.

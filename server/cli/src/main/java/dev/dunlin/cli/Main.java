@@ -42,6 +42,8 @@ import picocli.CommandLine.ScopeType;
       RemoveNodeCommand.class,
       SalvageCommand.class,
       AcceptCopyCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       SqlCommand.class,
     })
 public final class Main {

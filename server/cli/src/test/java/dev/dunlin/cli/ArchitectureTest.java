@@ -41,6 +41,7 @@ class ArchitectureTest {
           "client",
           "serve",
           "node",
+          "backup",
           "bench",
           "chaos",
           "cli");

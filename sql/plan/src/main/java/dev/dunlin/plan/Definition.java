@@ -31,6 +31,9 @@ public sealed interface Definition {
   /** A statement on a source or sink. */
   record ChangeConnector(ConnectorChange change) implements Definition {}
 
+  /** A step of {@code dunlin restore}. No statement gives one. */
+  record Restore(RestoreStep step) implements Definition {}
+
   /** Drops all of the relations, or none. */
   record Drop(List<String> names, Relation.Kind kind, boolean ifExists, boolean cascade)
       implements Definition {}

@@ -22,6 +22,7 @@ public final class DefinitionCodec {
   private static final byte CHANGE_TABLES = 21;
   private static final byte ACCESS = 30;
   private static final byte CONNECTOR = 40;
+  private static final byte RESTORE = 70;
   private static final byte REPLACE = 4;
   private static final byte CREATE_PLAIN = 10;
   private static final byte REPLACE_PLAIN = 11;
@@ -75,6 +76,7 @@ public final class DefinitionCodec {
       case Definition.ChangeAccess(AccessChange change) -> change.write(out.writeByte(ACCESS));
       case Definition.ChangeConnector(ConnectorChange change) ->
           change.write(out.writeByte(CONNECTOR));
+      case Definition.Restore(RestoreStep step) -> step.write(out.writeByte(RESTORE));
       case Definition.Drop drop ->
           out.writeByte(DROP)
               .writeList(drop.names(), (name, to) -> to.writeString(name))
@@ -105,6 +107,7 @@ public final class DefinitionCodec {
                       RelationId.read(from), from.readList(Alteration::read))));
       case ACCESS -> new Definition.ChangeAccess(AccessChange.read(in));
       case CONNECTOR -> new Definition.ChangeConnector(ConnectorChange.read(in));
+      case RESTORE -> new Definition.Restore(RestoreStep.read(in));
       case DROP ->
           new Definition.Drop(
               in.readList(WireReader::readString),

@@ -3,8 +3,12 @@ package dev.dunlin.plan;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.expr.value.Timestamps;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.random.RandomGenerator;
 
 /**
  * The version by which clients know each epoch.
@@ -20,6 +24,9 @@ public record Numbering(long roster, List<Span> spans) {
   /** Each epoch is its own version, and no roster has been noted. */
   public static final Numbering PLAIN = new Numbering(-1, List.of(new Span(0, 0, 0)));
 
+  /** So wide that two histories which both skip at random hardly ever share a version. */
+  private static final long RANDOM_GAP_MAX = 1L << 36;
+
   /**
    * Epochs with consecutive versions, up to the next span.
    *
@@ -27,6 +34,18 @@ public record Numbering(long roster, List<Span> spans) {
    *     They keep their versions, since writes in them may have been acknowledged and kept
    */
   public record Span(long firstEpoch, long firstVersion, long firstInDoubt) {}
+
+  /**
+   * The version to skip to. The time in microseconds is past every version of a lost history, since
+   * that began earlier and made fewer than one each microsecond. It will not do if this clock, or
+   * an earlier one, is wrong.
+   */
+  public static long versionPast(long present, Instant now, RandomGenerator random) {
+    long micros = ChronoUnit.MICROS.between(Instant.EPOCH, now);
+    return micros > present + Timestamps.SECOND
+        ? micros
+        : present + random.nextLong(Timestamps.SECOND, RANDOM_GAP_MAX);
+  }
 
   public long versionOf(long epoch) {
     int place = spans.size() - 1;

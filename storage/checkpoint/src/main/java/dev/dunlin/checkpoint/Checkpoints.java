@@ -206,6 +206,23 @@ public final class Checkpoints {
             reader::gone);
   }
 
+  /**
+   * The same on any replica, for a backup. It leaves deltas of format 4 for the owner to convert.
+   */
+  public void hold(ShardId shard, long cut, Reader<Manifest> reader) {
+    loadFiles();
+    Reading<?> reading =
+        new Reading<>(
+            shard,
+            cut,
+            tiling ->
+                Format4.nextInputs(tiling).isEmpty()
+                    ? Optional.of(host.open.open(shard, cut, tiling))
+                    : Optional.empty(),
+            reader);
+    nearestReplica(shard).ifPresentOrElse(replica -> replica.read(reading), reader::gone);
+  }
+
   /** The same for all rows of some small stores, which need not be folded. */
   public void read(
       ShardId shard, long cut, LongPredicate stores, Reader<SortedMap<Long, List<Batch>>> reader) {

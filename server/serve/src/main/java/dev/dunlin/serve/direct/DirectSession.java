@@ -70,6 +70,7 @@ public final class DirectSession {
   private final Outbox outbox;
   private final Feeds feeds;
   private final Confirmations confirmations;
+  private final BackupCalls backupCalls;
   private final ClientMemory memory;
 
   /** For the positions of writes, until the client has been sent them. */
@@ -103,6 +104,7 @@ public final class DirectSession {
     outbox = new Outbox(connection.output());
     feeds = new Feeds(database, principal, outbox);
     confirmations = new Confirmations(database);
+    backupCalls = new BackupCalls(database, principal, memory);
   }
 
   /**
@@ -149,6 +151,7 @@ public final class DirectSession {
       closeConnection();
       writer.interrupt();
       unacknowledged.forEach(ClientMemory.Share::close);
+      backupCalls.close();
     }
   }
 
@@ -273,6 +276,7 @@ public final class DirectSession {
           checkName(describe.name());
           postConfirmed(call, catalog -> outbox.send(call, describe(describe, catalog.get())));
         }
+        case Request.Backup part -> backUp(call, part);
         case Request.Write write -> write(call, write);
         case Request.Subscribe subscribe -> subscribe(call, subscribe);
         case Request.Credit credit -> post(call, () -> feeds.credit(call, credit.bytes()));
@@ -318,6 +322,15 @@ public final class DirectSession {
     var _ =
         confirming.whenComplete(
             (_, _) -> postPaid(call, () -> task.run(() -> Catalogs.outcome(confirming))));
+  }
+
+  private void backUp(long call, Request.Backup part) throws IOException, InterruptedException {
+    Optional<CompletableFuture<Response>> answer = backupCalls.take(part);
+    if (answer.isPresent()) {
+      spend(REQUEST_COST_BYTES);
+      var _ =
+          answer.get().thenAccept(response -> postPaid(call, () -> outbox.send(call, response)));
+    }
   }
 
   private void subscribe(long call, Request.Subscribe request)

@@ -95,7 +95,7 @@ public final class ConnectorHost implements AutoCloseable {
                       .equals(status.node()))
               .boxed()
               .toList();
-      if (!parts.isEmpty()) {
+      if (!parts.isEmpty() && !connector.isPaused()) {
         duties.add(new Duty(connector, parts));
       }
     }

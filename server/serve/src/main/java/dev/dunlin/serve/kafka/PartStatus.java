@@ -14,6 +14,7 @@ public record PartStatus(Connector connector, Progress progress, State state) {
   /** From the best to the worst. */
   public enum State {
     RUNNING,
+    PAUSED,
     STARTING,
     /** Its reports have stopped, as when the cluster refuses all writes. */
     UNKNOWN,
@@ -38,7 +39,7 @@ public record PartStatus(Connector connector, Progress progress, State state) {
       for (int part = 0; part < connector.parts(); part++) {
         Progress row =
             byPart.getOrDefault(List.of(connector.id(), part), Progress.none(connector.id(), part));
-        all.add(new PartStatus(connector, row, stateOf(row)));
+        all.add(new PartStatus(connector, row, connector.isPaused() ? State.PAUSED : stateOf(row)));
       }
     }
     return all;

@@ -129,6 +129,7 @@ record Writes(Session session, Reads reads) {
       case Definition.ChangeAccess(AccessChange change) -> change.tag();
       case Definition.ChangeConnector(ConnectorChange change) -> change.tag();
       case Definition.Alter _, Definition.ChangeTables _ -> "ALTER TABLE";
+      case Definition.Restore _ -> "RESTORE";
       case Definition.Drop drop -> "DROP " + kind(drop.kind());
     };
   }

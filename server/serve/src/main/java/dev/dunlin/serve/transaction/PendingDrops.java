@@ -67,7 +67,8 @@ public final class PendingDrops {
           pending.stream().anyMatch(Pending::takesConnectors)
               || (change instanceof ConnectorChange.Create create
                   && relations().map(Relation::name).anyMatch(create.connector()::uses));
-      case Definition.Alter _, Definition.Drop _, Definition.ChangeTables _ -> false;
+      case Definition.Alter _, Definition.Drop _, Definition.ChangeTables _, Definition.Restore _ ->
+          false;
     };
   }
 

@@ -40,7 +40,11 @@ public final class PendingTables {
                 && (grant.relations().isEmpty() || grant.relations().contains(name));
         case Definition.ChangeConnector(ConnectorChange change) ->
             change instanceof ConnectorChange.Create create && create.connector().uses(name);
-        case Definition.Alter _, Definition.Drop _, Definition.ChangeTables _ -> false;
+        case Definition.Alter _,
+            Definition.Drop _,
+            Definition.ChangeTables _,
+            Definition.Restore _ ->
+            false;
       };
     }
 

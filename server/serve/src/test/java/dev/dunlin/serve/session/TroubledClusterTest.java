@@ -14,6 +14,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.api.Backups;
 import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.HotKey;
@@ -178,6 +179,11 @@ class TroubledClusterTest {
 
     @Override
     public void checkRoomForWrite() {}
+
+    @Override
+    public Backups backups() {
+      throw new UnsupportedOperationException();
+    }
 
     @Override
     public CompletableFuture<Catalog> confirmCatalog() {

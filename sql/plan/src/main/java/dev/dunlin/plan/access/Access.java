@@ -164,6 +164,14 @@ public final class Access {
     return new Access(datedUsers, next, lastId, droppedNames);
   }
 
+  /** Without the positions of grants, which mean nothing in another cluster. */
+  public Access undated() {
+    SortedMap<Long, User> plainUsers = new TreeMap<>(users);
+    plainUsers.replaceAll((_, user) -> user.with(User.Dates.NONE));
+    return new Access(plainUsers, relations, lastId, droppedNames)
+        .withRights(relationNames(), rights -> new Rights(rights.owner(), rights.grants()));
+  }
+
   /** With this position for all who may read some relations. */
   Access readableFrom(List<String> names, long version) {
     return withRights(names, rights -> rights.dated(Rights.NONE, version));

@@ -46,6 +46,11 @@ public record Connector(
     return option(Option.FORMAT).orElse("json");
   }
 
+  /** No node runs a paused sink. */
+  public boolean isPaused() {
+    return option(Option.PAUSED).equals(Optional.of("true"));
+  }
+
   /** How many of its topic's partitions it uses. */
   public int partitions() {
     return option(Option.PARTITIONS).map(Integer::parseInt).orElse(0);

@@ -33,6 +33,7 @@ public enum Option {
   SKIP_CORRECTIONS(Use.SOURCE),
   ACCEPT_PARTITIONS(Use.SOURCE),
   REWIND(Use.ALTERED_SOURCE),
+  PAUSED(Use.SINK, "true", "false"),
   REWINDS(Use.LEARNED),
   KEYS_MOVED(Use.LEARNED),
   TOPIC_ID(Use.LEARNED),
@@ -45,6 +46,7 @@ public enum Option {
     SOURCE,
     FIXED_SOURCE,
     ALTERED_SOURCE,
+    SINK,
     /** The brokers tell it, and no user does. */
     LEARNED
   }
@@ -71,6 +73,7 @@ public enum Option {
               case SOURCE -> kind == Connector.Kind.SOURCE;
               case FIXED_SOURCE -> creates && kind == Connector.Kind.SOURCE;
               case ALTERED_SOURCE -> !creates && kind == Connector.Kind.SOURCE;
+              case SINK -> kind == Connector.Kind.SINK;
               case LEARNED -> false;
             })
         .toList();

@@ -79,6 +79,10 @@ public enum Invariant {
   ROSTERS_LEAVE_THE_REST_ALONE,
   /** Some minutes after the last write, no log has writes in more than one of its files. */
   LOGS_ARE_TRIMMED,
+  /** All replicas give a backup the same rows, and those have each write whole or not at all. */
+  BACKUPS_ARE_ONE_VERSION,
+  /** A restore shows no table before its end, and then each saved row once, at a higher version. */
+  RESTORES_ARE_WHOLE,
   /** Once faults stop, the roster stops changing. */
   ROSTER_COMES_TO_REST,
   /**

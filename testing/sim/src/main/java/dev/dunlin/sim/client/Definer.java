@@ -124,6 +124,7 @@ final class Definer {
                         Definition.Alter _,
                         Definition.ChangeTables _,
                         Definition.ChangeAccess _,
+                        Definition.Restore _,
                         Definition.ChangeConnector _ ->
                         throw new IllegalArgumentException("no step is such: " + definition);
                     case Definition.Replace _ ->

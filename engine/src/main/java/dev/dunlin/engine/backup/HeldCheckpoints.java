@@ -1,0 +1,193 @@
+package dev.dunlin.engine.backup;
+
+import dev.dunlin.checkpoint.Checkpoints;
+import dev.dunlin.core.Arc;
+import dev.dunlin.core.Loop;
+import dev.dunlin.core.NodeId;
+import dev.dunlin.core.ShardId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.api.Backups;
+import dev.dunlin.engine.message.BackupBlock;
+import dev.dunlin.engine.resident.Archive;
+import dev.dunlin.engine.shard.ShardExport;
+import dev.dunlin.overlay.Ring;
+import dev.dunlin.overlay.Shard;
+import dev.dunlin.segment.DamagedSegmentError;
+import dev.dunlin.segment.Manifest;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/**
+ * The checkpoints that this node keeps open for backups. An open file stays readable after a merge
+ * has deleted it, so a hold costs disk, and no memory however long it lasts. It outlasts rosters,
+ * but not the process. Called on the hub.
+ */
+public final class HeldCheckpoints {
+  private record Opened(Shard shard, Manifest files) {}
+
+  private static final class Hold {
+    final long epoch;
+    final Map<ShardId, Opened> shards = new TreeMap<>();
+    final CompletableFuture<List<Backups.HeldShard>> listed = new CompletableFuture<>();
+    long renewedAtMillis;
+    int openingCount;
+    int readingCount;
+    volatile boolean isReleased;
+
+    Hold(long epoch) {
+      this.epoch = epoch;
+    }
+  }
+
+  private final Archive archive;
+  private final Loop hub;
+  private final Executor readers;
+  private final Map<Long, Hold> holds = new LinkedHashMap<>();
+
+  /** {@code readers} should give way to all live work. */
+  public HeldCheckpoints(Archive archive, Loop hub, Executor readers) {
+    this.archive = archive;
+    this.hub = hub;
+    this.readers = readers;
+  }
+
+  public CompletableFuture<List<Backups.HeldShard>> hold(
+      long backup, long epoch, Ring ring, NodeId self) {
+    Hold hold = holds.get(backup);
+    if (hold == null || hold.epoch != epoch) {
+      release(backup);
+      hold = new Hold(epoch);
+      holds.put(backup, hold);
+      // To open an incomplete replica would have it copied at full speed.
+      open(
+          hold,
+          ring.keptBy(self).stream().filter(shard -> shard.complete().contains(self)).toList());
+    }
+    hold.renewedAtMillis = hub.nowMillis();
+    return hold.listed;
+  }
+
+  public CompletableFuture<List<BackupBlock>> read(
+      long backup, ShardId shard, long section, Arc arc) {
+    Hold hold = holds.get(backup);
+    Opened opened = hold == null ? null : hold.shards.get(shard);
+    if (hold == null || opened == null) {
+      return CompletableFuture.failedFuture(notHeld());
+    }
+    CompletableFuture<List<BackupBlock>> result = new CompletableFuture<>();
+    readFiles(hold, () -> export(opened).read(section, arc), result);
+    return result;
+  }
+
+  public void release(long backup) {
+    Hold hold = holds.remove(backup);
+    if (hold != null) {
+      hold.isReleased = true;
+      hold.listed.completeExceptionally(notHeld());
+      closeIfUnused(hold);
+    }
+  }
+
+  /** Ends the holds of backups that have gone silent. */
+  public void tick() {
+    holds.entrySet().stream()
+        .filter(entry -> hub.nowMillis() - entry.getValue().renewedAtMillis > Backups.HOLD_MILLIS)
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(this::release);
+  }
+
+  private void open(Hold hold, List<Shard> shards) {
+    hold.openingCount = shards.size();
+    shards.forEach(shard -> archive.hold(shard.id(), hold.epoch, new Opening(hold, shard)));
+    listIfOpen(hold);
+  }
+
+  private void listIfOpen(Hold hold) {
+    if (hold.openingCount == 0 && !hold.isReleased) {
+      List<Opened> all = List.copyOf(hold.shards.values());
+      readFiles(
+          hold,
+          () ->
+              all.stream()
+                  .map(each -> new Backups.HeldShard(each.shard().id(), export(each).sections()))
+                  .toList(),
+          hold.listed);
+    }
+  }
+
+  private ShardExport export(Opened opened) {
+    return new ShardExport(opened.shard(), opened.files(), archive.segmentSettings());
+  }
+
+  /** A read changes no state, so even a bug in one only fails it. */
+  private <T> void readFiles(Hold hold, Supplier<T> work, CompletableFuture<T> result) {
+    hold.readingCount++;
+    readers.execute(() -> {
+      try {
+        result.complete(work.get());
+      } catch (RuntimeException failure) {
+        result.completeExceptionally(SqlException.of(failure));
+      } catch (DamagedSegmentError damage) {
+        result.completeExceptionally(
+            new SqlException(SqlState.INTERNAL_ERROR, String.valueOf(damage.getMessage())));
+      }
+      hub.execute(() -> {
+        hold.readingCount--;
+        closeIfUnused(hold);
+      });
+    });
+  }
+
+  private static void closeIfUnused(Hold hold) {
+    if (hold.isReleased && hold.readingCount == 0) {
+      hold.shards.values().forEach(opened -> opened.files().release().run());
+      hold.shards.clear();
+    }
+  }
+
+  private static SqlException notHeld() {
+    return new SqlException(
+        SqlState.VERSION_TOO_OLD, "the node no longer holds the version that is being saved");
+  }
+
+  private final class Opening implements Checkpoints.Reader<Manifest> {
+    private final Hold hold;
+    private final Shard shard;
+
+    Opening(Hold hold, Shard shard) {
+      this.hold = hold;
+      this.shard = shard;
+    }
+
+    @Override
+    public void done(Manifest files) {
+      hub.execute(() -> {
+        hold.shards.put(shard.id(), new Opened(shard, files));
+        ended();
+      });
+    }
+
+    @Override
+    public void gone() {
+      hub.execute(this::ended);
+    }
+
+    @Override
+    public boolean isCancelled() {
+      return hold.isReleased;
+    }
+
+    private void ended() {
+      hold.openingCount--;
+      listIfOpen(hold);
+      closeIfUnused(hold);
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package dev.dunlin.engine.gateway;
+
+import dev.dunlin.core.Bytes;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.WireWriter;
+import dev.dunlin.engine.api.Backups;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.rules.Restores;
+import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.overlay.Roster;
+import dev.dunlin.overlay.Shard;
+import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.RestoreMarker;
+import dev.dunlin.plan.SealPause;
+import dev.dunlin.plan.Stage;
+import dev.dunlin.plan.StagedName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Chooses the checkpoint that a backup saves. It must have every write that was saved before the
+ * request. It must also have no committed {@link Stage}, whose table would show only a part of its
+ * write. For the hub.
+ */
+final class BackupCheckpoints {
+  private static final class Request {
+    final CompletableFuture<Backups.Checkpoint> result;
+    final long startedAtMillis;
+
+    /** 0 until the cluster is live. */
+    long epochMin;
+
+    boolean hasMetLargeWrite;
+
+    Request(CompletableFuture<Backups.Checkpoint> result, long startedAtMillis) {
+      this.result = result;
+      this.startedAtMillis = startedAtMillis;
+    }
+  }
+
+  private final Desk desk;
+  private final Database database;
+  private final List<Request> waiting = new ArrayList<>();
+
+  BackupCheckpoints(Desk desk, Database database) {
+    this.desk = desk;
+    this.database = database;
+  }
+
+  void start(CompletableFuture<Backups.Checkpoint> result) {
+    waiting.add(new Request(result, desk.nowMillis()));
+    advance();
+  }
+
+  /** If this node has been voted out, others may have saved writes that it has not counted. */
+  void lost() {
+    waiting.forEach(request -> request.epochMin = 0);
+  }
+
+  void advance() {
+    waiting.removeIf(this::leaves);
+  }
+
+  private boolean leaves(Request request) {
+    Cluster cluster = desk.cluster();
+    try {
+      if (cluster != null && tryAnswer(request, cluster)) {
+        return true;
+      }
+      if (Writes.hasWaitedTooLong(desk, request.startedAtMillis)) {
+        throw cluster != null && request.hasMetLargeWrite
+            ? new SqlException(SqlState.OUTDATED_PLAN, "a large write has yet to reach its table")
+            : desk.outage();
+      }
+    } catch (SqlException error) {
+      request.result.completeExceptionally(error);
+    }
+    return request.result.isDone();
+  }
+
+  private boolean tryAnswer(Request request, Cluster cluster) {
+    if (request.epochMin == 0) {
+      request.epochMin = cluster.versionWithAllSaved();
+    }
+    long epoch = cluster.safeCut();
+    if (epoch < request.epochMin || epoch > cluster.finished()) {
+      cluster.wantSafeCut(request.epochMin);
+      return false;
+    }
+    // A commit's definitions govern from the epoch after its rows.
+    Rules rules = cluster.rulesAfter(epoch);
+    RestoreMarker.requireNone(rules.catalog());
+    if (Stage.allIn(rules.catalog()).stream().anyMatch(Stage::isCommitted)) {
+      request.epochMin = epoch + 1;
+      pauseLargeWrites(request, rules);
+      return false;
+    }
+    Roster roster = desk.place().ring().roster();
+    desk.compute(
+        request.result,
+        () ->
+            new Backups.Checkpoint(
+                roster.cluster(),
+                epoch,
+                rules.catalog().numbering().versionOf(epoch),
+                roster.shards().stream().map(Shard::id).toList(),
+                new Bytes(WireWriter.encode(Restores.saved(rules)::write))));
+    return true;
+  }
+
+  /** Large writes that overlap could otherwise leave no checkpoint without a part of one. */
+  private void pauseLargeWrites(Request request, Rules rules) {
+    if (!request.hasMetLargeWrite) {
+      request.hasMetLargeWrite = true;
+      List<RelationId> tables = Restores.saved(rules).tables().stream().map(Relation::id).toList();
+      StagedName name = database.stagedNames().take();
+      var _ = database.define(new Definition.Create(SealPause.tableFor(name, tables), false));
+      var _ = request.result.whenComplete((_, _) -> database.stagedNames().release(name));
+    }
+  }
+}

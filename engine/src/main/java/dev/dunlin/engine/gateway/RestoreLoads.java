@@ -1,0 +1,138 @@
+package dev.dunlin.engine.gateway;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Bytes;
+import dev.dunlin.core.RowBytes;
+import dev.dunlin.core.ShardId;
+import dev.dunlin.engine.backup.BlockRouting;
+import dev.dunlin.engine.message.BackupBlock;
+import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.message.Message;
+import dev.dunlin.engine.message.Outcome;
+import dev.dunlin.engine.message.Shortage;
+import dev.dunlin.engine.rules.CatalogVersion;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Logs the blocks of a restore on their shards, as the cluster has room for them. To load a block
+ * twice changes nothing, so after any trouble it just fails, and its sender tries again.
+ */
+final class RestoreLoads {
+  /** A block takes this many times its encoded size in memory, which the write budget counts. */
+  private static final int HEAP_BYTES_PER_ENCODED = 4;
+
+  private static final class Load {
+    /** The pieces that have no answer yet, by their tickets. */
+    final Map<Long, Message.Append> unanswered = new LinkedHashMap<>();
+
+    final CompletableFuture<Boolean> result = new CompletableFuture<>();
+    long heapBytes;
+    long startedAtMillis;
+    long lastEpoch;
+  }
+
+  private final Desk desk;
+  private final Deque<Load> queued = new ArrayDeque<>();
+
+  /** Each counts until its epoch has finished. */
+  private final List<Load> sent = new ArrayList<>();
+
+  RestoreLoads(Desk desk) {
+    this.desk = desk;
+  }
+
+  /** Cuts and encodes a block on the caller's thread. All other methods are for the hub. */
+  CompletableFuture<Boolean> start(long backup, BackupBlock block, CatalogVersion catalog) {
+    Desk.Place place = desk.place();
+    Batch rows = block.rows();
+    Load load = new Load();
+    load.heapBytes = RowBytes.onHeap(rows);
+    Map<ShardId, Batch> parts = BlockRouting.split(block, rows, catalog, place.ring());
+    parts.forEach((shard, own) -> {
+      long ticket = desk.newTicket();
+      BackupBlock piece =
+          own.size() == rows.size() ? block : BackupBlock.of(block.kind(), block.owner(), own);
+      Command command = new Command.Load(place.self(), ticket, shard, backup, piece);
+      load.unanswered.put(ticket, new Message.Append(shard, new Bytes(command.encode())));
+    });
+    if (parts.isEmpty()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    desk.hub.execute(() -> {
+      load.startedAtMillis = desk.nowMillis();
+      queued.add(load);
+      advance();
+    });
+    return load.result;
+  }
+
+  /** Says whether the answer was for one of these. */
+  boolean answered(Message.Written written) {
+    for (Load load : sent) {
+      if (load.unanswered.remove(written.ticket()) == null) {
+        continue;
+      }
+      if (written.outcome() instanceof Outcome.Rejected rejected) {
+        load.result.completeExceptionally(rejected.error());
+      } else if (written.outcome() instanceof Outcome.Applied applied) {
+        load.lastEpoch = Math.max(load.lastEpoch, applied.position());
+      }
+      if (load.unanswered.isEmpty()) {
+        load.result.complete(true);
+      }
+      return true;
+    }
+    return false;
+  }
+
+  /** Answers may have been lost, and the ring may have changed. */
+  void lost() {
+    sent.forEach(load -> load.result.completeExceptionally(Desk.unavailable()));
+    sent.clear();
+  }
+
+  void advance() {
+    if (queued.isEmpty() && sent.isEmpty()) {
+      return;
+    }
+    Cluster cluster = desk.cluster();
+    queued.removeIf(this::givesUp);
+    sent.removeIf(load ->
+        load.unanswered.isEmpty()
+            ? cluster != null && cluster.finished() >= load.lastEpoch
+            : givesUp(load));
+    while (cluster != null && !queued.isEmpty() && hasRoom(cluster)) {
+      send(queued.removeFirst(), cluster);
+    }
+  }
+
+  private boolean givesUp(Load load) {
+    return Writes.hasWaitedTooLong(desk, load.startedAtMillis)
+        && (load.result.completeExceptionally(desk.outage()) || load.result.isDone());
+  }
+
+  private boolean hasRoom(Cluster cluster) {
+    return !cluster.isShortOf(Shortage.RECENT)
+        && !cluster.isBehindWithCheckpoints()
+        && sent.stream().mapToLong(load -> load.heapBytes).sum()
+            < HEAP_BYTES_PER_ENCODED * desk.memory.unfinishedWriteBytesMax();
+  }
+
+  private void send(Load load, Cluster cluster) {
+    List<Message.Append> pieces = List.copyOf(load.unanswered.values());
+    if (cluster.isShortOf(Shortage.DISK) || cluster.isShortOf(Shortage.STATE)) {
+      load.result.completeExceptionally(WriteErrors.barred(cluster));
+    } else if (!pieces.stream().allMatch(piece -> desk.place().ring().has(piece.shard()))) {
+      load.result.completeExceptionally(Desk.unavailable());
+    } else {
+      sent.add(load);
+      pieces.forEach(piece -> cluster.sendToOwner(piece.shard(), piece));
+    }
+  }
+}

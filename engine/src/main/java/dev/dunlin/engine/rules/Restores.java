@@ -1,0 +1,108 @@
+package dev.dunlin.engine.rules;
+
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.dataflow.Planner;
+import dev.dunlin.dataflow.Suspension;
+import dev.dunlin.plan.Numbering;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.RestoreMarker;
+import dev.dunlin.plan.RestoreStep;
+import dev.dunlin.plan.SavedCatalog;
+import dev.dunlin.plan.StagedName;
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.Connectors;
+import dev.dunlin.plan.connect.Option;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** What a backup saves of the catalog, and what the steps of a restore do to it. */
+public final class Restores {
+  private Restores() {}
+
+  /** Leaves out all that no client has been told of: staged tables, and views that are building. */
+  public static SavedCatalog saved(Rules rules) {
+    CatalogVersion catalog = rules.catalog();
+    List<Relation> relations =
+        catalog.relations().stream()
+            .filter(relation -> StagedName.of(relation).isEmpty())
+            .sorted(Comparator.comparing(Relation::id))
+            .toList();
+    Map<RelationId, String> suspensions = new TreeMap<>();
+    for (Relation relation : relations) {
+      rules
+          .plan()
+          .suspension(relation.id())
+          .filter(why -> !why.isPassing() && !why.isDeferred())
+          .ifPresent(why -> suspensions.put(relation.id(), why.reason()));
+    }
+    return new SavedCatalog(
+        catalog.level(),
+        catalog.lastNumber(),
+        relations,
+        suspensions,
+        catalog.access().keeping(name -> catalog.find(name).isPresent()).undated(),
+        catalog.connectors());
+  }
+
+  /** Gives the catalog from {@code epoch} on. Throws an error for the client. */
+  static CatalogVersion apply(
+      RestoreStep step, CatalogVersion catalog, Planner planner, long epoch) {
+    if (step instanceof RestoreStep.Begin begin && RestoreMarker.in(catalog).isEmpty()) {
+      return begin(begin, catalog, epoch);
+    }
+    RestoreMarker.requireRestoring(step.backup(), catalog);
+    return step instanceof RestoreStep.Finish
+        ? finish(step.catalog(), catalog, planner, epoch)
+        : catalog;
+  }
+
+  private static CatalogVersion begin(RestoreStep.Begin begin, CatalogVersion catalog, long epoch) {
+    if (!catalog.isUnused() || catalog.access().users().size() > 1) {
+      throw new SqlException(
+              RestoreMarker.WRONG_STATE,
+              "a restore needs a new cluster, and this one has or has had tables, views or users")
+          .withDetail("Nothing was changed. Found a cluster on empty folders.");
+    }
+    List<Relation> hidden = new ArrayList<>();
+    begin.catalog().tables().forEach(table -> hidden.add(RestoreMarker.hidden(table)));
+    hidden.add(
+        RestoreMarker.tableFor(begin.backup(), new RelationId(begin.catalog().lastNumber() + 1)));
+    Numbering numbering = catalog.numbering();
+    return catalog
+        .withNew(hidden, epoch)
+        .with(numbering.skipping(numbering.roster(), epoch, begin.firstVersion(), epoch));
+  }
+
+  /** Views start suspended, so that they are built as after an upgrade, and reads wait for that. */
+  private static CatalogVersion finish(
+      SavedCatalog saved, CatalogVersion catalog, Planner planner, long epoch) {
+    for (Relation relation : saved.relations()) {
+      if (relation instanceof Relation.View view) {
+        String reason = saved.suspensions().getOrDefault(view.id(), Suspension.RESTORE);
+        planner.addSuspended(view, new Suspension(reason, epoch - 1, epoch, false));
+      }
+    }
+    // The tables begin anew under their own names, so no version with only some rows can be read.
+    return catalog
+        .without(catalog.relations())
+        .withNew(saved.relations(), epoch)
+        .with(saved.access())
+        .with(withSinksPaused(saved.connectors()));
+  }
+
+  /** The cluster that was backed up may still write to their topics. */
+  private static Connectors withSinksPaused(Connectors saved) {
+    return new Connectors(
+        saved.all().stream()
+            .map(each ->
+                each.kind() == Connector.Kind.SINK
+                    ? each.with(Map.of(Option.PAUSED, "true"))
+                    : each)
+            .toList(),
+        saved.lastId());
+  }
+}

@@ -1,0 +1,207 @@
+package dev.dunlin.engine.shard;
+
+import static dev.dunlin.engine.shard.OutcomeStore.longs;
+
+import dev.dunlin.core.Arc;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.Bytes;
+import dev.dunlin.core.RowBytes;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
+import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.api.Backups;
+import dev.dunlin.engine.message.BackupBlock;
+import dev.dunlin.engine.message.BackupBlock.Kind;
+import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.message.Outcome;
+import dev.dunlin.engine.rules.Ledger;
+import dev.dunlin.engine.shard.OutcomeStore.Piece;
+import dev.dunlin.overlay.Shard;
+import dev.dunlin.plan.Violations;
+import dev.dunlin.segment.Manifest;
+import dev.dunlin.segment.SegmentSettings;
+import dev.dunlin.segment.Snapshot;
+import dev.dunlin.segment.StateTree;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Turns a shard's stores at a checkpoint into the blocks of a backup. It reads only immutable
+ * files, so any thread may make one, and no worker is involved.
+ */
+public final class ShardExport {
+  /** Each read touches a block of every run at both of its ends, so shorter ones waste work. */
+  private static final int ARC_ROWS = 32_768;
+
+  /** A block is one logged command of a restore. */
+  private static final long BLOCK_BYTES = 1 << 20;
+
+  private final HashRange range;
+  private final Manifest files;
+  private final StateTree state;
+
+  /** The caller keeps the files open meanwhile. */
+  public ShardExport(Shard shard, Manifest files, SegmentSettings settings) {
+    this.files = files;
+    range = HashRange.of(shard);
+    state = new StateTree(shard::holds, settings);
+    state.startFrom(files);
+  }
+
+  public List<Backups.Section> sections() {
+    List<Backups.Section> sections = new ArrayList<>();
+    for (long store : files.stores()) {
+      kindOf(store)
+          .ifPresent(kind -> {
+            // The rows of a store with no key all lie on one point of the circle.
+            boolean isKeyed = !files.layoutOf(store).orElseThrow().key().isEmpty();
+            long arcs = isKeyed ? 1 + rowsOf(store).scanCostRows() / ARC_ROWS : 1;
+            sections.add(new Backups.Section(store, kind, (int) Store.idOf(store), (int) arcs));
+          });
+    }
+    return sections;
+  }
+
+  public List<BackupBlock> read(long store, Arc arc) {
+    Kind kind = kindOf(store).orElseThrow();
+    List<Batch> parts = new ArrayList<>();
+    // Another replica may list a store whose rows have all cancelled out here.
+    if (files.layoutOf(store).isPresent()) {
+      rowsOf(store).scan(arc, parts::add);
+    }
+    if (parts.isEmpty()) {
+      return List.of();
+    }
+    Batch stored = Batch.concat(parts);
+    Batch rows =
+        switch (kind) {
+          case ROWS, TOMBSTONES -> stored;
+          case WRITES -> writes(stored);
+          case FORGOTTEN_WRITES -> traces(stored, Store.of(store));
+          case SOURCE_POSITIONS -> positions(stored, Store.of(store));
+        };
+    List<BackupBlock> blocks = new ArrayList<>();
+    for (int from = 0, to; from < rows.size(); from = to) {
+      to = RowBytes.endOfRun(rows, from, BLOCK_BYTES);
+      blocks.add(BackupBlock.of(kind, (int) Store.idOf(store), rows.slice(from, to)));
+    }
+    return blocks;
+  }
+
+  /** A new kind of store must be given its place here. */
+  private static Optional<Kind> kindOf(long store) {
+    if (Ledger.isOfNotices(store)) {
+      return Optional.empty();
+    }
+    return switch (Store.of(store)) {
+      case TABLE -> Optional.of(Kind.ROWS);
+      case TOMBSTONES -> Optional.of(Kind.TOMBSTONES);
+      case OUTCOMES -> Optional.of(Kind.WRITES);
+      case FORGOTTEN, SPILLED_TRACES -> Optional.of(Kind.FORGOTTEN_WRITES);
+      case SOURCE_PLACES, RESTORED_PLACES -> Optional.of(Kind.SOURCE_POSITIONS);
+      // Answers are read along with their outcomes. A restored cluster makes the others anew.
+      case ANSWERS, OPERATOR, HISTORY, CHANGES, CLOCK, DATES, OVERTAKEN, WIDTHS -> Optional.empty();
+    };
+  }
+
+  private Snapshot rowsOf(long store) {
+    return state.open(store, files.layoutOf(store).orElseThrow()).latest();
+  }
+
+  private Batch writes(Batch stored) {
+    Set<WriteId> names = new LinkedHashSet<>();
+    for (int row = 0; row < stored.size(); row++) {
+      WriteId name = OutcomeStore.nameOf(stored, row);
+      if (!name.isOfGateway() && !Stages.isOwnName(name)) {
+        names.add(name);
+      }
+    }
+    OutcomeStore outcomes = new OutcomeStore(state, Store.OUTCOMES.number(0));
+    BatchBuilder rows = new BatchBuilder(BackupBlock.WRITE_TYPES, names.size());
+    names.forEach(name -> addWrite(name, outcomes.piecesOf(name, 0), rows));
+    return rows.build();
+  }
+
+  /** Claims are left out: they only fence tries that ran in this cluster. */
+  private void addWrite(WriteId name, List<Piece> pieces, BatchBuilder rows) {
+    List<RestoredWrite> parts = new ArrayList<>();
+    List<Piece> own = new ArrayList<>();
+    for (Piece piece : pieces) {
+      if (RestoredWrite.is(piece)) {
+        parts.add(RestoredWrite.decode(piece));
+      } else if (piece.from() >= 0) {
+        own.add(piece);
+      } else if (piece.from() == Command.Register.PLACE && range.holds(name.hash())) {
+        HashRange home = new HashRange(name.hash(), name.hash());
+        addWrite(name, Command.Register.PLACE, home, piece.bytes(), rows);
+      }
+    }
+    if (!own.isEmpty()) {
+      own.sort(Comparator.comparingInt(Piece::from));
+      parts.add(
+          RestoredWrite.join(
+              range,
+              own.stream().map(Piece::from).toList(),
+              own.stream().map(piece -> outcomeOf(name, piece)).toList()));
+    }
+    for (RestoredWrite whole : parts) {
+      RestoredWrite part = whole.within(range);
+      if (!part.range().isEmpty()) {
+        addWrite(name, 0, part.range(), new Bytes(WireWriter.encode(part.outcome()::write)), rows);
+      }
+    }
+  }
+
+  private static void addWrite(
+      WriteId name, long place, HashRange range, Bytes outcome, BatchBuilder rows) {
+    rows.add(1, range.first(), range.last(), name.producer(), name.sequence(), place, outcome);
+  }
+
+  private Outcome outcomeOf(WriteId name, Piece piece) {
+    return Producers.tableOf(piece)
+        .map(table -> new OutcomeStore(state, Store.ANSWERS.number(table.number())))
+        .map(answers -> answers.piecesOf(name, 0))
+        .orElse(List.of(piece))
+        .stream()
+        .filter(answer -> answer.from() == piece.from())
+        .map(answer -> Outcome.read(new WireReader(answer.bytes().array())))
+        .findAny()
+        .orElseGet(() -> new Outcome.Rejected(Violations.dropped()));
+  }
+
+  private Batch traces(Batch stored, Store kind) {
+    BatchBuilder rows = new BatchBuilder(BackupBlock.FORGOTTEN_TYPES, stored.size());
+    int first = kind == Store.FORGOTTEN ? 1 : 0;
+    for (int row = 0; row < stored.size(); row++) {
+      long producer = longs(stored, first)[row];
+      long limit =
+          kind == Store.FORGOTTEN
+              ? Forgotten.limitOf(longs(stored, 0)[row], producer)
+              : Forgotten.PRODUCER_LIMIT;
+      if (stored.weights()[row] > 0) {
+        rows.add(1, range.first(), range.last(), limit, producer, longs(stored, first + 1)[row]);
+      }
+    }
+    return rows.build();
+  }
+
+  private Batch positions(Batch stored, Store kind) {
+    BatchBuilder rows = new BatchBuilder(BackupBlock.POSITION_TYPES, stored.size());
+    for (int row = 0; row < stored.size(); row++) {
+      if (kind == Store.SOURCE_PLACES) {
+        rows.add(1, range.first(), range.last(), longs(stored, 0)[row], stored.weights()[row]);
+        continue;
+      }
+      HashRange common = HashRange.of(stored, row).intersect(range);
+      if (!common.isEmpty()) {
+        rows.add(1, common.first(), common.last(), longs(stored, 2)[row], longs(stored, 3)[row]);
+      }
+    }
+    return rows.build();
+  }
+}

@@ -1,0 +1,169 @@
+package dev.dunlin.backup;
+
+import dev.dunlin.client.Login;
+import dev.dunlin.client.NodeChannel;
+import dev.dunlin.client.NodeInfo;
+import dev.dunlin.core.NodeId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
+import dev.dunlin.serve.direct.BackupCall;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The members of one cluster, and calls that go on to another member when one fails. */
+final class Members implements AutoCloseable {
+  /** A node that says nothing for this long counts as dead. It answers pings while it works. */
+  private static final Duration SILENCE_MAX = Duration.ofSeconds(5);
+
+  /** How long one call is tried again. A failover or a restart takes far less. */
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  /** A member that has failed is asked last for this long. */
+  private static final Duration DISTRUST = Duration.ofSeconds(30);
+
+  private static final Duration PAUSE = Duration.ofMillis(100);
+
+  /** One node. It connects again whenever its connection has broken. */
+  final class Member {
+    private final String address;
+    private @Nullable NodeChannel channel;
+    private volatile long failedAtNanos = System.nanoTime() - DISTRUST.toNanos();
+
+    private Member(String address) {
+      this.address = address;
+    }
+
+    <T> CompletableFuture<T> ask(BackupCall<T> call) {
+      return channel()
+          .call(WireWriter.encode(call.request()))
+          .thenApply(answer -> call.answer().apply(new WireReader(answer.array())));
+    }
+
+    private synchronized NodeChannel channel() {
+      if (channel == null || channel.isBroken()) {
+        channel = new NodeChannel(address, login, SILENCE_MAX, cluster);
+      }
+      return channel;
+    }
+
+    private synchronized void close() {
+      if (channel != null) {
+        channel.close();
+      }
+    }
+  }
+
+  private final Optional<Login> login;
+  private final AtomicLong cluster = new AtomicLong();
+  private final AtomicInteger turns = new AtomicInteger();
+  private final List<Member> all;
+
+  /** Learns the other members from those that are given. Throws if none of them answers. */
+  Members(List<String> given, Optional<Login> login) throws InterruptedException {
+    this.login = login;
+    Map<NodeId, Member> byId = new TreeMap<>();
+    List<NodeInfo> reports = new ArrayList<>();
+    StringJoiner failures = new StringJoiner("; ");
+    for (String address : given) {
+      Member member = new Member(address);
+      try {
+        NodeInfo info = await(member.channel().status());
+        if (info.rosterNumber() == 0) {
+          failures.add(address + " does not know its cluster yet");
+        } else if (byId.putIfAbsent(info.node(), member) == null) {
+          reports.add(info);
+          continue;
+        }
+      } catch (SqlException error) {
+        failures.add(error.getMessage());
+      }
+      member.close();
+    }
+    reports.stream()
+        .max(Comparator.comparingLong(NodeInfo::rosterNumber))
+        .orElseThrow(() -> new BackupException(failures.toString()))
+        .roster()
+        .forEach(member -> byId.putIfAbsent(member.node(), new Member(member.address())));
+    all = List.copyOf(byId.values());
+  }
+
+  List<Member> all() {
+    return all;
+  }
+
+  /** Makes a call that any member can answer. */
+  <T> T call(BackupCall<T> call) throws InterruptedException {
+    return call(call, () -> all, Members::isPassing);
+  }
+
+  /**
+   * Asks the candidates in turns until one answers. It throws an error that is not {@code
+   * worthRetrying}, and the last error once no candidate is left or its patience is over.
+   */
+  <T> T call(
+      BackupCall<T> call, Supplier<List<Member>> candidates, Predicate<SqlException> worthRetrying)
+      throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      Member member = next(candidates.get());
+      try {
+        return await(member.ask(call));
+      } catch (SqlException error) {
+        member.failedAtNanos = System.nanoTime();
+        if (!worthRetrying.test(error) || System.nanoTime() - startNanos > PATIENCE.toNanos()) {
+          throw error;
+        }
+      }
+      Thread.sleep(PAUSE);
+    }
+  }
+
+  /** Whether the same call may succeed later, or on another node. */
+  static boolean isPassing(SqlException error) {
+    return error.state().startsWith("53")
+        || List.of(SqlState.UNAVAILABLE, SqlState.CONNECTION_FAILURE, SqlState.OUTCOME_UNKNOWN)
+            .contains(error.state());
+  }
+
+  static <T> T await(CompletableFuture<T> answer) throws InterruptedException {
+    try {
+      return answer.get();
+    } catch (ExecutionException failure) {
+      throw failure.getCause() instanceof RuntimeException cause
+          ? cause
+          : new IllegalStateException(failure);
+    }
+  }
+
+  @Override
+  public void close() {
+    all.forEach(Member::close);
+  }
+
+  private Member next(List<Member> candidates) {
+    long nowNanos = System.nanoTime();
+    List<Member> trusted =
+        candidates.stream()
+            .filter(member -> nowNanos - member.failedAtNanos >= DISTRUST.toNanos())
+            .toList();
+    return trusted.isEmpty()
+        ? Collections.min(candidates, Comparator.comparingLong(m -> m.failedAtNanos - nowNanos))
+        : trusted.get(Math.floorMod(turns.getAndIncrement(), trusted.size()));
+  }
+}

@@ -1,0 +1,126 @@
+package dev.dunlin.backup;
+
+import dev.dunlin.client.Login;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.engine.message.BackupBlock;
+import dev.dunlin.plan.RestoreMarker;
+import dev.dunlin.plan.SavedCatalog;
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.serve.direct.BackupCall;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/** Fills a new cluster from a backup. If it is cut off, it can be run again from the start. */
+public final class Restore {
+  private static final int WORKERS_FOR_EACH_NODE = 4;
+  private static final Duration VIEW_POLL = Duration.ofMillis(200);
+
+  private interface BlockTask {
+    void take(BackupBlock block) throws InterruptedException;
+  }
+
+  private final Members members;
+  private final BackupFiles files;
+  private final BackupManifest manifest;
+  private final long backup;
+  private final Consumer<String> report;
+
+  private Restore(
+      Members members, BackupFiles files, BackupManifest manifest, Consumer<String> report) {
+    this.members = members;
+    this.files = files;
+    this.manifest = manifest;
+    this.report = report;
+    backup = HexFormat.fromHexDigitsToLong(manifest.id());
+  }
+
+  /** Returns once the tables are whole and the views are built. See {@link Backup#run}. */
+  public static BackupManifest run(
+      List<String> contacts, Optional<Login> login, Place place, Consumer<String> report)
+      throws InterruptedException {
+    BackupFiles files = new BackupFiles(place);
+    BackupManifest manifest = files.readManifest();
+    SavedCatalog catalog = files.readCatalog(manifest);
+    try (Members members = new Members(contacts, login)) {
+      report.accept(
+          "restoring backup %s of %s, with version %d"
+              .formatted(manifest.id(), manifest.startedAt(), manifest.version()));
+      new Restore(members, files, manifest, report).fill(catalog);
+    }
+    return manifest;
+  }
+
+  private void fill(SavedCatalog catalog) throws InterruptedException {
+    // Once begun, a cluster takes no other backup. So damage must be found before that.
+    forEachBlock("checked", _ -> {});
+    var _ = members.call(BackupCall.beginRestore(backup, catalog, manifest.version()));
+    report.accept("all files are intact. Loading %,d rows".formatted(manifest.rows()));
+    forEachBlock("loaded", block -> members.call(BackupCall.load(backup, block)));
+    finish(catalog);
+    report.accept("all tables are restored");
+    catalog.connectors().all().stream().map(Restore::adviceOn).forEach(report);
+    awaitViews();
+  }
+
+  private void forEachBlock(String done, BlockTask task) throws InterruptedException {
+    Queue<BackupManifest.Entry> left = new ConcurrentLinkedQueue<>(manifest.data());
+    AtomicLong bytes = new AtomicLong();
+    AtomicLong rows = new AtomicLong();
+    Workers.run(
+        WORKERS_FOR_EACH_NODE * members.all().size(),
+        () -> {
+          for (BackupManifest.Entry entry = left.poll(); entry != null; entry = left.poll()) {
+            for (BackupBlock block : files.readData(entry)) {
+              task.take(block);
+              bytes.addAndGet(block.encodedRows().array().length);
+              rows.addAndGet(BackupFiles.rowsIn(block));
+            }
+          }
+        },
+        () -> "%s %d%%: %,d rows".formatted(done, 100 * bytes.get() / manifest.bytes(), rows.get()),
+        report);
+  }
+
+  private void finish(SavedCatalog catalog) throws InterruptedException {
+    try {
+      var _ = members.call(BackupCall.finishRestore(backup, catalog));
+    } catch (SqlException error) {
+      // Only its finish ends a restore, so a try whose answer was lost has done that.
+      if (!error.state().equals(RestoreMarker.WRONG_STATE)) {
+        throw error;
+      }
+    }
+  }
+
+  private void awaitViews() throws InterruptedException {
+    AtomicLong left = new AtomicLong();
+    Workers.run(
+        1,
+        () -> {
+          left.set(members.call(BackupCall.viewsToBuild()));
+          while (left.get() > 0) {
+            Thread.sleep(VIEW_POLL);
+            left.set(members.call(BackupCall.viewsToBuild()));
+          }
+        },
+        () -> "building views: %,d left. That goes on without this command".formatted(left.get()),
+        report);
+  }
+
+  private static String adviceOn(Connector connector) {
+    return switch (connector.kind()) {
+      case SOURCE ->
+          "%s reads on from its saved position. If it cannot, it stalls, and dunlin.sources says why"
+              .formatted(connector);
+      case SINK ->
+          "%s is paused. Once no other cluster writes to its topic, run: ALTER SINK \"%s\" SET (paused = 'false')"
+              .formatted(connector, connector.name().replace("\"", "\"\""));
+    };
+  }
+}

@@ -1,0 +1,170 @@
+package dev.dunlin.backup;
+
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/**
+ * A prefix in a bucket of S3, or of a store with the same API.
+ *
+ * <p>The client is given its endpoint, region, credentials and defaults, and no profile. Without
+ * any one of those, the SDK would look for it at the cloud's metadata address.
+ */
+final class S3Place implements Place {
+  static final String SCHEME = "s3://";
+
+  /** With the SDK's growing pauses, this rides out about a minute of failures. */
+  private static final int ATTEMPTS_MAX = 12;
+
+  private final String bucket;
+
+  /** Empty, or ends with a slash. */
+  private final String prefix;
+
+  private final S3Client client;
+
+  S3Place(String text, Map<String, String> environment) {
+    String[] parts = text.substring(SCHEME.length()).split("/", 2);
+    bucket = parts[0];
+    String path = parts.length == 1 ? "" : parts[1];
+    prefix = path.isEmpty() || path.endsWith("/") ? path : path + "/";
+    if (bucket.isEmpty()) {
+      throw new BackupException("'%s' names no bucket".formatted(text));
+    }
+    String region = require(environment, "AWS_REGION");
+    client =
+        S3Client.builder()
+            .credentialsProvider(StaticCredentialsProvider.create(credentials(environment)))
+            .region(Region.of(region))
+            .endpointOverride(
+                endpoint(
+                    find(environment, "AWS_ENDPOINT_URL")
+                        .orElse("https://s3.%s.amazonaws.com".formatted(region))))
+            .forcePathStyle(true)
+            .defaultsMode(DefaultsMode.LEGACY)
+            .overrideConfiguration(settings ->
+                settings
+                    .defaultProfileFile(ProfileFile.aggregator().build())
+                    .retryStrategy(retries -> retries.maxAttempts(ATTEMPTS_MAX)))
+            // Many stores refuse the SDK's trailing checksums, and the manifest has our own.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .httpClientBuilder(UrlConnectionHttpClient.builder())
+            .build();
+  }
+
+  @Override
+  public boolean isEmpty() {
+    try {
+      return client
+          .listObjectsV2(request -> request.bucket(bucket).prefix(prefix).maxKeys(2))
+          .contents()
+          .stream()
+          // Consoles show a folder by an object with the folder's own name.
+          .allMatch(object -> object.key().equals(prefix));
+    } catch (SdkException failure) {
+      throw failed("list", "", failure);
+    }
+  }
+
+  @Override
+  public void create(String name, byte[] contents) {
+    try {
+      client.putObject(
+          request -> request.bucket(bucket).key(prefix + name).ifNoneMatch("*"),
+          RequestBody.fromBytes(contents));
+    } catch (SdkException failure) {
+      // A try whose answer was lost may have saved it.
+      boolean isOwn =
+          failure instanceof S3Exception refusal
+              && refusal.statusCode() == HttpURLConnection.HTTP_PRECON_FAILED
+              && read(name).filter(found -> Arrays.equals(found, contents)).isPresent();
+      if (!isOwn) {
+        throw failed("write", name, failure);
+      }
+    }
+  }
+
+  @Override
+  public Optional<byte[]> read(String name) {
+    try {
+      return Optional.of(
+          client
+              .getObjectAsBytes(request -> request.bucket(bucket).key(prefix + name))
+              .asByteArrayUnsafe());
+    } catch (NoSuchKeyException _) {
+      return Optional.empty();
+    } catch (SdkException failure) {
+      throw failed("read", name, failure);
+    }
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  @Override
+  public String toString() {
+    return SCHEME + bucket + "/" + prefix;
+  }
+
+  private BackupException failed(String verb, String name, SdkException failure) {
+    return new BackupException(
+        "could not %s %s%s: %s".formatted(verb, this, name, failure.getMessage()));
+  }
+
+  private static AwsCredentials credentials(Map<String, String> environment) {
+    String key = require(environment, "AWS_ACCESS_KEY_ID");
+    String secret = require(environment, "AWS_SECRET_ACCESS_KEY");
+    return find(environment, "AWS_SESSION_TOKEN")
+        .<AwsCredentials>map(token -> AwsSessionCredentials.create(key, secret, token))
+        .orElseGet(() -> AwsBasicCredentials.create(key, secret));
+  }
+
+  private static URI endpoint(String text) {
+    try {
+      URI endpoint = new URI(text);
+      if (endpoint.getHost() != null
+          && List.of("http", "https").contains(String.valueOf(endpoint.getScheme()))) {
+        return endpoint;
+      }
+    } catch (URISyntaxException _) {
+      // It gets the same message.
+    }
+    throw new BackupException(
+        "'%s' is no endpoint, such as https://host:9000: check AWS_ENDPOINT_URL and AWS_REGION"
+            .formatted(text));
+  }
+
+  private static Optional<String> find(Map<String, String> environment, String variable) {
+    return Optional.ofNullable(environment.get(variable)).filter(value -> !value.isEmpty());
+  }
+
+  private static String require(Map<String, String> environment, String variable) {
+    return find(environment, variable)
+        .orElseThrow(() ->
+            new BackupException(
+                "an s3:// place needs the variable %s. Nothing else is searched for it"
+                    .formatted(variable)));
+  }
+}

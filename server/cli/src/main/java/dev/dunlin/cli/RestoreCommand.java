@@ -1,0 +1,35 @@
+package dev.dunlin.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dunlin.backup.Restore;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code dunlin restore}. */
+@Command(
+    name = "restore",
+    description = "Fill a new, empty cluster of any size from a backup.",
+    footer = BackupOptions.S3_HELP)
+final class RestoreCommand implements Callable<Integer> {
+  @Spec private @Nullable CommandSpec spec;
+  @Mixin private BackupOptions options = new BackupOptions();
+
+  @Option(
+      names = "--from",
+      required = true,
+      paramLabel = "PLACE",
+      description = "The backup's folder, or s3://bucket/prefix.")
+  private String place = "";
+
+  @Override
+  public Integer call() throws InterruptedException {
+    options.run(Restore::run, place, "restored", requireNonNull(spec).commandLine().getOut());
+    return 0;
+  }
+}

@@ -1,0 +1,288 @@
+package dev.dunlin.cli;
+
+import static dev.dunlin.cli.EveryKind.assertFails;
+import static dev.dunlin.cli.EveryKind.sql;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.dunlin.backup.Backup;
+import dev.dunlin.backup.BackupManifest;
+import dev.dunlin.backup.Place;
+import dev.dunlin.backup.Restore;
+import dev.dunlin.client.Login;
+import dev.dunlin.client.NodeChannel;
+import dev.dunlin.core.WireWriter;
+import dev.dunlin.serve.direct.BackupCall;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Backups of one quiet cluster, which has {@link EveryKind} of thing, and their restores. */
+@Timeout(300)
+class BackupCommandTest {
+  /** Later releases must restore this. Never make it again: give a new format its own. */
+  private static final Path FORMAT_1 = Path.of("src/test/resources/dev/dunlin/cli/backup-format-1");
+
+  @TempDir private static Path shared;
+  private static LocalCluster original;
+  private static Path saved;
+  private static long savedVersion;
+
+  @TempDir private Path folder;
+  private final List<LocalCluster> started = new ArrayList<>();
+
+  @BeforeAll
+  static void backUp() throws Exception {
+    original = Run.cluster(shared.resolve("original"), 3, "--shards-per-node=3");
+    EveryKind.create(original);
+    saved = shared.resolve("new/backup");
+    assertThat(backUp(original, saved).assertSuccess()).contains("is saved", "268 rows");
+    savedVersion = versionOf(saved);
+    sql(original, "UPDATE accounts SET balance = 0 WHERE id > 100");
+  }
+
+  @AfterAll
+  static void stopOriginal() {
+    original.nodes().forEach(NodeProcess::kill);
+  }
+
+  @AfterEach
+  void stop() {
+    started.forEach(cluster -> cluster.nodes().forEach(NodeProcess::kill));
+  }
+
+  @Test
+  void aRestoredClusterOfAnotherSizeHasEverythingAndCanBeBackedUpAgain() throws Exception {
+    LocalCluster larger = start("larger", 4, "--shards-per-node=4");
+    assertThat(restore(larger, saved).assertSuccess()).contains("is restored", "268 rows");
+    Path again = folder.resolve("again");
+    backUp(larger, again).assertSuccess();
+    restore(larger, saved).assertFailure("a restore needs a new cluster");
+    larger.nodes().forEach(NodeProcess::kill);
+    larger.restart();
+    EveryKind.check(larger, savedVersion);
+    larger.nodes().forEach(NodeProcess::kill);
+
+    LocalCluster smaller = start("smaller", 3, "--shards-per-node=1");
+    restore(smaller, again).assertSuccess();
+    EveryKind.check(smaller, versionOf(again));
+  }
+
+  @Test
+  void aBadBackupIsRefusedByNameAndLeavesTheClusterFitForOneOfFormat1() throws Exception {
+    LocalCluster cluster = start("new", 3);
+    restore(cluster, folder.resolve("nothing")).assertFailure("there is no backup at");
+
+    Path unfinished = copy("unfinished");
+    Files.delete(unfinished.resolve("manifest"));
+    restore(cluster, unfinished).assertFailure(unfinished + " is unfinished");
+
+    for (String name : List.of("manifest", "catalog", "data-000001")) {
+      Path flipped = copy("flipped-" + name);
+      byte[] bytes = Files.readAllBytes(flipped.resolve(name));
+      bytes[bytes.length / 2] ^= 1;
+      Files.write(flipped.resolve(name), bytes);
+      restore(cluster, flipped)
+          .assertFailure("%s is damaged: its file %s does not match".formatted(flipped, name));
+    }
+
+    Path cut = copy("cut");
+    Files.write(cut.resolve("data-000001"), new byte[1]);
+    restore(cluster, cut).assertFailure("its file data-000001 has 1 bytes in place of");
+    Files.delete(cut.resolve("data-000001"));
+    restore(cluster, cut).assertFailure("its file data-000001 is missing");
+
+    Path later = copy("later");
+    byte[] digest = MessageDigest.getInstance("SHA-256").digest("2\n{}".getBytes(UTF_8));
+    Files.writeString(
+        later.resolve("manifest"), "dunlin backup 2 " + HexFormat.of().formatHex(digest) + "\n{}");
+    restore(cluster, later).assertFailure("needs a later release of Dunlin: it has format 2");
+
+    restore(cluster, FORMAT_1).assertSuccess();
+    EveryKind.check(cluster, versionOf(FORMAT_1));
+  }
+
+  @Test
+  void aRestoreThatIsCutOffShowsNothingAndCanBeRunAgain() throws Exception {
+    LocalCluster cluster = start("new", 3);
+    Path vanishing = copy("vanishing");
+    List<Path> data = files(vanishing).stream().filter(file -> isData(file)).sorted().toList();
+    Consumer<String> loseLastFile =
+        line -> assertThat(!line.contains("Loading") || data.getLast().toFile().delete()).isTrue();
+    assertThatThrownBy(() -> restoreFrom(cluster, vanishing.toString(), Map.of(), loseLastFile))
+        .hasMessageContaining("is missing");
+
+    cluster.nodes().forEach(NodeProcess::kill);
+    cluster.restart();
+    assertFails(cluster, "admin", "SELECT * FROM accounts", "42P01");
+    assertThat(sql(cluster, "SELECT tablename FROM pg_tables WHERE schemaname = 'public'"))
+        .isEmpty();
+    assertFails(cluster, "admin", "CREATE TABLE IF NOT EXISTS accounts (id INT)", "55006");
+    backUp(cluster, folder.resolve("of-part")).assertFailure("holds an unfinished restore");
+    restore(cluster, FORMAT_1).assertFailure("holds an unfinished restore");
+
+    restore(cluster, saved).assertSuccess();
+    EveryKind.check(cluster, savedVersion);
+  }
+
+  @Test
+  void aBackupTakesOnlyAnEmptyPlaceAndKeepsItsFilesPrivate() throws Exception {
+    backUp(original, saved).assertFailure("holds a backup already");
+    backUp(original, shared).assertFailure("is not empty");
+    backUp(original, "gs://bucket/x").assertFailure("neither a folder nor s3://");
+    for (Path file : files(saved)) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+          .isEqualTo("rw-------");
+    }
+
+    Path stopped = folder.resolve("stopped");
+    Consumer<String> stop =
+        _ -> {
+          throw new CancellationException();
+        };
+    assertThatThrownBy(() -> backUpTo(stopped.toString(), Map.of(), stop))
+        .isInstanceOf(CancellationException.class);
+    restore(original, stopped).assertFailure("is unfinished");
+  }
+
+  @Test
+  void onlyAnAdministratorMayDoEither() throws Exception {
+    Path credentials = folder.resolve("credentials");
+    Run.dunlin("init", "--credentials=" + credentials).assertSuccess();
+    LocalCluster cluster = start("secured", 3, "--credentials=" + credentials);
+    Optional<Login> admin = Optional.of(Login.admin(credentials));
+    try (Place place = Place.of(saved.toString(), Map.of());
+        Place other = Place.of(folder.resolve("other").toString(), Map.of())) {
+      Restore.run(cluster.addresses(), admin, place, _ -> {});
+
+      // Her password has come with the backup.
+      Login ann = new Login("ann", "long and random", credentials.resolve(Login.ROOT_FILE));
+      assertThatThrownBy(() -> Backup.run(cluster.addresses(), Optional.of(ann), other, _ -> {}))
+          .hasMessageContaining("permission denied");
+      assertThatThrownBy(() -> Restore.run(cluster.addresses(), Optional.of(ann), place, _ -> {}))
+          .hasMessageContaining("permission denied");
+      try (NodeChannel channel =
+          new NodeChannel(
+              cluster.addresses().getFirst(),
+              Optional.of(ann),
+              Duration.ofSeconds(30),
+              new AtomicLong())) {
+        assertThatThrownBy(
+                () -> channel.call(WireWriter.encode(BackupCall.checkpoint().request())).join())
+            .hasMessageContaining("permission denied to back up or restore");
+      }
+      assertThat(Backup.run(cluster.addresses(), admin, other, _ -> {}).rows()).isEqualTo(268);
+    }
+  }
+
+  @Test
+  void aBackupGoesToS3AndBack() throws Exception {
+    try (S3Server server = new S3Server(folder.resolve("s3"))) {
+      Map<String, String> settings = server.environment();
+      String place = "s3://" + S3Server.BUCKET + "/nightly/1";
+      server.put("nightly/10/other", new byte[1]);
+      BackupManifest manifest = backUpTo(place, settings, _ -> {});
+      assertThatThrownBy(() -> backUpTo(place + "/", settings, _ -> {}))
+          .hasMessageContaining("holds a backup already");
+      try (Place taken = Place.of(place, settings)) {
+        assertThatThrownBy(() -> taken.create("started", new byte[1]))
+            .hasMessageContaining("could not write " + place + "/started");
+      }
+
+      Map<String, String> wrong = new HashMap<>(settings);
+      wrong.put("AWS_SECRET_ACCESS_KEY", "wrong");
+      assertThatThrownBy(() -> backUpTo(place, wrong, _ -> {})).hasMessageContaining("403");
+      for (String needed : List.of("AWS_REGION", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY")) {
+        Map<String, String> lacking = new HashMap<>(settings);
+        lacking.remove(needed);
+        assertThatThrownBy(() -> Place.of(place, lacking)).hasMessageContaining(needed);
+      }
+
+      LocalCluster cluster = start("new", 3);
+      String key = "nightly/1/" + manifest.data().getFirst().name();
+      byte[] intact =
+          server.client.getObjectAsBytes(get -> get.bucket(S3Server.BUCKET).key(key)).asByteArray();
+      server.put(key, new byte[intact.length]);
+      assertThatThrownBy(() -> restoreFrom(cluster, place, settings, _ -> {}))
+          .hasMessageContaining(place + "/ is damaged: its file data-000001");
+      server.put(key, intact);
+      restoreFrom(cluster, place, settings, _ -> {});
+      for (String relation : List.of("accounts", "clicks", "typed", "by_tier")) {
+        assertThat(sql(cluster, "TABLE " + relation)).isEqualTo(sql(original, "TABLE " + relation));
+      }
+    }
+  }
+
+  private LocalCluster start(String name, int nodes, String... options) throws IOException {
+    started.add(Run.cluster(folder.resolve(name), nodes, options));
+    return started.getLast();
+  }
+
+  private static Run backUp(LocalCluster cluster, Object place) {
+    return Run.dunlin("backup", "--connect=" + cluster.addresses().getLast(), "--to=" + place);
+  }
+
+  private static Run restore(LocalCluster cluster, Path place) {
+    return Run.dunlin("restore", "--connect=" + cluster.addresses().getLast(), "--from=" + place);
+  }
+
+  private static BackupManifest backUpTo(
+      String name, Map<String, String> settings, Consumer<String> report)
+      throws InterruptedException {
+    try (Place place = Place.of(name, settings)) {
+      return Backup.run(original.addresses(), Optional.empty(), place, report);
+    }
+  }
+
+  private static void restoreFrom(
+      LocalCluster cluster, String name, Map<String, String> settings, Consumer<String> report)
+      throws InterruptedException {
+    try (Place place = Place.of(name, settings)) {
+      Restore.run(cluster.addresses(), Optional.empty(), place, report);
+    }
+  }
+
+  private static long versionOf(Path backup) throws IOException {
+    String json = Files.readString(backup.resolve("manifest")).split("\n", 2)[1];
+    return new JsonMapper().readTree(json).get("version").asLong();
+  }
+
+  private Path copy(String name) throws IOException {
+    Path copy = Files.createDirectory(folder.resolve(name));
+    for (Path file : files(saved)) {
+      Files.copy(file, copy.resolve(file.getFileName()));
+    }
+    return copy;
+  }
+
+  private static boolean isData(Path file) {
+    return file.getFileName().toString().startsWith("data-");
+  }
+
+  private static List<Path> files(Path backup) throws IOException {
+    try (Stream<Path> files = Files.list(backup)) {
+      return files.toList();
+    }
+  }
+}

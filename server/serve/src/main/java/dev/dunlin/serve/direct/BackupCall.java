@@ -1,0 +1,120 @@
+package dev.dunlin.serve.direct;
+
+import dev.dunlin.core.Arc;
+import dev.dunlin.core.MalformedException;
+import dev.dunlin.core.ShardId;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
+import dev.dunlin.engine.api.Backups;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.message.BackupBlock;
+import dev.dunlin.plan.SavedCatalog;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * A call of {@link Backups} as it travels to a node, with the way to read its answer. The command
+ * and the nodes must be of one release.
+ */
+public record BackupCall<T>(Consumer<WireWriter> request, Function<WireReader, T> answer) {
+  public static BackupCall<Backups.Checkpoint> checkpoint() {
+    return new BackupCall<>(out -> out.writeByte('C'), Backups.Checkpoint::read);
+  }
+
+  public static BackupCall<List<Backups.HeldShard>> hold(long backup, long epoch) {
+    return new BackupCall<>(
+        out -> out.writeByte('H').writeLong(backup).writeLong(epoch),
+        in -> in.readList(Backups.HeldShard::read));
+  }
+
+  public static BackupCall<List<BackupBlock>> read(
+      long backup, ShardId shard, long section, Arc arc) {
+    return new BackupCall<>(
+        out ->
+            out.writeByte('R')
+                .writeLong(backup)
+                .writeInt(shard.number())
+                .writeLong(section)
+                .writeLong(arc.from())
+                .writeLong(arc.to()),
+        in -> in.readList(BackupBlock::read));
+  }
+
+  public static BackupCall<Boolean> release(long backup) {
+    return new BackupCall<>(out -> out.writeByte('X').writeLong(backup), _ -> true);
+  }
+
+  /** Gives the first version of the restore. */
+  public static BackupCall<Long> beginRestore(long backup, SavedCatalog catalog, long version) {
+    return new BackupCall<>(
+        out -> {
+          catalog.write(out.writeByte('B').writeLong(backup));
+          out.writeLong(version);
+        },
+        WireReader::readLong);
+  }
+
+  public static BackupCall<Boolean> load(long backup, BackupBlock block) {
+    return new BackupCall<>(out -> block.write(out.writeByte('L').writeLong(backup)), _ -> true);
+  }
+
+  /** Gives the first version that has the restored tables. */
+  public static BackupCall<Long> finishRestore(long backup, SavedCatalog catalog) {
+    return new BackupCall<>(
+        out -> catalog.write(out.writeByte('F').writeLong(backup)), WireReader::readLong);
+  }
+
+  public static BackupCall<Integer> viewsToBuild() {
+    return new BackupCall<>(out -> out.writeByte('V'), WireReader::readInt);
+  }
+
+  /** Starts an encoded call. The result writes its answer, on whichever thread the caller likes. */
+  static CompletableFuture<Consumer<WireWriter>> run(WireReader in, Backups backups) {
+    byte tag = in.readByte();
+    return switch (tag) {
+      case 'C' -> answering(backups.checkpoint(), Backups.Checkpoint::write);
+      case 'H' ->
+          answering(
+              backups.hold(in.readLong(), in.readLong()),
+              (shards, out) -> out.writeList(shards, Backups.HeldShard::write));
+      case 'R' ->
+          answering(
+              backups.read(
+                  in.readLong(),
+                  new ShardId(in.readInt()),
+                  in.readLong(),
+                  new Arc(in.readLong(), in.readLong())),
+              (blocks, out) -> out.writeList(blocks, BackupBlock::write));
+      case 'X' -> {
+        backups.release(in.readLong());
+        yield CompletableFuture.completedFuture(_ -> {});
+      }
+      case 'B' ->
+          answering(
+              backups.beginRestore(in.readLong(), SavedCatalog.read(in), in.readLong()),
+              BackupCall::writeVersion);
+      case 'L' -> answering(backups.load(in.readLong(), BackupBlock.read(in)), (_, _) -> {});
+      case 'F' ->
+          answering(
+              backups.finishRestore(in.readLong(), SavedCatalog.read(in)),
+              BackupCall::writeVersion);
+      case 'V' ->
+          answering(
+              CompletableFuture.completedFuture(backups.viewsToBuild()),
+              (count, out) -> out.writeInt(count));
+      default -> throw new MalformedException("unknown step of a backup " + tag);
+    };
+  }
+
+  private static void writeVersion(Database.Defined defined, WireWriter out) {
+    out.writeLong(defined.version());
+  }
+
+  private static <T> CompletableFuture<Consumer<WireWriter>> answering(
+      CompletableFuture<T> result, BiConsumer<T, WireWriter> write) {
+    return result.thenApply(value -> out -> write.accept(value, out));
+  }
+}

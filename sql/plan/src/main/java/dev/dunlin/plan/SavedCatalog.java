@@ -1,0 +1,65 @@
+package dev.dunlin.plan;
+
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
+import dev.dunlin.plan.access.Access;
+import dev.dunlin.plan.connect.ConnectorTables;
+import dev.dunlin.plan.connect.Connectors;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The definitions in a backup. Relations, users and connectors keep their ids, because remembered
+ * writes, view plans and the row ids of sources refer to them.
+ *
+ * @param level of the cluster that saved it. A later release upgrades the definitions from there
+ * @param lastNumber the highest relation id that had been given
+ * @param relations by rising id, so each view comes after those that it reads
+ * @param suspensions the reason of each view that its own query had suspended
+ */
+public record SavedCatalog(
+    Level level,
+    int lastNumber,
+    List<Relation> relations,
+    Map<RelationId, String> suspensions,
+    Access access,
+    Connectors connectors) {
+
+  /** The tables that users know. */
+  public List<Relation.Table> tables() {
+    return relations.stream()
+        .filter(Relation.Table.class::isInstance)
+        .map(Relation.Table.class::cast)
+        .toList();
+  }
+
+  /** The ids of all tables whose rows belong in the backup. */
+  public List<RelationId> storedTables() {
+    return Stream.concat(tables().stream(), Stream.of(ConnectorTables.PROGRESS))
+        .map(Relation::id)
+        .toList();
+  }
+
+  public void write(WireWriter out) {
+    level.write(out);
+    out.writeInt(lastNumber)
+        .writeList(relations, DefinitionCodec::writeRelation)
+        .writeMap(
+            new TreeMap<>(suspensions), RelationId::write, (reason, to) -> to.writeString(reason));
+    access.write(out);
+    connectors.write(out);
+  }
+
+  public static SavedCatalog read(WireReader in) {
+    return new SavedCatalog(
+        Level.read(in),
+        in.readInt(),
+        in.readList(DefinitionCodec::readRelation),
+        in.readMap(RelationId::read, WireReader::readString),
+        Access.read(in),
+        Connectors.read(in));
+  }
+}
