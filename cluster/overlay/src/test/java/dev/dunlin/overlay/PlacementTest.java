@@ -241,7 +241,9 @@ class PlacementTest {
     Roster roster = founded(3, 3, 60, false);
     for (int node = 3; node < 60; node++) {
       roster = settle(next(roster, Set.of(), List.of(start(node, 60))));
-      assertNoneOverloaded(roster);
+      // With three shards for each node, one more is not worth twice as many.
+      assertNoneOverloaded(roster, roster.shards().size() > 3 * (node + 1) ? 4 / 3.0 : 1.25);
+      assertThat(roster.shards()).hasSizeLessThan(2 * 3 * (node + 1));
     }
   }
 
@@ -256,6 +258,31 @@ class PlacementTest {
     assertThat(List.of(0, 1, 2))
         .allMatch(
             old -> ring.ownedBy(new NodeId(old)).stream().mapToDouble(Shard::share).sum() < 0.09);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, 1", "100, 1", "20, 2", "100, 3"})
+  void noDrainSplitsAnything(int nodes, int shardsPerNode) {
+    Roster roster = founded(nodes, shardsPerNode, nodes, false);
+    for (int node = 0; node < 5; node++) {
+      roster = drained(roster, Set.of(new NodeId(node)));
+      assertThat(roster.shards()).hasSize(nodes * shardsPerNode);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, 1", "100, 1", "100, 3"})
+  void nodesThatJoinAndLeaveAllDayAddNoMoreShardsThanTheyNeed(int nodes, int shardsPerNode) {
+    Roster roster = founded(nodes, shardsPerNode, nodes, false);
+    for (int turn = 0; turn < 6; turn++) {
+      List<Facts.Started> joiners =
+          List.of(start(nodes + 2 * turn, 1000), start(nodes + 2 * turn + 1, 1000));
+      roster = settle(next(roster, Set.of(), joiners));
+      Ring ring = new Ring(roster);
+      assertThat(roster.members()).noneMatch(member -> ring.ownedBy(member.id()).isEmpty());
+      roster = drained(roster, Set.of(new NodeId(2 * turn), new NodeId(2 * turn + 1)));
+      assertThat(roster.shards()).hasSizeLessThanOrEqualTo((nodes + 2) * shardsPerNode);
+    }
   }
 
   @Test
@@ -446,8 +473,12 @@ class PlacementTest {
   }
 
   private static void assertNoneOverloaded(Roster roster) {
+    assertNoneOverloaded(roster, 1.25);
+  }
+
+  private static void assertNoneOverloaded(Roster roster, double overMean) {
     Ring ring = new Ring(roster);
-    double limit = 1.2501 / roster.members().size();
+    double limit = (overMean + 0.0001) / roster.members().size();
     for (Member member : roster.members()) {
       assertThat(ring.ownedBy(member.id()).stream().mapToDouble(Shard::share).sum())
           .isPositive()
