@@ -4,6 +4,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.function.NumericTypes;
+import dev.dunlin.expr.function.ZonedFunctions;
 import dev.dunlin.expr.value.Conversions;
 import dev.dunlin.expr.value.Floats;
 import dev.dunlin.expr.value.Types;
@@ -81,6 +82,10 @@ public final class Casts {
           commonNumeric(present.stream().map(value -> NumericTypes.operand(value).type()).toList());
       default -> Type.of(common.kind());
     };
+  }
+
+  public static boolean isCast(Expr.Call call) {
+    return call.function().equals(Ops.CAST) || call.function().equals(ZonedFunctions.CAST);
   }
 
   /** An expression whose cells are the same exactly when this one's values are equal. */

@@ -15,7 +15,7 @@ public final class Failures {
         && (failsItself(call) || call.arguments().stream().anyMatch(Failures::mayFail));
   }
 
-  private static boolean failsItself(Expr.Call call) {
+  static boolean failsItself(Expr.Call call) {
     return switch (call.function()) {
       case Ops.AND,
           Ops.OR,

@@ -26,6 +26,7 @@ import dev.dunlin.sql.query.Range;
 import dev.dunlin.sql.query.Scope;
 import dev.dunlin.sql.relational.CopyLimits;
 import dev.dunlin.sql.relational.EarlyFilters;
+import dev.dunlin.sql.relational.FailingConstants;
 import dev.dunlin.sql.relational.UniqueKeys;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Names;
@@ -81,6 +82,7 @@ final class Definitions {
     binding.storeIn("a materialized view");
     Block block = QueryBinder.bind(node.query(), Scope.EMPTY, binding);
     DerivedTable rows = block.table(binding);
+    FailingConstants.refuseIn(rows.rows());
     List<String> names = columnNames(block, node.name(), node.names());
     String sql = Tokens.text(node.query().getStart(), node.query().getStop());
     return view(
@@ -130,7 +132,11 @@ final class Definitions {
     String name = Names.inPublicSchema(node.name());
     binding.refuseParameters("a view");
     Block block = QueryBinder.bind(node.query(), Scope.EMPTY, binding);
-    List<Type> types = block.table(binding).shown().types();
+    DerivedTable rows = block.table(binding);
+    if (!binding.hasReadSession()) {
+      FailingConstants.refuseIn(rows.rows());
+    }
+    List<Type> types = rows.shown().types();
     List<String> names = columnNames(block, node.name(), node.names());
     return new Relation.PlainView(
         Relation.UNASSIGNED,

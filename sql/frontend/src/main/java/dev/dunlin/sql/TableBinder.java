@@ -28,6 +28,7 @@ import dev.dunlin.sql.query.QueryBinder;
 import dev.dunlin.sql.query.Range;
 import dev.dunlin.sql.query.Scope;
 import dev.dunlin.sql.relational.Equality;
+import dev.dunlin.sql.relational.FailingConstants;
 import dev.dunlin.sql.relational.Flow;
 import dev.dunlin.sql.relational.Symbols;
 import dev.dunlin.sql.syntax.Errors;
@@ -151,6 +152,7 @@ final class TableBinder {
         throw Errors.unsupported(check, "a subquery in a check constraint");
       }
       Expr condition = flow.lower(written);
+      FailingConstants.refuseIn(condition);
       BitSet read = condition.inputs();
       String stem =
           given

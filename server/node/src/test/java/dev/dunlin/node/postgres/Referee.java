@@ -117,9 +117,11 @@ final class Referee implements AutoCloseable {
     compareAll();
   }
 
-  private void create(String name, String kind, Step step, String query) throws SQLException {
+  private void create(String name, String kind, Step step, String query) throws Exception {
     if (kind.equals("TABLE")) {
       oracle.createTable(name, step.sql());
+    } else if (hasFailingConstant(step, query)) {
+      return;
     } else if (oracle.hasPlanFor(query)) {
       oracle.defineView(name, new Step(query, step.probes()));
     } else {
@@ -154,6 +156,22 @@ final class Referee implements AutoCloseable {
     Thread.ofVirtual().start(creation);
   }
 
+  /** A subquery's column may be a constant on which a fallible expression always fails. */
+  private boolean hasFailingConstant(Step step, String query) throws Exception {
+    if (step.probes().isEmpty()) {
+      return false;
+    }
+    awaitCreations();
+    try (Connection connection = dunlin.connect()) {
+      run(connection, "EXPLAIN CREATE MATERIALIZED VIEW tried AS " + Dialect.DUNLIN.of(query));
+      return false;
+    } catch (SQLException refusal) {
+      boolean isForConstant = refusal.getMessage().contains("would fail for every row");
+      coverage.add("views that are refused for a constant", isForConstant ? 1 : 0);
+      return isForConstant;
+    }
+  }
+
   private void awaitCreations() throws SQLException, InterruptedException, ExecutionException {
     for (Future<Long> creation : creations.values()) {
       dunlin.reach(creation.get());
@@ -167,9 +185,8 @@ final class Referee implements AutoCloseable {
     creations.clear();
   }
 
-  private void replace(String name, Step step, String query)
-      throws SQLException, InterruptedException {
-    if (!oracle.hasPlanFor(query)) {
+  private void replace(String name, Step step, String query) throws Exception {
+    if (hasFailingConstant(step, query) || !oracle.hasPlanFor(query)) {
       return;
     }
     Map<String, Relation> before = new HashMap<>();

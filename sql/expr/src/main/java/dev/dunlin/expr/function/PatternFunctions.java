@@ -13,6 +13,7 @@ import dev.dunlin.expr.value.Regex;
 import dev.dunlin.expr.value.RegexPattern;
 import dev.dunlin.expr.value.Texts;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,23 @@ public final class PatternFunctions {
         isRefused ? function + ANY_GROUPS : function,
         arguments.stream().map(PatternFunctions::readingAnyGroups).toList(),
         type);
+  }
+
+  /** The error of a call that has to read a group which its constant pattern cannot give. */
+  public static Optional<SqlException> failureAtEveryMatch(Expr.Call call) {
+    List<Expr> arguments = call.arguments();
+    boolean readsGroup =
+        switch (call.function()) {
+          case "substring" -> true;
+          case "regexp_replace" ->
+              arguments.get(2) instanceof Expr.Literal(Type _, String replacement)
+                  && Regex.readsGroup(replacement);
+          default -> false;
+        };
+    Regex regex = readsGroup ? constantRegex(arguments) : null;
+    return regex == null || regex.hasSureGroups()
+        ? Optional.empty()
+        : Optional.of(Regex.unsureGroups());
   }
 
   /** For a function of a text and a pattern, whose fourth argument, if it has one, is the flags. */

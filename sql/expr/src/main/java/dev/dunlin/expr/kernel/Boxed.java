@@ -1,5 +1,6 @@
 package dev.dunlin.expr.kernel;
 
+import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.SqlException;
@@ -18,6 +19,8 @@ import dev.dunlin.expr.value.Lengths;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Runs any function a row at a time, and turns what it throws into an error mark. */
@@ -113,6 +116,18 @@ public final class Boxed implements Kernel {
       meter.computed(call, row - from, runNanos, grownBytes);
     }
     return stopped(result, row, rows);
+  }
+
+  Optional<SqlException> errorOfConstants() {
+    Column[] columns = Kernels.evaluateAll(arguments, Rows.all(Batch.inserts(List.of(), 1)));
+    try {
+      var _ = body.apply(new Arguments(argumentTypes, columns, (_, _) -> {}));
+      return Optional.empty();
+    } catch (SqlException error) {
+      return Optional.of(error);
+    } catch (ArithmeticException _) {
+      return Optional.empty();
+    }
   }
 
   /** Marks the rows from {@code first} on, if there are any, as never computed. */

@@ -3,6 +3,7 @@ package dev.dunlin.expr.kernel;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.KeyLists;
@@ -10,6 +11,7 @@ import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.function.FunctionTable;
 import dev.dunlin.expr.value.Conversions;
 import java.util.List;
+import java.util.Optional;
 
 /** Chooses the kernel for an expression. */
 public final class Kernels {
@@ -27,6 +29,11 @@ public final class Kernels {
 
   public static Kernel[] compileAll(List<Expr> expressions) {
     return expressions.stream().map(Kernels::compile).toArray(Kernel[]::new);
+  }
+
+  /** What a call of literals throws, with the message that a mark would lose. */
+  public static Optional<SqlException> errorOfConstants(Expr.Call call) {
+    return compileCall(call) instanceof Boxed boxed ? boxed.errorOfConstants() : Optional.empty();
   }
 
   static Column[] evaluateAll(Kernel[] kernels, Rows rows) {

@@ -2,6 +2,7 @@ package dev.dunlin.expr.value;
 
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
+import dev.dunlin.core.SqlException;
 import org.jspecify.annotations.Nullable;
 
 /** A regular expression that finds text: the leftmost match, and of those the longest. */
@@ -28,6 +29,14 @@ public final class Regex {
 
   public boolean hasSureGroups() {
     return hasSureGroups;
+  }
+
+  public static SqlException unsureGroups() {
+    return RegexPattern.unsupported("reading groups that could divide a match in several ways");
+  }
+
+  public static boolean readsGroup(String replacement) {
+    return replacement.replace("\\\\", "").matches("(?s).*\\\\[1-9].*");
   }
 
   /** One that reads its groups as RE2 divides the match, where PostgreSQL might do otherwise. */
@@ -88,7 +97,7 @@ public final class Regex {
 
   private @Nullable String group(Matcher match, String text, int group) {
     if (group > 0 && !hasSureGroups && !Meaning.FORMAT_4.applies()) {
-      throw RegexPattern.unsupported("reading groups that could divide a match in several ways");
+      throw unsureGroups();
     }
     return group > pattern.groupCount() || match.start(group) < 0
         ? null

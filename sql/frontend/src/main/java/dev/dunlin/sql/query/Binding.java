@@ -39,6 +39,7 @@ public final class Binding {
   private final PlainViews plainViews = new PlainViews(this);
   private final WrittenCasts writtenCasts = new WrittenCasts();
   private int depth;
+  private boolean hasReadSession;
 
   public Binding(BindContext context, Parameters parameters) {
     this(context, context.catalog(), parameters);
@@ -98,6 +99,15 @@ public final class Binding {
     if (storedIn.isPresent()) {
       throw Errors.unsupported(node, what + " in " + storedIn.get());
     }
+  }
+
+  void noteSessionText() {
+    hasReadSession = true;
+  }
+
+  /** Whether a constant may be another for other sessions, as a setting or the user's name is. */
+  public boolean hasReadSession() {
+    return hasReadSession;
   }
 
   /** Binds one level of a tree that may be deeper than the stack. */

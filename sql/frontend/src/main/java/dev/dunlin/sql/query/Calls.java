@@ -6,6 +6,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Functions;
 import dev.dunlin.expr.function.CalendarFunctions;
+import dev.dunlin.expr.value.Types;
 import dev.dunlin.sql.grammar.SqlParser.AtTimeZoneContext;
 import dev.dunlin.sql.grammar.SqlParser.CallContext;
 import dev.dunlin.sql.grammar.SqlParser.ExpressionContext;
@@ -158,6 +159,9 @@ public final class Calls {
     }
     String shown = node instanceof CallContext ? name + "()" : name;
     binding.requireOneOff(node, shown);
+    if (ofSession.filter(value -> Types.isText(value.type())).isPresent()) {
+      binding.noteSessionText();
+    }
     return binding.made(node, () -> ofSession.orElseThrow(() -> SqlException.notSupported(shown)));
   }
 
