@@ -1,4 +1,5 @@
 // Drives the console in headless Chromium. DUNLIN_URL names a node of an empty cluster of three, without credentials.
+// DUNLIN_FULL_URL names one of another cluster, in which a disk is full.
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";
@@ -381,6 +382,107 @@ visit("no query is shown as live during an outage", "queries", async (page) => {
   await badge(page, "live").first().waitFor();
 });
 
+test("a cluster with a full disk is not said to take writes", async (context) => {
+  const page = await browser.newPage();
+  context.after(() => page.close());
+  await page.goto(`${process.env.DUNLIN_FULL_URL}`);
+  await badge(page, "refusing writes").waitFor();
+  await page.getByText("disk or heap is full").waitFor();
+  assert.equal(await page.locator(".standing .good").count(), 0);
+});
+
+visit("nor is one that sheds writes, or whose version stands still", "sql", async (page) => {
+  /** @type {import("../src/main/cluster.js").Cluster} */
+  const real = await (await fetch(`${node}/console/cluster`)).json();
+  const history = [{ rowsPerSecond: 5, refusalsPerSecond: 2, stalestMillis: 1 }];
+  const nodes = real.nodes.map((member) => ({ ...member, slow: member.id === 2 }));
+  await page.route("**/console/cluster", (route) => route.fulfill({ json: { ...real, history, nodes } }));
+  await page.clock.install();
+  await page.getByRole("link", { name: "Overview" }).click();
+  await badge(page, "refusing some writes").waitFor();
+  await badge(page, "slow").waitFor();
+  await page.clock.fastForward(10_000);
+  await badge(page, "stalled").waitFor();
+});
+
+visit("a page that is opened in an outage does not say that there is nothing", "overview", async (page) => {
+  const error = { code: "57P03", message: "the cluster is not available" };
+  await page.route("**/v1/sql*", (route) => route.fulfill({ status: 503, json: { error } }));
+  for (const name of ["Queries", "Hot keys", "SQL"]) {
+    await page.getByRole("link", { name }).click();
+    await page.locator("nav [aria-current]", { hasText: name }).waitFor();
+    await page.getByText(error.message).waitFor();
+    assert.equal(await page.locator(".listing .note").innerText(), "Not known.");
+  }
+});
+
+visit("a view whose reads fail is not shown as live", "queries", async (page) => {
+  await sql(`
+    CREATE TABLE shares (id INT PRIMARY KEY, parts INT);
+    INSERT INTO shares VALUES (1, 0), (2, 5);
+    CREATE MATERIALIZED VIEW each_gets AS SELECT id, 100 / parts AS share FROM shares`);
+  await page.getByRole("row", { name: "each_gets" }).getByText("failing").click();
+  await page.getByText("Reads fail, for an error in 1 row.").waitFor();
+  await page.getByRole("button", { name: "Find the cause" }).click();
+  await page.locator(".failure > b").getByText("division by zero").waitFor();
+  await run(page, "SUBSCRIBE each_gets");
+  await badge(page, "rows in error").waitFor();
+  await sql("UPDATE shares SET parts = 4 WHERE id = 1");
+  await badge(page, "live").waitFor();
+  await page.getByRole("link", { name: "Queries" }).click();
+  await page.getByRole("row", { name: "each_gets" }).getByText("live").waitFor();
+});
+
+visit("a result that is left behind is no longer live", "sql", async (page) => {
+  for (const text of ["SUBSCRIBE spend", "TABLE spend"]) {
+    await run(page, text);
+    await badge(page, "live").waitFor();
+    await page.getByRole("link", { name: "Hot keys" }).click();
+    await page.getByRole("heading", { name: "Hot keys" }).waitFor();
+    await page.getByRole("link", { name: "SQL" }).click();
+    await badge(page, "no longer watching").waitFor();
+  }
+});
+
+visit("a write's outcome is told though the editor was left", "sql", async (page) => {
+  await sql("CREATE TABLE left_behind (id INT PRIMARY KEY CHECK (id > 0))");
+  /** @type {import("playwright-core").Route[]} */
+  const held = [];
+  await page.route("**/v1/sql?*=false", (route) => void held.push(route));
+  /** @param {number} id @param {string} notice */
+  async function insertAndLeave(id, notice) {
+    await run(page, `INSERT INTO left_behind VALUES (${id})`);
+    await page.getByRole("link", { name: "Overview" }).click();
+    await badge(page, "your statement is running").waitFor();
+    await held.pop()?.continue();
+    await badge(page, notice).click();
+  }
+  await insertAndLeave(1, "your statement has its answer");
+  await page.locator(".done").getByText("INSERT 0 1").waitFor();
+  await insertAndLeave(-1, "your statement has an error");
+  await page.getByText("23514").waitFor();
+
+  await run(page, "INSERT INTO left_behind VALUES (2)");
+  await badge(page, "running").waitFor();
+  const warning = page.waitForEvent("dialog");
+  await page.evaluate(() => void setTimeout(() => location.reload()));
+  await (await warning).dismiss();
+  await page.getByRole("button", { name: "Stop" }).click();
+  await page.getByText("may or may not have run").waitFor();
+});
+
+visit("one part of a page that works does not hide another's failure", "sql", async (page) => {
+  await sql("CREATE TABLE widened (id INT PRIMARY KEY)");
+  await run(page, "TABLE widened");
+  await badge(page, "live").waitFor();
+  await sql("ALTER TABLE widened ADD COLUMN more INT");
+  await page.getByText("columns have changed").waitFor();
+  await page.route("**/v1/sql?*=true", (route) => route.request().postData()?.includes("widened") || route.continue());
+  await sql("CREATE TABLE listed_later (id INT)");
+  await page.getByRole("cell", { name: "listed_later" }).waitFor();
+  assert.ok(await page.locator("#trouble").isVisible());
+});
+
 visit("a hot key is shown with its tree", "sql", async (page) => {
   await sql(`INSERT INTO payments SELECT n, '${MARKUP}', 1 FROM generate_series(10, 5000) n`);
   await page.getByRole("link", { name: "Hot keys" }).click();
@@ -412,4 +514,15 @@ test("a page of another origin can do nothing", async (context) => {
   assert.equal(await page.frames()[1].locator("nav").count(), 0);
   assert.equal((await page.goto(node.replace("127.0.0.1", "rebound.test")))?.status(), 403);
   assert.deepEqual(await sql("SELECT id FROM payments WHERE id = 1"), [[1]]);
+});
+
+visit("a view that its user may no longer read is not said to be dropped", "overview", async (page) => {
+  await sql("CREATE USER ann; GRANT SELECT ON spend TO ann");
+  await page.setExtraHTTPHeaders({ Authorization: `Basic ${btoa("ann:")}` });
+  await page.getByRole("link", { name: "Queries" }).click();
+  await page.getByRole("cell", { name: /^spend ?v1/ }).click();
+  await page.getByText("Query version 1").waitFor();
+  await sql("REVOKE SELECT ON spend FROM ann");
+  await page.getByText("You may no longer read this view").waitFor();
+  await page.getByText("none that you may see").waitFor();
 });

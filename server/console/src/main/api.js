@@ -65,6 +65,18 @@ export const quote = (name) => `"${name.replaceAll('"', '""')}"`;
 const PATIENCE_MILLIS = 3000;
 const NO_ANSWER = "This node does not answer, so what you see is old. Any other node serves the console too.";
 
+/** A page may repeat several steps, and one that works must not hide another's failure. @type {Map<symbol, string>} */
+const troubles = new Map();
+
+/** @param {symbol} loop @param {string | null} reason */
+function setTrouble(loop, reason) {
+  if (reason === null) troubles.delete(loop);
+  else troubles.set(loop, reason);
+  const banner = /** @type {HTMLElement} */ (document.getElementById("trouble"));
+  banner.hidden = troubles.size === 0;
+  banner.textContent = [...new Set(troubles.values())].join(" ");
+}
+
 /**
  * Runs a step again and again while the page is seen. A slow step runs less often. If a step fails or is overdue, the
  * page says so. A paused node neither answers nor hangs up, so only time can tell.
@@ -74,15 +86,14 @@ const NO_ANSWER = "This node does not answer, so what you see is old. Any other 
  * @param {{onStale?: () => void, tookMillis?: number}} options `tookMillis` is how long the step last took
  */
 export async function repeat(signal, pauseMillis, step, { onStale, tookMillis = 0 } = {}) {
-  const trouble = /** @type {HTMLElement} */ (document.getElementById("trouble"));
+  const loop = Symbol();
   /** @param {string} reason */
   function warn(reason) {
     if (signal.aborted) return;
-    trouble.hidden = false;
-    trouble.textContent = reason;
+    setTrouble(loop, reason);
     onStale?.();
   }
-  signal.addEventListener("abort", () => trouble.setAttribute("hidden", ""));
+  signal.addEventListener("abort", () => setTrouble(loop, null));
   while (!signal.aborted) {
     const start = performance.now();
     const overdue = setTimeout(() => warn(NO_ANSWER), PATIENCE_MILLIS + 2 * tookMillis);
@@ -91,7 +102,7 @@ export async function repeat(signal, pauseMillis, step, { onStale, tookMillis = 
         await step();
         // A step that waited out an outage says little of how long the next will take.
         tookMillis = Math.min(performance.now() - start, PATIENCE_MILLIS / 3 + 2 * tookMillis);
-        if (!signal.aborted) trouble.hidden = true;
+        setTrouble(loop, null);
       }
     } catch (error) {
       warn(error instanceof TypeError ? NO_ANSWER : /** @type {Error} */ (error).message);

@@ -1,17 +1,16 @@
 import { html, show } from "./dom.js";
 import { highlight } from "./highlight.js";
 
-/** Both are kept in memory alone, since a statement may hold a password. */
-let draft = "";
-let suggestion = "";
-
 /** @typedef {{text: string, from: number, source: string}} Excerpt `text` starts at `from` in `source` */
 
 /**
- * The text field. Its draft outlives a visit to another page.
+ * The text field.
  * @param {{onRun: () => void, onSelect: (hasSelection: boolean) => void}} listeners
  */
 export function editor({ onRun, onSelect }) {
+  // Both are kept in memory alone, since a statement may hold a password.
+  let draft = "";
+  let suggestion = "";
   const colours = html("pre", { "aria-hidden": "true" });
   const input = html("textarea", {
     "aria-label": "SQL",

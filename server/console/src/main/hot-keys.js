@@ -111,7 +111,7 @@ export function hotKeys(signal) {
     },
   });
 
-  repeat(signal, 3000, async () => {
+  async function look() {
     const [rows, byName] = await Promise.all([select("SELECT * FROM dunlin.hot_keys ORDER BY rows DESC"), costs()]);
     const views = [...byName];
     const all = rows.map((row) => ({
@@ -130,7 +130,15 @@ export function hotKeys(signal) {
       show(detail, card(chosen.key, null, note("This key is no longer hot.")));
       chosen = undefined;
     }
-  });
+  }
+
+  function onStale() {
+    list.doubt([]);
+    chosen = undefined;
+    show(detail, card("Tree", null, note("Not known.")));
+  }
+
+  repeat(signal, 3000, look, { onStale });
 
   return html("div", "page split", card("Hot keys", list.search, list.element), detail);
 }

@@ -31,6 +31,8 @@ export function listing({ fields, key, text, empty, sortBy, onPick }) {
   let rows = new Map();
   let shown = PAGE_ROWS;
   let picked = "";
+  /** An empty list says that there is nothing only while its source answers. */
+  let isKnown = false;
   /** @type {1 | -1 | 0} 0 is a field's own: numbers fall, and names rise */
   let direction = 0;
   const search = html("input", { type: "search", placeholder: "Search", "aria-label": "Search" });
@@ -108,7 +110,7 @@ export function listing({ fields, key, text, empty, sortBy, onPick }) {
     }
     footer.hidden = found.length > 0 && found.length <= shown;
     if (found.length > 0) show(footer, `${whole(rows.size)} of ${whole(found.length)}`, more);
-    else show(footer, items.length > 0 ? "Nothing matches." : empty);
+    else show(footer, items.length > 0 ? "Nothing matches." : isKnown ? empty : "Not known.");
   }
 
   return {
@@ -123,6 +125,13 @@ export function listing({ fields, key, text, empty, sortBy, onPick }) {
     /** @param {T[]} next */
     update(next) {
       items = next;
+      isKnown = true;
+      draw();
+    },
+    /** Its source does not answer. @param {T[]} kept what may still be shown */
+    doubt(kept = items) {
+      items = kept;
+      isKnown = false;
       draw();
     },
   };

@@ -14,6 +14,8 @@ export class LiveRows {
   #rows = new Map();
   /** The keys of the rows that have a mark, the latest last. @type {Set<string>} */
   #marked = new Set();
+  /** The keys of the rows that are in error. @type {Set<string>} */
+  #failed = new Set();
   #body = html("tbody");
   #footer = html("p", "note");
   #isFirst = true;
@@ -43,6 +45,8 @@ export class LiveRows {
     if (["delete", "expire", "clear"].includes(op)) put(copies > 1 ? "revised" : "gone", copies - 1);
     else if (op === "error") put("error", isAlone ? copies + 1 : 1);
     else put(op === "replace" ? "revised" : "new", op === "insert" ? copies + 1 : 1);
+    if (op === "error") this.#failed.add(id);
+    else if (!isAlone || copies <= 1) this.#failed.delete(id);
   }
 
   /**
@@ -71,6 +75,11 @@ export class LiveRows {
     for (const [id, row] of old) this.#put(id, row.cells, "gone", 0);
     // Their order is the query's own, so none is moved to the top.
     this.#marked.clear();
+  }
+
+  /** Whether a row is in error now, so that a read of its view would fail. */
+  hasErrors() {
+    return this.#failed.size > 0;
   }
 
   draw() {

@@ -1,7 +1,7 @@
 import { repeat, report } from "./api.js";
 import { chart } from "./chart.js";
-import { health } from "./cluster.js";
-import { badge, card, html, meter, note, show } from "./dom.js";
+import { health, writeState } from "./cluster.js";
+import { badge, card, html, meter, note, refresh, show } from "./dom.js";
 import { bytes, compact, millis, whole } from "./format.js";
 import { listing } from "./listing.js";
 import { ring } from "./ring.js";
@@ -123,12 +123,8 @@ export function overview(signal) {
     onPick: (node) => picture.focusOn(node.id),
   });
 
-  const outage = html(
-    "p",
-    { class: "failure outage", role: "alert", hidden: "" },
-    html("b", {}, "This node takes no writes."),
-    html("span", "more", "Too many nodes are down, or it is cut off or catching up. It knows only its own load."),
-  );
+  const outage = html("p", { class: "failure outage", role: "alert", hidden: "" });
+  let versionSeenAt = 0;
   /** @type {Cluster | undefined} */
   let last;
 
@@ -143,13 +139,19 @@ export function overview(signal) {
   }
 
   async function look() {
-    last = /** @type {Cluster} */ (await report("cluster"));
-    outage.hidden = last.ready;
-    draw(last, last.ready ? badge("taking writes", "good") : badge("no writes here", "bad"));
+    const now = /** @type {Cluster} */ (await report("cluster"));
+    const lookedAt = performance.now();
+    if (now.version !== last?.version) versionSeenAt = lookedAt;
+    last = now;
+    const { word, tone, alert } = writeState(now, lookedAt - versionSeenAt);
+    outage.hidden = !alert;
+    if (alert) refresh(outage, html("b", {}, alert[0]), html("span", "more", alert[1]));
+    draw(now, badge(word, tone));
   }
 
   function onStale() {
     if (!last) return;
+    outage.hidden = true;
     const silent = last.nodes.map((node) => ({ ...node, load: null }));
     draw({ ...last, ready: false, nodes: silent }, badge("stale", "bad"));
   }

@@ -6,7 +6,7 @@ import { listing } from "./listing.js";
 import { openInEditor } from "./sql.js";
 
 /** @typedef {{rowsPerSecond: number | null, bytes: number, lagVersions: number, operators: number[], shared: number}} Cost */
-/** @typedef {{name: string, version: number, state: string, percent: number, reason: string | null, sql: string, cost?: Cost}} Query */
+/** @typedef {{name: string, version: number, state: string, percent: number, errorRows: number, reason: string | null, sql: string, cost?: Cost}} Query */
 
 /** Only an administrator is told. @returns {Promise<Map<string, Cost>>} */
 export const costs = () =>
@@ -15,21 +15,40 @@ export const costs = () =>
     () => new Map(),
   );
 
+/** From the best to the worst. To the node, a view that is unchecked or failing is live: it is kept up to date. */
+const STATES = ["live", "unchecked", "building", "failing", "suspended"];
+
+/** A read of a view fails while one of its rows is in error. @param {Record<string, string | null>} row */
+function stateOf({ state, error_rows }) {
+  if (state !== "live") return `${state}`;
+  return error_rows === null ? "unchecked" : Number(error_rows) > 0 ? "failing" : "live";
+}
+
+/** Why a view is not listed. A user sees only those that she has a privilege on. @param {string} name */
+async function whyGone(name) {
+  const { error } = await run(`EXPLAIN ${quote(name)}`);
+  if (error?.code === "42P01") return "This view has been dropped.";
+  if (error?.code === "42501") return "You may no longer read this view.";
+  return error?.message ?? "This view is not listed yet.";
+}
+
 /** @param {Query} query */
 function state({ state, percent }) {
   return state === "building"
     ? meter(percent / 100, `${percent}% built`, "warn")
-    : badge(state, state === "live" ? "good" : "bad");
+    : badge(state, state === "live" ? "good" : state === "unchecked" ? "plain" : "bad");
 }
 
 /** @param {Query} query */
-async function describe({ name, version, state, reason, sql, cost }) {
+async function describe({ name, version, state, errorRows, reason, sql, cost }) {
   const [versions, plan] = await Promise.all([
     select("SELECT * FROM dunlin.query_versions WHERE name = $1 ORDER BY query_version DESC", name),
     run(`EXPLAIN ${quote(name)}`),
   ]);
   const watch = html("button", { type: "button", class: "primary" }, "Watch live");
   watch.onclick = () => openInEditor(`SUBSCRIBE ${quote(name)}`);
+  const read = html("button", { type: "button" }, "Find the cause");
+  read.onclick = () => openInEditor(`SELECT * FROM ${quote(name)}`);
   /** @param {string} title @param {string} when @param {string | null} text */
   const entry = (title, when, text) =>
     html(
@@ -40,7 +59,9 @@ async function describe({ name, version, state, reason, sql, cost }) {
     );
   return card(
     name,
-    state === "live" && watch,
+    state === "failing" ? read : ["live", "unchecked"].includes(state) && watch,
+    state === "failing" && html("p", "failure", `Reads fail, for an error in ${counted(errorRows, "row")}.`),
+    state === "unchecked" && note("Its rows in error have not been counted yet, or you may not read it."),
     reason !== null && html("p", "failure", reason),
     state === "building" && entry(`Query version ${version}`, "being built", sql),
     ...versions.map(({ query_version, first_version, last_version, sql }) =>
@@ -84,7 +105,7 @@ export function queries(signal) {
         value: ({ name }) => name,
         cell: ({ name, version }) => html("span", {}, html("b", {}, name), html("span", "aside", `v${version}`)),
       },
-      { title: "State", value: ({ state }) => ["live", "building", "suspended"].indexOf(state), cell: state },
+      { title: "State", value: ({ state }) => STATES.indexOf(state), cell: state },
       {
         title: "Cost, rows/s",
         help: "The rows that its operators take and give. Views that share an operator bear equal parts",
@@ -111,7 +132,7 @@ export function queries(signal) {
     ],
     key: ({ name, version }) => `${name} ${version}`,
     text: ({ name, state, sql }) => `${name} ${state} ${sql}`,
-    empty: "No query yet. CREATE MATERIALIZED VIEW makes one.",
+    empty: "No query yet, or none that you may see. CREATE MATERIALIZED VIEW makes one.",
     sortBy: 1,
     onPick: (query) => {
       chosen = query;
@@ -137,17 +158,20 @@ export function queries(signal) {
     } else {
       // A copy, so that a description that is under way is not shown.
       chosen = { ...chosen };
-      refresh(detail, card(name, null, note("This view has been dropped.")));
+      const gone = chosen;
+      const reason = await whyGone(name);
+      if (chosen === gone) refresh(detail, card(name, null, note(reason)));
     }
   }
 
   async function look() {
-    const listing = "SELECT name, query_version, state, percent_built, reason, sql FROM dunlin.queries";
+    const listing = "SELECT name, query_version, state, percent_built, error_rows, reason, sql FROM dunlin.queries";
     const [rows, byName] = await Promise.all([select(listing), costs()]);
     all = rows.map((row) => ({
       name: `${row.name}`,
       version: Number(row.query_version),
-      state: `${row.state}`,
+      state: stateOf(row),
+      errorRows: Number(row.error_rows),
       percent: Number(row.percent_built),
       reason: row.reason,
       sql: `${row.sql}`,
@@ -155,7 +179,7 @@ export function queries(signal) {
     }));
     costliest = all.reduce((most, { cost }) => Math.max(most, cost?.rowsPerSecond ?? 0), 1);
     list.update(all);
-    const counts = ["live", "building", "suspended"].map((word) => ({
+    const counts = STATES.map((word) => ({
       word,
       count: all.filter(({ state }) => state === word).length,
     }));
@@ -165,7 +189,7 @@ export function queries(signal) {
 
   /** With no answer, no view is known to be live. */
   function onStale() {
-    list.update(all.map((query) => ({ ...query, state: "unknown", cost: undefined })));
+    list.doubt(all.map((query) => ({ ...query, state: "unknown", cost: undefined })));
     refresh(summary, "");
   }
 

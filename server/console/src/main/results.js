@@ -9,6 +9,7 @@ const DRAW_MILLIS = 400;
 
 /** An idle cluster makes a version every 3 s at the slowest. */
 const SILENCE_MILLIS_MAX = 5000;
+const NOT_WATCHING = "no longer watching";
 
 /** @typedef {import("./api.js").Failure} Failure */
 /** @typedef {{output: HTMLElement, status: HTMLElement, signal: AbortSignal}} Outlet */
@@ -24,7 +25,7 @@ const failure = ({ code, message, detail }, kind = "failure", place = null) =>
     detail ? html("span", "more", detail) : null,
   );
 
-/** @param {HTMLElement} status @param {string} text @param {string} word @param {"good" | "bad"} tone */
+/** @param {HTMLElement} status @param {string} text @param {string} word @param {"good" | "warn" | "bad"} tone */
 const label = (status, text, word, tone) => show(status, html("span", "muted", text), badge(word, tone));
 
 /** @param {string} path @param {Outlet} outlet */
@@ -49,6 +50,7 @@ export function subscribe(path, { output, status, signal }) {
   signal.addEventListener("abort", () => {
     events.close();
     clearTimeout(silence);
+    show(status, badge(NOT_WATCHING, "plain"));
   });
   events.addEventListener("columns", ({ data }) => {
     if (view) return;
@@ -70,7 +72,8 @@ export function subscribe(path, { output, status, signal }) {
     drawnAt = performance.now();
     view.rows.draw();
     show(remarks);
-    label(status, `version ${version}`, "live", "good");
+    if (view.rows.hasErrors()) label(status, `version ${version}`, "rows in error", "warn");
+    else label(status, `version ${version}`, "live", "good");
   };
   events.onerror = async () => {
     markStale();
@@ -85,12 +88,14 @@ export function subscribe(path, { output, status, signal }) {
 /**
  * Runs any text once. A lone query then runs again each second.
  * @param {string} text
+ * @param {AbortSignal} giveUp ends the wait for the first answer
  * @param {Outlet} outlet
  * @param {(position: number) => Node} locate shows where in the text an error is
+ * @returns {Promise<Failure | undefined>} the first answer's error
  */
-export async function execute(text, { output, status, signal }, locate) {
+export async function execute(text, giveUp, { output, status, signal }, locate) {
   const start = performance.now();
-  const first = await run(text, { readOnly: false, once: mayChange(text), signal });
+  const first = await run(text, { readOnly: false, once: mayChange(text), signal: giveUp });
   const { results = [], error } = first;
   const tookMillis = performance.now() - start;
   const tables = results.map(({ columns, rows = [] }) => columns && table(new LiveRows(columns), rows));
@@ -111,7 +116,7 @@ export async function execute(text, { output, status, signal }, locate) {
   show(output, remarks, ...parts);
   show(status, html("span", "muted", millis(tookMillis)));
   const [live] = tables;
-  if (error || results.length !== 1 || !live || !startsWithQuery(text)) return;
+  if (error || results.length !== 1 || !live || !startsWithQuery(text)) return error;
 
   /** @param {import("./api.js").Answer} answer */
   const summarize = ({ results, version }) =>
@@ -131,6 +136,7 @@ export async function execute(text, { output, status, signal }, locate) {
     if (next.warnings?.some(({ message }) => message.startsWith("stale"))) onStale();
     else label(status, summary, "live", "good");
   };
+  signal.addEventListener("abort", () => show(status, badge(NOT_WATCHING, "plain")));
   repeat(signal, 1000, refresh, { onStale, tookMillis });
 }
 

@@ -3,7 +3,7 @@ import { badge, card, html, note, show } from "./dom.js";
 import { editor, place } from "./editor.js";
 import { listing } from "./listing.js";
 import { execute, subscribe } from "./results.js";
-import { subscriptionPath } from "./statement.js";
+import { mayChange, subscriptionPath } from "./statement.js";
 
 const LIST_MILLIS = 2000;
 const UNKNOWN = "no answer: it may or may not have run";
@@ -15,9 +15,15 @@ export function openInEditor(text) {
   location.hash = "#sql";
 }
 
-/** @param {AbortSignal} signal */
-export function sql(signal) {
+/** It is built once, so that a statement's answer is still there after a visit to another page. */
+export const sql = build();
+
+function build() {
+  /** Ends when another page is opened. */
+  let visit = AbortSignal.abort();
   let running = new AbortController();
+  let isWriting = false;
+  const notice = /** @type {HTMLElement} */ (document.getElementById("statement"));
   const go = html("button", { type: "button", class: "primary run" }, "Run");
   const field = editor({
     onRun: start,
@@ -41,7 +47,7 @@ export function sql(signal) {
     ],
     key: ({ name }) => name,
     text: ({ name }) => name,
-    empty: "No table yet.",
+    empty: "No table yet, or none that you may see.",
     sortBy: 0,
     onPick: ({ name }) => field.suggest(`SELECT * FROM ${quote(name)} LIMIT 100`),
   });
@@ -60,7 +66,7 @@ export function sql(signal) {
     if (go.ariaDisabled) return;
     running.abort();
     running = new AbortController();
-    const outlet = { output, status, signal: AbortSignal.any([signal, running.signal]) };
+    const outlet = { output, status, signal: AbortSignal.any([visit, running.signal]) };
     const excerpt = field.excerpt();
     field.mark(excerpt, null);
     show(output);
@@ -68,18 +74,29 @@ export function sql(signal) {
     const path = subscriptionPath(excerpt.text);
     if (path) return subscribe(path, outlet);
     go.ariaDisabled = "true";
+    isWriting = mayChange(excerpt.text);
     try {
-      await execute(excerpt.text, outlet, (position) => {
+      // Only Stop gives up on a write's answer, which alone can tell whether it was saved.
+      const error = await execute(excerpt.text, isWriting ? running.signal : outlet.signal, outlet, (position) => {
         field.mark(excerpt, position);
         return place(excerpt, position);
       });
+      tellIfAway(error ? "your statement has an error" : "your statement has its answer", error ? "bad" : "plain");
     } catch {
-      show(status, badge(UNKNOWN, "bad"));
+      show(status, outlet.signal.aborted && !isWriting ? badge("stopped", "plain") : badge(UNKNOWN, "bad"));
+      tellIfAway("your statement may or may not have run", "bad");
     } finally {
       go.ariaDisabled = null;
+      isWriting = false;
     }
   }
 
+  /** @param {string} text @param {"warn" | "bad" | "plain"} tone */
+  function tellIfAway(text, tone) {
+    if (isWriting && visit.aborted) show(notice, html("a", { href: "#sql" }, badge(text, tone)));
+  }
+
+  addEventListener("beforeunload", (event) => isWriting && event.preventDefault());
   // The editor keeps the focus, and so its selection.
   for (const button of [go, stop]) button.onmousedown = (event) => event.preventDefault();
   // A quick statement has its answer before the second click of a double click, or before a held key repeats.
@@ -87,20 +104,9 @@ export function sql(signal) {
   go.onkeydown = (event) => {
     if (event.repeat) event.preventDefault();
   };
-  stop.onclick = () => {
-    running.abort();
-    show(status, badge("no longer watching", "plain"));
-  };
-  repeat(signal, LIST_MILLIS, listRelations);
-  // By then the page is in the document, so the editor can take the focus.
-  queueMicrotask(() => {
-    if (!toRunOnOpen) return;
-    field.suggest(toRunOnOpen);
-    if (field.excerpt().text === toRunOnOpen) start();
-    toRunOnOpen = "";
-  });
+  stop.onclick = () => running.abort();
 
-  return html(
+  const element = html(
     "div",
     "page split with-sidebar",
     card("Relations", relations.search, relations.element),
@@ -111,4 +117,20 @@ export function sql(signal) {
       card("Result", status, output),
     ),
   );
+
+  /** @param {AbortSignal} signal */
+  return function enter(signal) {
+    visit = signal;
+    show(notice);
+    signal.addEventListener("abort", () => tellIfAway("your statement is running", "warn"));
+    repeat(signal, LIST_MILLIS, listRelations, { onStale: () => relations.doubt() });
+    // By then the page is in the document, so the editor can take the focus.
+    queueMicrotask(() => {
+      if (!toRunOnOpen) return;
+      field.suggest(toRunOnOpen);
+      if (field.excerpt().text === toRunOnOpen) start();
+      toRunOnOpen = "";
+    });
+    return element;
+  };
 }

@@ -22,10 +22,16 @@ public final class Overview {
   private static final long AGE_MILLIS_MIN = 500;
   private static final long AGE_MILLIS_PER_NODE = 5;
 
-  /** {@code history} adds up the nodes that answered, and starts with the newest step. */
+  /**
+   * What one node knows of it.
+   *
+   * @param shortOfRoom whether the cluster refuses writes for want of disk or memory
+   * @param history adds up the nodes that answered, and starts with the newest step
+   */
   public record Cluster(
       int self,
       boolean ready,
+      boolean shortOfRoom,
       long version,
       long roster,
       List<Node> nodes,
@@ -40,6 +46,7 @@ public final class Overview {
       String zone,
       boolean up,
       boolean draining,
+      boolean slow,
       int owned,
       int kept,
       int copying,
@@ -88,6 +95,7 @@ public final class Overview {
     return new Cluster(
         status.node().number(),
         status.ready(),
+        status.isShortOfRoom(),
         status.version(),
         roster.number(),
         roster.members().stream()
@@ -135,6 +143,7 @@ public final class Overview {
         member.zone(),
         member.isUp(),
         member.draining(),
+        member.slow(),
         held.owned(),
         held.kept(),
         held.copying(),
