@@ -2,7 +2,9 @@ package dev.dunlin.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import dev.dunlin.core.SqlState;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Rows that are few and long, on nodes with small heaps. */
 class WideRowsTest {
   private static final int ROWS = 200;
+  private static final int TRIES_MAX = 20;
 
   @TempDir Path directory;
 
@@ -45,10 +48,7 @@ class WideRowsTest {
               .mapToObj(column -> "v AS v" + column)
               .collect(Collectors.joining(", ", "SELECT ", " FROM t"));
       for (String query : List.of(manyTimes, manyTimes + " ORDER BY k")) {
-        assertThatThrownBy(() -> sql.execute(query))
-            .isInstanceOfSatisfying(
-                SQLException.class,
-                error -> assertThat(error.getSQLState()).as(error.getMessage()).isEqualTo("54000"));
+        assertThat(lastingError(sql, query)).as(query).isEqualTo("54000");
       }
 
       sql.execute(
@@ -64,6 +64,18 @@ class WideRowsTest {
       }
     }
     assertThat(cluster.nodes()).allMatch(node -> node.process().isPresent());
+  }
+
+  /**
+   * The SQLSTATE of a query that must fail, past those that say to try again. A node's memory may
+   * run out before the query meets its own limit, as while the last one's shards are still stopping.
+   */
+  private static String lastingError(Statement sql, String query) {
+    String state = SqlState.OUT_OF_MEMORY;
+    for (int tries = 0; tries < TRIES_MAX && state.equals(SqlState.OUT_OF_MEMORY); tries++) {
+      state = assertThrows(SQLException.class, () -> sql.execute(query)).getSQLState();
+    }
+    return state;
   }
 
   /** The texts of all rows together would take more than the heap. */
