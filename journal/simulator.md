@@ -152,7 +152,7 @@ A few hundred seeds before each change were not enough: most of these faults sho
 
 ## Faults at query changes
 
-A run of 25,488 seeds found three faults that runs of a few hundred before each change had missed. `PastFailuresTest` has a seed for each.
+A run of 25,488 seeds found three faults that runs of a few hundred before each change had missed. `PastFailuresTest` had a seed for each, until [scripts took their place](past-failures-as-scripts.md).
 
 | seeds | what happened | cause and fix |
 |---|---|---|

@@ -105,6 +105,13 @@ class DamageTest {
     assertThat(scene.drain()).isEqualTo(SAVED);
   }
 
+  /** They have joined nothing, as a wiped disk has, but they were running before they held it. */
+  @Test
+  void newcomersAreNotTakenForWipedDisks() {
+    scene.move(List.of(3, 4, 1), List.of(0, 2), 0);
+    assertThat(scene.drain()).isEqualTo(SAVED);
+  }
+
   @Test
   void aFormerDoesNotVouchForWhatCameAfterItLeft() {
     scene.move(List.of(0, 1, 3), List.of(2));

@@ -2,12 +2,14 @@ package dev.dunlin.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.carrotsearch.hppc.IntObjectHashMap;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.segment.SegmentSettings;
+import dev.dunlin.segment.StateTree;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -51,6 +53,34 @@ class BacklogTest implements FakeCluster.Observer {
     run(0);
     run(ROWS);
     assertThat(cluster.sentRows()).isEqualTo(2);
+  }
+
+  /** A stage that a switch has overtaken opens a stretch after the switch has closed them all. */
+  @Test
+  void waitingInputOfTwoPlansIsNotMixed() {
+    RelationId counts =
+        add("SELECT n, count(*) FROM (SELECT count(*) AS n FROM t GROUP BY shop) s GROUP BY 1");
+    run(0);
+    SharedPlan before = (SharedPlan) planner.plan();
+    add("SELECT id, shop FROM t");
+    SharedPlan after = (SharedPlan) planner.plan();
+    Node waiting = before.nodes().get(before.tailOf(counts));
+    int stage = waiting.operator().stage();
+    assertThat(Overtaking.unchangedStages(before, after).get(stage)).isTrue();
+
+    StateTree state = new StateTree(_ -> true, SegmentSettings.DEFAULT);
+    Backlog backlog = new Backlog(new IntObjectHashMap<>(), () -> state);
+    backlog.review(null, waiting);
+    Stretch first = backlog.stretchFor(epoch(2, before, before), stage, 1, Set.of());
+    assertThat(first).isNotNull();
+    assertThat(backlog.stretchFor(epoch(3, before, before), stage, 1, Set.of())).isSameAs(first);
+    assertThat(backlog.stretchFor(epoch(4, before, after), stage, 1, Set.of()))
+        .isNotNull()
+        .isNotSameAs(first);
+  }
+
+  private static Epoch epoch(long number, SharedPlan before, SharedPlan plan) {
+    return new Epoch(number, before, plan, new Watchers(plan, Set.of()), Map.of());
   }
 
   @Override

@@ -68,7 +68,8 @@ class WideRowsTest {
 
   /**
    * The SQLSTATE of a query that must fail, past those that say to try again. A node's memory may
-   * run out before the query meets its own limit, as while the last one's shards are still stopping.
+   * run out before the query meets its own limit, as while the last one's shards are still
+   * stopping.
    */
   private static String lastingError(Statement sql, String query) {
     String state = SqlState.OUT_OF_MEMORY;

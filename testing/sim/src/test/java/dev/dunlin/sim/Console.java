@@ -4,17 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Delay;
 import dev.dunlin.sim.world.Layout;
 import dev.dunlin.sim.world.Machine;
+import dev.dunlin.sim.world.NodeProcess;
 import dev.dunlin.sim.world.Scheduler;
 import dev.dunlin.sql.BindContext;
 import dev.dunlin.sql.Binder;
 import dev.dunlin.sql.Sql;
 import dev.dunlin.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -88,6 +91,28 @@ final class Console {
 
   Database.Answer read(Database database, String sql, boolean latest) {
     return await(database.read(((Statement.Select) bind(database, sql)).query(), 0, latest));
+  }
+
+  /** From now on a node's parts of queries wait in this list, while its epochs go on. */
+  List<Runnable> holdQueries(NodeProcess process) {
+    List<Runnable> waiting = new ArrayList<>();
+    process.setMeters(
+        new MeterHost(MeterHost.current().statementMemory()) {
+          private long nanos;
+
+          // Every step looks slow, and so goes to the background.
+          @Override
+          public long cpuNanos() {
+            nanos += 10_000_000;
+            return nanos;
+          }
+
+          @Override
+          public void runInBackground(long turnsHad, Runnable task) {
+            waiting.add(task);
+          }
+        });
+    return waiting;
   }
 
   void awaitUntil(BooleanSupplier condition) {

@@ -2,11 +2,9 @@ package dev.dunlin.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.sim.world.NodeProcess;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -28,23 +26,7 @@ class LongReadTest {
         IntStream.range(0, 100)
             .mapToObj("(%d)"::formatted)
             .collect(Collectors.joining(", ", "INSERT INTO t VALUES ", "")));
-    List<Runnable> waiting = new ArrayList<>();
-    busy.setMeters(
-        new MeterHost(MeterHost.current().statementMemory()) {
-          private long nanos;
-
-          // Every step looks slow, and so goes to the background.
-          @Override
-          public long cpuNanos() {
-            nanos += 10_000_000;
-            return nanos;
-          }
-
-          @Override
-          public void runInBackground(long turnsHad, Runnable task) {
-            waiting.add(task);
-          }
-        });
+    List<Runnable> waiting = console.holdQueries(busy);
 
     CompletableFuture<Database.Answer> answer =
         console.startRead(database, "SELECT max(md5(k::text)) FROM t", 0);
