@@ -39,7 +39,8 @@ A client may roll back past such a `40003`, and commit. It then lacks a write, a
 
 **Cost.** 4 bytes more for each write of a named transaction. A read that fails while a name is set takes a logged claim, and under a used name gives `40003` even if it never was right.
 
-## What is left
+## One statement that fails and then succeeds
 
 An independent tester (a model) of these fixes sent one `COPY` twice in a transaction: with bad data under a savepoint, and then with good. After its table was created again with another type, the repeat's second `COPY` got `22P02`.
-A failure of the first try is known only by its text and its code, so the second passes for the first. No fix was tried. `second_copy_says_not_saved` is expected to fail.
+A failure of the first try was known only by its text and its code, so the second passed for the first. It is now also known by the number of writes before it, and of failures like it.
+`FailedRepeatsTest.aCopyIsNotTakenForAnotherThatFailedAtTheFirstTry` has both orders. The failures that format 6 saved have no such numbers, so their repeats get `40003`.

@@ -60,7 +60,8 @@ class NamedWritesTest {
     assertThat(first.sql("TABLE loads UNION ALL TABLE twin")).isEqualTo("[[1]]");
 
     first.sql("DROP TABLE loads; CREATE TABLE loads (id INT PRIMARY KEY)");
-    assertReused(post(first, "loader:7", "loads", ids(1, 1)));
+    assertThat(post(first, "loader:7", "loads", ids(1, 1)).body()).contains("40003");
+    assertThat(first.sql("TABLE loads")).isEqualTo("[]");
   }
 
   @Test

@@ -231,14 +231,14 @@ class RequestsTest {
         if (round == 1 || round == 2) {
           assertThat(flushed(client, CREDIT)).isEqualTo("C:UPDATE 1");
           client.send(message('S'));
-          assertThat(client.answers()).isEqualTo("Z:I");
+          assertThat(client.answers()).isEqualTo("S Z:I");
         } else {
           client.send(
               message('P', "", CREDIT, (short) 0),
               message('B', "", "", (short) 0, (short) 0, (short) 0),
               message('E', "", 0),
               message('S'));
-          assertThat(client.answers()).isEqualTo("1 2 C:UPDATE 1 Z:I");
+          assertThat(client.answers()).isEqualTo("1 2 C:UPDATE 1 S Z:I");
         }
       }
     }

@@ -5,6 +5,7 @@ import dev.dunlin.serve.copy.NamedRows;
 import dev.dunlin.serve.copy.PartialRule;
 import dev.dunlin.serve.copy.RowLoader;
 import dev.dunlin.serve.room.ClientMemory;
+import dev.dunlin.serve.session.FailedRepeat;
 import dev.dunlin.serve.session.Fingerprint;
 import dev.dunlin.serve.session.Session;
 import dev.dunlin.serve.session.TableFeed;
@@ -40,7 +41,9 @@ final class RowsEndpoint {
     try (ClientMemory.Share memory = sessions.memory().open("this request");
         Session session = sessions.open(exchange, parameters, new Results(memory), () -> {})) {
       isNamed.set(session.hasWriteId());
-      TableFeed.Outcome outcome = new TableFeed(session, table).save(rows, rule, request, memory);
+      TableFeed.Outcome outcome =
+          FailedRepeat.guard(
+              session, () -> new TableFeed(session, table).save(rows, rule, request, memory));
       // The rows are saved, so the answer may not fail for want of memory. It is sent as it is
       // made.
       tell(exchange, outcome, listsAll);

@@ -10,6 +10,7 @@ import dev.dunlin.plan.Violations;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.session.Attempt;
 import dev.dunlin.serve.session.Command;
+import dev.dunlin.serve.session.FailedRepeat;
 import dev.dunlin.serve.session.Portal;
 import dev.dunlin.serve.session.Prepared;
 import dev.dunlin.serve.session.Session;
@@ -98,7 +99,8 @@ final class SqlEndpoint {
             new Expr.Literal(
                 type, cell(type, call.parameters().get(values.size()), session.zone())));
       } catch (SqlException error) {
-        throw error.withContext("parameter $" + (values.size() + 1));
+        throw FailedRepeat.ofParameter(
+            error.withContext("parameter $" + (values.size() + 1)), session, prepared.command());
       }
     }
     Portal portal = prepared.command().bind(session, values, Formats.TEXT);

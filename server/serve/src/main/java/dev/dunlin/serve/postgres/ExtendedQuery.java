@@ -7,6 +7,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.session.Command;
+import dev.dunlin.serve.session.FailedRepeat;
 import dev.dunlin.serve.session.Portal;
 import dev.dunlin.serve.session.Prepared;
 import dev.dunlin.serve.session.Session;
@@ -213,7 +214,8 @@ final class ExtendedQuery {
           }
         }
       } catch (SqlException error) {
-        throw error.withContext("parameter $" + (place + 1));
+        throw FailedRepeat.ofParameter(
+            error.withContext("parameter $" + (place + 1)), session, prepared.command());
       }
     }
     return values;

@@ -144,15 +144,7 @@ public sealed interface Command {
                   return NamedDefinition.runOnce(
                       session, statement, () -> run(session, first, binding, checkFields));
                 } catch (SqlException error) {
-                  throw switch (statement) {
-                    case Statement.Select _,
-                        Statement.Inspect _,
-                        Statement.Declare _,
-                        Statement.CopyOut _ ->
-                        UnboundRepeat.ofRead(error, session, parsed);
-                    case Statement.CopyIn _ -> UnboundRepeat.ofCopyIn(error, session, parsed);
-                    default -> error;
-                  };
+                  throw FailedRepeat.of(error, session, parsed, statement);
                 }
               })
           .as(Portal.Kind.of(statement));

@@ -55,7 +55,7 @@ final class DeferredWrites {
 
   private final Session session;
   private final DeferredDefinitions definitions;
-  private final OtherFailures otherFailures = new OtherFailures();
+  private final OtherFailures otherFailures = new OtherFailures(this::namedWriteCount);
 
   private @Nullable Workspace workspace;
   private @Nullable Naming naming;
@@ -382,10 +382,11 @@ final class DeferredWrites {
   }
 
   Savepoint savepoint() {
-    return new Savepoint(
-        workspace().savepoint(),
-        named().map(NamedTransaction::savepoint).orElse(0),
-        definitions.savepoint());
+    return new Savepoint(workspace().savepoint(), namedWriteCount(), definitions.savepoint());
+  }
+
+  private int namedWriteCount() {
+    return named().map(NamedTransaction::savepoint).orElse(0);
   }
 
   void rollBackTo(Savepoint savepoint) {

@@ -34,10 +34,10 @@ record EarlierTry(Writes writes, WriteId name, Statement.Write write, boolean is
     }
     NamedWrite named = new NamedWrite(writes, name, session.versions().request(), write.table());
     if (!named.isDescribedBy(receipt.get().description())) {
-      throw NamedWrite.usedForAnother(name);
+      throw NamedWrite.mismatch(name, receipt.get().description(), session);
     }
     if (!restsOnRead) {
-      throw isUnbound ? UnboundRepeat.inDoubt(error) : error;
+      throw isUnbound ? FailedRepeat.inDoubt(error) : error;
     }
     session.versions().setWriteId(Optional.empty());
     try {
@@ -47,11 +47,11 @@ record EarlierTry(Writes writes, WriteId name, Statement.Write write, boolean is
     }
   }
 
-  /** Only a write that reads another relation can lose one of its names. */
+  /** Only a write that reads another relation can lose one of its names, or its grant. */
   private boolean missesRelation(SqlException error) {
     return writes.session().versions().nextWriteId().isPresent()
         && error.state().startsWith("42")
-        && UnboundRepeat.mayBeOfChange(error);
+        && (isUnbound || !error.state().equals(SqlState.PERMISSION_DENIED));
   }
 
   /** Whether the rows that it has read may be at fault, which were others at the first try. */

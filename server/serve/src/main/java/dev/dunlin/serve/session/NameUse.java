@@ -1,5 +1,7 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.core.Bytes;
+import dev.dunlin.core.SqlException;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.serve.transaction.CommitRecord;
@@ -11,8 +13,9 @@ import java.util.function.UnaryOperator;
  * What earlier tries have made of a session's write_id.
  *
  * @param answers those of a transaction that is saved under it, if they were kept
+ * @param registration what a lone write has logged under it
  */
-record NameUse(Kind kind, Optional<Transcript.Reader> answers) {
+record NameUse(Kind kind, Optional<Transcript.Reader> answers, Optional<Bytes> registration) {
   enum Kind {
     NONE,
     ALONE,
@@ -21,12 +24,11 @@ record NameUse(Kind kind, Optional<Transcript.Reader> answers) {
     TRANSACTION
   }
 
-  static final NameUse NONE = new NameUse(Kind.NONE, Optional.empty());
-  static final NameUse ALONE = new NameUse(Kind.ALONE, Optional.empty());
-  static final NameUse FORMAT_5 = new NameUse(Kind.TRANSACTION, Optional.empty());
+  static final NameUse NONE = new NameUse(Kind.NONE, Optional.empty(), Optional.empty());
+  static final NameUse FORMAT_5 = new NameUse(Kind.TRANSACTION, Optional.empty(), Optional.empty());
 
   static NameUse committed(Transcript.Reader answers) {
-    return new NameUse(Kind.TRANSACTION, Optional.of(answers));
+    return new NameUse(Kind.TRANSACTION, Optional.of(answers), Optional.empty());
   }
 
   /** Asks the cluster about the name that the running statement derives from the write_id. */
@@ -45,10 +47,22 @@ record NameUse(Kind kind, Optional<Transcript.Reader> answers) {
     return kind != Kind.NONE;
   }
 
+  /**
+   * Whether a write with this error could be the repeat of a saved one. A lone write fits its own
+   * table for as long as that exists, so one that does not is another request.
+   */
+  boolean mayBeHiddenBy(SqlException error, Session session) {
+    return registration
+        .map(first -> FailedRepeat.isOfSession(error) || NamedWrite.hasLostTable(first, session))
+        .orElse(isUsed());
+  }
+
   private static NameUse in(Database.Receipt receipt) {
     if (receipt.version() > 0) {
       return committed(new Transcript.Reader(CommitRecord.decode(receipt.description()).answers()));
     }
-    return NamedWrite.mayBeOfFormat5Commit(receipt.description()) ? FORMAT_5 : ALONE;
+    return NamedWrite.mayBeOfFormat5Commit(receipt.description())
+        ? FORMAT_5
+        : new NameUse(Kind.ALONE, Optional.empty(), Optional.of(receipt.description()));
   }
 }

@@ -179,8 +179,8 @@ final class NamedTransaction implements AutoCloseable {
     try {
       return registered.orElseThrow().run(text, table, write);
     } catch (SqlException error) {
-      throw earlierUse().isUsed() && UnboundRepeat.mayBeOfRowsOrChange(error)
-          ? UnboundRepeat.inDoubt(error)
+      throw earlierUse().isUsed() && FailedRepeat.isFinal(error)
+          ? FailedRepeat.inDoubt(error)
           : error;
     }
   }
@@ -243,7 +243,7 @@ final class NamedTransaction implements AutoCloseable {
   private SqlException otherRequest() {
     SqlException error = NamedWrite.usedForAnother(name);
     return session.deferred().otherFailures().hasCausedDoubt()
-        ? UnboundRepeat.inDoubt(error)
+        ? FailedRepeat.inDoubt(error)
         : error;
   }
 

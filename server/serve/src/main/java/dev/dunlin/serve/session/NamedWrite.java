@@ -6,6 +6,7 @@ import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WireReader;
@@ -13,10 +14,12 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.gateway.CheckedWrites;
+import dev.dunlin.engine.shard.KnownRows;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.serve.copy.RowLoader;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -43,7 +46,8 @@ final class NamedWrite {
   /**
    * One attempt under a name.
    *
-   * @param request the fingerprint of what the client sent
+   * @param request the fingerprint of what the client sent. From format 7 on, the number of its
+   *     table follows
    * @param rowsHash stands for the rows that were made from it, as far as a repeat needs the same
    * @param refusals the lines that were left out as bad
    * @param secret what keys from {@code gen_random_uuid()} follow from. Format 5 had none
@@ -103,7 +107,13 @@ final class NamedWrite {
     this.table = table;
     session = writes.session();
     // A table that is dropped and created again is another, which the first try never reached.
-    this.request = request.copy().add(Integer.toString(table.id().number())).finish();
+    int number = table.id().number();
+    this.request =
+        new Bytes(
+            ByteBuffer.allocate(Fingerprint.BYTES + Integer.BYTES)
+                .put(request.copy().add(Integer.toString(number)).finish().array())
+                .putInt(number)
+                .array());
   }
 
   /** Saves a statement's rows. {@code searched} is present if they come from a query. */
@@ -120,7 +130,7 @@ final class NamedWrite {
       long rowsHash = hash(mutation, searched.isPresent() ? varying(mutation.rows()) : List.of());
       Try own = new Try(request, rowsHash, List.of());
       boolean keepsOrder = searched.isPresent() && returning.isWanted();
-      Try first = register(session, id, keepsOrder ? own.withOrder(orderOf(own, mutation)) : own);
+      Try first = register(keepsOrder ? own.withOrder(orderOf(own, mutation)) : own);
       if (first.rowsHash() != rowsHash) {
         if (searched.isEmpty()) {
           throw otherKeys();
@@ -129,8 +139,24 @@ final class NamedWrite {
         return recall(first);
       }
       filled = first.withNewKeys(mutation, table);
+      if (tableOf(first.request()).isEmpty() && repeatsKey(filled)) {
+        throw Violations.unknownOutcome("an earlier release may have saved its equal rows as one");
+      }
     }
     return writes.save(Optional.of(id), table, filled, returning, searched, send);
+  }
+
+  /** Whether the gateway would refuse it before any shard could give its first answer. */
+  private boolean repeatsKey(Mutation mutation) {
+    if (!(mutation instanceof Mutation.Insert(Batch rows, boolean skipConflicts))
+        || skipConflicts
+        || table.key().isEmpty()
+        || table.options().revision().isPresent()) {
+      return false;
+    }
+    Batch whole =
+        NewRows.prepare(mutation, table, Optional.of(id), session.transaction().start()).rows();
+    return KnownRows.distinctKeys(whole, table.primaryKey()).size() < rows.size();
   }
 
   /** The first answer of a write that rests on a query. What it has not saved, it never will. */
@@ -156,7 +182,33 @@ final class NamedWrite {
 
   /** Whether what is kept under the name is of this very request. */
   boolean isDescribedBy(Bytes description) {
-    return requestOf(description).equals(request);
+    return isSame(requestOf(description), request);
+  }
+
+  private static boolean isSame(Bytes request, Bytes other) {
+    return Arrays.equals(
+        request.array(), 0, Fingerprint.BYTES, other.array(), 0, Fingerprint.BYTES);
+  }
+
+  private static Optional<RelationId> tableOf(Bytes request) {
+    return Optional.of(request.array())
+        .filter(bytes -> bytes.length > Fingerprint.BYTES)
+        .map(bytes -> new RelationId(ByteBuffer.wrap(bytes).getInt(Fingerprint.BYTES)));
+  }
+
+  /** Whether the table of the write that is described has been dropped. */
+  static boolean hasLostTable(Bytes description, Session session) {
+    return tableOf(requestOf(description))
+        .filter(table -> session.database().catalog().find(table).isEmpty())
+        .isPresent();
+  }
+
+  /** For a request that is not the one described, unless only its table is another. */
+  static SqlException mismatch(WriteId id, Bytes description, Session session) {
+    return hasLostTable(description, session)
+        ? Violations.unknownOutcome("its name was used for a table that has been dropped since")
+            .withDetail("Nothing of this try was saved. To write to this table, use a new name.")
+        : usedForAnother(id);
   }
 
   /** Format 5 registered a transaction as it did a search: with no rows, and no secret. */
@@ -209,7 +261,13 @@ final class NamedWrite {
 
   /** Gives the first try under this name, which may be this one. */
   private Try register(long rowsHash, List<RowLoader.Refusal> refusals) {
-    return register(session, id, new Try(request, rowsHash, refusals));
+    return register(new Try(request, rowsHash, refusals));
+  }
+
+  private Try register(Try own) {
+    Try first = register(session, id, own);
+    session.versions().noteRegistration(first.secret().equals(own.secret()));
+    return first;
   }
 
   /** Takes a name for a request that has no rows, or throws if it stands for another. */
@@ -220,8 +278,8 @@ final class NamedWrite {
   private static Try register(Session session, WriteId id, Try own) {
     Bytes first =
         Waiter.outcome(session.database().register(session.principal().scoped(id), own.encode()));
-    if (!requestOf(first).equals(own.request())) {
-      throw usedForAnother(id);
+    if (!isSame(requestOf(first), own.request())) {
+      throw mismatch(id, first, session);
     }
     return Try.decode(first);
   }

@@ -5,6 +5,8 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.sql.ParsedStatement;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntSupplier;
 
 /**
  * The failures of a named transaction that are no write's answer: of statements that did not bind,
@@ -16,17 +18,37 @@ final class OtherFailures {
   private static final int COUNT_MAX = 256;
 
   private final Map<Bytes, String> states = new LinkedHashMap<>();
+  private final IntSupplier writeCount;
+  private Optional<Bytes> last = Optional.empty();
   private boolean hasCausedDoubt;
 
-  /** Whether a committed try has had this very failure. */
-  static boolean isIn(Transcript.Reader first, ParsedStatement parsed, SqlException error) {
-    return first.has(fingerprint(parsed, error));
+  /** {@code writeCount} gives how many of the transaction's writes stand so far. */
+  OtherFailures(IntSupplier writeCount) {
+    this.writeCount = writeCount;
   }
 
+  /**
+   * One statement may fail at one place, and succeed at another. So a failure is known by how many
+   * writes came before it, and how many failures like it.
+   */
   void add(ParsedStatement parsed, SqlException error) {
-    if (states.size() < COUNT_MAX) {
-      states.put(fingerprint(parsed, error), error.state());
+    Fingerprint failure =
+        new Fingerprint()
+            .add("failed after " + writeCount.getAsInt())
+            .add(parsed.text())
+            .add(error.state());
+    while (states.containsKey(failure.finish())) {
+      failure.add("again");
     }
+    last = Optional.of(failure.finish());
+    if (states.size() < COUNT_MAX) {
+      states.put(last.get(), error.state());
+    }
+  }
+
+  /** Whether a committed try has had the very failure that was added last. */
+  boolean isLastIn(NameUse use) {
+    return last.flatMap(failure -> use.answers().map(first -> first.has(failure))).orElse(false);
   }
 
   void saveIn(Transcript transcript) {
@@ -45,10 +67,7 @@ final class OtherFailures {
 
   void clear() {
     states.clear();
+    last = Optional.empty();
     hasCausedDoubt = false;
-  }
-
-  private static Bytes fingerprint(ParsedStatement parsed, SqlException error) {
-    return new Fingerprint().add("failed").add(parsed.text()).add(error.state()).finish();
   }
 }

@@ -10,6 +10,14 @@ import java.util.Optional;
 
 /** Where a session stands in the order of inputs. No RESET or ROLLBACK takes it back. */
 final class Versions {
+  /** What the running write has found as it logged its name. */
+  enum Registration {
+    NONE,
+    FIRST,
+    REPEAT
+  }
+
+  private Registration registration = Registration.NONE;
   private long seen;
   private long asked;
   private long lastWrite;
@@ -77,6 +85,7 @@ final class Versions {
 
   /** Notes the statement that is about to run, in case it uses the name. */
   void describeRequest(String text, List<Expr.Literal> parameters) {
+    registration = Registration.NONE;
     if (nextWriteId.isPresent()) {
       WireWriter out = new WireWriter(64).writeString(text);
       RelCodec.writeExpressions(List.copyOf(parameters), out);
@@ -87,6 +96,17 @@ final class Versions {
   /** Of the last statement that began while a name was set. */
   Fingerprint request() {
     return request;
+  }
+
+  /** A statement that searches again finds its own first registration. */
+  void noteRegistration(boolean isFirst) {
+    if (registration == Registration.NONE) {
+      registration = isFirst ? Registration.FIRST : Registration.REPEAT;
+    }
+  }
+
+  Registration registration() {
+    return registration;
   }
 
   Optional<WriteId> takeWriteId() {

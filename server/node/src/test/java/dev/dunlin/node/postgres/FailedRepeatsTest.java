@@ -1,0 +1,217 @@
+package dev.dunlin.node.postgres;
+
+import static dev.dunlin.node.postgres.SqlCluster.rows;
+import static dev.dunlin.node.postgres.SqlCluster.run;
+import static dev.dunlin.node.postgres.SqlCluster.stateOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.api.Caller;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.ForwardingDatabase;
+import dev.dunlin.serve.ClientServer;
+import java.io.IOException;
+import java.io.StringReader;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Types;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+
+/** The repeat of a saved write cannot run. It must not be told that nothing is saved. */
+@Timeout(120)
+class FailedRepeatsTest {
+  @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
+
+  private static final String SAVED = "saved";
+  private static final String RECREATE = "DROP TABLE t; CREATE TABLE t (id INT, x INT)";
+
+  private final String key = UUID.randomUUID() + ":1";
+  private final String name = "SET write_id = '%s';".formatted(key);
+  private Connection admin;
+  private Connection feed;
+
+  @BeforeEach
+  void createTables() throws SQLException {
+    admin = CLUSTER.connect(0, "&user=admin");
+    run(admin, "DROP TABLE IF EXISTS t, source");
+    run(admin, "DROP USER IF EXISTS feed");
+    run(
+        admin,
+        "CREATE TABLE t (id INT PRIMARY KEY, x TEXT); CREATE TABLE source AS SELECT 7 AS id");
+    run(admin, "CREATE USER feed; GRANT ALL ON t, source TO feed");
+    feed = CLUSTER.connect(1, "&user=feed");
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    admin.close();
+    feed.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t VALUES (1)",
+        "INSERT INTO t TABLE source RETURNING id",
+        "DELETE FROM source",
+        "INSERT INTO t VALUES (1); DELETE FROM source",
+        "BEGIN; TABLE source; INSERT INTO t VALUES (1); COMMIT",
+        "BEGIN; EXPLAIN TABLE source; INSERT INTO t VALUES (1); COMMIT"
+      })
+  void afterARevoke(String statements) throws SQLException {
+    run(feed, name + statements);
+    run(admin, "REVOKE ALL ON t, source FROM feed");
+    assertThat(stateOf(feed, name + statements)).isEqualTo("40003");
+    run(feed, "ROLLBACK");
+    assertThat(stateOf(feed, name.replace(":1", ":2") + statements)).isEqualTo("42501");
+  }
+
+  @Test
+  void oneThatMayNoLongerReadItsSourceGetsItsFirstCount() throws SQLException {
+    for (int tries = 0; tries < 2; tries++) {
+      run(feed, name);
+      assertThat(run(feed, "INSERT INTO t TABLE source")).isOne();
+      run(admin, "REVOKE ALL ON source FROM feed");
+    }
+  }
+
+  @Test
+  void inAReadOnlySession() throws SQLException {
+    run(feed, name + "INSERT INTO t VALUES (1)");
+    run(feed, "SET default_transaction_read_only = on");
+    assertThat(stateOf(feed, name + "INSERT INTO t VALUES (1)")).isEqualTo("40003");
+  }
+
+  @Test
+  void afterATimeOut() throws SQLException {
+    String insert = "INSERT INTO t SELECT count(*) FROM source a, source b WHERE a.id + b.id > 0";
+    run(feed, name + insert);
+    run(admin, "INSERT INTO source SELECT generate_series(1, 3000)");
+    run(feed, "SET statement_timeout = 1");
+    assertThat(stateOf(feed, name + insert)).isEqualTo("40003");
+  }
+
+  @Test
+  void onANodeThatRefusesWrites() throws Exception {
+    Database full =
+        new ForwardingDatabase(CLUSTER.nodes().database(1)) {
+          @Override
+          public CompletableFuture<Saved> write(Write write, Caller caller) {
+            return CompletableFuture.failedFuture(new SqlException(SqlState.DISK_FULL, "full"));
+          }
+        };
+    String insert = "INSERT INTO t VALUES (1)";
+    run(admin, name + insert);
+    try (Connection repeat = OneSession.connect(new ClientServer(full, full.memory()))) {
+      assertThat(stateOf(repeat, name + insert)).isEqualTo("40003");
+      assertThat(stateOf(repeat, name.replace(":1", ":2") + insert)).isEqualTo("53100");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP TABLE t", RECREATE})
+  void onceItsTableHasGone(String change) throws Exception {
+    List<String> inserts = List.of("INSERT INTO t VALUES (1)", "INSERT INTO t VALUES (2, 'b')");
+    for (String expected : List.of(SAVED, "40003")) {
+      for (int i = 0; i < inserts.size(); i++) {
+        String request = name.replace(":1", ":1" + i) + inserts.get(i);
+        assertThat(outcomeOf(() -> run(admin, request))).isEqualTo(expected);
+      }
+      run(admin, name.replace(":1", ":20"));
+      assertThat(copy(admin, "3\tc\n")).isEqualTo(expected);
+      run(admin, name.replace(":1", ":21"));
+      assertThat(outcomeOf(this::insertWithParameter)).isEqualTo(expected);
+      assertThat(post()).isEqualTo(expected.equals(SAVED) ? 200 : 504);
+      if (expected.equals(SAVED)) {
+        run(admin, change);
+      }
+    }
+  }
+
+  @Test
+  void aCopyAfterARevoke() throws SQLException {
+    for (String expected : List.of(SAVED, "40003")) {
+      run(feed, name);
+      assertThat(copy(feed, "1\ta\n")).isEqualTo(expected);
+      run(admin, "REVOKE ALL ON t FROM feed");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyIsNotTakenForAnotherThatFailedAtTheFirstTry(boolean isBadFirst) throws SQLException {
+    List<String> loads = isBadFirst ? List.of("z\ta\n", "1\ta\n") : List.of("1\ta\n", "z\ta\n");
+    for (String ofGood : List.of(SAVED, "40003")) {
+      run(admin, "BEGIN;" + name + "DELETE FROM source");
+      for (String data : loads) {
+        run(admin, "SAVEPOINT s");
+        String outcome = copy(admin, data);
+        if (data.startsWith("1")) {
+          assertThat(outcome).isEqualTo(ofGood);
+        }
+        run(admin, outcome.equals(SAVED) ? "RELEASE s" : "ROLLBACK TO s");
+      }
+      run(admin, ofGood.equals(SAVED) ? "COMMIT;" + RECREATE : "ROLLBACK");
+    }
+    assertThat(rows(admin, "TABLE source")).isEmpty();
+  }
+
+  private interface Sending {
+    void run() throws SQLException, IOException;
+  }
+
+  private static String outcomeOf(Sending sending) {
+    try {
+      sending.run();
+      return SAVED;
+    } catch (SQLException error) {
+      return error.getSQLState();
+    } catch (IOException error) {
+      throw new AssertionError(error);
+    }
+  }
+
+  private static String copy(Connection db, String data) {
+    return outcomeOf(() ->
+        db.unwrap(PGConnection.class)
+            .getCopyAPI()
+            .copyIn("COPY t FROM STDIN", new StringReader(data)));
+  }
+
+  private void insertWithParameter() throws SQLException {
+    try (PreparedStatement insert = admin.prepareStatement("INSERT INTO t VALUES (4, ?)")) {
+      insert.setObject(1, "d", Types.OTHER);
+      insert.execute();
+    }
+  }
+
+  private int post() throws Exception {
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      return http.send(
+              HttpRequest.newBuilder(
+                      URI.create("http://127.0.0.1:" + CLUSTER.port(2) + "/v1/tables/t/rows"))
+                  .header("Content-Type", "application/x-ndjson")
+                  .header("Idempotency-Key", key)
+                  .POST(HttpRequest.BodyPublishers.ofString("{\"id\": 5, \"x\": \"e\"}\n"))
+                  .build(),
+              HttpResponse.BodyHandlers.discarding())
+          .statusCode();
+    }
+  }
+}
