@@ -78,8 +78,10 @@ final class Schedule {
       rows[next[writerOf(keys[row])]++] = row;
     }
     for (int writer = rig.crew().place(); writer < rig.writers(); writer += rig.crew().size()) {
-      // Writers are not in step: their batches end at even distances.
-      long edge = from + 1 + batchSlots * writer / rig.writers() - batchSlots;
+      // Writers are not in step. Their batches end in turns, a millisecond apart, since waking for
+      // each write by itself would cost the generator more.
+      long turns = rig.batch().toMillis();
+      long edge = from + 1 + batchSlots * (turns * writer / rig.writers()) / turns - batchSlots;
       for (int first = starts[writer]; first < starts[writer + 1]; edge += batchSlots) {
         long end = Math.min(edge, endSlot);
         if (end > to) {

@@ -75,13 +75,16 @@ final class Timeline {
   synchronized void add(Inputs inputs, Saved saved, long savedAtNanos) {
     long[] planned = inputs.plannedNanos().values();
     long[] positions = saved.positions().values();
+    long firstTick = planned[0] / TICK_NANOS;
     long endTick = planned[planned.length - 1] / TICK_NANOS + 1;
     long savedTick = tickAfter(savedAtNanos);
     lastTick = Math.max(lastTick, endTick);
+    Slice slice = sliceOf(positions[0], firstTick, endTick);
     for (int row = 0; row < planned.length; row++) {
+      if (row > 0 && positions[row] != positions[row - 1]) {
+        slice = sliceOf(positions[row], firstTick, endTick);
+      }
       long tick = planned[row] / TICK_NANOS;
-      Slice slice = byPosition.computeIfAbsent(positions[row], _ -> new Slice(tick));
-      slice.cover(tick, endTick);
       int[] counts = inputs.revisions().get(row) ? slice.revisions : slice.newEvents;
       counts[(int) (tick - slice.firstTick)]++;
       if (planned[row] >= warmUpNanos) {
@@ -134,6 +137,12 @@ final class Timeline {
         Waits.of(tally.revisions, crew),
         Waits.of(tally.newEvents, crew),
         (double) crew.max(Math.round(tally.growthMillis() * 1e6)) / 1e6);
+  }
+
+  private Slice sliceOf(long position, long firstTick, long endTick) {
+    Slice slice = byPosition.computeIfAbsent(position, _ -> new Slice(firstTick));
+    slice.cover(firstTick, endTick);
+    return slice;
   }
 
   private long tickAfter(long nanos) {
