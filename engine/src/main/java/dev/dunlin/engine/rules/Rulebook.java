@@ -223,13 +223,15 @@ public final class Rulebook {
     boolean isFromLevel5 = catalog.level() == Level.V5;
     catalog = viewChanges.distrustAll(catalog, version).with(level);
     recapped = version;
-    if (isFromLevel5) {
-      for (Relation relation : catalog.relations()) {
-        if (relation instanceof Relation.Table table) {
-          Relation.Table kept = OldDefaults.keptWhole(OldChecks.keptWorking(table));
-          catalog = kept.equals(table) ? catalog : catalog.altered(kept, version);
-        }
+    for (Relation relation : catalog.relations()) {
+      if (relation instanceof Relation.Table table) {
+        Relation.Table kept =
+            isFromLevel5 ? OldDefaults.keptWhole(OldChecks.keptWorking(table)) : table;
+        kept = level == Level.V7 ? OldChecks.keptInC(kept) : kept;
+        catalog = kept.equals(table) ? catalog : catalog.altered(kept, version);
       }
+    }
+    if (isFromLevel5) {
       upgraded = catalog.isUnused() ? 0 : version;
     }
   }

@@ -127,6 +127,7 @@ class AccessRulesTest implements Rulebook.Listener {
         List.of(new Field("one", Type.INTEGER, true)),
         "SELECT 1",
         ZoneOffset.UTC,
+        false,
         List.of());
   }
 

@@ -8,6 +8,7 @@ import dev.dunlin.expr.function.ZonedFunctions;
 import dev.dunlin.expr.value.Conversions;
 import dev.dunlin.expr.value.Floats;
 import dev.dunlin.expr.value.Types;
+import java.time.ZoneId;
 import java.util.List;
 
 /** Converts expressions between types, by PostgreSQL's rules for each context. */
@@ -145,9 +146,10 @@ public final class Casts {
 
   private static Expr convertLiteral(Expr.Literal literal, Type target) {
     Object cell = literal.cell();
-    if (cell != null && Zoned.affects(literal.type(), target)) {
-      return new Expr.Literal(
-          target, Conversions.inZone(literal.type(), target, cell, SessionZone.current()));
+    ZoneId zone =
+        Types.isUnknown(literal.type()) ? SessionZone.ofLiterals() : SessionZone.current();
+    if (cell != null && Zoned.affects(literal.type(), target, zone)) {
+      return new Expr.Literal(target, Conversions.inZone(literal.type(), target, cell, zone));
     }
     return new Expr.Literal(
         target, cell == null ? null : Conversions.convert(literal.type(), target, cell));

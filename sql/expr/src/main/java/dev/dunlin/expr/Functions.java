@@ -4,10 +4,12 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.function.CalendarFunctions;
+import dev.dunlin.expr.function.FunctionTable;
 import dev.dunlin.expr.function.NumericTypes;
 import dev.dunlin.expr.function.Resolution;
 import dev.dunlin.expr.function.ZonedFunctions;
 import dev.dunlin.expr.kernel.Comparison;
+import dev.dunlin.expr.value.Ctype;
 import dev.dunlin.expr.value.Floats;
 import dev.dunlin.expr.value.Integers;
 import dev.dunlin.expr.value.Texts;
@@ -70,9 +72,14 @@ public final class Functions {
    * @throws SqlException if there is no such call, or a literal is not of the type that it needs
    */
   public static Expr call(String name, List<Expr> arguments) {
+    return call(name, arguments, Ctype.UNICODE);
+  }
+
+  /** The same, for arguments whose collation has these rules. */
+  public static Expr call(String name, List<Expr> arguments, Ctype ctype) {
     String function = SYNONYMS.getOrDefault(name, name);
     if (NEGATIONS.containsKey(function)) {
-      return call(Ops.NOT, List.of(call(NEGATIONS.get(function), arguments)));
+      return call(Ops.NOT, List.of(call(NEGATIONS.get(function), arguments, ctype)));
     }
     if (function.equals(ZonedFunctions.CAST)) {
       // Only a cast knows the type of its result.
@@ -86,6 +93,9 @@ public final class Functions {
       throw SqlException.notSupported("function " + function + " with these arguments");
     }
     Expr resolved = resolve(function, arguments);
+    if (ctype == Ctype.C && resolved instanceof Expr.Call made) {
+      resolved = new Expr.Call(FunctionTable.inC(made.function()), made.arguments(), made.type());
+    }
     Expr call = resolved instanceof Expr.Call made ? Zoned.call(made) : resolved;
     return call instanceof Expr.Call made ? Constants.fold(made) : call;
   }
@@ -131,7 +141,7 @@ public final class Functions {
               ? Casts.implicit(call(CalendarFunctions.READ, arguments), Type.TIMESTAMPTZ)
               : Resolution.call(name, arguments);
       case "make_timestamptz" -> timestampInZone(counted(name, arguments, 6, 7));
-      case "regexp_like" -> call("~", counted(name, arguments, 2, 2));
+      case "regexp_like" -> Resolution.call("~", counted(name, arguments, 2, 2));
       case "age" -> age(counted(name, arguments, 1, 2));
       case "date" -> Casts.explicit(counted(name, arguments, 1, 1).getFirst(), Type.DATE);
       default -> Resolution.call(name, arguments);

@@ -11,10 +11,27 @@ import java.util.function.Supplier;
 public final class SessionZone {
   private static final ScopedValue<ZoneId> CURRENT = ScopedValue.newInstance();
 
+  private static final ScopedValue<ZoneId> OF_LITERALS = ScopedValue.newInstance();
+
   private SessionZone() {}
 
   public static <T> T within(ZoneId zone, Supplier<T> step) {
-    return ScopedValue.where(CURRENT, zone.normalized()).call(step::get);
+    return within(zone, zone, step);
+  }
+
+  /**
+   * As in PostgreSQL, a plain view computes in its reader's zone, but its author's gave its
+   * literals.
+   */
+  public static <T> T within(ZoneId zone, ZoneId ofLiterals, Supplier<T> step) {
+    return ScopedValue.where(CURRENT, zone.normalized())
+        .where(OF_LITERALS, ofLiterals.normalized())
+        .call(step::get);
+  }
+
+  /** The zone of a quoted time that names none. */
+  public static ZoneId ofLiterals() {
+    return OF_LITERALS.orElse(ZoneOffset.UTC);
   }
 
   public static ZoneId current() {

@@ -8,6 +8,7 @@ import dev.dunlin.expr.function.Resolution;
 import dev.dunlin.expr.function.ZonedFunctions;
 import dev.dunlin.expr.kernel.Comparison;
 import dev.dunlin.expr.value.Zones;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 
@@ -17,8 +18,12 @@ public final class Zoned {
 
   /** Whether a conversion gives other values in the session's zone than in UTC. */
   public static boolean affects(Type from, Type to) {
+    return affects(from, to, SessionZone.current());
+  }
+
+  static boolean affects(Type from, Type to, ZoneId zone) {
     return from.equals(Type.TIMESTAMPTZ) != to.equals(Type.TIMESTAMPTZ)
-        && !SessionZone.current().equals(ZoneOffset.UTC);
+        && !zone.equals(ZoneOffset.UTC);
   }
 
   static Expr cast(Expr value, Type target) {
@@ -46,7 +51,8 @@ public final class Zoned {
           arguments.size() == 2 ? withZone(ZonedFunctions.TRUNCATE, arguments) : call;
       case "extract" -> withZone(ZonedFunctions.EXTRACT, arguments);
       case "date_part" -> withZone(ZonedFunctions.DATE_PART, arguments);
-      case "to_char", "age" -> withTimesAs(Type.TIMESTAMP, call);
+      case "age" -> withZone(ZonedFunctions.AGE, arguments);
+      case "to_char" -> withTimesAs(Type.TIMESTAMP, call);
       case "concat", "concat_ws", "format" -> withTimesAs(Type.TEXT, call);
       case "to_jsonb", "jsonb_build_array", "jsonb_build_object" ->
           throw SqlException.notSupported(
@@ -62,6 +68,7 @@ public final class Zoned {
     return switch (call.function()) {
       case Ops.CAST, ZonedFunctions.CAST -> Casts.convert(arguments.getFirst(), call.type());
       case ZonedFunctions.ADD -> Functions.call("+", beforeZone);
+      case ZonedFunctions.AGE -> Functions.call("age", beforeZone);
       case ZonedFunctions.TRUNCATE -> Functions.call("date_trunc", beforeZone);
       case ZonedFunctions.EXTRACT -> Functions.call("extract", beforeZone);
       case ZonedFunctions.DATE_PART -> Functions.call("date_part", beforeZone);

@@ -38,9 +38,27 @@ class MeaningsTest {
         .containsExactly("'#.%'", "'#.'");
   }
 
+  @Test
+  void correctionsLeaveTheResultsOfFormat6() {
+    assertThat(thenAndNow(Meaning.FORMAT_6, () -> call("initcap", text("éLAN ÉLAN"))))
+        .containsExactly("'éLan ÉLan'", "'Élan Élan'");
+    for (String operator : List.of("ilike", "~*")) {
+      assertThat(thenAndNow(Meaning.FORMAT_6, () -> call(operator, text("é"), text("É"))))
+          .containsExactly("false", "true");
+    }
+    assertThat(thenAndNow(Meaning.FORMAT_6, () -> call("~", text("é"), text("\\w"))))
+        .containsExactly("false", "true");
+    assertThat(thenAndNow(Meaning.FORMAT_6, () -> parsed(Type.TIMESTAMPTZ, "2011-03-27 02:30 MSK")))
+        .containsExactly("'2011-03-26 23:30:00+00'", "'2011-03-26 22:30:00+00'");
+  }
+
   private static List<String> thenAndNow(Supplier<Expr> value) {
+    return thenAndNow(Meaning.FORMAT_5, value);
+  }
+
+  private static List<String> thenAndNow(Meaning then, Supplier<Expr> value) {
     List<String> results = new ArrayList<>();
-    for (Meaning meaning : List.of(Meaning.FORMAT_5, Meaning.NEWEST)) {
+    for (Meaning meaning : List.of(then, Meaning.NEWEST)) {
       try {
         meaning.run(() -> results.add(ExprText.describe(value.get())));
       } catch (SqlException error) {

@@ -31,8 +31,10 @@ import dev.dunlin.sql.relational.UniqueKeys;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Names;
 import dev.dunlin.sql.syntax.Tokens;
+import java.time.ZoneId;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -72,7 +74,8 @@ final class Definitions {
 
   static Relation.View view(CreateViewContext node, Binding binding) {
     return SessionZone.within(
-        ViewZones.of(node.name(), node.REPLACE() != null, node.tableOptions(), binding.catalog()),
+        ViewZones.of(node.name(), node.REPLACE() != null, node.tableOptions(), binding.catalog())
+            .orElse(SessionZone.current()),
         () -> viewInZone(node, binding));
   }
 
@@ -122,12 +125,14 @@ final class Definitions {
   }
 
   private static Relation.PlainView plainView(CreatePlainViewContext node, Binding binding) {
+    Optional<ZoneId> kept =
+        ViewZones.of(node.name(), node.REPLACE() != null, node.tableOptions(), binding.catalog());
     return SessionZone.within(
-        ViewZones.of(node.name(), node.REPLACE() != null, node.tableOptions(), binding.catalog()),
-        () -> plainViewInZone(node, binding));
+        kept.orElse(SessionZone.current()), () -> plainViewInZone(node, kept.isPresent(), binding));
   }
 
-  private static Relation.PlainView plainViewInZone(CreatePlainViewContext node, Binding binding) {
+  private static Relation.PlainView plainViewInZone(
+      CreatePlainViewContext node, boolean keepsZone, Binding binding) {
     Errors.refuse(node.CHECK(), "WITH CHECK OPTION");
     String name = Names.inPublicSchema(node.name());
     binding.refuseParameters("a view");
@@ -146,6 +151,7 @@ final class Definitions {
             .toList(),
         Tokens.text(node.query().getStart(), node.query().getStop()),
         SessionZone.current(),
+        keepsZone,
         binding.plainViews().inputs());
   }
 

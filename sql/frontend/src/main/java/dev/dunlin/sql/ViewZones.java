@@ -1,7 +1,6 @@
 package dev.dunlin.sql;
 
 import dev.dunlin.core.SqlState;
-import dev.dunlin.expr.SessionZone;
 import dev.dunlin.expr.value.Zones;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Relation;
@@ -22,18 +21,18 @@ final class ViewZones {
   private ViewZones() {}
 
   /**
-   * The zone that the statement names, or else that of the view which it replaces, or else the
-   * session's. So a replace from another laptop does not move a view's days.
+   * The zone that the statement names, or else the one kept by the view which it replaces. So a
+   * replace from another laptop does not move a view's days.
    */
-  static ZoneId of(
+  static Optional<ZoneId> of(
       NameContext view, boolean replaces, @Nullable TableOptionsContext options, Catalog catalog) {
     if (options != null) {
-      return named(options);
+      return Optional.of(named(options));
     }
     return switch (replaces ? catalog.find(Names.inPublicSchema(view)).orElse(null) : null) {
-      case Relation.View last -> last.text().zone();
-      case Relation.PlainView last -> last.zone();
-      case null, default -> SessionZone.current();
+      case Relation.View last -> Optional.of(last.text().zone());
+      case Relation.PlainView last when last.keepsZone() -> Optional.of(last.zone());
+      case null, default -> Optional.empty();
     };
   }
 

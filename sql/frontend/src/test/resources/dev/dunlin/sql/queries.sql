@@ -304,3 +304,8 @@ SELECT DISTINCT ON (id) id, generate_series(id, 1, -1) FROM a
 SELECT DISTINCT ON (y) y, id, generate_series(1, 6 - id) FROM a ORDER BY y, id DESC
 SELECT DISTINCT y, generate_series(1, y) FROM a ORDER BY y, 2
 SELECT id, generate_series(3, 1, -1) FROM a ORDER BY id DESC LIMIT 4
+-- Under COLLATE "C" only ASCII has letters.
+SELECT lower('É'), lower('É' COLLATE "C"), upper(t || 'é' COLLATE "POSIX"), upper(t || 'é'), 'é' ILIKE 'É' COLLATE "C", 'é' COLLATE "C" !~* 'É', 'é' COLLATE "default" ~* 'É' FROM a
+SELECT upper(u), upper(v), regexp_like(u, '\w$'), initcap(CASE WHEN id > 2 THEN u END) FROM (SELECT id, (t || 'é') COLLATE "C" AS u, t || 'é' AS v FROM a) s
+-- Only the squares' digits past the 16,383rd keep this variance under a half.
+SELECT trim_scale(variance(a) * 1e1000) FROM (VALUES (0), (3e-500), (-3e-500), (4e-500 - 1e-16383), (1e-16383 - 4e-500)) v (a)

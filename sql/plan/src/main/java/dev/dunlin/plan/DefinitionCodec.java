@@ -27,6 +27,10 @@ public final class DefinitionCodec {
   private static final byte CREATE_PLAIN = 10;
   private static final byte REPLACE_PLAIN = 11;
 
+  // Those two are of plain views that keep their zones, as all did up to format 6.
+  private static final byte CREATE_PLAIN_IN_READERS_ZONE = 12;
+  private static final byte REPLACE_PLAIN_IN_READERS_ZONE = 13;
+
   // A view's flags. Format 4 had a boolean in their place, which reads as the first.
   private static final int HAS_KEY = 1;
   private static final int HAS_PLAN_VERSION = 2;
@@ -55,9 +59,12 @@ public final class DefinitionCodec {
               .writeList(replace.views(), DefinitionCodec::writeView)
               .writeList(replace.plainReaders(), RelationId::write);
       case Definition.Create(Relation.PlainView view, boolean _) ->
-          writePlain(view, out.writeByte(CREATE_PLAIN));
+          writePlain(
+              view, out.writeByte(view.keepsZone() ? CREATE_PLAIN : CREATE_PLAIN_IN_READERS_ZONE));
       case Definition.ReplacePlain(Relation.PlainView view) ->
-          writePlain(view, out.writeByte(REPLACE_PLAIN));
+          writePlain(
+              view,
+              out.writeByte(view.keepsZone() ? REPLACE_PLAIN : REPLACE_PLAIN_IN_READERS_ZONE));
       case Definition.Alter alter ->
           out.writeByte(ALTER)
               .writeString(alter.table())
@@ -94,8 +101,10 @@ public final class DefinitionCodec {
       case REPLACE ->
           new Definition.Replace(
               in.readList(DefinitionCodec::readView), in.readList(RelationId::read));
-      case CREATE_PLAIN -> new Definition.Create(readPlain(in), false);
-      case REPLACE_PLAIN -> new Definition.ReplacePlain(readPlain(in));
+      case CREATE_PLAIN, CREATE_PLAIN_IN_READERS_ZONE ->
+          new Definition.Create(readPlain(in, tag == CREATE_PLAIN), false);
+      case REPLACE_PLAIN, REPLACE_PLAIN_IN_READERS_ZONE ->
+          new Definition.ReplacePlain(readPlain(in, tag == REPLACE_PLAIN));
       case ALTER ->
           new Definition.Alter(in.readString(), in.readBoolean(), in.readList(Alteration::read));
       case CHANGE_TABLES ->
@@ -215,13 +224,14 @@ public final class DefinitionCodec {
         .writeList(view.inputs(), DefinitionCodec::writeInput);
   }
 
-  private static Relation.PlainView readPlain(WireReader in) {
+  private static Relation.PlainView readPlain(WireReader in, boolean keepsZone) {
     return new Relation.PlainView(
         Relation.UNASSIGNED,
         in.readString(),
         in.readList(Field::read),
         in.readString(),
         ZoneId.of(in.readString()),
+        keepsZone,
         in.readList(DefinitionCodec::readInput));
   }
 

@@ -1,19 +1,38 @@
 package dev.dunlin.plan;
 
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.function.FunctionTable;
 import dev.dunlin.expr.function.PatternFunctions;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** A CHECK cannot be dropped, so one that an earlier release took must go on taking rows. */
 public final class OldChecks {
   private OldChecks() {}
 
+  /** For a table of format 4 or 5. */
   public static Relation.Table keptWorking(Relation.Table table) {
+    return map(table, PatternFunctions::readingAnyGroups);
+  }
+
+  /** For a table of format 6 or before, whose rows passed while only ASCII had letters. */
+  public static Relation.Table keptInC(Relation.Table table) {
+    return map(table, OldChecks::inC);
+  }
+
+  private static Expr inC(Expr stored) {
+    return stored instanceof Expr.Call(String function, List<Expr> arguments, Type type)
+        ? new Expr.Call(
+            FunctionTable.inC(function), arguments.stream().map(OldChecks::inC).toList(), type)
+        : stored;
+  }
+
+  private static Relation.Table map(Relation.Table table, UnaryOperator<Expr> change) {
     TableOptions options = table.options();
     List<TableOptions.Check> checks =
         options.checks().stream()
-            .map(check ->
-                new TableOptions.Check(
-                    check.name(), PatternFunctions.readingAnyGroups(check.condition())))
+            .map(check -> new TableOptions.Check(check.name(), change.apply(check.condition())))
             .toList();
     return table.with(
         new TableOptions(options.revision(), options.retention(), options.fills(), checks));

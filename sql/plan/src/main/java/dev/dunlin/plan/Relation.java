@@ -242,11 +242,18 @@ public sealed interface Relation {
    * A name for a SELECT, which is bound again wherever it is read. No plan scans it, and no shard
    * holds anything for it.
    *
-   * @param zone the time zone of the session that defined it
+   * @param zone the time zone that it names, or else that of the session that defined it
+   * @param keepsZone whether it computes in that zone, and not in its reader's
    * @param inputs the relations that its text names
    */
   record PlainView(
-      RelationId id, String name, List<Field> fields, String sql, ZoneId zone, List<Input> inputs)
+      RelationId id,
+      String name,
+      List<Field> fields,
+      String sql,
+      ZoneId zone,
+      boolean keepsZone,
+      List<Input> inputs)
       implements Relation {
     /**
      * A relation with the columns that it had then, so that {@code *} keeps its meaning.
@@ -266,7 +273,7 @@ public sealed interface Relation {
     }
 
     public PlainView withId(RelationId number) {
-      return new PlainView(number, name, fields, sql, zone, inputs);
+      return new PlainView(number, name, fields, sql, zone, keepsZone, inputs);
     }
   }
 }

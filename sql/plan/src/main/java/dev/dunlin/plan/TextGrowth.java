@@ -5,6 +5,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.value.Ctype;
 import java.util.List;
 import java.util.Set;
 
@@ -21,7 +22,7 @@ public final class TextGrowth {
   private static final long CHARACTERS_PER_UPDATE = 16 << 20;
 
   private static final Set<String> MULTIPLYING =
-      Set.of("repeat", "lpad", "rpad", "replace", "regexp_replace");
+      Set.of("repeat", "lpad", "rpad", "replace", "regexp_replace", Ctype.C.name("regexp_replace"));
 
   /** These can make a long NUMERIC of short arguments. */
   private static final Set<String> RAISING = Set.of("^", "power", "pow", "exp");

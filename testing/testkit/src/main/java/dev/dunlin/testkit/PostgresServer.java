@@ -120,6 +120,7 @@ public final class PostgresServer {
         "--pwfile=password",
         "--auth=scram-sha-256",
         "--locale=C",
+        "--lc-ctype=C.UTF-8",
         "--encoding=UTF8",
         "--no-sync")) {
       throw failure("initdb failed", "output");

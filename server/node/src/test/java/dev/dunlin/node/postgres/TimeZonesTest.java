@@ -107,6 +107,61 @@ current_setting('TimeZone'), current_date = now()::date, localtimestamp = now():
   }
 
   @Test
+  void aPlainViewComputesInItsReadersZoneAndKeepsItsLiterals() throws Exception {
+    try (Connection ours = CLUSTER.connect(0);
+        Connection theirs = PostgresServer.shared().connect()) {
+      for (Connection link : List.of(ours, theirs)) {
+        run(link, "SET TIME ZONE 'America/New_York'");
+        run(link, "CREATE TABLE seen (at TIMESTAMPTZ PRIMARY KEY)");
+        run(link, "INSERT INTO seen VALUES ('2027-01-04 03:00Z'), ('2027-01-04 16:00Z')");
+        run(
+            link,
+            """
+            CREATE VIEW local AS SELECT at::text AS a, at::date AS b, extract(hour FROM at) AS c,
+              at >= '2027-01-04' AS d, at >= DATE '2027-01-04' AS e, (TIMESTAMPTZ '2027-01-04')::text AS f,
+              '2027-01-04'::text::timestamptz::text AS g, to_char(date_trunc('day', at), 'DD HH24') AS h
+            FROM seen\
+            """);
+        run(link, "CREATE VIEW above AS SELECT * FROM local");
+        run(link, "SET TIME ZONE 'Asia/Tokyo'");
+        run(link, "CREATE MATERIALIZED VIEW in_tokyo AS SELECT * FROM above");
+      }
+      for (String zone : List.of("UTC", "Asia/Tokyo", "America/New_York")) {
+        for (String view : List.of("local", "above", "in_tokyo")) {
+          String query = "SELECT * FROM %s ORDER BY 1".formatted(view);
+          run(ours, "SET TIME ZONE '%s'".formatted(zone));
+          run(theirs, "SET TIME ZONE '%s'".formatted(zone));
+          assertThat(SqlCluster.rows(ours, query))
+              .as("%s in %s", view, zone)
+              .isEqualTo(SqlCluster.rows(theirs, query));
+        }
+      }
+    }
+  }
+
+  @Test
+  void timesAroundAChangeOfTheClocksAreAsInPostgres() throws Exception {
+    try (Connection ours = CLUSTER.connect(0);
+        Connection theirs = PostgresServer.shared().connect()) {
+      run(ours, "SET TIME ZONE 'America/New_York'");
+      run(theirs, "SET TIME ZONE 'America/New_York'");
+      for (String query :
+          List.of(
+              """
+              WITH t AS (SELECT generate_series(TIMESTAMPTZ '2026-11-01 03:45Z', '2026-11-01 08:00Z', '15 min') AS t)
+              SELECT age(a.t, b.t)::text FROM t a, t b ORDER BY a.t, b.t\
+              """,
+              """
+              SELECT (t || ' MSK')::timestamptz::text, (t AT TIME ZONE 'MSK')::text
+              FROM (VALUES (TIMESTAMP '2011-03-27'), ('2014-10-26')) d (d),
+                generate_series(d, d + '4 hours', '30 min') t ORDER BY t\
+              """)) {
+        assertThat(SqlCluster.rows(ours, query)).isEqualTo(SqlCluster.rows(theirs, query));
+      }
+    }
+  }
+
+  @Test
   void aViewKeepsTheZoneInWhichItWasCreated() throws Exception {
     try (Connection author = CLUSTER.connect(0);
         Connection reader = CLUSTER.connect(1)) {
@@ -114,7 +169,7 @@ current_setting('TimeZone'), current_date = now()::date, localtimestamp = now():
       run(reader, "SET TIME ZONE 'Asia/Tokyo'");
       run(author, "CREATE TABLE events (at TIMESTAMPTZ PRIMARY KEY)");
       String query = "SELECT at::date AS d, date_trunc('day', at) AS start FROM events";
-      run(author, "CREATE VIEW plain AS " + query);
+      run(author, "CREATE VIEW plain WITH (timezone = 'America/New_York') AS " + query);
       run(author, "CREATE MATERIALIZED VIEW kept AS " + query);
       CopyManager copies = reader.unwrap(PGConnection.class).getCopyAPI();
       copies.copyIn("COPY events FROM STDIN", new StringReader("2027-01-05 10:00"));

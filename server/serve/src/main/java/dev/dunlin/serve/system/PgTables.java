@@ -53,7 +53,7 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
               .set("encoding", UTF8_ENCODING)
               .set("datlocprovider", "c")
               .set("datcollate", "C")
-              .set("datctype", "C")
+              .set("datctype", "C.UTF-8")
               .set("datconnlimit", -1)
               .set("dattablespace", TABLESPACE_OID)
               .flag("datallowconn");

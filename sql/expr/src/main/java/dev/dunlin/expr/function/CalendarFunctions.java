@@ -18,6 +18,8 @@ import dev.dunlin.expr.value.TimeReader;
 import dev.dunlin.expr.value.Timestamps;
 import dev.dunlin.expr.value.Zones;
 import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 
@@ -58,6 +60,9 @@ public final class CalendarFunctions {
       table.define("age", type, type).returns(INTERVAL, row -> age(row.whole(0), row.whole(1)));
     }
     table
+        .define(ZonedFunctions.AGE, TIMESTAMPTZ, TIMESTAMPTZ, TEXT)
+        .returns(INTERVAL, row -> age(row.whole(0), row.whole(1), Zones.named(row.text(2))));
+    table
         .define("justify_interval", INTERVAL)
         .returns(INTERVAL, row -> Intervals.canonical(row.interval(0)));
   }
@@ -93,11 +98,21 @@ public final class CalendarFunctions {
         Floats.toLong(seconds * Timestamps.SECOND));
   }
 
+  private static Interval age(long first, long second) {
+    return age(first, second, ZoneOffset.UTC);
+  }
+
+  /** The instants say which is later. In an hour that comes twice, the clocks may disagree. */
+  private static Interval age(long first, long second, ZoneId zone) {
+    Interval span =
+        between(
+            Zones.toLocal(zone, Math.max(first, second)),
+            Zones.toLocal(zone, Math.min(first, second)));
+    return first < second ? Intervals.negate(span) : span;
+  }
+
   /** Field by field. Days are borrowed from the month of the earlier time. */
-  private static Interval age(long later, long earlier) {
-    if (later < earlier) {
-      return Intervals.negate(age(Math.max(later, earlier), Math.min(later, earlier)));
-    }
+  private static Interval between(long later, long earlier) {
     LocalDate to = LocalDate.ofEpochDay(Timestamps.date(later));
     LocalDate from = LocalDate.ofEpochDay(Timestamps.date(earlier));
     long micros = Math.floorMod(later, Timestamps.DAY) - Math.floorMod(earlier, Timestamps.DAY);

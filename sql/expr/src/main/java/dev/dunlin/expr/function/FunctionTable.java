@@ -3,6 +3,7 @@ package dev.dunlin.expr.function;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.value.Ctype;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -46,6 +47,11 @@ public final class FunctionTable {
     }
     throw new IllegalArgumentException(
         "no function " + call.function() + " takes " + Ops.types(arguments));
+  }
+
+  /** The name of a function's form in which only ASCII has letters, or else its own. */
+  public static String inC(String function) {
+    return named(Ctype.C.name(function)).isEmpty() ? function : Ctype.C.name(function);
   }
 
   static List<Overload> named(String name) {

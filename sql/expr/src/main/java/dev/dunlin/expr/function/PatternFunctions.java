@@ -8,14 +8,15 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.kernel.Arguments;
 import dev.dunlin.expr.kernel.Boxed;
+import dev.dunlin.expr.value.Ctype;
 import dev.dunlin.expr.value.LikePattern;
 import dev.dunlin.expr.value.Regex;
 import dev.dunlin.expr.value.RegexPattern;
-import dev.dunlin.expr.value.Texts;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** LIKE and regular expressions. A constant pattern is compiled once. */
@@ -33,31 +34,40 @@ public final class PatternFunctions {
   private PatternFunctions() {}
 
   static void addTo(FunctionTable table) {
-    Compiler ignoringCase =
-        (pattern, escape) -> {
-          LikePattern lower = new LikePattern(pattern, escape, true);
-          return text -> lower.test(Texts.lower(text));
-        };
+    matching(table.define("like", TEXT, TEXT), LikePattern::of);
+    matching(table.define("like", TEXT, TEXT, TEXT), LikePattern::of);
+    for (Ctype ctype : Ctype.values()) {
+      addTo(table, ctype);
+    }
+  }
+
+  private static void addTo(FunctionTable table, Ctype ctype) {
     for (Type[] parameters : new Type[][] {{TEXT, TEXT}, {TEXT, TEXT, TEXT}}) {
       matching(
-          table.define("like", parameters),
-          (pattern, escape) -> new LikePattern(pattern, escape, false));
-      matching(table.define("ilike", parameters), ignoringCase);
+          table.define(ctype.name("ilike"), parameters),
+          (pattern, escape) -> LikePattern.ignoringCase(pattern, escape, ctype));
     }
-    matching(table.define("~", TEXT, TEXT), (pattern, _) -> RegexPattern.compile(pattern, false));
-    matching(table.define("~*", TEXT, TEXT), (pattern, _) -> RegexPattern.compile(pattern, true));
-    finding(table.define("substring", TEXT, TEXT), (regex, row) -> regex.firstGroup(row.text(0)));
+    for (String name : List.of("~", "~*")) {
+      matching(
+          table.define(ctype.name(name), TEXT, TEXT),
+          (pattern, _) -> RegexPattern.compile(pattern, name.equals("~*"), ctype));
+    }
     finding(
-        table.define("substring" + ANY_GROUPS, TEXT, TEXT),
-        (regex, row) -> regex.readingAnyGroups().firstGroup(row.text(0)));
-    finding(table.define("regexp_substr", TEXT, TEXT), (regex, row) -> regex.part(row.text(0), 0));
-    for (Type[] parameters : new Type[][] {{TEXT, TEXT, TEXT}, {TEXT, TEXT, TEXT, TEXT}}) {
+        table.define(ctype.name("regexp_substr"), TEXT, TEXT),
+        ctype,
+        (regex, row) -> regex.part(row.text(0), 0));
+    for (String groups : List.of("", ANY_GROUPS)) {
+      UnaryOperator<Regex> reading = regex -> groups.isEmpty() ? regex : regex.readingAnyGroups();
       finding(
-          table.define("regexp_replace", parameters),
-          (regex, row) -> regex.replace(row.text(0), row.text(2)));
-      finding(
-          table.define("regexp_replace" + ANY_GROUPS, parameters),
-          (regex, row) -> regex.readingAnyGroups().replace(row.text(0), row.text(2)));
+          table.define(ctype.name("substring" + groups), TEXT, TEXT),
+          ctype,
+          (regex, row) -> reading.apply(regex).firstGroup(row.text(0)));
+      for (Type[] parameters : new Type[][] {{TEXT, TEXT, TEXT}, {TEXT, TEXT, TEXT, TEXT}}) {
+        finding(
+            table.define(ctype.name("regexp_replace" + groups), parameters),
+            ctype,
+            (regex, row) -> reading.apply(regex).replace(row.text(0), row.text(2)));
+      }
     }
   }
 
@@ -67,7 +77,9 @@ public final class PatternFunctions {
       return stored;
     }
     Regex regex =
-        List.of("substring", "regexp_replace").contains(function) ? constantRegex(arguments) : null;
+        List.of("substring", "regexp_replace").contains(function)
+            ? constantRegex(arguments, Ctype.C)
+            : null;
     boolean isRefused = regex != null && !regex.hasSureGroups();
     return new Expr.Call(
         isRefused ? function + ANY_GROUPS : function,
@@ -86,7 +98,7 @@ public final class PatternFunctions {
                   && Regex.readsGroup(replacement);
           default -> false;
         };
-    Regex regex = readsGroup ? constantRegex(arguments) : null;
+    Regex regex = readsGroup ? constantRegex(arguments, Ctype.UNICODE) : null;
     return regex == null || regex.hasSureGroups()
         ? Optional.empty()
         : Optional.of(Regex.unsureGroups());
@@ -94,25 +106,26 @@ public final class PatternFunctions {
 
   /** For a function of a text and a pattern, whose fourth argument, if it has one, is the flags. */
   private static void finding(
-      Overload overload, BiFunction<Regex, Arguments, @Nullable String> body) {
+      Overload overload, Ctype ctype, BiFunction<Regex, Arguments, @Nullable String> body) {
     overload
         .returns(
             TEXT,
             row ->
                 body.apply(
-                    RegexPattern.finding(row.text(1), row.count() > 3 ? row.text(3) : ""), row))
+                    RegexPattern.finding(row.text(1), row.count() > 3 ? row.text(3) : "", ctype),
+                    row))
         .specialised(call -> {
-          Regex regex = constantRegex(call.arguments());
+          Regex regex = constantRegex(call.arguments(), ctype);
           return regex == null ? null : Boxed.strict(call, row -> body.apply(regex, row));
         });
   }
 
-  private static @Nullable Regex constantRegex(List<Expr> arguments) {
+  private static @Nullable Regex constantRegex(List<Expr> arguments, Ctype ctype) {
     Expr last = arguments.size() > 3 ? arguments.get(3) : new Expr.Literal(TEXT, "");
     try {
       return arguments.get(1) instanceof Expr.Literal(Type _, String pattern)
               && last instanceof Expr.Literal(Type _, String flags)
-          ? RegexPattern.finding(pattern, flags)
+          ? RegexPattern.finding(pattern, flags, ctype)
           : null;
     } catch (SqlException _) {
       // A bad pattern fails for each row that meets it.

@@ -14,6 +14,7 @@ import dev.dunlin.expr.kernel.Boxed;
 import dev.dunlin.expr.kernel.Kernel;
 import dev.dunlin.expr.kernel.TimeSteps;
 import dev.dunlin.expr.kernel.Windows;
+import dev.dunlin.expr.value.Decimals;
 import dev.dunlin.expr.value.Floats;
 import dev.dunlin.expr.value.Series;
 import dev.dunlin.expr.value.SortText;
@@ -49,6 +50,14 @@ public final class PlanFunctions {
   /** A float as a NUMERIC, with every digit of its binary value. */
   public static final String EXACT_VALUE = "exact_value";
 
+  /** A NUMERIC times itself, with more decimals than a NUMERIC may show if it takes that. */
+  public static final String EXACT_SQUARE = "exact_square";
+
+  /**
+   * For a count, a sum and a sum of squares: a variance's numerator, which is not rounded either.
+   */
+  public static final String SPREAD = "exact_spread";
+
   /** The square root of a NUMERIC that is not negative, rounded once, to that number's scale. */
   public static final String ROOT_AT_SCALE = "root_at_scale";
 
@@ -56,6 +65,15 @@ public final class PlanFunctions {
 
   static void addTo(FunctionTable table) {
     table.define(EXACT_VALUE, Type.DOUBLE).returns(NUMERIC, row -> Floats.exact(row.real(0)));
+    table.define(EXACT_SQUARE, NUMERIC).returns(NUMERIC, row -> square(row.decimal(0)));
+    table
+        .define(SPREAD, NUMERIC, NUMERIC, NUMERIC)
+        .returns(
+            NUMERIC,
+            row ->
+                Decimals.bounded(row.decimal(0))
+                    .multiply(row.decimal(2))
+                    .subtract(square(row.decimal(1))));
     table.define(ROOT_AT_SCALE, NUMERIC).returns(NUMERIC, row -> rootAtScale(row.decimal(0)));
     table
         .define(SERIES_LENGTH, NUMERIC, NUMERIC, NUMERIC)
@@ -120,6 +138,11 @@ public final class PlanFunctions {
             && arguments.get(2) instanceof Expr.Literal(Type _, Long origin)
         ? new Windows(width, origin).numbers(arguments.getFirst())
         : null;
+  }
+
+  /** Its argument is bounded, so that squares of squares cannot grow without end. */
+  private static BigDecimal square(BigDecimal value) {
+    return Decimals.bounded(value).pow(2);
   }
 
   private static BigDecimal rootAtScale(BigDecimal value) {

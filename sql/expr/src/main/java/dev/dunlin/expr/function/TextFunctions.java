@@ -12,13 +12,16 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.TextFormat;
 import dev.dunlin.expr.kernel.Arguments;
 import dev.dunlin.expr.kernel.Boxed;
+import dev.dunlin.expr.value.Ctype;
 import dev.dunlin.expr.value.Errors;
 import dev.dunlin.expr.value.NumberPattern;
 import dev.dunlin.expr.value.Texts;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 import java.util.function.BinaryOperator;
+import java.util.function.UnaryOperator;
 
 /** Functions of text. */
 final class TextFunctions {
@@ -83,9 +86,15 @@ final class TextFunctions {
   }
 
   private static void addMaking(FunctionTable table) {
-    table.define("lower", TEXT).returns(TEXT, row -> Texts.lower(row.text(0))).neverFails();
-    table.define("upper", TEXT).returns(TEXT, row -> Texts.upper(row.text(0))).neverFails();
-    table.define("initcap", TEXT).returns(TEXT, row -> Texts.capitalise(row.text(0))).neverFails();
+    for (Ctype ctype : Ctype.values()) {
+      Map.<String, UnaryOperator<String>>of(
+              "lower", ctype::lower, "upper", ctype::upper, "initcap", ctype::capitalise)
+          .forEach((name, change) ->
+              table
+                  .define(ctype.name(name), TEXT)
+                  .returns(TEXT, row -> change.apply(row.text(0)))
+                  .neverFails());
+    }
     table
         .define("reverse", TEXT)
         .returns(TEXT, row -> new StringBuilder(row.text(0)).reverse().toString())

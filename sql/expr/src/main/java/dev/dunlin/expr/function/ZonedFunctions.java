@@ -20,6 +20,7 @@ public final class ZonedFunctions {
   public static final String CAST = "cast_in_zone";
 
   public static final String ADD = "add_in_zone";
+  public static final String AGE = "age_in_zone";
   public static final String TRUNCATE = "date_trunc_in_zone";
   public static final String EXTRACT = "extract_in_zone";
   public static final String DATE_PART = "date_part_in_zone";

@@ -2,6 +2,7 @@ package dev.dunlin.expr.value;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -14,8 +15,18 @@ public final class LikePattern implements Predicate<String> {
   /** Code points and wildcards, and last {@link #END}. */
   private final int[] steps;
 
-  /** With {@code lowerCase}, the pattern is one for texts that have been put in lower case. */
-  public LikePattern(String pattern, String escape, boolean lowerCase) {
+  public static Predicate<String> of(String pattern, String escape) {
+    return new LikePattern(pattern, escape, IntUnaryOperator.identity());
+  }
+
+  public static Predicate<String> ignoringCase(String pattern, String escape, Ctype ctype) {
+    LikePattern ascii =
+        new LikePattern(pattern, escape, c -> c >= 'A' && c <= 'Z' ? Character.toLowerCase(c) : c);
+    LikePattern unicode = new LikePattern(pattern, escape, Character::toLowerCase);
+    return text -> (ctype.readsAsAscii(pattern) ? ascii : unicode).test(ctype.lower(text));
+  }
+
+  private LikePattern(String pattern, String escape, IntUnaryOperator folding) {
     if (Texts.length(escape) > 1) {
       throw new SqlException(SqlState.INVALID_ESCAPE, "invalid escape string");
     }
@@ -40,12 +51,7 @@ public final class LikePattern implements Predicate<String> {
       throw new SqlException(
           SqlState.INVALID_ESCAPE, "LIKE pattern must not end with escape character");
     }
-    steps =
-        read.add(END)
-            .build()
-            .map(step ->
-                lowerCase && step >= 'A' && step <= 'Z' ? Character.toLowerCase(step) : step)
-            .toArray();
+    steps = read.add(END).build().map(step -> step < 0 ? step : folding.applyAsInt(step)).toArray();
   }
 
   @Override

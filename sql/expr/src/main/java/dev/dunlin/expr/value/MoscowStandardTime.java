@@ -1,6 +1,7 @@
 package dev.dunlin.expr.value;
 
 import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
@@ -36,6 +37,11 @@ final class MoscowStandardTime extends ZoneRulesProvider {
       registerProvider(new MoscowStandardTime());
     }
     return ID;
+  }
+
+  /** PostgreSQL gives a skipped time the offset that the abbreviation has once it is past. */
+  static boolean readsGapsAsAfter(ZoneId zone) {
+    return zone.getId().equals(ID) && !Meaning.FORMAT_6.applies();
   }
 
   @Override

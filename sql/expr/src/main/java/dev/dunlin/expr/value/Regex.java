@@ -3,6 +3,10 @@ package dev.dunlin.expr.value;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import dev.dunlin.core.SqlException;
+import java.util.Arrays;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A regular expression that finds text: the leftmost match, and of those the longest. */
@@ -11,16 +15,70 @@ public final class Regex {
   private final boolean lowered;
   private final boolean everyMatch;
   private final boolean hasSureGroups;
+  private final Beyond beyond;
 
-  Regex(Pattern pattern, boolean lowered, boolean everyMatch) {
+  /** Which texts need more than ASCII's rules, and what matches those. It is made on first use. */
+  static final class Beyond {
+    private final Predicate<String> isNeeded;
+    private final Supplier<UnicodeRegex> maker;
+    private volatile @Nullable UnicodeRegex made;
+
+    Beyond(Predicate<String> isNeeded, Supplier<UnicodeRegex> maker) {
+      this.isNeeded = isNeeded;
+      this.maker = maker;
+    }
+
+    private UnicodeRegex regex() {
+      UnicodeRegex regex = made;
+      if (regex == null) {
+        regex = maker.get();
+        made = regex;
+      }
+      return regex;
+    }
+  }
+
+  /**
+   * A search in one text. {@code offsets} has each code point's place, if the matcher counts those.
+   */
+  private static final class Search {
+    private final Matcher matcher;
+    private final int @Nullable [] offsets;
+
+    Search(Matcher matcher, int @Nullable [] offsets) {
+      this.matcher = matcher;
+      this.offsets = offsets;
+    }
+
+    boolean find(int from) {
+      return matcher.find(offsets == null ? from : Arrays.binarySearch(offsets, from));
+    }
+
+    int start(int group) {
+      return inText(matcher.start(group));
+    }
+
+    int end(int group) {
+      return inText(matcher.end(group));
+    }
+
+    private int inText(int place) {
+      return offsets == null || place < 0 ? place : offsets[place];
+    }
+  }
+
+  Regex(Pattern pattern, boolean lowered, boolean everyMatch, Beyond beyond) {
     this(
         pattern,
         lowered,
         everyMatch,
+        beyond,
         pattern.groupCount() == 0 || RegexGroups.areAsInPostgres(pattern.pattern()));
   }
 
-  private Regex(Pattern pattern, boolean lowered, boolean everyMatch, boolean hasSureGroups) {
+  private Regex(
+      Pattern pattern, boolean lowered, boolean everyMatch, Beyond beyond, boolean hasSureGroups) {
+    this.beyond = beyond;
     this.pattern = pattern;
     this.lowered = lowered;
     this.everyMatch = everyMatch;
@@ -41,11 +99,11 @@ public final class Regex {
 
   /** One that reads its groups as RE2 divides the match, where PostgreSQL might do otherwise. */
   public Regex readingAnyGroups() {
-    return new Regex(pattern, lowered, everyMatch, true);
+    return new Regex(pattern, lowered, everyMatch, beyond, true);
   }
 
   boolean isIn(String text) {
-    return matcher(text).find();
+    return search(text).find(0);
   }
 
   /** What the first group matched, or the whole match if there are no groups. */
@@ -54,31 +112,31 @@ public final class Regex {
   }
 
   public @Nullable String part(String text, int group) {
-    Matcher match = matcher(text);
-    return match.find() ? group(match, text, group) : null;
+    Search match = search(text);
+    return match.find(0) ? group(match, text, group) : null;
   }
 
   /** In the replacement, {@code \1} to {@code \9} are groups and {@code \&} is the match. */
   public String replace(String text, String replacement) {
-    Matcher match = matcher(text);
+    Search match = search(text);
     StringBuilder out = new StringBuilder();
     int copied = 0;
     int next = 0;
     while (next <= text.length() && match.find(next)) {
-      out.append(text, copied, match.start());
+      out.append(text, copied, match.start(0));
       substitute(replacement, match, text, out);
-      copied = match.end();
+      copied = match.end(0);
       if (!everyMatch) {
         break;
       }
       boolean isPair = copied < text.length() && Character.isHighSurrogate(text.charAt(copied));
-      next = match.start() < copied ? copied : copied + (isPair ? 2 : 1);
+      next = match.start(0) < copied ? copied : copied + (isPair ? 2 : 1);
     }
     Texts.checkMadeLength(out.append(text, copied, text.length()).length());
     return out.toString();
   }
 
-  private void substitute(String replacement, Matcher match, String text, StringBuilder out) {
+  private void substitute(String replacement, Search match, String text, StringBuilder out) {
     for (int at = 0; at < replacement.length(); at++) {
       char character = replacement.charAt(at);
       char code =
@@ -95,7 +153,7 @@ public final class Regex {
     }
   }
 
-  private @Nullable String group(Matcher match, String text, int group) {
+  private @Nullable String group(Search match, String text, int group) {
     if (group > 0 && !hasSureGroups && !Meaning.FORMAT_4.applies()) {
       throw unsureGroups();
     }
@@ -105,8 +163,18 @@ public final class Regex {
   }
 
   /** Lowering moves no character, so a match's places are those of the text itself. */
-  private Matcher matcher(String text) {
-    return pattern.matcher(
-        Effort.metered(lowered ? Texts.lower(text) : text, pattern.programSize()));
+  private Search search(String text) {
+    if (beyond.isNeeded.test(text)) {
+      int[] offsets =
+          Texts.length(text) == text.length()
+              ? null
+              : IntStream.rangeClosed(0, text.length())
+                  .filter(at -> at == text.length() || !Character.isLowSurrogate(text.charAt(at)))
+                  .toArray();
+      return new Search(beyond.regex().matcher(text), offsets);
+    }
+    return new Search(
+        pattern.matcher(Effort.metered(lowered ? Texts.lower(text) : text, pattern.programSize())),
+        null);
   }
 }

@@ -5,7 +5,9 @@ import com.google.re2j.PatternSyntaxException;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 
@@ -13,8 +15,9 @@ import java.util.regex.Matcher;
  * PostgreSQL's regular expressions, run by RE2 in linear time. Whatever RE2 lacks, or would read
  * with another meaning, is refused.
  *
- * <p>To ignore case, this lowers the ASCII letters of the text and of the pattern, as the C locale
- * has it. RE2/J's own flag must not be used: it never finishes with some letters, such as U+1C80.
+ * <p>This writes a pattern for ASCII, from which {@link UnicodeRegex} makes those for other texts.
+ * To ignore case, the letters of the text and of the pattern are lowered. RE2/J's own flag must not
+ * be used: it never finishes with some letters, such as U+1C80.
  */
 public final class RegexPattern {
   /** Bounds the program, which copies a group for each counted repeat, and RE2/J's recursion. */
@@ -32,13 +35,15 @@ public final class RegexPattern {
    * just A and a into a letter of either case, and then confuses that with A, as in {@code
    * A|[Aa]b}.
    */
-  private static final String NEVER = "\\x00";
+  static final String NEVER = "\\x00";
 
   private final String source;
   private final boolean ignoreCase;
   private final boolean captures;
   private final StringBuilder translated = new StringBuilder();
   private final Deque<Integer> groupStarts = new ArrayDeque<>();
+  private final List<UnicodeRegex.Atom> atoms = new ArrayList<>();
+  private boolean hasBoundaries;
   private int at;
   private int size;
   private int atomStart;
@@ -50,30 +55,37 @@ public final class RegexPattern {
   }
 
   /** A test of whether the expression matches anywhere in a text. */
-  public static Predicate<String> compile(String source, boolean ignoreCase) {
-    return compile(source, ignoreCase, false, false)::isIn;
+  public static Predicate<String> compile(String source, boolean ignoreCase, Ctype ctype) {
+    return compile(source, ignoreCase, false, false, ctype)::isIn;
   }
 
   /** An expression that finds text. Of the flags, i ignores case, c heeds it, and g finds all. */
-  public static Regex finding(String source, String flags) {
+  public static Regex finding(String source, String flags, Ctype ctype) {
     if (!flags.matches("[icg]*")) {
       throw unsupported("the flags " + Errors.quote(flags));
     }
     return compile(
-        source, flags.lastIndexOf('i') > flags.lastIndexOf('c'), true, flags.contains("g"));
+        source, flags.lastIndexOf('i') > flags.lastIndexOf('c'), true, flags.contains("g"), ctype);
   }
 
   private static Regex compile(
-      String source, boolean ignoreCase, boolean captures, boolean everyMatch) {
+      String source, boolean ignoreCase, boolean captures, boolean everyMatch, Ctype ctype) {
     checkSize(source.length() <= SIZE_MAX);
     boolean flagged = source.startsWith(IGNORE_CASE);
     boolean lowered = ignoreCase || flagged;
     try {
-      String translated =
-          new RegexPattern(source.substring(flagged ? IGNORE_CASE.length() : 0), lowered, captures)
-              .translate();
+      RegexPattern reader =
+          new RegexPattern(source.substring(flagged ? IGNORE_CASE.length() : 0), lowered, captures);
       int flags = Pattern.DOTALL | (captures ? Pattern.LONGEST_MATCH : 0);
-      return new Regex(Pattern.compile(translated, flags), lowered, everyMatch);
+      Pattern ascii = Pattern.compile(reader.translate(), flags);
+      boolean hasClasses = source.contains("\\") || source.contains("[:");
+      Regex.Beyond beyond =
+          new Regex.Beyond(
+              text ->
+                  (lowered || hasClasses)
+                      && !(ctype.readsAsAscii(text) && (!lowered || ctype.readsAsAscii(source))),
+              () -> new UnicodeRegex(ascii, reader.atoms, lowered, reader.hasBoundaries));
+      return new Regex(ascii, lowered, everyMatch, beyond);
     } catch (PatternSyntaxException e) {
       throw invalid(e.getDescription());
     }
@@ -93,6 +105,8 @@ public final class RegexPattern {
       repeats =
           "*+?".indexOf(source.charAt(at)) >= 0
               || COUNT.matcher(source).region(at, source.length()).lookingAt();
+      int from = at;
+      int translatedFrom = translated.length();
       switch (source.charAt(at)) {
         case '\\' -> escape(false);
         case '[' -> bracket();
@@ -105,9 +119,19 @@ public final class RegexPattern {
         default -> character();
       }
       atomStart = start;
+      note(source.substring(from, at), translatedFrom);
       checkSize(size <= SIZE_MAX && groupStarts.size() <= DEPTH_MAX);
     }
     return translated.toString();
+  }
+
+  private void note(String token, int translatedFrom) {
+    boolean isBoundary = token.equals("\\y") || token.equals("\\Y");
+    boolean isAnchor = isBoundary || token.equals("\\A") || token.equals("\\Z");
+    hasBoundaries |= isBoundary;
+    if (token.equals("{") || (!isAnchor && "().^$*+?|{".indexOf(token.charAt(0)) < 0)) {
+      atoms.add(new UnicodeRegex.Atom(token, translatedFrom, translated.length()));
+    }
   }
 
   private void character() {
@@ -218,11 +242,15 @@ public final class RegexPattern {
 
   private static void checkSize(boolean withinLimits) {
     if (!withinLimits) {
-      throw new SqlException(SqlState.LIMIT_EXCEEDED, "regular expression is too complex");
+      throw tooComplex();
     }
   }
 
-  private static SqlException invalid(String reason) {
+  static SqlException tooComplex() {
+    return new SqlException(SqlState.LIMIT_EXCEEDED, "regular expression is too complex");
+  }
+
+  static SqlException invalid(String reason) {
     return new SqlException(
         SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + reason);
   }

@@ -126,7 +126,7 @@ public final class Zones {
     LocalDateTime local = local(micros);
     ZoneOffsetTransition change = zone.getRules().getTransition(local);
     ZoneOffset offset =
-        change != null && change.isOverlap()
+        change != null && (change.isOverlap() || MoscowStandardTime.readsGapsAsAfter(zone))
             ? change.getOffsetAfter()
             : zone.getRules().getOffset(local);
     return Timestamps.checked(micros - offset.getTotalSeconds() * Timestamps.SECOND);

@@ -127,7 +127,11 @@ final class AggregateFormula {
   private Expr spread(Expr each, Expr howMany, UnaryOperator<Expr> widening) {
     Expr count = exact(howMany);
     Expr total = sum(each);
-    Expr numerator = apply("-", apply("*", count, sumOfSquares(each)), apply("*", total, total));
+    Expr squares = sumOfSquares(each);
+    Expr numerator =
+        hasAnyScale(each)
+            ? apply(PlanFunctions.SPREAD, count, total, squares)
+            : apply("-", apply("*", count, squares), apply("*", total, total));
     Expr freedom = name.endsWith("_pop") ? count : apply("-", count, Literals.bigint(1));
     Expr zero = Literals.bigint(0);
     Expr denominator = apply("nullif", apply("*", count, freedom), zero);
@@ -139,12 +143,21 @@ final class AggregateFormula {
 
   private Expr sumOfSquares(Expr each) {
     if (!distinct) {
-      return sum(apply("*", each, each));
+      return sum(square(each));
     }
     // A number and its negative have one square, so each sign is summed apart.
     Expr above = apply(Ops.GREATEST, each, Literals.bigint(0));
     Expr below = apply(Ops.LEAST, each, Literals.bigint(0));
-    return apply("+", sum(apply("*", above, above)), sum(apply("*", below, below)));
+    return apply("+", sum(square(above)), sum(square(below)));
+  }
+
+  private static Expr square(Expr value) {
+    return hasAnyScale(value) ? apply(PlanFunctions.EXACT_SQUARE, value) : apply("*", value, value);
+  }
+
+  /** A product of such numbers may be rounded. */
+  private static boolean hasAnyScale(Expr value) {
+    return value.type().scale() == Type.ANY;
   }
 
   private Expr extreme(Kind kind, Expr value) {

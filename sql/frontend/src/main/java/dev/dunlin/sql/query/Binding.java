@@ -33,6 +33,7 @@ public final class Binding {
   private final BindContext context;
   private final Catalog catalog;
   final Parameters parameters;
+  final Collations collations = new Collations();
   private final Symbols symbols = new Symbols();
   private Optional<String> storedIn = Optional.empty();
   private Optional<String> withoutParameters = Optional.empty();

@@ -94,7 +94,8 @@ public record Block(
   /** The same, with their order. */
   DerivedTable table(List<Expr> columns, Binding binding) {
     correlation.requireNone(flow);
-    return DerivedTable.of(settled(binding).flow(), columns, order);
+    return DerivedTable.of(settled(binding).flow(), columns, order)
+        .withColumnsInC(place -> binding.collations.isInC(outputs.get(place).value()));
   }
 
   public DerivedTable table(Binding binding) {

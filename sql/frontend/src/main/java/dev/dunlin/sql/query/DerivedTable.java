@@ -16,6 +16,10 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * The plan of a subquery, a WITH query or a view, with the order of its rows.
@@ -23,8 +27,13 @@ import java.util.Map;
  * @param rows its columns, and after those any that are only sorted by
  * @param width the number of its own columns
  * @param order whose keys are columns of {@code rows}
+ * @param columnsInC see {@link Collations}
  */
-public record DerivedTable(Rel rows, int width, SortOrder order) {
+public record DerivedTable(Rel rows, int width, SortOrder order, Set<Integer> columnsInC) {
+  private DerivedTable(Rel rows, int width, SortOrder order) {
+    this(rows, width, order, Set.of());
+  }
+
   static DerivedTable unordered(Rel rows) {
     return new DerivedTable(rows, rows.types().size(), SortOrder.NONE);
   }
@@ -62,7 +71,15 @@ public record DerivedTable(Rel rows, int width, SortOrder order) {
   }
 
   DerivedTable with(Rel other) {
-    return new DerivedTable(other, width, order);
+    return new DerivedTable(other, width, order, columnsInC);
+  }
+
+  DerivedTable withColumnsInC(IntPredicate test) {
+    return new DerivedTable(
+        rows,
+        width,
+        order,
+        IntStream.range(0, width).filter(test).boxed().collect(Collectors.toSet()));
   }
 
   /** The symbols of its own columns, and new ones for the rest. */

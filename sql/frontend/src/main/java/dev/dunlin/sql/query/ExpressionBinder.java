@@ -5,7 +5,6 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
-import dev.dunlin.expr.Functions;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.sql.grammar.SqlLexer;
 import dev.dunlin.sql.grammar.SqlParser.ArrayContext;
@@ -148,7 +147,7 @@ public final class ExpressionBinder {
                 .withDetail("An array can follow ANY or ALL, or be a path in a JSONB value.");
           }
           try {
-            return Functions.call(function, arguments);
+            return binding.collations.call(function, arguments);
           } catch (SqlException error) {
             throw atLiteral(error, arguments);
           }
@@ -256,13 +255,8 @@ public final class ExpressionBinder {
       case CaseContext choice -> choice(choice);
       case ExistsContext exists -> Subqueries.exists(this, QueryBinder.inside(exists.subquery()));
       case ScalarQueryContext scalar -> Subqueries.scalar(this, scalar);
-      case CollateContext collate -> {
-        String collation = Names.parts(collate.name()).getLast();
-        if (!List.of("C", "POSIX", "default", "ucs_basic").contains(collation)) {
-          throw Errors.unsupported(collate.name(), "collation " + Errors.quote(collation));
-        }
-        yield bind(collate.operand());
-      }
+      case CollateContext collate ->
+          binding.collations.collate(bind(collate.operand()), collate.name());
       case WholeRowContext row -> WholeRows.counted(row, this);
       case FieldContext _ -> throw Errors.unsupported(node, "a field of a row");
       case ArrayContext _, SubscriptContext _ -> throw Errors.unsupported(node, "an array");

@@ -285,6 +285,7 @@ final class FromBinder {
 
   private Source leaf(DerivedTable table, List<Expr> shown, Range range) {
     List<Expr> held = table.withSortSymbols(shown, symbols);
+    table.columnsInC().forEach(place -> binding.collations.markInC(held.get(place)));
     Flow flow = Flow.of(symbols, table.rows(), held);
     return new Source(
         new JoinTree.Leaf(flow), List.of(range), range.columns(), table.orderOver(held));

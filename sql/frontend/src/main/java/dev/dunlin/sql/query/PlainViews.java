@@ -15,7 +15,6 @@ import dev.dunlin.sql.relational.FailingConditions;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.StatementParser;
 import dev.dunlin.sql.syntax.Tokens;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -92,24 +91,25 @@ public final class PlainViews {
 
   /** Binds a stored SELECT again, as it was meant when it was defined. */
   public DerivedTable bindAgain(Relation.View view) {
-    return bindAgain(view.name(), view.sql(), view.text().zone(), view.text().inputs());
+    return SessionZone.within(
+        view.text().zone(), () -> bindAgain(view.name(), view.sql(), view.text().inputs()));
   }
 
   public DerivedTable bindAgain(Relation.PlainView view) {
-    return bindAgain(view.name(), view.sql(), view.zone(), view.inputs());
+    return SessionZone.within(
+        view.keepsZone() ? view.zone() : SessionZone.current(),
+        view.zone(),
+        () -> bindAgain(view.name(), view.sql(), view.inputs()));
   }
 
-  private DerivedTable bindAgain(
-      String name, String sql, ZoneId zone, List<Relation.PlainView.Input> visible) {
+  private DerivedTable bindAgain(String name, String sql, List<Relation.PlainView.Input> visible) {
     QueryContext query = StatementParser.parse(Tokens.of(sql)).query();
     List<Relation.PlainView.Input> outside = inside;
     String outsideName = insideName;
     inside = visible;
     insideName = name;
     try {
-      return SessionZone.within(
-          zone,
-          () -> binding.nested(() -> QueryBinder.bind(query, Scope.EMPTY, binding).table(binding)));
+      return binding.nested(() -> QueryBinder.bind(query, Scope.EMPTY, binding).table(binding));
     } finally {
       inside = outside;
       insideName = outsideName;
