@@ -62,7 +62,7 @@ public final class Backup {
     long number = new SecureRandom().nextLong();
     String id = RestoreMarker.nameOf(number);
     Instant startedAt = Instant.now().truncatedTo(ChronoUnit.SECONDS);
-    try (Members members = new Members(contacts, login);
+    try (Members members = new Members(contacts, login, report);
         HeldCheckpoint held = HeldCheckpoint.take(members, number, report)) {
       Backup backup = new Backup(held, files);
       files.start(id);

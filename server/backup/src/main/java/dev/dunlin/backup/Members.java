@@ -1,5 +1,8 @@
 package dev.dunlin.backup;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import java.util.function.Consumer;
 import dev.dunlin.client.Login;
 import dev.dunlin.client.NodeChannel;
 import dev.dunlin.client.NodeInfo;
@@ -70,12 +73,15 @@ final class Members implements AutoCloseable {
   }
 
   private final Optional<Login> login;
+  private final Consumer<String> report;
+  private final Set<String> reported = ConcurrentHashMap.newKeySet();
   private final AtomicLong cluster = new AtomicLong();
   private final AtomicInteger turns = new AtomicInteger();
   private final List<Member> all;
 
   /** Learns the other members from those that are given. Throws if none of them answers. */
-  Members(List<String> given, Optional<Login> login) throws InterruptedException {
+  Members(List<String> given, Optional<Login> login, Consumer<String> report) throws InterruptedException {
+    this.report = report;
     this.login = login;
     Map<NodeId, Member> byId = new TreeMap<>();
     List<NodeInfo> reports = new ArrayList<>();
@@ -128,6 +134,9 @@ final class Members implements AutoCloseable {
         member.failedAtNanos = System.nanoTime();
         if (!worthRetrying.test(error) || System.nanoTime() - startNanos > PATIENCE.toNanos()) {
           throw error;
+        }
+        if (reported.add(error.getMessage())) {
+          report.accept("trying again: " + error.getMessage());
         }
       }
       Thread.sleep(PAUSE);

@@ -47,7 +47,7 @@ public final class Restore {
     BackupFiles files = new BackupFiles(place);
     BackupManifest manifest = files.readManifest();
     SavedCatalog catalog = files.readCatalog(manifest);
-    try (Members members = new Members(contacts, login)) {
+    try (Members members = new Members(contacts, login, report)) {
       report.accept(
           "restoring backup %s of %s, with version %d"
               .formatted(manifest.id(), manifest.startedAt(), manifest.version()));

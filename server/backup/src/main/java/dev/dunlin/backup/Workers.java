@@ -38,11 +38,16 @@ final class Workers {
         for (int index = 0; index < count; index++) {
           threads.execute(() -> runOne(task, running, ended));
         }
+        String said = "";
         while (!Members.await(
             ended
                 .copy()
                 .completeOnTimeout(false, REPORT_PERIOD.toMillis(), TimeUnit.MILLISECONDS))) {
-          report.accept(progress.get());
+          String line = progress.get();
+          if (!line.equals(said)) {
+            said = line;
+            report.accept(line);
+          }
         }
       } finally {
         var _ = threads.shutdownNow();

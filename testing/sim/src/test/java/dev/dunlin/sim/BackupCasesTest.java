@@ -1,0 +1,201 @@
+package dev.dunlin.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.Arc;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.Hashing;
+import dev.dunlin.core.ShardId;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.Settings;
+import dev.dunlin.engine.api.Backups;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Lifetimes;
+import dev.dunlin.engine.api.Ticket;
+import dev.dunlin.engine.message.BackupBlock;
+import dev.dunlin.overlay.Shard;
+import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.SavedCatalog;
+import dev.dunlin.sim.world.NodeProcess;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** What shards keep about their keys as a whole, restored into a ring that is cut in another way. */
+class BackupCasesTest {
+  private static final long BACKUP = 7;
+  private static final int SOURCE = 1;
+  private static final int KEYS = 200;
+
+  private final Console original = start(5);
+  private final Database database = databaseOf(original);
+
+  BackupCasesTest() {
+    original.define(database, "CREATE TABLE t (k BIGINT PRIMARY KEY, n BIGINT)");
+  }
+
+  @Test
+  void eachRecordOfASourceCountsOnceThoughOnlySomeShardsHadIt() {
+    Batch early = onFirstShard(records());
+    original.await(write(database, Optional.empty(), new Mutation.Sourced(early, SOURCE, true, false)));
+    original.write(database, 1, "DELETE FROM t WHERE k IN (%s)".formatted(keysOf(early)));
+
+    // The second restore passes on what the first has got.
+    Console restored = copy(copy(original, 4), 3);
+    Database there = databaseOf(restored);
+    assertThat(restored.await(there.nextSourcePlace(SOURCE, 0))).isGreaterThan(KEYS / 2);
+    restored.await(write(there, Optional.empty(), new Mutation.Sourced(records(), SOURCE, true, false)));
+
+    assertThat(restored.countRows(there, "SELECT k FROM t")).isEqualTo(KEYS - early.size());
+    assertThat(restored.countRows(there, "SELECT k FROM t WHERE k IN (%s)".formatted(keysOf(early))))
+        .isZero();
+  }
+
+  @Test
+  void aRepeatOfAWriteThatWasSavedInPartSavesNoRowTwice() {
+    Optional<WriteId> name = Optional.of(new WriteId("till", 1));
+    Batch all = records().withColumns(0, 2);
+    Batch early = onFirstShard(all);
+    original.await(write(database, name, new Mutation.Put(early)));
+    original.write(database, 1, "DELETE FROM t WHERE k IN (%s)".formatted(keysOf(early)));
+
+    Console restored = copy(original, 3);
+    Database there = databaseOf(restored);
+
+    assertThat(restored.outcome(write(there, name, new Mutation.Put(all))))
+        .isIn(SqlState.VERSION_TOO_OLD, SqlState.OUTCOME_UNKNOWN);
+    assertThat(restored.countRows(there, "SELECT k FROM t WHERE k IN (%s)".formatted(keysOf(early))))
+        .isZero();
+  }
+
+  @Test
+  void aWriteThatWasForgottenIsStillNotTakenForANewOne() {
+    String add = "INSERT INTO t VALUES (1, 1) ON CONFLICT (k) DO UPDATE SET n = t.n + 1";
+    original.write(database, 5, add);
+    original.scheduler.runFor(150_000_000);
+    assertThat(original.outcome(original.startWrite(database, 5, add)))
+        .isEqualTo(SqlState.VERSION_TOO_OLD);
+
+    Console restored = copy(copy(original, 4), 3);
+    Database there = databaseOf(restored);
+
+    assertThat(restored.outcome(restored.startWrite(there, 5, add)))
+        .isEqualTo(SqlState.VERSION_TOO_OLD);
+    restored.write(there, 6, add);
+    assertThat(restored.countRows(there, "SELECT k FROM t WHERE n = 2")).isOne();
+  }
+
+  @Test
+  void aDefinitionThatWasUnderWayIsNotSaidToHaveFailed() {
+    Ticket ticket = Ticket.draw(new SplittableRandom(1), database.status().version());
+
+    Console restored = copy(original, 3);
+
+    assertThat(restored.outcome(databaseOf(restored).settle(ticket)))
+        .isEqualTo(SqlState.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void rowsOfARestoredTableExpire() {
+    original.define(
+        database,
+        "CREATE TABLE brief (k INT PRIMARY KEY, at TIMESTAMP) WITH (event_time = 'at', retention = '1 minute')");
+    original.write(database, 1, "INSERT INTO brief VALUES (1, '2027-01-04 10:00:00'), (2, '2027-01-04 11:00:00')");
+
+    Console restored = copy(original, 3);
+    Database there = databaseOf(restored);
+
+    assertThat(restored.countRows(there, "SELECT k FROM brief")).isEqualTo(2);
+    restored.scheduler.runFor(90_000_000);
+    assertThat(restored.countRows(there, "SELECT k FROM brief")).isOne();
+  }
+
+  @Test
+  void aHoldEndsUnlessItIsRenewed() {
+    Backups backups = database.backups();
+    original.write(database, 1, "INSERT INTO t VALUES (1, 1)");
+    long epoch = original.await(backups.checkpoint()).epoch();
+    Backups.HeldShard shard = original.await(backups.hold(BACKUP, epoch)).getFirst();
+    long section = shard.sections().getFirst().id();
+    long mostMicros = Backups.HOLD_MILLIS * 900;
+
+    original.scheduler.runFor(mostMicros);
+    original.await(backups.hold(BACKUP, epoch));
+    original.scheduler.runFor(mostMicros);
+    assertThat(original.outcome(backups.read(BACKUP, shard.id(), section, Arc.WHOLE)))
+        .isEqualTo(Console.DONE);
+    original.scheduler.runFor(mostMicros);
+    assertThat(original.outcome(backups.read(BACKUP, shard.id(), section, Arc.WHOLE)))
+        .isEqualTo(SqlState.VERSION_TOO_OLD);
+  }
+
+  private static Console copy(Console from, int nodes) {
+    Backups.Checkpoint checkpoint = from.await(databaseOf(from).backups().checkpoint());
+    SavedCatalog catalog = SavedCatalog.read(new WireReader(checkpoint.catalog().array()));
+    Console to = start(nodes);
+    Backups target = databaseOf(to).backups();
+    to.await(target.beginRestore(BACKUP, catalog, checkpoint.version()));
+    Set<ShardId> left = new HashSet<>(checkpoint.shards());
+    for (NodeProcess node : from.cluster.processes()) {
+      Backups source = node.database().backups();
+      for (Backups.HeldShard shard : from.await(source.hold(BACKUP, checkpoint.epoch()))) {
+        List<Backups.Section> sections = left.remove(shard.id()) ? shard.sections() : List.of();
+        for (Backups.Section section : Backups.Section.wanted(sections, catalog)) {
+          for (BackupBlock block : from.await(source.read(BACKUP, shard.id(), section.id(), Arc.WHOLE))) {
+            to.await(target.load(BACKUP, block));
+          }
+        }
+      }
+    }
+    assertThat(left).isEmpty();
+    to.await(target.finishRestore(BACKUP, catalog));
+    return to;
+  }
+
+  private static Console start(int nodes) {
+    Lifetimes brief = new Lifetimes(Duration.ofMinutes(1), Duration.ofMinutes(1));
+    return Console.quick(nodes, Settings.DEFAULT.withLifetimes(brief), 256 << 20);
+  }
+
+  private static Database databaseOf(Console console) {
+    return console.cluster.processes().getFirst().database();
+  }
+
+  /** Rows of the table, each with partition 0 and its key as its place. */
+  private static Batch records() {
+    BatchBuilder rows = new BatchBuilder(Collections.nCopies(4, Type.BIGINT), KEYS);
+    LongStream.range(0, KEYS).forEach(key -> rows.add(1, key, 1L, 0L, key));
+    return rows.build();
+  }
+
+  private Batch onFirstShard(Batch rows) {
+    Shard first = database.status().roster().shards().getFirst();
+    return Hashing.within(rows, List.of(rows.column(0)), first::holds);
+  }
+
+  private static String keysOf(Batch rows) {
+    return IntStream.range(0, rows.size())
+        .mapToObj(row -> String.valueOf(rows.column(0).cell(row)))
+        .collect(Collectors.joining(", "));
+  }
+
+  private static CompletableFuture<Database.Saved> write(
+      Database database, Optional<WriteId> name, Mutation mutation) {
+    Relation.Table table = (Relation.Table) database.catalog().find("t").orElseThrow();
+    return database.write(new Database.Write(name, table, mutation, false));
+  }
+}
