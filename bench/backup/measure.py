@@ -41,9 +41,7 @@ class Copy:
 
 
 def dunlin(*arguments: object) -> str:
-    return subprocess.run(
-        [DUNLIN, *map(str, arguments)], check=True, stdout=subprocess.PIPE, text=True
-    ).stdout
+    return subprocess.run([DUNLIN, *map(str, arguments)], check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
 @contextlib.contextmanager
@@ -86,9 +84,7 @@ def cluster(folder: Path, options: argparse.Namespace) -> Iterator[str]:
 def back_up(node: str, place: Path) -> Copy:
     shutil.rmtree(place, ignore_errors=True)
     start = time.time()
-    found = re.search(
-        r"([\d,]+) rows, ([\d,.]+) MB", dunlin("backup", "--connect", node, "--to", place)
-    )
+    found = re.search(r"([\d,]+) rows, ([\d,.]+) MB", dunlin("backup", "--connect", node, "--to", place))
     assert found
     rows, megabytes = (part.replace(",", "") for part in found.groups())
     return Copy(start, time.time(), int(rows), float(megabytes))
@@ -155,9 +151,7 @@ def restore(node: str, place: Path, saved: Copy, views_seconds: int) -> list[str
 
 
 def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
-    )
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     for name, default, meaning in (
         ("payments", 50_000_000, "stored before the load begins"),
         ("cards", 10_000_000, "and as many devices"),

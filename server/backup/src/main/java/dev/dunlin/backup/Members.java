@@ -1,8 +1,5 @@
 package dev.dunlin.backup;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
-import java.util.function.Consumer;
 import dev.dunlin.client.Login;
 import dev.dunlin.client.NodeChannel;
 import dev.dunlin.client.NodeInfo;
@@ -19,12 +16,15 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +80,8 @@ final class Members implements AutoCloseable {
   private final List<Member> all;
 
   /** Learns the other members from those that are given. Throws if none of them answers. */
-  Members(List<String> given, Optional<Login> login, Consumer<String> report) throws InterruptedException {
+  Members(List<String> given, Optional<Login> login, Consumer<String> report)
+      throws InterruptedException {
     this.report = report;
     this.login = login;
     Map<NodeId, Member> byId = new TreeMap<>();

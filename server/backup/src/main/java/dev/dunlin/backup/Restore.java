@@ -5,7 +5,6 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.message.BackupBlock;
 import dev.dunlin.plan.RestoreMarker;
 import dev.dunlin.plan.SavedCatalog;
-import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.serve.direct.BackupCall;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -62,9 +61,10 @@ public final class Restore {
     var _ = members.call(BackupCall.beginRestore(backup, catalog, manifest.version()));
     report.accept("all files are intact. Loading %,d rows".formatted(manifest.rows()));
     forEachBlock("loaded", block -> members.call(BackupCall.load(backup, block)));
+    RestoredConnectors connectors = new RestoredConnectors(members, catalog.connectors());
     finish(catalog);
     report.accept("all tables are restored");
-    catalog.connectors().all().stream().map(Restore::adviceOn).forEach(report);
+    connectors.describe(report);
     awaitViews();
   }
 
@@ -111,16 +111,5 @@ public final class Restore {
         },
         () -> "building views: %,d left. That goes on without this command".formatted(left.get()),
         report);
-  }
-
-  private static String adviceOn(Connector connector) {
-    return switch (connector.kind()) {
-      case SOURCE ->
-          "%s reads on from its saved position. If it cannot, it stalls, and dunlin.sources says why"
-              .formatted(connector);
-      case SINK ->
-          "%s is paused. Once no other cluster writes to its topic, run: ALTER SINK \"%s\" SET (paused = 'false')"
-              .formatted(connector, connector.name().replace("\"", "\"\""));
-    };
   }
 }

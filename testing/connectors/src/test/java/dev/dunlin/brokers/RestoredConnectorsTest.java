@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dunlin.cli.LocalCluster;
 import dev.dunlin.cli.Main;
 import dev.dunlin.cli.NodeProcess;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -42,7 +44,9 @@ class RestoredConnectorsTest {
       send(rig, name, 1, 2, 2, 3);
     }
     rig.createTopic("saved_pages", 1);
-    sql(original, "CREATE MATERIALIZED VIEW pages AS SELECT page, count(*) AS n FROM saved_visits GROUP BY 1");
+    sql(
+        original,
+        "CREATE MATERIALIZED VIEW pages AS SELECT page, count(*) AS n FROM saved_visits GROUP BY 1");
     sql(original, "CREATE SINK pages FROM pages WITH (%s)".formatted(rig.options("saved_pages")));
     Rig.await(() -> sql(original, "SELECT sum(next_offset) FROM dunlin.sources"), List.of("8"));
     sql(original, "DELETE FROM saved_visits WHERE page = 1");
@@ -57,12 +61,18 @@ class RestoredConnectorsTest {
       send(rig, "saved_visits", 3, 4);
       send(rig, "saved_gaps", 5, 6, 7);
       rig.admin
-          .deleteRecords(Map.of(new TopicPartition("saved_gaps", 0), RecordsToDelete.beforeOffset(3)))
+          .deleteRecords(
+              Map.of(new TopicPartition("saved_gaps", 0), RecordsToDelete.beforeOffset(3)))
           .all()
           .get();
 
       LocalCluster restored = start("restored", 1);
-      dunlin("restore", "--connect=" + restored.addresses().getFirst(), "--from=" + backup);
+      assertThat(
+              dunlin("restore", "--connect=" + restored.addresses().getFirst(), "--from=" + backup))
+          .contains(
+              "source \"saved_visits\" reads on",
+              "source \"saved_gaps\" cannot go on from its saved position",
+              "sink \"pages\" is paused");
       List<String> pages = List.of("2|2", "3|2", "4|1");
       Rig.await(() -> sql(restored, "SELECT * FROM pages ORDER BY 1"), pages);
       Rig.await(
@@ -103,8 +113,10 @@ class RestoredConnectorsTest {
     return started.getLast();
   }
 
-  private static void dunlin(String... arguments) {
-    assertThat(Main.commandLine().execute(arguments)).isZero();
+  private static String dunlin(String... arguments) {
+    StringWriter out = new StringWriter();
+    assertThat(Main.commandLine().setOut(new PrintWriter(out, true)).execute(arguments)).isZero();
+    return out.toString();
   }
 
   private static List<String> sql(LocalCluster cluster, String text) throws SQLException {

@@ -35,7 +35,9 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** What shards keep about their keys as a whole, restored into a ring that is cut in another way. */
+/**
+ * What shards keep about their keys as a whole, restored into a ring that is cut in another way.
+ */
 class BackupCasesTest {
   private static final long BACKUP = 7;
   private static final int SOURCE = 1;
@@ -51,17 +53,20 @@ class BackupCasesTest {
   @Test
   void eachRecordOfASourceCountsOnceThoughOnlySomeShardsHadIt() {
     Batch early = onFirstShard(records());
-    original.await(write(database, Optional.empty(), new Mutation.Sourced(early, SOURCE, true, false)));
+    original.await(
+        write(database, Optional.empty(), new Mutation.Sourced(early, SOURCE, true, false)));
     original.write(database, 1, "DELETE FROM t WHERE k IN (%s)".formatted(keysOf(early)));
 
     // The second restore passes on what the first has got.
     Console restored = copy(copy(original, 4), 3);
     Database there = databaseOf(restored);
     assertThat(restored.await(there.nextSourcePlace(SOURCE, 0))).isGreaterThan(KEYS / 2);
-    restored.await(write(there, Optional.empty(), new Mutation.Sourced(records(), SOURCE, true, false)));
+    restored.await(
+        write(there, Optional.empty(), new Mutation.Sourced(records(), SOURCE, true, false)));
 
     assertThat(restored.countRows(there, "SELECT k FROM t")).isEqualTo(KEYS - early.size());
-    assertThat(restored.countRows(there, "SELECT k FROM t WHERE k IN (%s)".formatted(keysOf(early))))
+    assertThat(
+            restored.countRows(there, "SELECT k FROM t WHERE k IN (%s)".formatted(keysOf(early))))
         .isZero();
   }
 
@@ -78,7 +83,8 @@ class BackupCasesTest {
 
     assertThat(restored.outcome(write(there, name, new Mutation.Put(all))))
         .isIn(SqlState.VERSION_TOO_OLD, SqlState.OUTCOME_UNKNOWN);
-    assertThat(restored.countRows(there, "SELECT k FROM t WHERE k IN (%s)".formatted(keysOf(early))))
+    assertThat(
+            restored.countRows(there, "SELECT k FROM t WHERE k IN (%s)".formatted(keysOf(early))))
         .isZero();
   }
 
@@ -114,7 +120,10 @@ class BackupCasesTest {
     original.define(
         database,
         "CREATE TABLE brief (k INT PRIMARY KEY, at TIMESTAMP) WITH (event_time = 'at', retention = '1 minute')");
-    original.write(database, 1, "INSERT INTO brief VALUES (1, '2027-01-04 10:00:00'), (2, '2027-01-04 11:00:00')");
+    original.write(
+        database,
+        1,
+        "INSERT INTO brief VALUES (1, '2027-01-04 10:00:00'), (2, '2027-01-04 11:00:00')");
 
     Console restored = copy(original, 3);
     Database there = databaseOf(restored);
@@ -155,7 +164,8 @@ class BackupCasesTest {
       for (Backups.HeldShard shard : from.await(source.hold(BACKUP, checkpoint.epoch()))) {
         List<Backups.Section> sections = left.remove(shard.id()) ? shard.sections() : List.of();
         for (Backups.Section section : Backups.Section.wanted(sections, catalog)) {
-          for (BackupBlock block : from.await(source.read(BACKUP, shard.id(), section.id(), Arc.WHOLE))) {
+          for (BackupBlock block :
+              from.await(source.read(BACKUP, shard.id(), section.id(), Arc.WHOLE))) {
             to.await(target.load(BACKUP, block));
           }
         }

@@ -9,7 +9,10 @@ import dev.dunlin.engine.api.Backups;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.message.BackupBlock;
 import dev.dunlin.plan.SavedCatalog;
+import dev.dunlin.serve.kafka.Progress;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -20,6 +23,26 @@ import java.util.function.Function;
  * and the nodes must be of one release.
  */
 public record BackupCall<T>(Consumer<WireWriter> request, Function<WireReader, T> answer) {
+  /**
+   * The last report of a part of a source or sink. {@code stall} is the cause, if it has stalled.
+   */
+  public record PartReport(int connector, int part, long reportedAtMicros, Optional<String> stall) {
+    private static void write(Progress row, WireWriter out) {
+      out.writeInt(row.connector())
+          .writeInt(row.part())
+          .writeLong(Objects.requireNonNullElse(row.reportedAtMicros(), 0L))
+          .writeString(row.stalled() ? String.valueOf(row.error()) : "");
+    }
+
+    private static PartReport read(WireReader in) {
+      return new PartReport(
+          in.readInt(),
+          in.readInt(),
+          in.readLong(),
+          Optional.of(in.readString()).filter(cause -> !cause.isEmpty()));
+    }
+  }
+
   public static BackupCall<Backups.Checkpoint> checkpoint() {
     return new BackupCall<>(out -> out.writeByte('C'), Backups.Checkpoint::read);
   }
@@ -71,8 +94,13 @@ public record BackupCall<T>(Consumer<WireWriter> request, Function<WireReader, T
     return new BackupCall<>(out -> out.writeByte('V'), WireReader::readInt);
   }
 
+  public static BackupCall<List<PartReport>> connectorReports() {
+    return new BackupCall<>(out -> out.writeByte('S'), in -> in.readList(PartReport::read));
+  }
+
   /** Starts an encoded call. The result writes its answer, on whichever thread the caller likes. */
-  static CompletableFuture<Consumer<WireWriter>> run(WireReader in, Backups backups) {
+  static CompletableFuture<Consumer<WireWriter>> run(WireReader in, Database database) {
+    Backups backups = database.backups();
     byte tag = in.readByte();
     return switch (tag) {
       case 'C' -> answering(backups.checkpoint(), Backups.Checkpoint::write);
@@ -105,6 +133,9 @@ public record BackupCall<T>(Consumer<WireWriter> request, Function<WireReader, T
           answering(
               CompletableFuture.completedFuture(backups.viewsToBuild()),
               (count, out) -> out.writeInt(count));
+      case 'S' ->
+          answering(
+              Progress.readAll(database), (rows, out) -> out.writeList(rows, PartReport::write));
       default -> throw new MalformedException("unknown step of a backup " + tag);
     };
   }

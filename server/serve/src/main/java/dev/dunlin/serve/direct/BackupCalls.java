@@ -74,7 +74,7 @@ final class BackupCalls {
 
   private CompletableFuture<Response> run(byte[] call) {
     return CompletableFuture.completedFuture(new WireReader(call))
-        .thenComposeAsync(in -> BackupCall.run(in, database.backups()), ASIDE)
+        .thenComposeAsync(in -> BackupCall.run(in, database), ASIDE)
         .thenApplyAsync(write -> new Response.Backup(new Bytes(WireWriter.encode(write))), ASIDE);
   }
 
