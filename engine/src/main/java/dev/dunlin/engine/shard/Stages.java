@@ -1,5 +1,6 @@
 package dev.dunlin.engine.shard;
 
+import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.rules.CatalogVersion;
@@ -64,6 +65,15 @@ final class Stages {
 
   Optional<StagedRows> find(RelationId stage) {
     return all.stream().filter(rows -> rows.stage.id().equals(stage)).findAny();
+  }
+
+  /** Those of a table's rows for whose keys no stage has a change. */
+  Batch unlisted(RelationId table, Batch rows) {
+    Batch left = rows;
+    for (StagedRows stage : on(table)) {
+      left = stage instanceof ListedRows ? stage.unlisted(left) : left;
+    }
+    return left;
   }
 
   List<StagedRows> on(RelationId table) {

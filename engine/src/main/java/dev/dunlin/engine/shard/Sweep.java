@@ -63,7 +63,12 @@ final class Sweep {
   void written(Batch changes) {
     writtenRows += changes.size();
     writtenBytes += RowBytes.onHeap(changes);
-    long least = leastTime(changes, Long.MIN_VALUE);
+    stays(changes);
+  }
+
+  /** Takes note of rows that are in the store, though it may have given them to be removed. */
+  void stays(Batch rows) {
+    long least = leastTime(rows, Long.MIN_VALUE);
     earliest = Math.min(earliest, least);
     earliestInTurn = Math.min(earliestInTurn, least);
   }

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.shard;
 
+import java.util.function.UnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Arc;
@@ -171,8 +172,13 @@ final class Table {
     }
   }
 
-  /** Removes what is both in a slice and past the retention. */
-  void expire(long epoch, Slice slice, long clockMicros, ClusterTime now) {
+  /**
+   * Removes what is both in a slice and past the retention.
+   *
+   * @param unstaged gives those of some rows that no large write is about to change. The others
+   *     must stay until it has, or it would bring them back
+   */
+  void expire(long epoch, Slice slice, long clockMicros, ClusterTime now, UnaryOperator<Batch> unstaged) {
     if (sweep == null) {
       return;
     }
@@ -193,7 +199,11 @@ final class Table {
         }
       }
       case Slice.OnArc old -> {
-        for (Batch taken : sweep.take(old.arc(), horizon, rows::scan)) {
+        for (Batch due : sweep.take(old.arc(), horizon, rows::scan)) {
+          Batch taken = level.isAtLeast(Level.V7) ? unstaged.apply(due) : due;
+          if (taken.size() < due.size()) {
+            sweep.stays(due);
+          }
           change(epoch, taken.negate());
           if (tombstones != null) {
             tombstones.rememberExpired(epoch, taken, definition, now);

@@ -140,7 +140,7 @@ class TombstonesTest {
                   IntStream.range(0, 4).forEach(_ -> out.writeLong(Long.MAX_VALUE));
                 });
     Command.Tick tick = (Command.Tick) Command.decode(logged.toBytes());
-    table.expire(1, tick.slices().getFirst(), gone, tick.time());
+    table.expire(1, tick.slices().getFirst(), gone, tick.time(), rows -> rows);
     assertThat(table.rows().estimatedSize()).isZero();
 
     put(1, 1, gone, gone);
@@ -161,6 +161,6 @@ class TombstonesTest {
             1,
             new Slice.OnArc(due.table(), due.isOfTombstones(), Arc.WHOLE),
             now.earliestMicros(),
-            now));
+ now, rows -> rows));
   }
 }
