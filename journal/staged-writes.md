@@ -35,9 +35,9 @@ The time was not compared with the earlier design's. There are two new commands 
 
 ## What is left
 
-**It shows over several versions.** One version is one epoch, whose changes every operator holds in memory. So no bound on rows alone can promise one version: 4,096 rows may take 64 GiB. The last release saved a commit of over 16 MiB in parts too, and that much fits on every heap from 256 MB.
+**It showed over several versions,** until clients were [kept from seeing those](whole-versions.md). One version is one epoch, whose changes every operator holds in memory. So no bound on rows alone can promise one version: 4,096 rows may take 64 GiB. The last release saved a commit of over 16 MiB in parts too, and that much fits on every heap from 256 MB.
 Lifting the bound on bytes for commits of up to 4,096 rows was tried, on three heaps of 256 MB with one view. Alone, 32 MB and 64 MB were saved, and 128 MB got `53200`. Three commits of 64 MB at once stopped a node, where staging saved all three. So it was left out.
-Making reads wait for the move would hide the parts from a `SELECT`, but not from a subscriber, whose versions are the epochs.
+We thought that only a `SELECT` could be spared the parts, since a subscriber's versions are the epochs. That was wrong.
 A table that the transaction drops goes with the decision, so for a few versions the rows that were copied from it may show in neither place.
 
 **A delete with no room** for its keys [stages its condition](bugs/delete-with-no-room-is-saved-in-part.md) instead.

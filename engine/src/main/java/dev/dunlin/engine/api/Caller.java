@@ -8,8 +8,17 @@ import java.util.function.Supplier;
  *
  * @param tenure the node's tenure when it connected. Its writes are refused once that has ended
  * @param presence any thread may ask
+ * @param showsInParts whether others may see its large writes while their rows move
  */
-public record Caller(Tenure tenure, Supplier<Presence> presence) {
+public record Caller(Tenure tenure, Supplier<Presence> presence, boolean showsInParts) {
+  public Caller(Tenure tenure, Supplier<Presence> presence) {
+    this(tenure, presence, false);
+  }
+
+  public Caller showingInParts() {
+    return new Caller(tenure, presence, true);
+  }
+
   /**
    * Whether it still waits for answers. One that has left may have written the same keys through
    * another node since, so what it left behind must not land late.

@@ -8,6 +8,7 @@ import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Slice;
 import dev.dunlin.engine.resident.Residents;
 import dev.dunlin.engine.rules.Ledger;
+import dev.dunlin.engine.rules.PartialVersions;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.TableDates;
 import dev.dunlin.engine.shard.ExpiryPlan;
@@ -53,10 +54,14 @@ final class Expiry {
     long changesThrough;
     long expendedThrough;
 
+    SweepPace pace(Swept swept, ExpiryPlan.Progress progress) {
+      return paces.computeIfAbsent(swept, _ -> new SweepPace(progress));
+    }
+
     /** The next arc of a sweep, which may be empty. */
     Arc next(
         Swept swept, ExpiryPlan.Progress progress, boolean isDue, boolean isBehind, long bytesMax) {
-      SweepPace pace = paces.computeIfAbsent(swept, _ -> new SweepPace(progress));
+      SweepPace pace = pace(swept, progress);
       if (isDue) {
         return pace.next(progress, isBehind, bytesMax);
       }
@@ -177,10 +182,16 @@ final class Expiry {
   private List<Slice.OnArc> dueSlices(ShardId shard, ExpiryPlan plan, boolean isBehind) {
     Logged before = logged(shard);
     List<Slice.OnArc> slices = new ArrayList<>();
+    PartialVersions partial = residents.ledger().rules().partialVersions();
     for (ExpiryPlan.Due due : plan.tables()) {
+      Swept swept = new Swept(Optional.of(due.table()), due.isOfTombstones());
+      if (partial.holdsExpiryOf(due.table(), log.openEpoch(shard))) {
+        before.pace(swept, due.progress()).hold(due.progress());
+        continue;
+      }
       Arc arc =
           before.next(
-              new Swept(Optional.of(due.table()), due.isOfTombstones()),
+              swept,
               due.progress(),
               isDue(due),
               isBehind,

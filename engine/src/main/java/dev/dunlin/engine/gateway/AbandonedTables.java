@@ -65,7 +65,7 @@ final class AbandonedTables {
    */
   static boolean fallsToThisNode(StagedName name, Desk desk) {
     Ring ring = desk.place().ring();
-    return ring.roster().shards().getFirst().owner().equals(desk.place().self())
+    return desk.ownsFirstShard()
         && ring.roster().members().stream()
             .noneMatch(member ->
                 member.process() == name.process() && !ring.ownedBy(member.id()).isEmpty());

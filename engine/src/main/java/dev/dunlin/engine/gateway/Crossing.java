@@ -28,8 +28,6 @@ import org.jspecify.annotations.Nullable;
  * <p>It runs on the hub, but any thread may close it.
  */
 final class Crossing implements AutoCloseable {
-  /** Adding up a bucket holds a few copies of it. */
-  private static final int BUCKET_PART = 4;
 
   /** The query version at whose first position the difference leaves a subscriber. */
   final QueryVersions.Entry target;
@@ -76,8 +74,7 @@ final class Crossing implements AutoCloseable {
             .filter(entry -> entry.number() <= last.number())
             .findFirst()
             .orElse(last);
-    difference =
-        new SpooledDifference(view, desk.newSpool(), desk.memory.answerBytesMax() / BUCKET_PART);
+    difference = new SpooledDifference(view, desk);
   }
 
   /** Completes on the hub, once the difference is whole. */
@@ -204,6 +201,9 @@ final class Crossing implements AutoCloseable {
   }
 
   private static Batch reversed(Changes changes) {
+    if (EpochChanges.areWeighted(changes)) {
+      return changes.rows().negate();
+    }
     long[] weights = new long[changes.ops().size()];
     for (int row = 0; row < weights.length; row++) {
       ChangeOp op = changes.ops().get(row);

@@ -11,6 +11,7 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.api.Spool;
+import dev.dunlin.engine.rules.PartialVersions;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.plan.Numbering;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,10 @@ final class Desk {
   volatile long clockMicros;
 
   private volatile Numbering numbering = Numbering.PLAIN;
+  private volatile PartialVersions partialVersions = PartialVersions.NONE;
+
+  /** How many {@link SpooledDifference}s are open, and share the memory for those. */
+  final AtomicInteger differenceCount = new AtomicInteger();
 
   /** What clients' threads have encoded of writes that they have yet to hand to the hub. */
   final RequestMemory.Account encoding;
@@ -92,6 +98,12 @@ final class Desk {
       throw unavailable();
     }
     return known;
+  }
+
+  /** Work that any one node could do falls to this one. */
+  boolean ownsFirstShard() {
+    Place known = place();
+    return known.ring().roster().shards().getFirst().owner().equals(known.self());
   }
 
   void setPlace(Place newest) {
@@ -180,6 +192,12 @@ final class Desk {
   void setRules(Rules newest) {
     rules = newest;
     numbering = newest.catalog().numbering();
+    partialVersions = newest.partialVersions();
+  }
+
+  /** Any thread may call. */
+  PartialVersions partialVersions() {
+    return partialVersions;
   }
 
   /**

@@ -62,6 +62,11 @@ final class Feeds {
     feed.add(subscriber);
   }
 
+  /** The origins of the relations that have subscribers here. */
+  Set<RelationId> followed() {
+    return feeds.keySet();
+  }
+
   /** The cluster is live again. Notices that it had not logged are lost. */
   void resume(Cluster cluster) {
     unsureThrough = cluster.versionWithAllSaved() + 1;

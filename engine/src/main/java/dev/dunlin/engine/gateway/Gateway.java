@@ -59,6 +59,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +87,7 @@ public final class Gateway implements Database {
   private final LargeWrites largeWrites;
   private final CommittedStages committedStages;
   private final NodeBackups backups;
+  private final SealPauses sealPauses;
   private final Events events = new Events();
   private final LocalSessions localSessions = new LocalSessions();
 
@@ -128,6 +130,11 @@ public final class Gateway implements Database {
     largeWrites = new LargeWrites(desk, this, requests);
     committedStages = new CommittedStages(desk, this, gathers, requests, writes.registrations);
     backups = new NodeBackups(desk, environment, archive, this, this::rules, acknowledgments);
+    sealPauses =
+        new SealPauses(
+            desk,
+            this,
+            () -> Stream.concat(reads.awaited(), feeds.followed().stream().map(List::of)).toList());
   }
 
   public Events events() {
@@ -366,18 +373,29 @@ public final class Gateway implements Database {
   @Override
   public Subscription subscribe(
       Relation relation, OptionalLong after, boolean snapshot, long versionMin) {
+    Subscription whole =
+        new WholeWrites(
+            relation,
+            everyEpoch(relation, after, snapshot, versionMin),
+            after,
+            snapshot,
+            version -> everyEpoch(relation, OptionalLong.of(version), false, 0),
+            desk);
+    return new ResumableSubscription(whole, after, desk);
+  }
+
+  private EpochChanges everyEpoch(
+      Relation relation, OptionalLong after, boolean snapshot, long versionMin) {
     Subscriber first = follow(relation, after, snapshot, versionMin);
-    Subscription versions =
-        relation instanceof Relation.View view
-            ? new ViewSubscription(
-                view,
-                after,
-                first,
-                (same, version) -> follow(same, OptionalLong.of(version), false, 0),
-                desk,
-                gathers)
-            : first.outlet;
-    return new ResumableSubscription(versions, after, desk);
+    return relation instanceof Relation.View view
+        ? new ViewSubscription(
+            view,
+            after,
+            first,
+            (same, version) -> follow(same, OptionalLong.of(version), false, 0),
+            desk,
+            gathers)
+        : first.outlet;
   }
 
   private Subscriber follow(
@@ -670,6 +688,7 @@ public final class Gateway implements Database {
       errorCensus.advance();
       lookout.tick();
       definitions.tick();
+      sealPauses.review();
       abandonedTables.tick();
       committedStages.tick();
       backups.tick();

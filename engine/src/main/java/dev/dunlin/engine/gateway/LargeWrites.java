@@ -10,6 +10,7 @@ import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Database.Saved;
 import dev.dunlin.engine.api.Database.Staging;
+import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.engine.shard.Conflicts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Definition;
@@ -31,6 +32,7 @@ import java.util.function.BiFunction;
  * staging     each shard judges its pieces, and keeps what they come to in a {@link Stage}
  * sealing     one {@link Attempt} on all shards commits the stages, unless one was overtaken
  * finishing   {@link CommittedStages} moves the rows to their tables, over many versions
+ *             that no client is shown
  * </pre>
  *
  * <p>The catalog has every stage, and tells whether it is committed. So if this node dies, another
@@ -76,15 +78,30 @@ final class LargeWrites {
       return requests.commit(commit, Optional.empty(), caller);
     }
     Staging staging = commit.staging().get();
-    CompletableFuture<?>[] pauses =
-        SealPause.before(staging.stages(), database.catalog()).stream()
-            .map(database::awaitStaged)
-            .toArray(CompletableFuture<?>[]::new);
-    return pauses.length == 0
+    List<RelationId> pauses = SealPause.before(staging.stages(), database.catalog());
+    return pauses.isEmpty()
         ? seal(commit, staging, caller)
-        : CompletableFuture.allOf(pauses)
-            .handle((_, _) -> staging)
-            .thenComposeAsync(_ -> seal(commit, staging, caller), desk.queries);
+        : awaitEnd(pauses).thenComposeAsync(_ -> seal(commit, staging, caller), desk.queries);
+  }
+
+  /** A wait has its limit, so it is renewed for as long as the readers' own wait is of use. */
+  private CompletableFuture<Boolean> awaitEnd(List<RelationId> pauses) {
+    return CompletableFuture.allOf(
+            pauses.stream().map(database::awaitStaged).toArray(CompletableFuture<?>[]::new))
+        .handle((_, failure) -> failure == null)
+        .thenComposeAsync(
+            hasEnded ->
+                !hasEnded && areRowsMoving()
+                    ? awaitEnd(pauses)
+                    : CompletableFuture.completedFuture(hasEnded),
+            desk.queries);
+  }
+
+  private boolean areRowsMoving() {
+    NodeStatus status = database.status();
+    return status.ready()
+        && !status.isShortOfRoom()
+        && Stage.allIn(database.catalog()).stream().anyMatch(Stage::hidesVersions);
   }
 
   private CompletableFuture<Saved> seal(Database.Commit commit, Staging staging, Caller caller) {
@@ -98,7 +115,10 @@ final class LargeWrites {
         new Definition.ChangeTables(
             own.change().drops(),
             Lists.concat(
-                own.change().alters(), staging.stages().stream().map(Stage::committing).toList()));
+                own.change().alters(),
+                staging.stages().stream()
+                    .map(stage -> stage.committing(caller.showsInParts()))
+                    .toList()));
     return requests
         .commit(
             Database.Commit.of(

@@ -10,8 +10,8 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.api.Spool;
-import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.engine.message.Tagged;
+import dev.dunlin.engine.rules.PartialVersions;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Relation;
 import java.util.ArrayDeque;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * The whole versions that wait for one subscriber to read them. The hub adds, and the subscriber's
  * thread takes.
  */
-final class Outlet implements Subscription {
+final class Outlet implements EpochChanges {
   /** {@code rows} is null for a version with no changes. Unless it is whole, more of it follows. */
   private record Version(
       long number,
@@ -61,6 +61,7 @@ final class Outlet implements Subscription {
   private long bytes;
   private long progressGapMillis;
   private volatile boolean hidesFailedRows;
+  private volatile boolean isPaused;
   private long wokenAtMillis = Long.MIN_VALUE / 2;
 
   /** What was fetched from the shards, for the versions up to {@link #fetchedThrough}. */
@@ -97,6 +98,15 @@ final class Outlet implements Subscription {
     cutOff(new SqlException(SqlState.CANCELED, "the subscription is closed"));
   }
 
+  @Override
+  public void setPaused(boolean paused) {
+    isPaused = paused;
+  }
+
+  boolean isPaused() {
+    return isPaused;
+  }
+
   /** How far its subscriber may fall behind. */
   long bytesMax() {
     return Math.min(BEHIND_BYTES_MAX, desk.memory.backlogBytesMax());
@@ -120,7 +130,7 @@ final class Outlet implements Subscription {
   }
 
   synchronized boolean hasRoomForFetch() {
-    return spool == null && fetchedBytes <= bytesMax();
+    return spool == null && !isPaused && fetchedBytes <= bytesMax();
   }
 
   /** The version that is added next, which is the first, has these rows too. */
@@ -312,6 +322,12 @@ final class Outlet implements Subscription {
         relation instanceof Relation.Table table
             ? rows.stream().map(part -> AddedColumns.fit(part, table)).toList()
             : rows;
+    if (isNetted(version)) {
+      Batch all = fitted.isEmpty() ? noRows : Batch.concat(fitted);
+      return taken(
+          EpochChanges.weighted(
+              versionOf(version), version.queryVersion(), version.cause(), all, endsVersion));
+    }
     return nextPart(
         new ChangePairing(
             relation,
@@ -321,6 +337,14 @@ final class Outlet implements Subscription {
             version.cause(),
             endsVersion,
             hidesFailedRows));
+  }
+
+  /** A whole snapshot has no earlier changes to be summed with. */
+  private boolean isNetted(Version version) {
+    PartialVersions partial = desk.partialVersions();
+    return version.cause() == ChangeCause.SNAPSHOT
+        ? partial.isPartial(relation.origin(), version.number())
+        : partial.isNetted(relation.origin(), version.number());
   }
 
   private synchronized void haltAtSwitch(Version version, SqlException reason) {
@@ -339,6 +363,10 @@ final class Outlet implements Subscription {
   private synchronized Changes nextPart(ChangePairing pairing) {
     Changes part = pairing.next();
     begun = pairing.isDone() ? null : pairing;
+    return taken(part);
+  }
+
+  private synchronized Changes taken(Changes part) {
     if ((part.complete() && part.version() >= desk.numbering().versionOf(fetchedThrough))
         || (begun == null && versions.isEmpty())) {
       fetchedBytes = 0;

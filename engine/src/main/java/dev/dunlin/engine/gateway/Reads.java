@@ -37,6 +37,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +73,9 @@ final class Reads {
 
     /** When it began, or a part of its answer last came. */
     long movedAtMillis;
+
+    /** The origins of the relations that it must not see in the middle of a large write. */
+    List<RelationId> origins = List.of();
 
     /** The parts that have come, until they are the client's. */
     @Nullable Spool spool;
@@ -134,6 +138,11 @@ final class Reads {
     if (!leaves(read)) {
       waiting.add(read);
     }
+  }
+
+  /** For each read that waits, the relations that it needs a whole version of. */
+  Stream<List<RelationId>> awaited() {
+    return waiting.stream().map(read -> read.origins);
   }
 
   /** Starts the reads whose version has come, and ends those that have waited too long. */
@@ -252,6 +261,12 @@ final class Reads {
     if (version < read.versionWanted || read.latest) {
       version = cluster.finishedFor(Rels.relations(read.query.rows()));
     }
+    long whole = cluster.rules().partialVersions().lastWhole(read.origins, version);
+    if (whole < version && whole < read.versionWanted) {
+      waitForMove(read, cluster);
+      return false;
+    }
+    version = whole;
     boolean stale = version < read.versionWanted;
     // Its reader could not subscribe after such a version.
     boolean isInDoubt = catalog.numbering().isInDoubt(catalog.numbering().versionOf(version));
@@ -261,6 +276,23 @@ final class Reads {
       return false;
     }
     return tryAskAt(read, version, stale, cluster.rules());
+  }
+
+  /** Shards keep past versions only briefly, so the one before the move will not do. */
+  private void waitForMove(Read read, Cluster cluster) {
+    long newest = cluster.versionWithAllSaved();
+    if (cluster.rules().partialVersions().lastWhole(read.origins, newest) == newest) {
+      cluster.want(newest);
+    }
+    if (!waitsForWork(read)) {
+      throw stillMoving();
+    }
+  }
+
+  private static SqlException stillMoving() {
+    return new SqlException(
+            SqlState.UNAVAILABLE, "a large write has yet to reach a table that this query reads")
+        .withDetail("Its rows move while the cluster takes writes and has room. Ask again.");
   }
 
   /**
@@ -295,6 +327,13 @@ final class Reads {
   private boolean tryAsk(Read read, Desk.Standstill still, boolean hasWaited) {
     CatalogVersion catalog = still.cluster().rules().catalog();
     raiseFloor(read, catalog);
+    if (still.cluster().rules().partialVersions().lastWhole(read.origins, still.version())
+        < still.version()) {
+      if (hasWaited) {
+        throw stillMoving();
+      }
+      return false;
+    }
     if (still.version() < read.versionMin && hasWaited) {
       throw unreachable(
           "Some shard lacks three replicas, so the cluster stays at version %d, and this read needs %d."
@@ -326,9 +365,12 @@ final class Reads {
     // The query may read a column that earlier versions lack.
     read.versionMin =
         Math.max(read.claim.epoch(catalog.numbering()), catalog.tableDates().lastAltered());
+    List<RelationId> origins = new ArrayList<>();
     for (RelationId relation : Rels.relations(read.query.rows())) {
       read.versionMin = Math.max(read.versionMin, catalog.firstVersion(relation));
+      origins.add(catalog.require(relation).origin());
     }
+    read.origins = read.query.takesPartialVersions() ? List.of() : origins;
   }
 
   private static SqlException unreachable(String why) {
@@ -477,7 +519,8 @@ final class Reads {
             query.limit(),
             query.overlays(),
             query.keepsErrors(),
-            query.hidesRows()));
+            query.hidesRows(),
+            query.takesPartialVersions()));
   }
 
   static Batch finish(SplitQuery split, List<Tagged> parts) {

@@ -1,5 +1,7 @@
 package dev.dunlin.engine.gateway;
 
+import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.cursors.LongCursor;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.Buckets;
@@ -13,95 +15,160 @@ import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 
 /**
- * A view's new rows less its old ones, where neither need fit in memory. They wait on disk in
- * buckets by the hash of the key, and are added up one bucket at a time. Any thread may call.
+ * The sum of a relation's weighted rows, which need not fit in memory. They wait on disk in buckets
+ * by the hash of the key, and are added up one bucket at a time. Any thread may call.
  */
 final class SpooledDifference implements AutoCloseable {
-  static final int BUCKETS = 256;
+  private static final int BUCKETS = 256;
 
   /** Small batches are written together, or each of their rows would take a place in a bucket. */
   private static final long PILE_BYTES_MAX = 2 << 20;
 
+  private static final long PILE_BYTES_MIN = 32 << 10;
+  private static final long PART_BYTES_MIN = 512 << 10;
   private static final long BATCH_BYTES = 256;
 
-  private final Relation view;
-  private final Spool spool;
-  private final long bucketBytesMax;
+  /** Adding rows up holds a few copies of them. */
+  private static final int ANSWER_PART = 8;
 
-  /** The places of each bucket's batches in the spool. */
-  private final List<List<Long>> buckets =
-      Stream.<List<Long>>generate(ArrayList::new).limit(BUCKETS).toList();
+  private static final class Bucket {
+    /** Those of its batches in the spool. */
+    final LongArrayList places = new LongArrayList(0);
 
-  private final List<Batch> pile = new ArrayList<>();
-  private long pileBytes;
-  private volatile boolean isClosed;
-
-  SpooledDifference(Relation view, Spool spool, long bucketBytesMax) {
-    this.view = view;
-    this.spool = spool;
-    this.bucketBytesMax = bucketBytesMax;
+    long bytes;
   }
 
-  /** Adds weighted rows. Throws an error for the client if the disk has no room. */
+  final Relation relation;
+  private final Desk desk;
+  private final Spool spool;
+  private final List<Batch> pile = new ArrayList<>();
+  private final AtomicBoolean isClosed = new AtomicBoolean();
+  private long pileBytes;
+
+  /** Empty while all rows are in the pile. */
+  private List<Bucket> buckets = List.of();
+
+  /** How many buckets have been given. One that is too large is read in several passes. */
+  private int givenBuckets;
+
+  private int pass;
+  private int passCount;
+
+  SpooledDifference(Relation relation, Desk desk) {
+    this.relation = relation;
+    this.desk = desk;
+    spool = desk.newSpool();
+    desk.differenceCount.incrementAndGet();
+  }
+
+  /** Throws an error for the client if the disk has no room. */
   synchronized void add(Batch rows) {
     pile.add(rows);
     pileBytes += RowBytes.of(rows) + BATCH_BYTES;
-    if (pileBytes >= Math.min(PILE_BYTES_MAX, bucketBytesMax)) {
-      writePile();
-    }
-  }
-
-  private void writePile() {
-    if (pile.isEmpty()) {
+    long bytesMax = Math.clamp(shareBytes(), PILE_BYTES_MIN, PILE_BYTES_MAX);
+    if (pileBytes < bytesMax) {
       return;
     }
-    Batch rows = Folding.consolidate(Batch.concat(pile));
-    pile.clear();
-    pileBytes = 0;
-    long[] hashes = Hashing.hash(view.key().map(rows::columns).orElse(rows.columns()), rows.size());
-    // A scan goes by a hash's lowest bits, and the ring by its highest.
-    Buckets places =
-        new Buckets(
-            Arrays.stream(hashes).mapToInt(hash -> (int) (hash >>> 32) & (BUCKETS - 1)).toArray(),
-            BUCKETS);
-    for (int bucket = 0; bucket < BUCKETS; bucket++) {
-      if (places.size(bucket) > 0) {
-        buckets.get(bucket).add(spool.end());
-        spool.add(BatchCodec.encode(places.take(rows, bucket)));
-      }
+    Batch sum = takePile();
+    if (RowBytes.of(sum) > bytesMax / 2) {
+      write(sum);
+    } else {
+      pile.add(sum);
+      pileBytes = RowBytes.of(sum);
     }
   }
 
-  /** The rows that do not cancel in one bucket. Throws an error for the client. */
-  synchronized Batch read(int bucket) {
-    if (isClosed) {
+  synchronized boolean isOnDisk() {
+    return !buckets.isEmpty();
+  }
+
+  /** It is true at first, even if all rows cancel. */
+  synchronized boolean hasNext() {
+    return givenBuckets < Math.max(1, buckets.size());
+  }
+
+  /** All that does not cancel for some keys. Throws an error for the client. */
+  synchronized Batch next() {
+    if (isClosed.get()) {
       throw new SqlException(SqlState.CANCELED, "the subscription is closed");
     }
-    List<Batch> parts = new ArrayList<>(List.of(Batch.empty(view.types())));
-    writePile();
-    long bytes = 0;
-    for (long place : buckets.get(bucket)) {
-      spool.seek(place);
-      Batch rows = spool.next();
-      parts.add(rows);
-      bytes += RowBytes.of(rows);
-      if (bytes > bucketBytesMax) {
-        throw new SqlException(
-                SqlState.VERSION_TOO_OLD,
-                "\"%s\" has a new query version, and the difference is too large to send"
-                    .formatted(view.name()))
-            .withDetail("Subscribe again, and start from the new snapshot.");
-      }
+    if (!isOnDisk()) {
+      givenBuckets++;
+      return takePile();
     }
-    return Folding.consolidate(Batch.concat(parts));
+    if (!pile.isEmpty()) {
+      write(takePile());
+    }
+    Bucket bucket = buckets.get(givenBuckets);
+    if (pass == 0) {
+      passCount = (int) (1 + bucket.bytes / Math.max(PART_BYTES_MIN, shareBytes()));
+    }
+    for (LongCursor place : bucket.places) {
+      spool.seek(place.value);
+      pile.add(inPass(spool.next()));
+    }
+    if (++pass == passCount) {
+      pass = 0;
+      givenBuckets++;
+    }
+    return takePile();
   }
 
   @Override
   public void close() {
-    isClosed = true;
-    spool.close();
+    if (!isClosed.getAndSet(true)) {
+      desk.differenceCount.decrementAndGet();
+      spool.close();
+    }
+  }
+
+  /** One large write may start a difference for each of thousands of subscribers. */
+  private long shareBytes() {
+    return desk.memory.answerBytesMax() / ANSWER_PART / Math.max(1, desk.differenceCount.get());
+  }
+
+  private Batch takePile() {
+    Batch all = pile.isEmpty() ? Batch.empty(relation.types()) : Batch.concat(List.copyOf(pile));
+    pile.clear();
+    pileBytes = 0;
+    return Folding.consolidate(all);
+  }
+
+  private void write(Batch rows) {
+    if (!isOnDisk()) {
+      buckets = Stream.generate(Bucket::new).limit(BUCKETS).toList();
+    }
+    // A scan goes by a hash's lowest bits, and the ring by its highest.
+    Buckets places =
+        new Buckets(
+            Arrays.stream(hashes(rows))
+                .mapToInt(hash -> (int) (hash >>> 32) & (BUCKETS - 1))
+                .toArray(),
+            BUCKETS);
+    for (int number = 0; number < BUCKETS; number++) {
+      if (places.size(number) > 0) {
+        Batch some = places.take(rows, number);
+        Bucket bucket = buckets.get(number);
+        bucket.places.add(spool.end());
+        bucket.bytes += RowBytes.of(some);
+        spool.add(BatchCodec.encode(some));
+      }
+    }
+  }
+
+  private Batch inPass(Batch rows) {
+    if (passCount == 1) {
+      return rows;
+    }
+    long[] hashes = hashes(rows);
+    return rows.where(row -> (hashes[row] >>> 40) % passCount == pass);
+  }
+
+  private long[] hashes(Batch rows) {
+    return Hashing.hash(relation.key().map(rows::columns).orElse(rows.columns()), rows.size());
   }
 }

@@ -382,7 +382,9 @@ final class Subscriber {
     if (version <= base) {
       return;
     }
-    if (isFetching()) {
+    if (outlet.isPaused() && behindBytes() > outlet.bytesMax() / SLICE_PART) {
+      leaveFeed();
+    } else if (isFetching()) {
       held.add(new Held(version, changes));
       heldBytes += heapBytes(changes);
       cutOffIfBehind();
@@ -494,8 +496,9 @@ final class Subscriber {
     }
     heldBytes = 0;
     long newest = feedVersion;
-    held.forEach(next -> version(next.version(), next.changes()));
+    List<Held> waited = List.copyOf(held);
     held.clear();
+    waited.forEach(next -> version(next.version(), next.changes()));
     attach(newest, queryVersions);
   }
 

@@ -4,6 +4,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.api.ViewState;
+import dev.dunlin.engine.rules.PartialVersions;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.ViewChange;
 import dev.dunlin.plan.Level;
@@ -25,7 +26,7 @@ final class ViewStates {
       Suspension suspension = rules.plan().suspension(relation.id()).orElse(null);
       if (suspension != null && relation instanceof Relation.View view) {
         long last = suspension.lastVersion();
-        boolean lived = suspension.hasLastVersionFor(rules.catalog().firstVersion(view.id()));
+        boolean lived = canShowLastVersion(view, suspension, rules);
         states.add(
             new ViewState.Suspended(
                 view,
@@ -47,6 +48,14 @@ final class ViewStates {
       }
     }
     return states;
+  }
+
+  /** Not if it was suspended before its first version, or in the middle of a large write. */
+  private static boolean canShowLastVersion(Relation view, Suspension suspension, Rules rules) {
+    PartialVersions partial = rules.partialVersions();
+    return suspension.hasLastVersionFor(rules.catalog().firstVersion(view.id()))
+        && partial.reachesBackTo(view.origin(), suspension.lastVersion())
+        && !partial.isPartial(view.origin(), suspension.lastVersion());
   }
 
   /** Whether a query reads a view that is being built again, or is about to be. */
@@ -102,7 +111,8 @@ final class ViewStates {
             || relations.stream()
                 .anyMatch(other ->
                     !rules.plan().suspension(other).equals(Optional.of(suspension))
-                        || !suspension.hasLastVersionFor(rules.catalog().firstVersion(other)))) {
+                        || !canShowLastVersion(
+                            rules.catalog().require(other), suspension, rules))) {
           throw error;
         } else if (!latest) {
           throw error.withDetail(

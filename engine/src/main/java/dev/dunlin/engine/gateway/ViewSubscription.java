@@ -1,12 +1,13 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.core.Batch;
 import dev.dunlin.core.ChangeCause;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.dataflow.Suspension;
-import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.engine.rules.LastRows;
+import dev.dunlin.engine.rules.PartialVersions;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.plan.Relation;
 import java.util.List;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If the old rows cannot be had, the subscriber gets the error that ended its changes.
  */
-final class ViewSubscription implements Subscription {
+final class ViewSubscription implements EpochChanges {
   /** Starts a subscriber after one of the clients' versions. Any thread may call. */
   interface Resumer {
     Subscriber follow(Relation relation, long after);
@@ -57,8 +58,12 @@ final class ViewSubscription implements Subscription {
 
   // Used by one call of next at a time.
   private @Nullable Crossing crossed;
-  private @Nullable ChangePairing pairing;
-  private int nextBucket;
+  private @Nullable PairedDifference pairing;
+
+  /** The epochs on both sides of the last crossing. */
+  private volatile long crossedFrom;
+
+  private volatile long crossedTo;
 
   /** Since the last version that was given. */
   private int tries;
@@ -101,6 +106,16 @@ final class ViewSubscription implements Subscription {
   public void reportProgressEvery(long millis) {
     progressGapMillis = millis;
     subscriber.outlet.reportProgressEvery(millis);
+  }
+
+  @Override
+  public boolean hasLeftOut(long epoch) {
+    return crossedFrom < epoch && epoch < crossedTo;
+  }
+
+  @Override
+  public void setPaused(boolean isPaused) {
+    subscriber.outlet.setPaused(isPaused);
   }
 
   @Override
@@ -188,6 +203,8 @@ final class ViewSubscription implements Subscription {
             .whenComplete((_, failure) -> {
               if (failure == null) {
                 crossed = own;
+                crossedFrom = kept.getFirst().version();
+                crossedTo = own.target.firstVersion();
                 desk.compute(gap.next(), () -> nextOfDifference(own));
               } else if (failure instanceof SqlException error
                   && !error.state().equals(SqlState.DISK_FULL)) {
@@ -221,25 +238,25 @@ final class ViewSubscription implements Subscription {
 
   private Changes nextOfDifference(Crossing done) {
     given = NO_VERSION;
-    while (pairing == null || pairing.isDone()) {
-      boolean isLast = nextBucket + 1 == SpooledDifference.BUCKETS;
-      pairing =
-          new ChangePairing(
-              view,
-              desk.numbering().versionOf(done.target.firstVersion()),
-              done.target.number(),
-              List.of(done.difference.read(nextBucket++)),
-              ChangeCause.QUERY,
-              isLast,
-              hidesFailedRows);
-      if (isLast) {
-        break;
+    long version = desk.numbering().versionOf(crossedTo);
+    PartialVersions partial = desk.partialVersions();
+    Changes part;
+    if (partial.isPartial(view.origin(), crossedFrom)
+        || partial.isNetted(view.origin(), crossedTo)) {
+      Batch rows = done.difference.next();
+      part =
+          EpochChanges.weighted(
+              version, done.target.number(), ChangeCause.QUERY, rows, !done.difference.hasNext());
+    } else {
+      if (pairing == null) {
+        pairing =
+            new PairedDifference(
+                done.difference, version, done.target.number(), ChangeCause.QUERY, hidesFailedRows);
       }
+      part = pairing.next();
     }
-    Changes part = pairing.next();
     if (part.complete()) {
       pairing = null;
-      nextBucket = 0;
       crossed = null;
       tries = 0;
       letGo();

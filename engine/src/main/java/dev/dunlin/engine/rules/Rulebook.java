@@ -81,7 +81,9 @@ public final class Rulebook {
   private long recapped;
   private long upgraded;
   private CatalogVersion catalog = CatalogVersion.EMPTY;
-  private Rules rules = new Rules(catalog, planner.plan(), Watches.NONE, List.of(), Map.of(), 0, 0);
+  private PartialVersions partialVersions = PartialVersions.NONE;
+  private Rules rules =
+      new Rules(catalog, planner.plan(), Watches.NONE, List.of(), Map.of(), 0, 0, partialVersions);
 
   Rulebook(Listener listener) {
     this.listener = new TicketOutcomes(listener);
@@ -106,6 +108,9 @@ public final class Rulebook {
     }
     if (!catalog.equals(before) && catalog.level().isAtLeast(Level.V6)) {
       catalog = catalog.with(ReopenedViews.dated(before, catalog, version));
+    }
+    if (!catalog.equals(before)) {
+      partialVersions = partialVersions.after(before, catalog, version);
     }
     publish(notices, version);
     return Set.copyOf(tableChanges);
@@ -137,6 +142,9 @@ public final class Rulebook {
     if (catalog.level() != Level.V5) {
       listener.write(out);
     }
+    if (catalog.level().isAtLeast(Level.V7)) {
+      partialVersions.write(out);
+    }
     return new Bytes(out.toBytes());
   }
 
@@ -163,6 +171,7 @@ public final class Rulebook {
     if (level != Level.V5) {
       listener.read(in);
     }
+    partialVersions = level.isAtLeast(Level.V7) ? PartialVersions.read(in) : PartialVersions.NONE;
     recapped = version;
     SqlException unknown =
         new SqlException(
@@ -257,7 +266,8 @@ public final class Rulebook {
             viewChanges.waiting(),
             viewChanges.postponed.all(),
             recapped,
-            upgraded);
+            upgraded,
+            partialVersions);
     listener.published(rules);
     listener.applied(notices, version);
   }

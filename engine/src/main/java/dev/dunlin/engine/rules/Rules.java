@@ -21,7 +21,8 @@ public record Rules(
     List<ViewChange> building,
     Map<Long, Relation.View> postponed,
     long recapped,
-    long upgraded) {
+    long upgraded,
+    PartialVersions partialVersions) {
 
   /** The writes of formats 4 and 5 are all in the epochs before this one. */
   public long endOfOldWrites() {

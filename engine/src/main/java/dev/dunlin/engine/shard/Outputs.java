@@ -35,12 +35,12 @@ final class Outputs {
     final List<Bytes> packed = new ArrayList<>(1);
 
     /** Says how many bytes that has added to the packed ones. */
-    long pack(RelationId origin, Rules rules) {
+    long pack(RelationId origin, long epoch, Rules rules) {
       if (unpacked.isEmpty()) {
         return 0;
       }
       List<Bytes> parts =
-          History.encode(shortened(Batch.concat(List.copyOf(unpacked)), origin, rules));
+          History.encode(shortened(Batch.concat(List.copyOf(unpacked)), origin, epoch, rules));
       unpacked.clear();
       packed.addAll(parts);
       return parts.stream().mapToLong(part -> part.array().length).sum();
@@ -85,7 +85,9 @@ final class Outputs {
   long pack(RelationId view, long epoch, Rules rules) {
     RelationId origin = originOf(view, rules);
     Watches.Watched watched = rules.watches().byRelation().get(origin);
-    return watched == null ? 0 : gathered(watched.stage(), origin, epoch).pack(origin, rules);
+    return watched == null
+        ? 0
+        : gathered(watched.stage(), origin, epoch).pack(origin, epoch, rules);
   }
 
   /** Keeps what a stage gave in an epoch, and returns it addressed to the nodes that want it. */
@@ -96,7 +98,7 @@ final class Outputs {
     }
     FeedParcels parcels = new FeedParcels();
     gathered.forEach((relation, changes) -> {
-      changes.pack(relation, rules);
+      changes.pack(relation, epoch, rules);
       List<Tagged> kept = history.keep(relation, epoch, changes.packed);
       boolean areTooMany =
           kept.stream().mapToLong(Tagged::sizeBytes).sum()
@@ -127,14 +129,16 @@ final class Outputs {
 
   /**
    * A table keeps its old rows, since a subscriber may lack the only columns in which they differ.
-   * So does a view with {@link LastRows}, since its later changes may have to be taken back.
+   * So does a view with {@link LastRows}, since its later changes may have to be taken back, and
+   * one whose changes may be summed with those of other epochs.
    */
-  private static Batch shortened(Batch changes, RelationId origin, Rules rules) {
+  private static Batch shortened(Batch changes, RelationId origin, long epoch, Rules rules) {
     return rules
         .catalog()
         .findByOrigin(origin)
         .filter(Relation.View.class::isInstance)
         .filter(view -> view.queryVersion() == 1 || LastRows.of(view, rules).isEmpty())
+        .filter(_ -> !rules.partialVersions().mayBeNetted(origin, epoch))
         .flatMap(Relation::key)
         .map(key -> Replaces.mark(changes, key))
         .orElse(changes);

@@ -22,12 +22,16 @@ public final class SweepPace {
   /** Expiry gives way to fresh input until one row in this many has been put off. */
   private static final int ROWS_PER_DEFERRED = 8;
 
+  /** So many of the rows that were written while it was held count towards each later slice. */
+  private static final long HELD_ROWS_PER_SLICE = 16_384;
+
   /** The worker's own cursor lags by the slices that it has not applied yet. */
   private long cursor;
 
   private long seenRows;
   private long seenBytes;
   private long deferredRows;
+  private long heldRows;
 
   /** The part of those that was put off since the last slice. */
   private long skippedRows;
@@ -44,6 +48,14 @@ public final class SweepPace {
     seenRows = now.writtenRows();
     deferredRows = 0;
     skippedRows = 0;
+    heldRows = 0;
+  }
+
+  /** No row may expire for now. One slice could not take all that is paid for meanwhile. */
+  public void hold(ExpiryPlan.Progress now) {
+    heldRows += Math.max(0, now.writtenRows() - seenRows);
+    seenRows = now.writtenRows();
+    seenBytes = now.writtenBytes();
   }
 
   /**
@@ -57,7 +69,9 @@ public final class SweepPace {
 
   /** The same, but with no more than about so many bytes on it, since all of them may be due. */
   public Arc next(ExpiryPlan.Progress now, boolean isBehind, long bytesMax) {
-    long written = Math.max(0, now.writtenRows() - seenRows);
+    long released = isBehind ? 0 : Math.min(heldRows, HELD_ROWS_PER_SLICE);
+    heldRows -= released;
+    long written = released + Math.max(0, now.writtenRows() - seenRows);
     seenRows = now.writtenRows();
     long writtenBytes = Math.max(0, now.writtenBytes() - seenBytes);
     seenBytes = now.writtenBytes();

@@ -1,6 +1,5 @@
 package dev.dunlin.engine.shard;
 
-import java.util.function.UnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Arc;
@@ -21,6 +20,7 @@ import dev.dunlin.segment.TimeRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -178,7 +178,8 @@ final class Table {
    * @param unstaged gives those of some rows that no large write is about to change. The others
    *     must stay until it has, or it would bring them back
    */
-  void expire(long epoch, Slice slice, long clockMicros, ClusterTime now, UnaryOperator<Batch> unstaged) {
+  void expire(
+      long epoch, Slice slice, long clockMicros, ClusterTime now, UnaryOperator<Batch> unstaged) {
     if (sweep == null) {
       return;
     }

@@ -516,7 +516,8 @@ final class Tables {
     for (Slice slice : tick.slices()) {
       Table table = tables.get(slice.table());
       if (table != null && !catalog.isDropped(slice.table())) {
-        table.expire(epoch, slice, clockMicros, tick.time(), rows -> stages.unlisted(slice.table(), rows));
+        table.expire(
+            epoch, slice, clockMicros, tick.time(), rows -> stages.unlisted(slice.table(), rows));
       }
     }
   }

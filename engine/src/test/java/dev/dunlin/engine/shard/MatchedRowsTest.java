@@ -108,7 +108,7 @@ class MatchedRowsTest {
   @Test
   void noneBeginsWhileTheRowsOfACommittedWriteMove() {
     Stage load = create(Stage.tableFor(new StagedName(1, 2), table));
-    define(new Definition.ChangeTables(List.of(), List.of(load.committing())));
+    define(new Definition.ChangeTables(List.of(), List.of(load.committing(false))));
     Relation.Table next = Stage.tableFor(new StagedName(1, 3), table, IS_OLD);
     define(new Definition.Create(next, false));
     assertThat(catalog.find(next.name())).isEmpty();

@@ -161,6 +161,7 @@ class TombstonesTest {
             1,
             new Slice.OnArc(due.table(), due.isOfTombstones(), Arc.WHOLE),
             now.earliestMicros(),
- now, rows -> rows));
+            now,
+            rows -> rows));
   }
 }

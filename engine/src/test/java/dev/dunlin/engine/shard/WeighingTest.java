@@ -99,7 +99,15 @@ class WeighingTest {
 
   private Rules upgradedAt(long epoch) {
     Rules rules = script.newLedger().rules();
-    return new Rules(catalog, rules.plan(), rules.watches(), List.of(), Map.of(), 0, epoch);
+    return new Rules(
+        catalog,
+        rules.plan(),
+        rules.watches(),
+        List.of(),
+        Map.of(),
+        0,
+        epoch,
+        rules.partialVersions());
   }
 
   @Test

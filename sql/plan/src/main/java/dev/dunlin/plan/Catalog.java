@@ -6,6 +6,7 @@ import dev.dunlin.plan.access.Access;
 import dev.dunlin.plan.connect.Connectors;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** The tables and views at one position. Immutable. */
 public interface Catalog {
@@ -49,5 +50,12 @@ public interface Catalog {
   /** What to tell a subscriber of a relation that {@link #findByOrigin} does not find. */
   default SqlException whyEnded(RelationId origin) {
     return Violations.dropped();
+  }
+
+  /** Adds a relation's id, and those of all that it reads, by itself or through views. */
+  default void addWithInputs(RelationId id, Set<RelationId> read) {
+    if (read.add(id) && find(id).orElse(null) instanceof Relation.View view) {
+      Rels.relations(view.query()).forEach(input -> addWithInputs(input, read));
+    }
   }
 }

@@ -12,6 +12,8 @@ import java.util.Map;
  *
  * @param hidesRows false only if it is known to read no plain view. See {@link
  *     FilterPushdown#holdingFailures}
+ * @param takesPartialVersions whether it may be answered while a large write's rows are moving to
+ *     its tables. That is for a write which looks up its own keys, and waits for those itself
  */
 public record Query(
     Rel rows,
@@ -21,7 +23,8 @@ public record Query(
     long limit,
     Map<RelationId, Overlay> overlays,
     boolean keepsErrors,
-    boolean hidesRows) {
+    boolean hidesRows,
+    boolean takesPartialVersions) {
   public Query(
       Rel rows,
       List<Field> fields,
@@ -29,7 +32,7 @@ public record Query(
       long offset,
       long limit,
       Map<RelationId, Overlay> overlays) {
-    this(rows, fields, order, offset, limit, overlays, false, true);
+    this(rows, fields, order, offset, limit, overlays, false, true, false);
   }
 
   public Query(Rel rows, List<Field> fields, List<SortKey> order, long offset, long limit) {
@@ -38,11 +41,17 @@ public record Query(
 
   /** One whose plan is run as it stands, and whose answer may have errors in its cells. */
   public Query keepingErrors() {
-    return new Query(rows, fields, order, offset, limit, overlays, true, hidesRows);
+    return new Query(
+        rows, fields, order, offset, limit, overlays, true, hidesRows, takesPartialVersions);
   }
 
   public Query hidingRows(boolean hides) {
-    return new Query(rows, fields, order, offset, limit, overlays, keepsErrors, hides);
+    return new Query(
+        rows, fields, order, offset, limit, overlays, keepsErrors, hides, takesPartialVersions);
+  }
+
+  public Query takingPartialVersions() {
+    return new Query(rows, fields, order, offset, limit, overlays, keepsErrors, hidesRows, true);
   }
 
   /** Whether it reads {@code _version} anywhere. */

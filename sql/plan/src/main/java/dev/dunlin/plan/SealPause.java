@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /**
- * An empty hidden table that asks large writes of some tables to put off their commits. A search
+ * An empty hidden table that asks large writes of some tables to put off their commits. A reader
  * makes one if such writes overlap, and so leave no version without a part of one. No answer rests
  * on it.
  */

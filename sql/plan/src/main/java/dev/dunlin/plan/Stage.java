@@ -43,7 +43,9 @@ public record Stage(
   private static final String NO_ROOM = "a node's disk has no room for the keys of this delete";
   private static final String AT_START = "deleted at the start";
   private static final String COMMITTED = ", committed";
-  private static final Pattern ENDING = Pattern.compile(" for table (\\d+)(" + COMMITTED + ")?");
+  private static final String IN_PARTS = " in parts";
+  private static final Pattern ENDING =
+      Pattern.compile(" for table (\\d+)(" + COMMITTED + "(" + IN_PARTS + ")?)?");
 
   public static Optional<Stage> of(Relation relation) {
     return StagedName.of(relation)
@@ -137,8 +139,14 @@ public record Stage(
     return table.fields().size() - 1;
   }
 
-  public Definition.ChangeTables.Altered committing() {
+  /** Whether its rows are moving, and no client may see its table until all of them have. */
+  public boolean hidesVersions() {
+    return isCommitted && !table.name().endsWith(IN_PARTS);
+  }
+
+  public Definition.ChangeTables.Altered committing(boolean showsInParts) {
     return new Definition.ChangeTables.Altered(
-        id(), List.of(new Alteration.Rename(table.name() + COMMITTED)));
+        id(),
+        List.of(new Alteration.Rename(table.name() + COMMITTED + (showsInParts ? IN_PARTS : ""))));
   }
 }

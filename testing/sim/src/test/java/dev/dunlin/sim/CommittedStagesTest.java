@@ -105,14 +105,16 @@ class CommittedStagesTest {
   }
 
   private void runOutOfRoom() {
-    for (int reads = 0; console.countRows(database(2), "SELECT k FROM v LIMIT 1") == 0; reads++) {
+    for (int reads = 0;
+        Moves.countRows(console, database(2), "SELECT k FROM v LIMIT 1") == 0;
+        reads++) {
       assertThat(reads).isLessThan(1000);
       console.scheduler.runFor(SECOND / 100);
     }
     setFreeBytes(RESERVE_BYTES / 2 - (2 << 20));
     console.scheduler.runFor(5 * SECOND);
     assertThat(commit).isNotDone();
-    assertThat(console.countRows(database(2), "SELECT k FROM v")).isLessThan(ROWS);
+    assertThat(Moves.countRows(console, database(2), "SELECT k FROM v")).isLessThan(ROWS);
   }
 
   private void setFreeBytes(long bytes) {

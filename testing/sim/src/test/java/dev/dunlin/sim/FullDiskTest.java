@@ -74,11 +74,13 @@ class FullDiskTest {
     assertThat(console.await(database().write(write.into(staging))).rowCount()).isEqualTo(rowCount);
     Database.Commit seal = Database.Commit.of(staging, Optional.empty(), Optional.empty());
     var _ = database().commit(seal, database().caller());
-    for (int reads = 0; console.countRows(database(), "SELECT k FROM t") == rowCount; reads++) {
+    for (int reads = 0;
+        Moves.countRows(console, database(), "SELECT k FROM t") == rowCount;
+        reads++) {
       assertThat(reads).isLessThan(1000);
       console.scheduler.runFor(SECOND / 100);
     }
-    assertThat(console.countRows(database(), "SELECT k FROM t")).isPositive();
+    assertThat(Moves.countRows(console, database(), "SELECT k FROM t")).isPositive();
     restart();
     console.scheduler.runFor(120 * SECOND);
     assertThat(console.countRows(database(), "SELECT k FROM t")).isZero();

@@ -47,7 +47,7 @@ class MovePaceTest {
     var _ = startInsertUnderViews(author.process().orElseThrow().database(), WIDE);
     int moved;
     do {
-      moved = shop.count("SELECT id FROM pay");
+      moved = Moves.countRows(shop.console, shop.database(), "SELECT id FROM pay");
     } while (moved < ROWS / 2);
     assertThat(moved).isLessThan(ROWS * 3 / 4);
 

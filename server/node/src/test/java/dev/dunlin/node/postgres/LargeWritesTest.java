@@ -44,6 +44,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -414,7 +415,7 @@ class LargeWritesTest {
   }
 
   @Test
-  void rowsThatALargeCommitMovesAreInOneOfTheTablesAtEveryVersion() throws Exception {
+  void rowsThatACommitInPartsMovesAreInOneOfTheTablesAtEveryVersion() throws Exception {
     try (TestCluster cluster = TestCluster.start(folder, 3, new Layout(1, 32, false));
         Connection plain = cluster.connect(0);
         Connection small =
@@ -429,7 +430,7 @@ class LargeWritesTest {
         // The table that loses its rows is both the older and the first to be written.
         run(
             small,
-            "BEGIN; DELETE FROM live WHERE id = 1; INSERT INTO archive SELECT generate_series(1, 2000); DELETE FROM live; COMMIT");
+            "BEGIN; SET LOCAL write_mode = parts; DELETE FROM live WHERE id = 1; INSERT INTO archive SELECT generate_series(1, 2000); DELETE FROM live; COMMIT");
         long moved = Long.parseLong(rows(small, "SHOW last_version").getFirst());
         Map<String, Long> left = versionsById(live.through(moved), "delete");
         Map<String, Long> arrived = versionsById(archive.through(moved), "insert");
@@ -441,6 +442,40 @@ class LargeWritesTest {
         assertThat(Collections.min(arrived.values()))
             .as("a commit that shows in one version has no order to check")
             .isLessThan(Collections.max(left.values()));
+      }
+    }
+  }
+
+  /** It has few rows, and is large only by their width. */
+  @Test
+  void aLargeCommitShowsInOneVersionOfAllItsTables() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder, 3, new Layout(1, 32, false));
+        Connection plain = cluster.connect(0);
+        Connection small =
+            OneSession.connect(
+                new ClientServer(
+                    withSteps(cluster.database(1), (_, step) -> step.get()),
+                    new Memory(2L << 30, () -> false)))) {
+      run(
+          plain,
+          "CREATE TABLE live (id INT PRIMARY KEY); CREATE TABLE archive (id INT, body TEXT)");
+      run(plain, "INSERT INTO live SELECT generate_series(1, 400)");
+      try (Follower live = new Follower(cluster.connect(0), "live");
+          Follower archive = new Follower(cluster.connect(2), "archive")) {
+        run(
+            small,
+            "BEGIN; INSERT INTO archive SELECT id, repeat('x', 8000) FROM live; DELETE FROM live");
+        FutureTask<Integer> commit = new FutureTask<>(() -> run(small, "COMMIT"));
+        Thread.startVirtualThread(commit);
+        do {
+          assertThat(rows(plain, "SELECT count(*) FROM archive").getFirst()).isIn("0", "400");
+        } while (!commit.isDone());
+        commit.get();
+
+        long moved = Long.parseLong(rows(small, "SHOW last_version").getFirst());
+        Map<String, Long> left = versionsById(live.through(moved), "delete");
+        assertThat(left).hasSize(400).isEqualTo(versionsById(archive.through(moved), "insert"));
+        assertThat(Set.copyOf(left.values())).hasSize(1);
       }
     }
   }
@@ -616,6 +651,7 @@ class LargeWritesTest {
         ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       run(plain, "CREATE TABLE t (id INT PRIMARY KEY); CREATE TABLE copied (id INT)");
       run(plain, "INSERT INTO t SELECT generate_series(1, 1000)");
+      run(small, "SET write_mode = parts");
       AtomicInteger wholeCount = new AtomicInteger();
       AtomicInteger racesLeft = new AtomicInteger();
       AtomicInteger sign = new AtomicInteger(1);

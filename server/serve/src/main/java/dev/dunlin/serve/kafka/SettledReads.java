@@ -30,7 +30,8 @@ record SettledReads(
   /** For a query of the keys of these rows, which need not wait for the write's other rows. */
   Batch lookUp(Query query, Batch keys) {
     return settled(
-        query, _ -> waiter.accept(HeldRows.probe(database, table, keys, Optional.empty())));
+        query.takingPartialVersions(),
+        _ -> waiter.accept(HeldRows.probe(database, table, keys, Optional.empty())));
   }
 
   Batch scan(Query query) {

@@ -41,6 +41,9 @@ final class SinkWriter {
    */
   private static final long IDLE_COMMIT_MILLIS = 2_000;
 
+  /** No transaction waits longer for a version, which may have to wait for a large write. */
+  private static final long GAP_MILLIS = 200;
+
   /**
    * The most that brokers allow by default. A dead writer's transaction ends when the next one
    * starts.
@@ -254,7 +257,7 @@ final class SinkWriter {
       if (changes.complete()) {
         boolean isDue =
             isOpen
-                ? changes.version() >= lastVersionToTake
+                ? changes.version() >= lastVersionToTake || !Outcomes.await(next, GAP_MILLIS)
                 : Shift.nowMillis() - committedAtMillis > IDLE_COMMIT_MILLIS;
         if (isDue && (!commit(changes.version(), records) || isOutdated())) {
           return;

@@ -214,8 +214,9 @@ record Reads(Session session) {
     }
   }
 
-  /** The same for a write that will wait for its commit. */
-  Database.Answer readForTransaction(Query query, boolean fresh) throws IOException {
+  /** The same for a write that will wait for its commit. Its caller waits for large writes. */
+  Database.Answer readForTransaction(Query asked, boolean fresh) throws IOException {
+    Query query = asked.takingPartialVersions();
     Runnable noteFresh = session.freshRead().begin();
     Database.Answer answer = fresh ? readFresh(query) : read(query, true);
     saw(query, answer);

@@ -97,7 +97,7 @@ public final class Session implements AutoCloseable {
       Optional<Postgres> postgres,
       Attempt whileWaiting,
       int processId) {
-    this.database = database;
+    this.database = new SessionDatabase(database, settings);
     this.principal = principal;
     this.memory = memory;
     constants = memory.open("this statement");

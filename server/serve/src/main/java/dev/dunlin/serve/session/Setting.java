@@ -25,6 +25,13 @@ enum Setting {
    * journal/lookups.md.
    */
   READ_MODE("read_mode", "fresh", oneOf("fresh", "latest")),
+  /**
+   * With parts, a large write shows while its rows move, and so holds up no read or subscriber of
+   * its tables. The rows of a POST are then saved key by key, with no wait for an epoch. It is off
+   * because others see totals that no write has meant. Choose it for bulk loads, and for streams of
+   * separate events. See journal/whole-versions.md.
+   */
+  WRITE_MODE("write_mode", "whole", oneOf("whole", "parts")),
   BATCH_INSERTS("batch_inserts", "on", onOrOff("batch_inserts")),
   APPLICATION_NAME("application_name", "", Setting::shortened),
   STATEMENT_TIMEOUT("statement_timeout", "0", Setting::duration),

@@ -28,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Keeps a write's search from seeing part of a large write, whose rows are committed and still on
  * their way to their tables. The rest would land after this write, even if one session sent both.
+ * Plain reads wait for that too, but not for a write that shows in parts.
  */
 record SettledSearch(Session session, Query query) {
   /** After so many reads it asks for a {@link SealPause}, since later writes could starve it. */
@@ -145,13 +146,7 @@ record SettledSearch(Session session, Query query) {
   /** What the query reads, by itself or through views. */
   private Set<RelationId> inputs(Catalog catalog) {
     Set<RelationId> read = new HashSet<>();
-    Rels.relations(query.rows()).forEach(id -> addWithInputs(id, catalog, read));
+    Rels.relations(query.rows()).forEach(id -> catalog.addWithInputs(id, read));
     return read;
-  }
-
-  private static void addWithInputs(RelationId id, Catalog catalog, Set<RelationId> read) {
-    if (read.add(id) && catalog.find(id).orElse(null) instanceof Relation.View view) {
-      Rels.relations(view.query()).forEach(input -> addWithInputs(input, catalog, read));
-    }
   }
 }

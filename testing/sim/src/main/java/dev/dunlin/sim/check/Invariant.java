@@ -22,6 +22,9 @@ public enum Invariant {
   REPEATS_GET_FIRST_POSITIONS,
   /** A write that is to be saved whole has all its rows at one position, whatever has failed. */
   WHOLE_WRITES_HAVE_ONE_POSITION,
+  /** No read or subscriber is given a version with only some of the rows of a staged write. */
+  NO_VERSION_HAS_PART_OF_A_WRITE,
+
   /** A write that breaks a constraint is refused, and a refused write changes nothing. */
   REFUSED_WRITES_NEVER_SHOW,
   /** When a write is acknowledged, each of its rows is synced on three disks. */

@@ -3,6 +3,7 @@ package dev.dunlin.sim.client;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.shard.Conflicts;
@@ -27,24 +28,35 @@ final class Payroll {
   private static final int VISITS_AT_ONCE = 4;
   private static final long PATIENCE_MICROS = 300_000;
 
+  private static final int FOLLOWERS_MAX = 6;
+
   private final Users users;
+  private final PayrollReaders readers;
   private long raised;
   private long bonusesSaved;
   private long bonusesInDoubt;
   private long visits;
   private long sequence;
+  private long lastSavedAt = 1;
   private int writesUnderWay;
   private int visitsUnderWay;
   private boolean isOpen;
 
   Payroll(Users users) {
     this.users = users;
+    readers = new PayrollReaders(users, STAFF);
     open(users.begin("opening the payroll"));
   }
 
   void act() {
     if (!isOpen) {
       return;
+    }
+    if (users.oneIn(2)) {
+      visit(readers::read);
+    }
+    if (users.oneIn(30) && readers.followerCount() < FOLLOWERS_MAX) {
+      visit(readers::follow);
     }
     if (users.oneIn(4) && writesUnderWay < WRITES_AT_ONCE) {
       writesUnderWay++;
@@ -85,13 +97,14 @@ final class Payroll {
                   finish.run();
                 });
     Users.Visit visit = users.visitReady();
-    if (!Stage.allIn(visit.catalog()).isEmpty()) {
+    if (!Stage.allIn(visit.catalog()).isEmpty() || !readers.haveReached(lastSavedAt)) {
       again.run();
       return;
     }
     read(
         visit,
         rows -> {
+          readers.audit();
           long bonus = longs(rows, 1)[0];
           invariant.require(
               rows.size() == STAFF
@@ -109,25 +122,40 @@ final class Payroll {
   }
 
   private void open(Runnable finish) {
-    users.revisit(visit -> {
-      String sql =
-          "CREATE TABLE IF NOT EXISTS staff (k BIGINT PRIMARY KEY, pay BIGINT, bonus BIGINT, visits BIGINT)";
-      users.await(
-          visit,
-          visit.database().define(((Statement.Define) visit.bind(sql)).definition()),
-          _ ->
-              insist(
-                  new WriteId("founder", 1),
-                  addToAll(0, 0),
-                  () -> {
-                    isOpen = true;
-                    finish.run();
-                  }),
-          error -> {
-            Users.requireReason(Users.isPassing(error), sql, error);
-            open(finish);
-          });
-    });
+    Runnable fill =
+        () ->
+            insist(
+                new WriteId("founder", 1),
+                addToAll(0, 0),
+                () ->
+                    visit(visit -> {
+                      readers.follow(visit);
+                      isOpen = true;
+                      finish.run();
+                    }));
+    define(
+        "CREATE TABLE IF NOT EXISTS staff (k BIGINT PRIMARY KEY, pay BIGINT, bonus BIGINT, visits BIGINT)",
+        List.of(),
+        () -> define(PayrollReaders.TEAMS, List.of("staff"), fill));
+  }
+
+  private void define(String sql, List<String> needed, Runnable done) {
+    visit(
+        needed,
+        visit ->
+            users.await(
+                visit,
+                visit.database().define(((Statement.Define) visit.bind(sql)).definition()),
+                _ -> done.run(),
+                error -> {
+                  // An earlier try may still be building.
+                  Users.requireReason(
+                      users.isPassingFor(sql, error)
+                          || error.state().equals(SqlState.OUTDATED_PLAN),
+                      sql,
+                      error);
+                  define(sql, needed, done);
+                }));
   }
 
   private static String addToAll(long pay, long bonus) {
@@ -223,11 +251,15 @@ final class Payroll {
   }
 
   private void visit(Consumer<Users.Visit> task) {
+    visit(List.of("staff", "teams"), task);
+  }
+
+  private void visit(List<String> needed, Consumer<Users.Visit> task) {
     users.revisit(visit -> {
-      if (visit.catalog().find("staff").isPresent()) {
+      if (needed.stream().allMatch(name -> visit.catalog().find(name).isPresent())) {
         task.accept(visit);
       } else {
-        visit(task);
+        visit(needed, task);
       }
     });
   }
@@ -286,6 +318,7 @@ final class Payroll {
     private void saved(long version) {
       if (savedAt == 0) {
         savedAt = version;
+        lastSavedAt = Math.max(lastSavedAt, version);
         raised += amount;
         long least = raised;
         visit(visit ->
