@@ -7,7 +7,11 @@ ROWS = "SELECT id, code::text FROM t ORDER BY id"
 
 def test(cluster, kafka, debezium):
     cluster.found()
-    debezium.postgres.must("CREATE TABLE t (id INT PRIMARY KEY, code TEXT)", "INSERT INTO t VALUES (9, '9')")
+    debezium.postgres.must(
+        "CREATE TABLE t (id INT PRIMARY KEY, code TEXT)",
+        "INSERT INTO t VALUES (9, '9')",
+        "ALTER TABLE t REPLICA IDENTITY FULL",
+    )
     debezium.start("t")
     debezium.follow("t", "id INT PRIMARY KEY, code TEXT")
     assert until(lambda: debezium.agrees(ROWS), 60)

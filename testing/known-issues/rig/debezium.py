@@ -60,7 +60,11 @@ class Debezium:
     def follow(self, table, columns):
         """Makes Dunlin's copy of a table."""
         self.cluster.must(f"CREATE TABLE {table} ({columns})")
-        self.kafka.source(table, f"shop.public.{table}", "debezium")
+        addresses = (
+            f", connector = 'http://{self.cluster.address(13)}/connectors/shop',"
+            f" database = '127.0.0.1:{self.port}/postgres', database_username = 'postgres'"
+        )
+        self.kafka.source(table, f"shop.public.{table}", "debezium", addresses)
 
     def agrees(self, query):
         return self.cluster.must(query) == self.postgres.must(query)

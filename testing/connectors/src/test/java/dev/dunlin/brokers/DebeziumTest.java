@@ -7,10 +7,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Change events in the form that Debezium's PostgreSQL connector and Kafka Connect's JSON converter
@@ -250,35 +253,49 @@ class DebeziumTest {
     rig.awaitRows("SELECT id FROM lacking ORDER BY id", "1", "2");
   }
 
-  @Test
-  void aPlaceholderAfterRecordsThatWereCompactedAwayStallsTheSource(Rig rig) throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPlaceholderAfterRecordsThatWereCompactedAwayStallsTheSource(
+      boolean hasTransactions, Rig rig) throws Exception {
+    String name = "thinned_" + hasTransactions;
     rig.createTopic(
-        "thinned",
+        name,
         1,
         Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
-    rig.sql("CREATE TABLE thinned (id INT PRIMARY KEY, state TEXT, terms TEXT)");
-    rig.createSource("thinned", ", format = 'debezium'");
-    Feed feed = new Feed(rig, "thinned", false);
+    rig.sql("CREATE TABLE " + name + " (id INT PRIMARY KEY, state TEXT, terms TEXT)");
+    rig.createSource(name, ", format = 'debezium'");
+    Feed feed = new Feed(rig, name, false);
     feed.event(1, "c", null, "{'id':1,'state':'draft','terms':'old'}");
-    rig.awaitRead("thinned");
+    rig.awaitRead(name);
     // This holds the source up until the option is set.
     feed.event(3, "c", null, "{'id':3}");
+    if (hasTransactions) {
+      try (KafkaProducer<String, String> producer =
+          rig.producer(Map.of("transactional.id", name))) {
+        producer.initTransactions();
+        producer.beginTransaction();
+        producer.send(new ProducerRecord<>(name, Rig.json("{'id':4}"), null)).get();
+        producer.commitTransaction();
+      }
+      Rig.await(() -> rig.end(name), 4L);
+    }
     String stall =
-        "SELECT state, last_error LIKE '%%%s%%' FROM dunlin.sources WHERE name = 'thinned'";
+        "SELECT state, last_error LIKE '%%%s%%' FROM dunlin.sources WHERE name = '" + name + "'";
     rig.awaitRows(stall.formatted("does not send"), "stalled|t");
     feed.event(1, "u", null, "{'id':1,'state':'draft','terms':'new'}");
     feed.event(1, "u", null, "{'id':1,'state':'signed','terms':'__debezium_unavailable_value'}");
     Rig.await(
         () -> {
           feed.event(2, "c", null, "{'id':2}");
-          return rig.offsets("thinned").stream().limit(2).toList();
+          return rig.offsets(name).stream()
+              .noneMatch(List.of(0L, hasTransactions ? 4L : 2L)::contains);
         },
-        List.of(1L, 3L));
-    rig.sql("ALTER SOURCE thinned SET (partial = 'replace')");
+        true);
+    rig.sql("ALTER SOURCE " + name + " SET (partial = 'replace')");
     rig.awaitRows(stall.formatted("placeholder%0:1:1"), "stalled|t");
-    assertThat(rig.sql("SELECT * FROM thinned")).containsExactly("1|draft|old");
-    rig.sql("ALTER SOURCE thinned SET (rewind = '0:1:1')");
-    rig.awaitRows("SELECT state FROM thinned WHERE id = 1", "signed");
+    assertThat(rig.sql("SELECT * FROM " + name)).containsExactly("1|draft|old");
+    rig.sql("ALTER SOURCE " + name + " SET (rewind = '0:1:1')");
+    rig.awaitRows("SELECT state FROM " + name + " WHERE id = 1", "signed");
   }
 
   @Test

@@ -15,12 +15,24 @@ final class KafkaConnect {
   static Jvm start(
       Path folder, Rig rig, Path connector, int flushMillis, Map<String, String> environment)
       throws IOException {
+    return start(folder, rig, connector, flushMillis, environment, 0);
+  }
+
+  /** The same, with its REST API on this port. */
+  static Jvm start(
+      Path folder,
+      Rig rig,
+      Path connector,
+      int flushMillis,
+      Map<String, String> environment,
+      int port)
+      throws IOException {
     Path settings = folder.resolve("worker.properties");
     Files.writeString(
         settings,
         """
         bootstrap.servers=%s
-        listeners=http://127.0.0.1:0
+        listeners=http://127.0.0.1:%d
         plugin.path=%s
         plugin.discovery=service_load
         offset.storage.file.filename=%s
@@ -32,6 +44,7 @@ final class KafkaConnect {
         """
             .formatted(
                 rig.brokers.addresses(),
+                port,
                 Path.of("target", "plugins").toAbsolutePath(),
                 offsets(folder),
                 flushMillis));

@@ -16,18 +16,32 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
-/** PostgreSQL, Debezium in Kafka Connect with the example's configuration, a broker and nodes. */
+/**
+ * PostgreSQL, Debezium in Kafka Connect, a broker and nodes. The sources check nothing, so that
+ * they meet every kind of event. {@link UpstreamChecksTest} has those that do.
+ */
 @ExtendWith(SharedRig.class)
 @Timeout(600)
 class RealDebeziumTest {
-  private static final Path EXAMPLE = Path.of("../../examples/debezium/postgres.properties");
+  static final Path EXAMPLE = Path.of("../../examples/debezium/postgres.properties");
   private static final String CONVERSION = "event.converting";
+
+  /** Has Debezium read from the database what an update has left out. */
+  private static final String RESELECT =
+      """
+      post.processors=reselect
+      reselect.type=io.debezium.processors.reselect.ReselectColumnsPostProcessor
+      reselect.reselect.unavailable.values=true
+      reselect.reselect.null.values=true
+      """;
+
+  private static final String SET_FULL = "replica.identity.autoset.values=.*:FULL\n";
+  private static final String PUBLISH_ALL = "CREATE PUBLICATION dbz_publication FOR ALL TABLES";
   private static final int NEVER_MILLIS = 3_600_000;
   private static final List<String> TABLES =
       List.of(
@@ -68,14 +82,15 @@ class RealDebeziumTest {
     try (Connection postgres = PostgresServer.shared().connect()) {
       Map<String, String> login = PostgresServer.shared().environment(postgres);
       Rig.rows(postgres, script("tables.sql"));
+      Rig.rows(postgres, PUBLISH_ALL);
       rig.sql(script("dunlin.sql"));
       Set<String> topics = TABLES.stream().map(RealDebeziumTest::topic).collect(Collectors.toSet());
       try (Jvm connect = KafkaConnect.start(folder, rig, withOwnIdentities(), 200, login)) {
         awaitWhileAlive(connect, () -> rig.admin.listTopics().names().get().containsAll(topics));
         for (String table : TABLES) {
           rig.sql(
-              "CREATE SOURCE %s INTO %s WITH (%s, format = 'debezium'%s)"
-                  .formatted(table, table, rig.options(topic(table)), stampOf(table)));
+              "CREATE SOURCE %s INTO %s WITH (%s, format = 'debezium', unchecked = 'all'%s)"
+                  .formatted(table, table, rig.options(topic(table)), optionsOf(table)));
         }
         Rig.rows(postgres, "INSERT INTO nulls (id) VALUES (9)");
         awaitWhileAlive(connect, this::hasStreamed);
@@ -98,7 +113,7 @@ class RealDebeziumTest {
       assertThat(second - first).as("records that were sent again").isGreaterThanOrEqualTo(300);
 
       // Older events come again, with arrays that were left out. So conversions must not fail.
-      Path lenient = exampleWithout(CONVERSION);
+      Path lenient = lenientWith(RESELECT + SET_FULL);
       try (Jvm connect = KafkaConnect.start(folder, rig, lenient, NEVER_MILLIS, login)) {
         String identity = "SELECT relreplident FROM pg_class WHERE relname = 'by_index'";
         awaitWhileAlive(connect, () -> Rig.rows(postgres, identity).equals(List.of("f")));
@@ -114,11 +129,11 @@ class RealDebeziumTest {
   }
 
   @Test
-  void theExampleAsItIsGetsKeysAndLargeValuesAlsoWhenItSendsAgain(Rig rig) throws Exception {
+  void aFullIdentityGetsKeysAndLargeValuesAlsoWhenItSendsAgain(Rig rig) throws Exception {
     Path example =
         Files.writeString(
             folder.resolve("whole.properties"),
-            Files.readString(EXAMPLE) + "topic.prefix=whole\nslot.name=whole\n");
+            Files.readString(EXAMPLE) + "topic.prefix=whole\nslot.name=whole\n" + SET_FULL);
     String rows = "SELECT id, code, n, md5(words), %s FROM whole ORDER BY id";
     try (Connection postgres = PostgresServer.shared().connect()) {
       Map<String, String> login = PostgresServer.shared().environment(postgres);
@@ -131,6 +146,7 @@ class RealDebeziumTest {
             FROM generate_series(0, 3) id, generate_series(1, 2000) g GROUP BY id\
           """);
       Rig.rows(postgres, script("tables.sql"));
+      Rig.rows(postgres, PUBLISH_ALL);
       rig.sql(script("dunlin.sql").replace("CREATE TABLE ", "CREATE TABLE whole_"));
       rig.sql(
           "CREATE TABLE whole (id INT PRIMARY KEY, code TEXT, n INT, words TEXT, floats JSONB)");
@@ -143,14 +159,14 @@ class RealDebeziumTest {
         String topic = "whole.public.whole";
         awaitWhileAlive(connect, () -> rig.admin.listTopics().names().get().contains(topic));
         rig.sql(
-            "CREATE SOURCE whole INTO whole WITH (%s, format = 'debezium')"
+            "CREATE SOURCE whole INTO whole WITH (%s, format = 'debezium', unchecked = 'all')"
                 .formatted(rig.options(topic)));
         for (String table : COMPARED.keySet()) {
           String its = "whole.public." + table;
           awaitWhileAlive(connect, () -> rig.admin.listTopics().names().get().contains(its));
           rig.sql(
-              "CREATE SOURCE whole_%1$s INTO whole_%1$s WITH (%2$s, format = 'debezium'%3$s)"
-                  .formatted(table, rig.options(its), stampOf(table)));
+              "CREATE SOURCE whole_%1$s INTO whole_%1$s WITH (%2$s, format = 'debezium', unchecked = 'all'%3$s)"
+                  .formatted(table, rig.options(its), optionsOf(table)));
         }
         Rig.rows(postgres, "INSERT INTO whole (id, code) VALUES (9, 'streamed')");
         awaitWhileAlive(connect, this::hasStreamed);
@@ -169,8 +185,12 @@ class RealDebeziumTest {
     }
   }
 
-  private static String stampOf(String table) {
-    return table.equals("reborn") ? ", timestamp_column = 'at'" : "";
+  private static String optionsOf(String table) {
+    return switch (table) {
+      case "reborn" -> ", timestamp_column = 'at'";
+      case "by_index" -> ", skip_corrections = 'all'";
+      default -> "";
+    };
   }
 
   private static List<String> differingTables(Rig rig, Connection postgres, String prefix)
@@ -195,14 +215,16 @@ class RealDebeziumTest {
 
   /** The example, for tables that keep their replica identities. */
   private Path withOwnIdentities() throws IOException {
-    return exampleWithout("replica.identity", CONVERSION);
+    return lenientWith(RESELECT);
   }
 
-  private Path exampleWithout(String... settings) throws IOException {
+  /** The example with more settings, and without the one that fails at a conversion. */
+  private Path lenientWith(String settings) throws IOException {
     return Files.write(
         Files.createTempFile(folder, "connector", ".properties"),
-        Files.readAllLines(EXAMPLE).stream()
-            .filter(line -> Stream.of(settings).noneMatch(line::startsWith))
+        (Files.readString(EXAMPLE) + settings)
+            .lines()
+            .filter(line -> !line.startsWith(CONVERSION))
             .toList());
   }
 
@@ -265,7 +287,7 @@ class RealDebeziumTest {
         .contains("REPLICA IDENTITY DEFAULT or FULL");
   }
 
-  private static void awaitWhileAlive(Jvm connect, Callable<Boolean> isDone) throws Exception {
+  static void awaitWhileAlive(Jvm connect, Callable<Boolean> isDone) throws Exception {
     Rig.await(
         () -> {
           if (!connect.process().isAlive()) {
@@ -280,7 +302,7 @@ class RealDebeziumTest {
     return "shop.public." + table;
   }
 
-  private static String script(String name) throws IOException {
+  static String script(String name) throws IOException {
     try (InputStream in = RealDebeziumTest.class.getResourceAsStream("debezium/" + name)) {
       return new String(in.readAllBytes(), UTF_8);
     }

@@ -143,6 +143,10 @@ public final class JsonRow {
     return tokens[column] != null;
   }
 
+  public boolean isArray(int column) {
+    return tokens[column] == JsonToken.START_ARRAY;
+  }
+
   /** A column's value as it was sent: empty if it has none, or null. */
   public String given(int column) {
     return has(column) && tokens[column] != JsonToken.VALUE_NULL ? texts[column] : "";

@@ -15,6 +15,8 @@ final class ChangeEvent {
   private String op = "";
   private String snapshot = "";
   private String transaction = "";
+  private boolean namesPostgres;
+  private boolean namesDatabase;
 
   ChangeEvent(List<Field> fields) {
     before = new JsonRow(fields);
@@ -32,6 +34,8 @@ final class ChangeEvent {
     op = "";
     snapshot = "";
     transaction = "";
+    namesPostgres = false;
+    namesDatabase = false;
     if (parser.currentToken() != JsonToken.START_OBJECT) {
       throw JsonRow.invalid("expected an object");
     }
@@ -59,6 +63,13 @@ final class ChangeEvent {
     return transaction;
   }
 
+  /**
+   * Whether it says that it is from a PostgreSQL database. Other programs write this format too.
+   */
+  boolean isFromPostgres() {
+    return namesPostgres && namesDatabase;
+  }
+
   private void readSource(JsonParser parser) {
     if (parser.currentToken() != JsonToken.START_OBJECT) {
       parser.skipChildren();
@@ -70,6 +81,10 @@ final class ChangeEvent {
         snapshot = parser.getString();
       } else if (token.isNumeric() && name.equals("txId")) {
         transaction = parser.getString();
+      } else if (token == JsonToken.VALUE_STRING && name.equals("connector")) {
+        namesPostgres = parser.getString().equals("postgresql");
+      } else if (name.equals("db")) {
+        namesDatabase = true;
       }
       parser.skipChildren();
     }

@@ -3,6 +3,7 @@ package dev.dunlin.serve.kafka;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.serve.upstream.Check;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -42,12 +43,16 @@ final class Compaction {
   /** For each partition, an end that the source has yet to reach. */
   private final Map<Integer, End> awaited = new HashMap<>();
 
-  /** The end of each transaction leaves a gap too, so these partitions' gaps prove nothing. */
+  /** The end of a transaction leaves a gap too. Only the user can say that those are all. */
+  private final boolean trustsGaps;
+
+  /** The partitions whose gaps are taken for the ends of transactions. */
   private final Set<Integer> transactional = new HashSet<>();
 
   Compaction(Connector source, Topic topic) {
     this.source = source;
     this.topic = topic;
+    trustsGaps = new Unchecked(source).has(Check.PLACEHOLDERS);
     retentionMillis =
         source.format().equals("json") ? OptionalLong.empty() : topic.tombstoneRetentionMillis();
   }
@@ -79,7 +84,10 @@ final class Compaction {
     long backlogEnd = source.format().equals("debezium") ? backlogEnd(part, from, hasGap) : 0;
     if (firstPlaceholder < backlogEnd) {
       throw missed(
-          "changes of large values", "A later record has a placeholder for one.", part, from);
+          "changes of large values",
+          "A later record has a placeholder for one. REPLICA IDENTITY FULL avoids those. If the gaps in the offsets are only the ends of Kafka transactions, add placeholders to the source's option unchecked.",
+          part,
+          from);
     }
     return new Exposure(safeUntil, backlogEnd);
   }
@@ -107,7 +115,7 @@ final class Compaction {
     if (!hasGap || from.offset() < -saved || transactional.contains(part)) {
       return saved;
     }
-    if (topic.mayHaveTransactions(part)) {
+    if (trustsGaps && topic.mayHaveTransactions(part)) {
       transactional.add(part);
       return saved;
     }

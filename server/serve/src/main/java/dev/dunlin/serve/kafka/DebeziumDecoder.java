@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -30,11 +31,14 @@ final class DebeziumDecoder implements Decoder.Format {
   /** A change of key is a delete and a create, each with the other's key in a header. */
   private static final String NEW_KEY = "__debezium.newkey";
 
+  private static final String OLD_KEY = "__debezium.oldkey";
+
   private static final long CREATED_KEYS_BYTES = 4 << 20;
 
   private final Connector source;
   private final Relation.Table table;
   private final RowMaker rows;
+  private final EventDoubts doubts;
   private final JsonRow key;
   private final ChangeEvent event;
   private final Envelope valueEnvelope;
@@ -53,7 +57,8 @@ final class DebeziumDecoder implements Decoder.Format {
   /** For each partition, what its last event says of a snapshot. */
   private final Map<Integer, SnapshotMark> lastMarks = new HashMap<>();
 
-  DebeziumDecoder(Connector source, Relation.Table table, RowMaker rows) {
+  DebeziumDecoder(Connector source, Relation.Table table, RowMaker rows, EventDoubts doubts) {
+    this.doubts = doubts;
     this.source = source;
     this.table = table;
     this.rows = rows;
@@ -84,6 +89,10 @@ final class DebeziumDecoder implements Decoder.Format {
       return Effect.NEW_SNAPSHOT;
     }
     deferredKeys(record).enter(event.transaction());
+    Optional<SqlException> doubt = event.isFromPostgres() ? doubt(record) : Optional.empty();
+    if (doubt.isPresent()) {
+      return Effect.stalling(doubt.get());
+    }
     if (event.op().equals("c") && record.key() != null) {
       deferredKeys(record).create(record.key(), event.after, spelling);
     } else if (event.op().equals("u") && record.key() != null) {
@@ -117,6 +126,7 @@ final class DebeziumDecoder implements Decoder.Format {
   @Override
   public void recall(ConsumerRecord<byte[], byte[]> record) {
     if (record.value() == null) {
+      deferredKeys(record).resumeInAnyTransaction();
       return;
     }
     try {
@@ -146,6 +156,36 @@ final class DebeziumDecoder implements Decoder.Format {
         .<Supplier<@Nullable Object[]>>map(
             target -> () -> rows.withAnyRevision(target.get(), event.after, spelling))
         .toList();
+  }
+
+  private Optional<SqlException> doubt(ConsumerRecord<byte[], byte[]> record) {
+    List<Integer> omitted =
+        event.after.isEmpty()
+            ? List.of()
+            : rows.omitted(event.after).stream().filter(rows::hasNoDefault).toList();
+    return doubts
+        .ofRow(event, omitted)
+        .or(() -> event.op().equals("d") ? doubtOfDelete(record) : Optional.empty())
+        .or(() ->
+            record.headers().lastHeader(OLD_KEY) != null
+                    && columns().anyMatch(c -> Placeholder.is(event.after.given(c)))
+                ? doubts.ofMovedValue()
+                : Optional.empty());
+  }
+
+  private Optional<SqlException> doubtOfDelete(ConsumerRecord<byte[], byte[]> record) {
+    DeferredKeys keys = deferredKeys(record);
+    // After a stall, the keys that were created before it are not known.
+    boolean mayBeReused =
+        record.headers().lastHeader(NEW_KEY) != null
+            && record.key() != null
+            && (keys.hasCreated(record.key()) || keys.isIncomplete());
+    Optional<SqlException> ofKey = mayBeReused ? doubts.ofReusedKey() : Optional.empty();
+    return ofKey.or(() ->
+        hasFiller(event.before, valueEnvelope) && !hasWholeRow(record)
+            ? doubts.ofFiller(
+                table.primaryKey().stream().allMatch(c -> isFiller(event.before, c, valueEnvelope)))
+            : Optional.empty());
   }
 
   private DeferredKeys deferredKeys(ConsumerRecord<byte[], byte[]> record) {

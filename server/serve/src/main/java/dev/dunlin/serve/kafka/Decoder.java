@@ -134,6 +134,7 @@ final class Decoder {
 
   final RowMaker rows;
   final Format format;
+  final EventDoubts doubts;
 
   private final Relation.Table table;
   private final TableOptions.@Nullable Retention retention;
@@ -142,9 +143,10 @@ final class Decoder {
     this.table = table;
     retention = table.options().retention().orElse(null);
     rows = new RowMaker(source, table);
+    doubts = new EventDoubts(source, table);
     format =
         source.format().equals("debezium")
-            ? new DebeziumDecoder(source, table, rows)
+            ? new DebeziumDecoder(source, table, rows, doubts)
             : new RowDecoder(source, table, rows);
   }
 

@@ -37,6 +37,9 @@ final class DeferredKeys {
   /** The transaction may have created keys that are not listed. */
   private boolean isIncomplete;
 
+  /** The next event's transaction may have begun before reading did. */
+  private boolean mayBeInTransaction;
+
   /** The transaction's deletes are known to have every column of the old row. */
   private boolean hasWholeRows;
 
@@ -66,7 +69,8 @@ final class DeferredKeys {
       transaction = id;
       created.clear();
       bytes = 0;
-      isIncomplete = false;
+      isIncomplete = mayBeInTransaction && !id.isEmpty();
+      mayBeInTransaction = false;
       hasWholeRows = false;
       lastOld = new long[0];
       varying.clear();
@@ -77,6 +81,12 @@ final class DeferredKeys {
   void resume(String id) {
     enter(id);
     isIncomplete = !id.isEmpty();
+  }
+
+  /** Reading goes on after a tombstone, which does not name its transaction. */
+  void resumeInAnyTransaction() {
+    enter("");
+    mayBeInTransaction = true;
   }
 
   void create(byte[] key, JsonRow row, JsonRow.Spelling spelling) {

@@ -62,7 +62,12 @@ final class Outcomes {
       causes.add(cause.getClass().getSimpleName() + ": " + cause.getMessage());
     }
     String text = String.join(". ", causes);
-    for (Option secret : List.of(Option.SASL_PASSWORD, Option.SSL_KEY)) {
+    for (Option secret :
+        List.of(
+            Option.SASL_PASSWORD,
+            Option.SSL_KEY,
+            Option.CONNECTOR_PASSWORD,
+            Option.DATABASE_PASSWORD)) {
       text = text.replace(connector.option(secret).orElse("\0"), "(hidden)");
     }
     return storable(text, CHARACTERS_MAX);

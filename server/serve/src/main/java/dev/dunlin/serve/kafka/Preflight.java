@@ -9,8 +9,11 @@ import dev.dunlin.plan.connect.ConnectorChange;
 import dev.dunlin.plan.connect.Connectors;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.json.JsonCells;
+import dev.dunlin.serve.upstream.Finding;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Tries a statement's options on the brokers, and adds what they tell, before it is logged. */
@@ -29,7 +32,12 @@ public final class Preflight {
     return switch (change) {
       case ConnectorChange.Create create ->
           new ConnectorChange.Create(
-              create.connector().with(learn(create.connector(), Optional.empty(), catalog)),
+              create
+                  .connector()
+                  .with(learn(create.connector(), Optional.empty(), catalog))
+                  .with(
+                      checkUpstream(
+                          create.connector(), create.connector().options().keySet(), catalog)),
               create.ifNotExists());
       case ConnectorChange.Alter alter -> {
         Map<Option, String> options = new TreeMap<>(alter.options());
@@ -43,11 +51,20 @@ public final class Preflight {
             && MovedKeys.isAccepted(altered, altered.partitions())) {
           options.put(Option.KEYS_MOVED, "");
         }
+        options.putAll(checkUpstream(altered, alter.options().keySet(), catalog));
         yield new ConnectorChange.Alter(alter.kind(), alter.name(), alter.id(), options);
       }
 
       case ConnectorChange.Drop _ -> change;
     };
+  }
+
+  private static Map<Option, String> checkUpstream(
+      Connector connector, Set<Option> given, Catalog catalog) {
+    return connector.kind() == Connector.Kind.SOURCE
+            && catalog.find(connector.relation()).orElse(null) instanceof Relation.Table table
+        ? UpstreamChecks.preflight(connector, given, table)
+        : Map.of();
   }
 
   private static Map<Option, String> learn(
@@ -64,6 +81,16 @@ public final class Preflight {
         learned.put(Option.TOPIC_ID, shape.id());
         if (before.isEmpty() && connector.option(Option.PARTIAL).isEmpty()) {
           learned.put(Option.PARTIAL, "reject");
+        }
+        if (before.isEmpty()
+            && connector.format().equals("debezium")
+            && catalog.connectors().find(connector.name()).isEmpty()) {
+          learned.put(Option.NEEDS_CHECKS, "true");
+          List<Finding> missing = EventDoubts.missingAddresses(connector);
+          if (!missing.isEmpty()
+              && FirstEvent.isFromPostgres(connector, topic, shape.partitions())) {
+            throw new Unchecked(connector).refusal(missing);
+          }
         }
         Map<Integer, Long> starts = starts(connector, before, topic, shape.partitions());
         learned.put(Option.START_OFFSETS, Offsets.text(starts));

@@ -6,9 +6,12 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.ConnectorChange;
+import dev.dunlin.plan.connect.Option;
 import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +48,9 @@ final class Shift {
   /** For {@link SinkWriter}, whose next try must know of it. */
   final OversizedRecord oversized = new OversizedRecord();
 
+  /** For {@link SourceReader}, whose tries share its answers. */
+  final UpstreamWatch upstream;
+
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
   private final Map<Integer, Progress> progress = new TreeMap<>();
   private Map<Integer, Progress> reported = Map.of();
@@ -69,6 +75,7 @@ final class Shift {
     this.parts = parts;
     this.budget = budget;
     this.sinkBudget = sinkBudget;
+    upstream = new UpstreamWatch(this, connector);
   }
 
   static Shift start(
@@ -161,6 +168,15 @@ final class Shift {
     if (!rows.isEmpty()) {
       await(Progress.write(database, rows, 1));
     }
+  }
+
+  /** Logs what a reader has found out. The host then replaces the source's readers. */
+  void alter(Map<Option, String> learned) {
+    await(
+        database.define(
+            new Definition.ChangeConnector(
+                new ConnectorChange.Alter(
+                    connector.kind(), connector.name(), connector.id(), learned))));
   }
 
   /** A part is working, and has come this far. */

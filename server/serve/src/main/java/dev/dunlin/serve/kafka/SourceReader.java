@@ -4,9 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
-import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.connect.Connector;
-import dev.dunlin.plan.connect.ConnectorChange;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.session.Clocks;
 import java.time.Duration;
@@ -140,6 +138,9 @@ final class SourceReader {
       return false;
     }
     movedKeys.checkDeletes(batch);
+    if (decoder.doubts.takeNeedForFreshCheck()) {
+      shift.upstream.reviewAfresh(writes.table());
+    }
     account.nextBatch();
     if (!writes.start(batch, partitionCount == 1, decoder.rows.stampsAreRevisions)) {
       return false;
@@ -254,7 +255,7 @@ final class SourceReader {
     writes.finish();
     boolean isRunning = !shift.hasStalled() || hasGotOn();
     sent.forEach((part, at) -> {
-      Optional<String> obstacle = ends.obstacle(part, at.offset());
+      Optional<String> obstacle = ends.obstacle(part, at.offset()).or(shift.upstream::warning);
       if (isRunning && obstacle.isEmpty()) {
         shift.reached(part, at, shift.lagAt(part, at.offset()));
       } else {
@@ -275,6 +276,7 @@ final class SourceReader {
 
   /** No later row may be saved until no reader can start before the truncate. */
   private void truncate(ConsumerRecord<byte[], byte[]> record) {
+    shift.upstream.noteTruncate(decoder.doubts.lastTruncate());
     writes.truncate(record);
     Taken taken = new Taken();
     taken.add(record, Decoder.Effect.TRUNCATE);
@@ -330,6 +332,7 @@ final class SourceReader {
       noteGrowth();
     }
     movedKeys.checkTable();
+    shift.upstream.review(writes.table());
     Map<Integer, Long> starts =
         topic.offsets(shift.parts, OffsetSpec.earliest(), IsolationLevel.READ_UNCOMMITTED);
     starts
@@ -360,10 +363,7 @@ final class SourceReader {
     if (movedKeys.areMovedBy(partitionCount)) {
       learned.putAll(MovedKeys.FOUND);
     }
-    shift.await(
-        shift.database.define(
-            new Definition.ChangeConnector(
-                new ConnectorChange.Alter(source.kind(), source.name(), source.id(), learned))));
+    shift.alter(learned);
   }
 
   private record Stop(ConsumerRecord<byte[], byte[]> record, Decoder.Effect effect) {}

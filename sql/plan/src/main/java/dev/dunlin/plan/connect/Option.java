@@ -32,6 +32,21 @@ public enum Option {
   EXTRA_DECIMALS(Use.SOURCE, "reject", "round"),
   SKIP_CORRECTIONS(Use.SOURCE),
   ACCEPT_PARTITIONS(Use.SOURCE),
+  CONNECTOR(Use.SOURCE),
+  CONNECTOR_USERNAME(Use.SOURCE),
+  CONNECTOR_PASSWORD(Use.SOURCE),
+  CONNECTOR_SSL_CA(Use.SOURCE),
+  DATABASE(Use.SOURCE),
+  DATABASE_USERNAME(Use.SOURCE),
+  DATABASE_PASSWORD(Use.SOURCE),
+  DATABASE_SSL_MODE(Use.SOURCE, "prefer", "verify-full"),
+  DATABASE_SSL_CA(Use.SOURCE),
+  DATABASE_TABLE(Use.SOURCE),
+  ACCEPT_TABLE(Use.ALTERED_SOURCE, "true"),
+  UNCHECKED(Use.SOURCE),
+  NEEDS_CHECKS(Use.LEARNED),
+  TABLE_BASELINE(Use.LEARNED),
+  PAST_FAULT(Use.LEARNED),
   REWIND(Use.ALTERED_SOURCE),
   PAUSED(Use.SINK, "true", "false"),
   REWINDS(Use.LEARNED),
@@ -47,7 +62,7 @@ public enum Option {
     FIXED_SOURCE,
     ALTERED_SOURCE,
     SINK,
-    /** The brokers tell it, and no user does. */
+    /** The nodes find it out, and no user gives it. */
     LEARNED
   }
 

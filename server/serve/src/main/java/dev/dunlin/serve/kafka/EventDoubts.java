@@ -1,0 +1,144 @@
+package dev.dunlin.serve.kafka;
+
+import dev.dunlin.core.SqlException;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.Option;
+import dev.dunlin.serve.upstream.Check;
+import dev.dunlin.serve.upstream.Finding;
+import dev.dunlin.serve.upstream.TableBaseline;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/**
+ * The events of Debezium's PostgreSQL connector that could mean two things. Each method gives the
+ * stall for one, unless the database's catalog settles it or the user has accepted it.
+ */
+final class EventDoubts {
+  private static final Pattern ONLY_NULLS = Pattern.compile("\\[(?:null,)*+null]");
+
+  private static final String GIVE_DATABASE =
+      "Give the source the option database, so that it can ask.";
+
+  private final Relation.Table table;
+  private final Unchecked unchecked;
+  private final boolean asksDatabase;
+  private final Optional<TableBaseline> baseline;
+  private final List<Finding> missingAddresses;
+  private boolean needsFreshCheck;
+  private long lastTruncate;
+
+  EventDoubts(Connector source, Relation.Table table) {
+    this.table = table;
+    unchecked = new Unchecked(source);
+    asksDatabase = UpstreamChecks.asks(source, Check.DATABASE);
+    baseline = TableBaseline.of(source).filter(_ -> asksDatabase);
+    // The sources of earlier releases go on without them.
+    missingAddresses =
+        source.option(Option.NEEDS_CHECKS).isPresent() ? missingAddresses(source) : List.of();
+  }
+
+  /** What a source lacks to follow PostgreSQL. */
+  static List<Finding> missingAddresses(Connector source) {
+    List<Finding> missing = new ArrayList<>();
+    if (source.option(Option.CONNECTOR).isEmpty()) {
+      missing.add(
+          Check.CONNECTOR.found(
+              "the events of Debezium for PostgreSQL do not show whether its settings drop or change data, or whether it has stopped",
+              "Give the source the option connector, such as 'http://connect:8083/connectors/NAME'."));
+    }
+    if (source.option(Option.DATABASE).isEmpty()) {
+      missing.add(
+          Check.DATABASE.found(
+              "the events of Debezium for PostgreSQL do not show all changes of some tables",
+              "Give the source the options database, such as 'host:5432/NAME', database_username and database_password."));
+    }
+    return new Unchecked(source).without(missing);
+  }
+
+  /** Says once that an event has come which only the catalog as it is now can settle. */
+  boolean takeNeedForFreshCheck() {
+    boolean needs = needsFreshCheck;
+    needsFreshCheck = false;
+    return needs;
+  }
+
+  /** The transaction of the last truncate, or 0. */
+  long lastTruncate() {
+    return lastTruncate;
+  }
+
+  /** For any event. {@code omitted} are the columns with no default that its new row lacks. */
+  Optional<SqlException> ofRow(ChangeEvent event, List<Integer> omitted) {
+    if (!missingAddresses.isEmpty()) {
+      return Optional.of(unchecked.stall(missingAddresses));
+    }
+    if (event.op().equals("t") && event.transaction().matches("\\d{1,18}")) {
+      lastTruncate = Long.parseLong(event.transaction());
+    }
+    for (int c : omitted) {
+      // A column is added here first. Until the database has it too, no event can.
+      if (!unchecked.has(Check.COLUMNS) && !lacks(c)) {
+        return stall(
+            Check.COLUMNS.found(
+                "an event lacks the added column \"%s\"".formatted(nameOf(c)),
+                "The database may not have had it yet, or may never send it, as with a generated one."));
+      }
+    }
+    for (int c = 0; c < table.fields().size(); c++) {
+      if (event.after.isArray(c) && ONLY_NULLS.matcher(event.after.given(c)).matches()) {
+        return stall(
+            Check.ARRAYS.found(
+                "an array in \"%s\" has only NULLs, which is also how Debezium sends one of several dimensions"
+                    .formatted(nameOf(c)),
+                "Store such values as jsonb in the database."));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** For a delete whose key has a {@linkplain ReplicaIdentity filler}, or has nothing else. */
+  Optional<SqlException> ofFiller(boolean isWholeKey) {
+    needsFreshCheck |= asksDatabase && isWholeKey;
+    return asksDatabase
+        ? Optional.empty()
+        : stall(
+            Check.REPLICA_IDENTITY.found(
+                "the key of a deleted row has a zero or a default, which is also what Debezium writes if the table's replica identity is another index",
+                GIVE_DATABASE));
+  }
+
+  /** For a row that leaves a key which its own transaction has given out: {@link DeferredKeys}. */
+  Optional<SqlException> ofReusedKey() {
+    return asksDatabase
+        ? Optional.empty()
+        : stall(
+            Check.KEY.found(
+                "a row leaves a key that the same transaction has given out, which under a deferrable key may be another row",
+                GIVE_DATABASE));
+  }
+
+  /** For a row that gets another key, and has a placeholder. */
+  Optional<SqlException> ofMovedValue() {
+    return stall(
+        Check.PLACEHOLDERS.found(
+            "a row has changed its key, and a large value was not sent. If Connect is sending this again, the old key may have another row's value by now",
+            "Give the database's table REPLICA IDENTITY FULL, so that later changes have their values."));
+  }
+
+  private boolean lacks(int column) {
+    return baseline.isPresent() && baseline.get().lacks(nameOf(column));
+  }
+
+  private String nameOf(int column) {
+    return table.fields().get(column).name();
+  }
+
+  private Optional<SqlException> stall(Finding finding) {
+    return unchecked.has(finding.check())
+        ? Optional.empty()
+        : Optional.of(unchecked.stall(List.of(finding)));
+  }
+}

@@ -1,0 +1,26 @@
+package dev.dunlin.serve.upstream;
+
+import java.util.Locale;
+
+/** What a source makes sure of. The option {@code unchecked} names them in lower case. */
+public enum Check {
+  /** All of the connector's settings, and its state. */
+  CONNECTOR,
+  /** All that the database's catalog tells. */
+  DATABASE,
+  KEY,
+  REPLICA_IDENTITY,
+  COLUMNS,
+  PARTITIONS,
+  PUBLICATION,
+  ARRAYS,
+  PLACEHOLDERS;
+
+  public String word() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  public Finding found(String problem, String remedy) {
+    return new Finding(word(), problem, remedy);
+  }
+}

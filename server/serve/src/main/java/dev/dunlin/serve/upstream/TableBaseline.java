@@ -1,0 +1,163 @@
+package dev.dunlin.serve.upstream;
+
+import dev.dunlin.core.SqlException;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.Option;
+import dev.dunlin.serve.json.JsonRow;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * How the database's table was defined when the source's table was last known to follow it. Some
+ * statements change rows and send no event, and only a comparison with this shows them. It is
+ * stored as JSON in the source's options, so its components keep their names.
+ *
+ * @param files for the table and each partition, by oid: see {@link UpstreamTable.Member#file}
+ * @param truncatedBy the transaction of the last truncate that the source has applied, or 0
+ */
+public record TableBaseline(
+    long oid,
+    boolean isPartitioned,
+    Map<Long, Long> files,
+    Map<String, Column> columns,
+    long truncatedBy) {
+  /** See {@link UpstreamTable.Column}. */
+  public record Column(int number, long changedBy, boolean isFollowed, List<String> labels) {}
+
+  public static TableBaseline of(UpstreamTable upstream, Relation.Table local) {
+    Map<Long, Long> files = new TreeMap<>();
+    upstream.members().forEach(member -> files.put(member.oid(), member.file()));
+    Map<String, Column> columns = new TreeMap<>();
+    for (UpstreamTable.Column column : upstream.columns()) {
+      columns.put(
+          column.name(),
+          new Column(
+              column.number(),
+              column.changedBy(),
+              column.placeIn(local).isPresent(),
+              column.labels()));
+    }
+    return new TableBaseline(upstream.oid(), upstream.isPartitioned(), files, columns, 0);
+  }
+
+  public static Optional<TableBaseline> of(Connector source) {
+    return source
+        .option(Option.TABLE_BASELINE)
+        .map(text -> JsonMapper.shared().readValue(text, TableBaseline.class));
+  }
+
+  public String text() {
+    return JsonMapper.shared().writeValueAsString(this);
+  }
+
+  /** Whether the database has no column for the local one with this name. */
+  public boolean lacks(String localName) {
+    return columns.keySet().stream().noneMatch(name -> UpstreamTable.isNamed(name, localName));
+  }
+
+  /** The catalog has only the low 32 bits of a transaction's id. */
+  public TableBaseline afterTruncate(long transaction) {
+    return new TableBaseline(
+        oid, isPartitioned, files, columns, Integer.toUnsignedLong((int) transaction));
+  }
+
+  /** What has happened since that may have changed rows with no event. */
+  public List<Finding> unsentChanges(UpstreamTable now, Relation.Table local) {
+    if (now.oid() != oid) {
+      return List.of(
+          Check.DATABASE.found(
+              now.name() + " is another table than the one that was followed",
+              "No event has deleted the old one's rows."));
+    }
+    List<Finding> findings = new ArrayList<>();
+    List<UpstreamTable.Member> rewritten =
+        now.members().stream()
+            .filter(member -> files.getOrDefault(member.oid(), member.file()) != member.file())
+            .toList();
+    for (UpstreamTable.Column column : now.columnsFollowedBy(local)) {
+      whyValuesDiffer(column, !rewritten.isEmpty(), local)
+          .map(why ->
+              Check.COLUMNS.found(
+                  "the column \"%s\" of %s %s".formatted(column.name(), now.name(), why),
+                  "No event has the values of the rows that were there."))
+          .ifPresent(findings::add);
+    }
+    if (isPartitioned) {
+      whyPartitionsDiffer(now, rewritten)
+          .map(why -> Check.PARTITIONS.found(why, "PostgreSQL sends no event for its rows."))
+          .ifPresent(findings::add);
+    }
+    return findings;
+  }
+
+  /** The baseline to keep if {@link #unsentChanges} finds nothing, unless this one still holds. */
+  public Optional<TableBaseline> next(UpstreamTable now, Relation.Table local) {
+    return Optional.of(of(now, local).afterTruncate(truncatedBy)).filter(next -> !equals(next));
+  }
+
+  private Optional<String> whyValuesDiffer(
+      UpstreamTable.Column column, boolean isRewritten, Relation.Table local) {
+    Column old = columns.get(column.name());
+    if (old == null) {
+      return isRewritten || !hasSameFill(column, local)
+          ? Optional.of("was added with other values than it has here")
+          : Optional.empty();
+    }
+    if (!old.isFollowed()) {
+      return Optional.of("is older than the one here");
+    }
+    if (old.number() != column.number()) {
+      return Optional.of("was replaced by another");
+    }
+    if (!column.labels().containsAll(old.labels())) {
+      return Optional.of("has a label that was renamed");
+    }
+    // VACUUM FULL and TRUNCATE give a table another file too, but leave its columns alone.
+    return isRewritten && old.changedBy() != column.changedBy()
+        ? Optional.of("was altered, and the table rewritten")
+        : Optional.empty();
+  }
+
+  private Optional<String> whyPartitionsDiffer(
+      UpstreamTable now, List<UpstreamTable.Member> rewritten) {
+    List<Long> oids = now.members().stream().map(UpstreamTable.Member::oid).toList();
+    if (!oids.containsAll(files.keySet())) {
+      return Optional.of("a partition of %s was dropped or detached".formatted(now.name()));
+    }
+    return now.members().stream()
+        .filter(member -> member.wasAttachedWithRows() && !files.containsKey(member.oid()))
+        .map(member -> "the partition %s was attached, and has rows".formatted(member.name()))
+        .findFirst()
+        .or(() ->
+            rewritten.stream()
+                .filter(member -> member.changedBy() != truncatedBy)
+                .map(member ->
+                    "the partition %s was truncated or rewritten".formatted(member.name()))
+                .findFirst());
+  }
+
+  private static boolean hasSameFill(UpstreamTable.Column column, Relation.Table local) {
+    int place = column.placeIn(local).orElseThrow();
+    List<Expr.Literal> fills = local.options().fills();
+    int added = place - (local.fields().size() - fills.size());
+    Object fill = added < 0 ? null : fills.get(added).cell();
+    String text = column.fill();
+    if (fill == null || text == null) {
+      return fill == null && text == null;
+    }
+    JsonRow row = new JsonRow(local.fields());
+    row.set(place, JsonToken.VALUE_STRING, text);
+    try {
+      return fill.equals(row.cell(place, (_, _, given) -> given));
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,65 @@
+-- One table of PostgreSQL 13 or later, by its schema and name, as the JSON of an UpstreamTable.
+WITH RECURSIVE target AS (
+  SELECT c.oid, c.relkind, n.nspname, c.relname
+  FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+  WHERE n.nspname = ? AND c.relname = ? AND c.relkind IN ('r', 'p')
+), member (oid, was_attached) AS (
+  SELECT oid, false FROM target
+  UNION ALL
+  -- ATTACH changes the partition's columns in the same command that links it, and PARTITION OF does not.
+  SELECT i.inhrelid, EXISTS (
+    SELECT FROM pg_attribute a WHERE a.attrelid = i.inhrelid AND a.attnum > 0 AND a.xmin = i.xmin AND a.cmin = i.cmin)
+  FROM member JOIN pg_inherits i ON i.inhparent = member.oid
+  JOIN pg_class c ON c.oid = i.inhrelid AND c.relispartition
+), attribute AS (
+  SELECT a.attname, a.attnum, a.xmin::text::bigint AS changed_by, a.attgenerated <> '' AS is_generated,
+    a.attmissingval::text AS fills, a.atttypid
+  FROM target JOIN pg_attribute a ON a.attrelid = target.oid AND a.attnum > 0 AND NOT a.attisdropped
+)
+SELECT json_build_object(
+  'oid', target.oid::bigint,
+  'name', target.oid::regclass::text,
+  'isPartitioned', target.relkind = 'p',
+  'columns', ARRAY(
+    SELECT json_build_object(
+      'name', a.attname,
+      'number', a.attnum,
+      'changedBy', a.changed_by,
+      'type', t.typname,
+      'isArray', t.typcategory = 'A',
+      'isGenerated', a.is_generated,
+      'fill', (a.fills::text[])[1],
+      'labels', ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid IN (t.oid, t.typelem, t.typbasetype) ORDER BY 1))
+    FROM attribute a JOIN pg_type t ON t.oid = a.atttypid ORDER BY a.attnum),
+  'key', ARRAY(SELECT attname FROM attribute WHERE attnum = ANY (key.conkey)),
+  'isKeyDeferrable', coalesce(key.condeferrable, false),
+  'members', ARRAY(
+    SELECT json_build_object(
+      'oid', c.oid::bigint,
+      'name', c.oid::regclass::text,
+      'identity', CASE
+        WHEN c.relreplident = 'f' THEN 'full'
+        WHEN c.relreplident = 'n' THEN 'nothing'
+        WHEN EXISTS (
+          SELECT FROM pg_index
+          WHERE indrelid = c.oid AND indisprimary AND indimmediate AND (c.relreplident = 'd' OR indisreplident)
+        ) THEN 'key'
+        WHEN c.relreplident = 'i' THEN 'index'
+        ELSE 'nothing' END,
+      'file', c.relfilenode::bigint,
+      'changedBy', c.xmin::text::bigint,
+      'wasAttachedWithRows', member.was_attached AND EXISTS (
+        SELECT FROM pg_partition_tree(c.oid) WHERE pg_relation_size(relid) > 0))
+    FROM member JOIN pg_class c USING (oid) ORDER BY c.oid),
+  'publications', ARRAY(
+    -- Row filters and lists of columns came with version 15, and generated columns with 18.
+    SELECT json_build_object(
+      'name', p.pubname,
+      'sendsAll', p.pubinsert AND p.pubupdate AND p.pubdelete AND p.pubtruncate AND to_jsonb(listed) ->> 'rowfilter' IS NULL,
+      'columns', ARRAY(
+        SELECT attname FROM attribute
+        WHERE coalesce(to_jsonb(listed) -> 'attnames' @> to_jsonb(attname), true)
+          AND (NOT is_generated OR current_setting('server_version_num')::int >= 180000)))
+    FROM pg_publication p JOIN pg_publication_tables listed USING (pubname)
+    WHERE listed.schemaname = target.nspname AND listed.tablename = target.relname ORDER BY p.pubname))
+FROM target LEFT JOIN pg_constraint key ON key.conrelid = target.oid AND key.contype = 'p'

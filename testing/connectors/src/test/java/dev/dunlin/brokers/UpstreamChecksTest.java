@@ -1,0 +1,400 @@
+package dev.dunlin.brokers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.dunlin.node.Address;
+import dev.dunlin.testkit.PostgresServer;
+import java.io.Reader;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The example's connector, as it is, on a database with all kinds of tables. Each must be followed
+ * exactly, or its source must refuse or stall. The tests share the connector, and no table.
+ */
+@ExtendWith(SharedRig.class)
+@Timeout(300)
+class UpstreamChecksTest {
+  private static final String PREFIX = "checked";
+  private static final String PLAIN = "(id INT PRIMARY KEY, n INT)";
+  private static final String BY_MONTH = "(id INT, month INT, PRIMARY KEY (id, month))";
+  private static final String LARGE =
+      "(SELECT string_agg(md5(g::text), '') FROM generate_series(1, 40000) g)";
+
+  @TempDir static Path folder;
+  private static Rig rig;
+  private static Connection postgres;
+  private static Map<String, String> login;
+  private static Path example;
+  private static Jvm connect;
+  private static int connectPort;
+
+  @BeforeAll
+  @Timeout(300)
+  static void start(Rig shared) throws Exception {
+    rig = shared;
+    postgres = PostgresServer.shared().connect();
+    login = PostgresServer.shared().environment(postgres);
+    upstream(RealDebeziumTest.script("checked.sql"));
+    example =
+        Files.writeString(
+            folder.resolve("checked.properties"),
+            Files.readString(RealDebeziumTest.EXAMPLE)
+                + "topic.prefix=%1$s\nslot.name=%1$s\n".formatted(PREFIX));
+    connectPort = Address.freeLoopbackRange(1).getFirst().port();
+    connect = KafkaConnect.start(folder, rig, example, 200, login, connectPort);
+    // Only the stream can make this topic, so the snapshot is over once it is there.
+    Rig.await(
+        () -> upstream("SELECT active FROM pg_replication_slots WHERE slot_name = 'checked'"),
+        List.of("t"));
+    upstream("INSERT INTO streamed VALUES (1)");
+    awaitTopic(PREFIX + ".public.streamed");
+  }
+
+  @AfterAll
+  static void stop() throws SQLException {
+    connect.close();
+    postgres.close();
+  }
+
+  @Test
+  void theDatabasesOwnWritesGoOnAndItsTablesAreNotAltered() throws Exception {
+    upstream("CREATE TABLE later (n INT); INSERT INTO later VALUES (1)");
+    for (String table :
+        List.of(
+            "keyless", "later", "heir", "unfollowed_deferred", "full_generated", "half_keyed")) {
+      assertThat(upstream("UPDATE %s SET n = 2 RETURNING n".formatted(table))).containsExactly("2");
+      assertThat(upstream("DELETE FROM %s RETURNING n".formatted(table))).containsExactly("2");
+    }
+    assertThat(
+            upstream("SELECT relreplident FROM pg_class WHERE relname IN ('keyless', 'streamed')"))
+        .containsOnly("d");
+  }
+
+  @Test
+  void writesToAnotherDatabaseDoNotPileUpBehindTheSlot() throws Exception {
+    try (Connection other = PostgresServer.shared().connect()) {
+      Rig.rows(other, "CREATE TABLE busy AS SELECT generate_series(1, 1000)");
+    }
+    String end = upstream("SELECT pg_current_wal_insert_lsn()").getFirst();
+    Rig.await(
+        () ->
+            upstream(
+                "SELECT confirmed_flush_lsn >= '%s' FROM pg_replication_slots WHERE slot_name = 'checked'"
+                    .formatted(end)),
+        List.of("t"));
+  }
+
+  @Test
+  void nullsTruncatesAndLargeRowsArrive() throws Exception {
+    follow("wide", "(id INT PRIMARY KEY, n INT, body TEXT, tags JSONB)");
+    String query = "SELECT id, n, md5(body), %s(tags) FROM up_wide ORDER BY id";
+    for (String change :
+        List.of(
+            "INSERT INTO up_wide VALUES (2, NULL, %s, ARRAY(SELECT md5(g::text) FROM generate_series(1, 500) g))"
+                .formatted(LARGE),
+            "UPDATE up_wide SET n = 5",
+            "TRUNCATE up_wide; INSERT INTO up_wide (id) VALUES (3)")) {
+      upstream(change);
+      Rig.await(
+          () -> rig.sql(query.formatted("jsonb_array_length")),
+          upstream(query.formatted("cardinality")));
+    }
+    awaitRunning("wide");
+  }
+
+  @Test
+  void aPartitionedTableIsFollowedAndWhatIsNotSentOfItShows() throws Exception {
+    follow("parted", BY_MONTH);
+    for (String change :
+        List.of(
+            "INSERT INTO up_parted VALUES (3, 2); DELETE FROM up_parted WHERE id = 2",
+            "CREATE TABLE parted_3 PARTITION OF up_parted FOR VALUES IN (3); UPDATE up_parted SET month = 3 WHERE id = 1",
+            "TRUNCATE up_parted; INSERT INTO up_parted VALUES (7, 1), (8, 2)")) {
+      upstream(change);
+      awaitEqual("parted");
+    }
+    // A wrong alarm for one of the changes above would take the place of this one.
+    upstream("TRUNCATE parted_2");
+    awaitStall("parted", "public.parted_2 was truncated");
+    rig.sql("DELETE FROM up_parted WHERE month = 2");
+    rig.sql("ALTER SOURCE up_parted SET (accept_table = 'true')");
+    awaitRunning("parted");
+
+    upstream("DROP TABLE parted_1");
+    awaitStall("parted", "was dropped or detached");
+    rig.sql("DELETE FROM up_parted WHERE month = 1");
+    rig.sql("ALTER SOURCE up_parted SET (accept_table = 'true')");
+    awaitRunning("parted");
+
+    upstream(
+        """
+        CREATE TABLE loaded (LIKE up_parted); INSERT INTO loaded VALUES (9, 9);
+        ALTER TABLE up_parted ATTACH PARTITION loaded FOR VALUES IN (9)\
+        """);
+    awaitStall("parted", "public.loaded was attached");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "deferred  | (id INT PRIMARY KEY, n INT)     | is deferrable",
+        "by_index  | (id INT PRIMARY KEY, n INT)     | does not send the key",
+        "generated | (id INT PRIMARY KEY, twice INT) | It is generated",
+        "floats    | (id INT PRIMARY KEY, xs JSONB)  | REPLICA IDENTITY FULL",
+        "rekeyed   | (id INT, n INT PRIMARY KEY)     | the primary key of public.up_rekeyed is (id)",
+        "withdrawn | (id INT PRIMARY KEY, n INT)     | are not published"
+      })
+  void aTableWhoseEventsCannotTellIsRefused(String name, String columns, String cause)
+      throws Exception {
+    if (name.equals("withdrawn")) {
+      upstream("ALTER PUBLICATION dbz_publication DROP TABLE up_withdrawn");
+    }
+    assertThatThrownBy(() -> follow(name, columns)).hasMessageContainingAll(cause, "unchecked = '");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "retyped  | ALTER TABLE up_retyped ALTER n TYPE int USING n * 100 | was altered, and the table rewritten",
+        "replaced | ALTER TABLE up_replaced DROP n, ADD n int             | was replaced by another",
+        "renamed  | ALTER TYPE size RENAME VALUE 'small' TO 'tiny'        | has a label that was renamed",
+        "dropped  | DROP TABLE up_dropped                                 | has no table public.up_dropped"
+      })
+  void aChangeThatSendsNoEventStallsTheSource(String name, String change, String cause)
+      throws Exception {
+    follow(name, "(id INT PRIMARY KEY, n TEXT)");
+    upstream(change);
+    awaitStall(name, cause);
+  }
+
+  @Test
+  void anAddedColumnMustHaveTheSameValuesOnBothSides() throws Exception {
+    follow("grown", PLAIN);
+    upstream("VACUUM FULL up_grown");
+    upstream("INSERT INTO up_grown VALUES (5, 5)");
+    // Until a check has seen the new file, a new column would be taken for the rewrite's cause.
+    awaitEqual("grown");
+    rig.sql("ALTER SOURCE up_grown SET (accept_table = 'true')");
+    rig.sql("ALTER TABLE up_grown ADD state TEXT DEFAULT 'new', ADD note TEXT, ADD fee INT");
+    upstream("INSERT INTO up_grown VALUES (2, 2)");
+    rig.awaitRows("SELECT state FROM up_grown WHERE id = 2", "new");
+    upstream("ALTER TABLE up_grown ADD state text DEFAULT 'new', ADD note text");
+    upstream("ALTER TABLE up_grown ADD fee int DEFAULT 3");
+    awaitStall("grown", "\"fee\" of public.up_grown was added with other values");
+  }
+
+  @Test
+  void aDeleteUnderANewReplicaIdentityTakesNoOtherRow() throws Exception {
+    follow("reindexed", "(id INT PRIMARY KEY, code TEXT)");
+    awaitEqual("reindexed");
+    upstream(
+        "ALTER TABLE up_reindexed REPLICA IDENTITY USING INDEX up_reindexed_code_key; DELETE FROM up_reindexed WHERE id = 1");
+    awaitStall("reindexed", "does not send the key");
+    assertThat(rig.sql("SELECT id FROM up_reindexed ORDER BY id")).containsExactly("0", "1");
+  }
+
+  @Test
+  void aFaultThatWasMendedIsNotForgotten() throws Exception {
+    follow("lapsed", PLAIN);
+    upstream("ALTER PUBLICATION dbz_publication DROP TABLE up_lapsed; DELETE FROM up_lapsed");
+    awaitStall("lapsed", "are not published");
+    upstream("ALTER PUBLICATION dbz_publication ADD TABLE up_lapsed");
+    awaitStall("lapsed", "for a while, the changes of public.up_lapsed are not published");
+  }
+
+  @Test
+  void aSourceThatCannotAskIsRefusedOrStallsAtWhatCouldMeanTwoThings() throws Exception {
+    String name = "up_unasked";
+    rig.sql("CREATE TABLE up_unasked (id INT PRIMARY KEY, body TEXT, ns JSONB)");
+    String create =
+        "CREATE SOURCE %1$s INTO %1$s WITH (%2$s, format = 'debezium'"
+            .formatted(name, rig.options(PREFIX + ".public." + name));
+    assertThatThrownBy(() -> rig.sql(create + ")"))
+        .hasMessageContainingAll(
+            "option connector", "options database", "unchecked = 'connector, database'");
+    rig.sql(create + ", unchecked = 'connector, database')");
+    rig.awaitRows("SELECT count(*) FROM up_unasked", "3");
+
+    for (List<String> step :
+        List.of(
+            List.of("DELETE FROM up_unasked WHERE id = 0", "has a zero or a default"),
+            List.of(
+                "UPDATE up_unasked SET id = 5 WHERE id = 1; UPDATE up_unasked SET id = 6 WHERE id = 5",
+                "deferrable key"),
+            List.of("UPDATE up_unasked SET id = 7 WHERE id = 2", "a large value was not sent"),
+            List.of(
+                "UPDATE up_unasked SET ns = '{{1}, {2}}' WHERE id = 6", "several dimensions"))) {
+      upstream(step.getFirst());
+      acceptStall("unasked", step.getLast());
+    }
+    rig.sql("ALTER TABLE up_unasked ADD twice INT");
+    upstream(
+        "ALTER TABLE up_unasked ADD twice int GENERATED ALWAYS AS (id * 2) STORED; INSERT INTO up_unasked VALUES (8)");
+    acceptStall("unasked", "lacks the added column");
+    String query = "SELECT id, md5(body) FROM up_unasked ORDER BY id";
+    Rig.await(() -> rig.sql(query), upstream(query));
+  }
+
+  @Test
+  void aConnectorWithDebeziumsDefaultsIsRefusedAndOneThatHasFailedShows() throws Exception {
+    Properties settings = new Properties();
+    try (Reader file = Files.newBufferedReader(example)) {
+      settings.load(file);
+    }
+    List<String> lossy = List.of("skipped.operations", "value.converter.replace.null.with.default");
+    lossy.forEach(settings::remove);
+    settings.remove("producer.override.max.request.size");
+    settings.putAll(
+        Map.of(
+            "name",
+            "lossy",
+            "topic.prefix",
+            "lossy",
+            "slot.name",
+            "lossy",
+            "table.include.list",
+            "public\\.up_lossy"));
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      HttpResponse<String> made =
+          client.send(
+              HttpRequest.newBuilder(URI.create(connectorUrl("lossy") + "/config"))
+                  .header("Content-Type", "application/json")
+                  .PUT(
+                      HttpRequest.BodyPublishers.ofString(
+                          JsonMapper.shared().writeValueAsString(settings)))
+                  .build(),
+              HttpResponse.BodyHandlers.ofString());
+      assertThat(made.statusCode()).as(made.body()).isEqualTo(201);
+    }
+    awaitTopic("lossy.public.up_lossy");
+    rig.sql("CREATE TABLE up_lossy (id INT PRIMARY KEY, body TEXT)");
+    String create =
+        "CREATE SOURCE up_lossy INTO up_lossy WITH (" + options("lossy", "lossy.public.up_lossy");
+    assertThatThrownBy(() -> rig.sql(create + ")"))
+        .hasMessageContainingAll("TRUNCATE", "turns a NULL");
+    assertThatThrownBy(() ->
+            rig.sql(
+                "CREATE SOURCE up_lossy INTO up_lossy WITH ("
+                    + options("lossy", PREFIX + ".public.up_wide")
+                    + ")"))
+        .hasMessageContainingAll("writes other topics", "leaves out the table public.up_wide");
+
+    rig.sql(create + ", unchecked = '" + String.join(", ", lossy) + "')");
+    awaitRunning("lossy");
+    upstream("INSERT INTO up_lossy VALUES (2, " + LARGE + ")");
+    awaitStall("lossy", "FAILED: org.apache.kafka.common.errors.RecordTooLargeException");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "database_password = 'sesame'                          | password authentication failed",
+        "database_ssl_mode = 'verify-full'                     | does not support SSL",
+        "database = '127.0.0.1:1/x?password=sesame'            | host:port/database",
+        "connector = 'http://me:sesame@127.0.0.1:1/connectors/x' | with no user or password",
+        "connector = 'file:///connectors/sesame'               | Give a URL",
+        "unchecked = 'sesame'                                  | It lists some of"
+      })
+  void aWrongOptionIsRefusedAndNotShown(String option, String cause) throws Exception {
+    synchronized (UpstreamChecksTest.class) {
+      if (rig.sql("SELECT name FROM dunlin.sources WHERE name = 'up_altered'").isEmpty()) {
+        follow("altered", PLAIN);
+      }
+    }
+    assertThatThrownBy(() -> rig.sql("ALTER SOURCE up_altered SET (" + option + ")"))
+        .hasMessageContaining(cause)
+        .hasMessageNotContaining("sesame");
+  }
+
+  /** The table and its source have {@code up_} before the name, as in the database. */
+  private static void follow(String name, String columns) throws SQLException {
+    rig.sql("CREATE TABLE up_" + name + " " + columns);
+    rig.sql(
+        "CREATE SOURCE up_%1$s INTO up_%1$s WITH (%2$s)"
+            .formatted(name, options("shop", PREFIX + ".public.up_" + name)));
+  }
+
+  private static String options(String connector, String topic) {
+    return "%s, format = 'debezium', connector = '%s', database = '%s:%s/%s', database_username = '%s', database_password = '%s'"
+        .formatted(
+            rig.options(topic),
+            connectorUrl(connector),
+            login.get("PGHOST"),
+            login.get("PGPORT"),
+            login.get("PGDATABASE"),
+            login.get("PGUSER"),
+            login.get("PGPASSWORD"));
+  }
+
+  private static String connectorUrl(String name) {
+    return "http://127.0.0.1:%d/connectors/%s".formatted(connectPort, name);
+  }
+
+  private static List<String> upstream(String sql) throws SQLException {
+    return Rig.rows(postgres, sql);
+  }
+
+  private static void awaitTopic(String topic) throws Exception {
+    RealDebeziumTest.awaitWhileAlive(
+        connect, () -> rig.admin.listTopics().names().get().contains(topic));
+  }
+
+  private static void awaitEqual(String name) throws Exception {
+    String query = "SELECT * FROM up_" + name + " ORDER BY id";
+    Rig.await(() -> rig.sql(query), upstream(query));
+  }
+
+  private static void awaitRunning(String name) throws Exception {
+    rig.awaitRows(
+        "SELECT CASE WHEN state = 'running' THEN state ELSE last_error END FROM dunlin.sources WHERE name = 'up_"
+            + name
+            + "'",
+        "running");
+  }
+
+  /** Gives the whole error. */
+  private static String awaitStall(String name, String cause) throws Exception {
+    String from = "FROM dunlin.sources WHERE name = 'up_" + name + "'";
+    rig.awaitRows(
+        "SELECT state, CASE WHEN strpos(last_error, '%1$s') > 0 THEN '%1$s' ELSE last_error END %2$s"
+            .formatted(cause, from),
+        "stalled|" + cause);
+    return rig.sql("SELECT last_error " + from).getFirst();
+  }
+
+  /** Runs the statement that a stall's error ends with, once a second try has met it too. */
+  private static void acceptStall(String name, String cause) throws Exception {
+    awaitStall(name, cause);
+    String query = "SELECT last_error_at FROM dunlin.sources WHERE name = 'up_" + name + "'";
+    List<String> first = rig.sql(query);
+    Rig.await(() -> rig.sql(query).equals(first), false);
+    String error = awaitStall(name, cause);
+    rig.sql(error.substring(error.lastIndexOf("ALTER SOURCE")));
+    awaitRunning(name);
+  }
+}

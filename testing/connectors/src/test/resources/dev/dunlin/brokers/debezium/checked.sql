@@ -1,0 +1,45 @@
+-- The database of UpstreamChecksTest. A table needs a row to get a topic.
+
+-- A publication of all tables, or a full replica identity, would make PostgreSQL refuse to update some of these.
+CREATE TABLE keyless AS SELECT 1 AS n;
+CREATE TABLE unfollowed_deferred (id int PRIMARY KEY DEFERRABLE, n int);
+CREATE TABLE ancestor (id int PRIMARY KEY, n int);
+CREATE TABLE heir () INHERITS (ancestor);
+CREATE TABLE half_keyed (id int PRIMARY KEY, n int) PARTITION BY LIST (id);
+CREATE TABLE half_keyed_1 PARTITION OF half_keyed DEFAULT;
+ALTER TABLE half_keyed_1 REPLICA IDENTITY NOTHING;
+CREATE TABLE full_generated (id int PRIMARY KEY, n int, twice int GENERATED ALWAYS AS (n * 2) STORED);
+ALTER TABLE full_generated REPLICA IDENTITY FULL;
+CREATE TABLE up_generated (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (id * 2) STORED);
+
+CREATE TABLE streamed (id int PRIMARY KEY);
+CREATE TABLE up_wide (id int PRIMARY KEY, n int DEFAULT 9, body text, tags varchar[]);
+CREATE TABLE up_parted (id int DEFAULT 0, month int DEFAULT 1, PRIMARY KEY (id, month)) PARTITION BY LIST (month);
+CREATE TABLE parted_1 PARTITION OF up_parted FOR VALUES IN (1);
+CREATE TABLE parted_2 PARTITION OF up_parted FOR VALUES IN (2);
+CREATE TABLE up_deferred (id int PRIMARY KEY DEFERRABLE, n int);
+ALTER TABLE up_deferred REPLICA IDENTITY FULL;
+CREATE TABLE up_by_index (id int PRIMARY KEY, n int NOT NULL UNIQUE DEFAULT 1);
+ALTER TABLE up_by_index REPLICA IDENTITY USING INDEX up_by_index_n_key;
+CREATE TABLE up_floats (id int PRIMARY KEY, xs float8[]);
+CREATE TYPE size AS ENUM ('small', 'large');
+CREATE TABLE up_renamed (id int PRIMARY KEY, n size DEFAULT 'small');
+CREATE TABLE up_lossy (id int PRIMARY KEY, body text);
+CREATE TABLE up_reindexed (id int PRIMARY KEY, code text NOT NULL UNIQUE DEFAULT 'main');
+CREATE TABLE up_unasked (id int PRIMARY KEY, body text, ns int[]);
+
+INSERT INTO up_parted VALUES (1, 1), (2, 2);
+INSERT INTO up_reindexed VALUES (0, 'zero'), (1, 'main');
+INSERT INTO up_unasked VALUES (0, ''), (1, ''), (2, (SELECT string_agg(md5(g::text), '') FROM generate_series(1, 500) g));
+
+DO $$
+DECLARE name text;
+BEGIN
+  FOREACH name IN ARRAY '{up_rekeyed, up_withdrawn, up_retyped, up_replaced, up_dropped, up_grown, up_lapsed, up_altered}'::text[] LOOP
+    EXECUTE format('CREATE TABLE %1$s (id int PRIMARY KEY, n int); INSERT INTO %1$s VALUES (1, 1)', name);
+  END LOOP;
+  FOREACH name IN ARRAY '{unfollowed_deferred, heir, half_keyed, full_generated, up_generated, up_wide, up_deferred,
+      up_by_index, up_floats, up_renamed, up_lossy}'::text[] LOOP
+    EXECUTE format('INSERT INTO %s (id) VALUES (1)', name);
+  END LOOP;
+END $$;

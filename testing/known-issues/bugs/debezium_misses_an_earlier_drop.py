@@ -1,0 +1,20 @@
+"""The table must equal PostgreSQL's, or its source must tell of trouble."""
+
+from rig import expect, until
+
+ROWS = "SELECT id FROM t ORDER BY id"
+
+
+def test(cluster, kafka, debezium):
+    cluster.found()
+    debezium.postgres.must(
+        "CREATE TABLE t (id INT PRIMARY KEY) PARTITION BY LIST (id)",
+        "CREATE TABLE t_1 PARTITION OF t FOR VALUES IN (1)",
+        "CREATE TABLE t_rest PARTITION OF t DEFAULT",
+        "INSERT INTO t VALUES (1), (2)",
+    )
+    debezium.start("t")
+    debezium.postgres.must("DROP TABLE t_1", "INSERT INTO t VALUES (99)")
+    debezium.follow("t", "id INT PRIMARY KEY")
+    assert until(lambda: cluster.must("SELECT 1 FROM t WHERE id = 99"), 60)
+    expect(debezium.agrees(ROWS) or kafka.is_flagged("t"), f"{cluster.must(ROWS)}, for {debezium.postgres.must(ROWS)}")
