@@ -42,13 +42,15 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <antlr.version>4.13.2</antlr.version>
     <kafka.version>4.4.0</kafka.version>
-    <test.forks>1</test.forks>
-    <!-- `./dunlin test` runs three suites side by side. A module of another suite overrides this.
-         The skips are off so that a plain Maven runs every test. Turn two on to run one suite alone.
-         Their gain was not recorded, and they have no journal entry. -->
+    <!-- Classes that run at once in a module: three on 32 cores, and one on up to 19. -->
+    <test.forks>0.1C</test.forks>
+    <!-- `./dunlin test` runs four suites side by side. A module of another suite overrides this.
+         The skips are off so that a plain Maven runs every test. Turn three on to run one suite alone.
+         See journal/test-tiers.md. -->
     <skipTests>${skip.parts}</skipTests>
     <skip.parts>false</skip.parts>
     <skip.nodes>false</skip.nodes>
+    <skip.connectors>false</skip.connectors>
     <skip.simulator>false</skip.simulator>
     <errorprone.flags>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.*</errorprone.flags>
   </properties>

@@ -12,6 +12,7 @@
   <properties>
     <maven.install.skip>true</maven.install.skip>
     <jar.skipIfEmpty>true</jar.skipIfEmpty>
+    <skipTests>${skip.connectors}</skipTests>
   </properties>
 
   <dependencies>

@@ -11,8 +11,8 @@
   <description>Threads, sockets and disks around the engine</description>
 
   <properties>
-    <!-- Its tests mostly wait for nodes, so a machine of 32 cores runs two classes at once. -->
-    <test.forks>0.07C</test.forks>
+    <!-- Its tests mostly wait for nodes, so a machine of 32 cores runs four classes at once. -->
+    <test.forks>0.13C</test.forks>
     <skipTests>${skip.nodes}</skipTests>
   </properties>
 

@@ -12,6 +12,9 @@
 
   <properties>
     <jar.skipIfEmpty>true</jar.skipIfEmpty>
+    <!-- Its tests run side by side in one JVM. -->
+    <test.forks>1</test.forks>
+    <skipTests>${skip.connectors}</skipTests>
   </properties>
 
   <dependencies>

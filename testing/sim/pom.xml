@@ -11,8 +11,8 @@
   <description>The seeded simulator</description>
 
   <properties>
-    <!-- Its long cases use one core each, so a machine of 32 cores runs three classes at once. -->
-    <test.forks>0.1C</test.forks>
+    <!-- Its long cases use one core each, so a machine of 32 cores runs four classes at once. -->
+    <test.forks>0.13C</test.forks>
     <skipTests>${skip.simulator}</skipTests>
   </properties>
 
