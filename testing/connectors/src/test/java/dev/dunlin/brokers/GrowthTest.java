@@ -74,6 +74,21 @@ class GrowthTest {
     rig.awaitRows("SELECT count(*) FROM never_grew", "6000");
   }
 
+  @Test
+  void soAreKeysThatMovedOnTheWayToAMultiple(Rig rig) throws Exception {
+    Feed feed = Feed.create(rig, "twice", 2, PLAIN, UPSERT);
+    // These hold both partitions up, as an outage would.
+    for (int partition = 0; partition < 2; partition++) {
+      rig.send("twice", partition, "1" + partition, "{'n':1}");
+      rig.send("twice", partition, "1" + partition, "{'n':'bad'}");
+    }
+    var _ = feed.awaitStallAt(1, "old row");
+    rig.send("twice", 1, "1", "{'n':1}");
+    rig.send("twice", 0, "1", "{'n':2}");
+    grow(rig, "twice", 6);
+    var _ = feed.awaitStallAt(1, "keys have moved");
+  }
+
   private static void grow(Rig rig, String topic, int count) throws Exception {
     rig.admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(count))).all().get();
     Rig.await(() -> partitionsOf(rig, topic), count);

@@ -12,7 +12,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 
 /**
- * Looks for {@linkplain MovedKeys keys that moved} before a source was created. Kafka does not
+ * Looks for {@linkplain MovedKeys keys that moved} while no reader was looking. Kafka does not
  * record that a topic has grown, so this reads the oldest and the newest records of each partition.
  */
 final class KeySample {
@@ -42,10 +42,11 @@ final class KeySample {
     this.partitionCount = partitionCount;
   }
 
-  /** {@code starts} has the first offset that the source will read of each partition. */
-  static boolean showsMovedKeys(Connector source, Topic topic, Map<Integer, Long> starts) {
-    Map<Integer, Long> ends = topic.readableEnds(starts.size());
-    Map<Integer, Long> heads = topic.starts(starts.size());
+  /** Samples the first {@code count} partitions, from the offsets that the source will read. */
+  static boolean showsMovedKeys(
+      Connector source, Topic topic, int count, Map<Integer, Long> starts) {
+    Map<Integer, Long> ends = topic.readableEnds(count);
+    Map<Integer, Long> heads = topic.starts(count);
     heads.replaceAll((part, first) -> Math.max(first, starts.getOrDefault(part, 0L)));
     heads.entrySet().removeIf(head -> head.getValue() >= ends.getOrDefault(head.getKey(), 0L));
     if (heads.size() < 2) {
@@ -54,7 +55,7 @@ final class KeySample {
     Map<Integer, Long> tails = new TreeMap<>(heads);
     tails.replaceAll(
         (part, head) -> Math.max(head, ends.getOrDefault(part, 0L) - RECORDS_AT_EACH_END));
-    KeySample sample = new KeySample(topic, starts.size());
+    KeySample sample = new KeySample(topic, count);
     try (KafkaConsumer<byte[], byte[]> consumer =
         ClientSettings.consumer(
             source,

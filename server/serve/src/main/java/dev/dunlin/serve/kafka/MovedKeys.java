@@ -40,11 +40,18 @@ final class MovedKeys {
     return accepted.map(Integer::valueOf).equals(Optional.of(partitionCount));
   }
 
-  /** Whether the topic's growth to this count moves keys, and the source has yet to note that. */
-  boolean areMovedBy(int partitionCount) {
-    return partitionCount > source.partitions()
-        && partitionCount % source.partitions() != 0
-        && !isAccepted(source, partitionCount);
+  /** Whether the topic's growth to this count has moved keys between its old partitions. */
+  boolean areMovedBy(int partitionCount, Topic topic, Map<Integer, Progress> saved) {
+    if (table.key().isEmpty() || isAccepted(source, partitionCount)) {
+      return false;
+    }
+    if (partitionCount % source.partitions() != 0) {
+      return true;
+    }
+    // It may have grown in steps that no reader saw, as from 2 to 3 to 6.
+    Map<Integer, Long> unread = Offsets.startsOf(source);
+    saved.forEach((part, row) -> unread.merge(part, row.position(), Math::max));
+    return KeySample.showsMovedKeys(source, topic, source.partitions(), unread);
   }
 
   /** Throws unless the records' revisions give their order. */

@@ -97,7 +97,7 @@ public final class Preflight {
         if (!MovedKeys.isAccepted(connector, shape.partitions())
             && before.isEmpty()
             && catalog.find(connector.relation()).flatMap(Relation::key).isPresent()
-            && KeySample.showsMovedKeys(connector, topic, starts)) {
+            && KeySample.showsMovedKeys(connector, topic, shape.partitions(), starts)) {
           learned.putAll(MovedKeys.FOUND);
         }
       }

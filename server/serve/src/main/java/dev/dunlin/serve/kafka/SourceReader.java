@@ -134,7 +134,7 @@ final class SourceReader {
     }
     settle();
     // Its next try notes the growth, before it saves a record that may be from after that.
-    if (writes.isTableAltered() || movedKeys.areMovedBy(partitionCount)) {
+    if (writes.isTableAltered() || partitionCount > source.partitions()) {
       return false;
     }
     movedKeys.checkDeletes(batch);
@@ -360,7 +360,7 @@ final class SourceReader {
             .orElse(0));
     Map<Option, String> learned = new TreeMap<>();
     learned.put(Option.PARTITIONS, Integer.toString(partitionCount));
-    if (movedKeys.areMovedBy(partitionCount)) {
+    if (movedKeys.areMovedBy(partitionCount, topic, shift.saved())) {
       learned.putAll(MovedKeys.FOUND);
     }
     shift.alter(learned);
