@@ -59,16 +59,30 @@ Once, with that first version and on three nodes, 72 views of hers over 8 grante
 One row in doubt fails all such readers of that view. In a view with such a condition, so does a failed value, since a cell does not say where its error began. Her conditions no longer move into such a plain view, so a large one can reach the limits of a one-off query.
 Nobody else pays, and neither do views whose errors can be only in selected values.
 
-## What is left
+## The row that went missing
 
-She still learns that a row is in doubt, and its SQLSTATE.
+A hidden row in doubt also puts in doubt the group, or the left row of a join, that it would belong to. That row then left her subscription, which told the hidden row's group or join key. The same tester found that.
 
-A hidden row in doubt also puts in doubt the group, or the left row of a join, that it would belong to. That row then leaves her subscription, which tells the hidden row's group or join key, among those that she could see.
-The same tester found that, and `missing_row_tells_group` shows it. To go on showing the row could be wrong. To take all rows away would need the count of such rows in each view, or would end her subscriptions at every bad input. Neither was built.
+**Fix.** `SoundVersions` ends her subscription with the error of her `SELECT`, before any row of such a version. A version in several parts waits on disk, since its deletes come before its errors.
+A resume could start inside a time of doubt, where a group that never changes would tell as much. So without a snapshot the view is read once, and all changes are held up to that version.
+A view that only filters and projects goes on as before, as a row in doubt there stands only for itself. To go on showing the row could have been wrong, and to take all rows away would have needed a count in each view.
 
-A materialized view that she made while she could read the tables is not bound again at a revoke. Reads of it are masked, but its own conditions still see those rows. `view_from_before_a_revoke_tells_key` shows it. Neither way to close it was built.
+**Test.** `UsersTest.noRowGoesMissingToTellTheGroupOfAHiddenOne`.
+
+## The view from before a revoke
+
+A materialized view that she made while she could read the tables had no mask, and kept its conditions on their rows after a revoke.
+
+**Fix.** The binder records each mask that it leaves out for its author's rights, as an `UnmaskedRead`. Whenever the catalog changes, a view for which one no longer holds is suspended in that same epoch, and rebuilt from its text.
+That also covers `REASSIGN OWNED`, and a view that was bound before a revoke and logged after it, which a comparison of rights before and after would have missed. An administrator's replace of her view is masked by her rights too.
 
 | option | why it lost |
 |---|---|
 | Mask the views of all owners but administrators | Owners who may read the tables would lose their lookups and the keys of failed rows |
 | Refuse reads of such a view until it is replaced | A plain revoke would stop views in which nothing fails. Open subscriptions, resumes and `error_rows` would each need the rule too |
+
+**Test.** `UsersTest.aViewIsMaskedOnceItsOwnerMayNotReadTheTables`.
+
+## What is left
+
+She still learns that a row is in doubt, and its SQLSTATE.

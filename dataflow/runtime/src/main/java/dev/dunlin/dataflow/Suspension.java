@@ -30,6 +30,7 @@ public record Suspension(String reason, long lastVersion, long since, boolean ke
       "a node stopped again and again in its replay, and then replayed only its tables";
   public static final String UPGRADE = "an earlier release has built it, and it may be wrong";
   public static final String RESTORE = "its tables have been restored from a backup";
+  public static final String REVOKE = "an owner has lost the right to read a table behind it";
   public static final String REBUILD_FAILED =
       "it had to be built again, and that has failed so far";
 
@@ -40,7 +41,8 @@ public record Suspension(String reason, long lastVersion, long since, boolean ke
   public static final String LARGE_CORRECTION =
       "a correction changed more of its rows at once than fit in memory";
 
-  private static final List<String> PASSING = List.of(FLOOD, ABANDONED, RECOVERY, UPGRADE, RESTORE);
+  private static final List<String> PASSING =
+      List.of(FLOOD, ABANDONED, RECOVERY, UPGRADE, RESTORE, REVOKE);
   private static final List<String> DEFERRED = List.of(REBUILD_FAILED, NO_DISK, LARGE_CORRECTION);
 
   private static final String REBUILD =

@@ -200,6 +200,9 @@ public interface Database {
    */
   Subscription subscribe(Relation relation, OptionalLong after, boolean snapshot, long versionMin);
 
+  /** Room on this node's disk for rows that have to wait. */
+  Spool newSpool();
+
   /** A view's operators and routes, as lines of text. */
   List<String> explain(RelationId view);
 

@@ -182,6 +182,11 @@ public abstract class ForwardingDatabase implements Database {
   }
 
   @Override
+  public Spool newSpool() {
+    return inner.newSpool();
+  }
+
+  @Override
   public List<String> explain(RelationId view) {
     return inner.explain(view);
   }

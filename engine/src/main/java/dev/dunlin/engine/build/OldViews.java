@@ -7,6 +7,7 @@ import dev.dunlin.engine.rules.RebuildScope;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.plan.Rebinder;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.UnmaskedRead;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The stored plan of an earlier release may hold a mistake of that release's binder, so such a view
- * is rebuilt from its text.
+ * is rebuilt from its text. So is one that needs a mask since a revoke.
  */
 final class OldViews {
   private final Environment environment;
@@ -38,7 +39,10 @@ final class OldViews {
         order instanceof BuildOrder.Rebuild(List<RelationId> views)
             ? RebuildScope.of(views, rules.catalog(), rules.plan()::suspension)
             : List.of();
-    if (scope.stream().allMatch(view -> view.planVersion() == Relation.View.PLAN_VERSION)) {
+    if (scope.stream()
+        .allMatch(view ->
+            view.planVersion() == Relation.View.PLAN_VERSION
+                && !UnmaskedRead.lacksMask(view, rules.catalog()))) {
       log.accept(order);
     } else if (!isBinding) {
       bind(() -> List.of(new BuildOrder.Rebind(Rebinder.load().bindAgain(scope, rules.catalog()))));

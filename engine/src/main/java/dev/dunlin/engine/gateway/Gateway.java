@@ -19,6 +19,7 @@ import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.engine.api.LocalSessions;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.api.NodeStatus;
+import dev.dunlin.engine.api.Spool;
 import dev.dunlin.engine.api.StagedNames;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.engine.api.Ticket;
@@ -404,6 +405,11 @@ public final class Gateway implements Database {
         new Subscriber(relation, after, snapshot, versionMin, desk, gathers, history);
     desk.hub.execute(() -> feeds.subscribe(relation.origin(), subscriber));
     return subscriber;
+  }
+
+  @Override
+  public Spool newSpool() {
+    return desk.newSpool();
   }
 
   @Override

@@ -102,6 +102,9 @@ public final class Rulebook {
     tableChanges.clear();
     CatalogVersion before = catalog;
     notices.forEach(notice -> take(notice, version));
+    if (!catalog.equals(before)) {
+      viewChanges.stopUnmasked(catalog, version);
+    }
     catalog = viewChanges.endEpoch(catalog, version);
     if (catalog.level().isAtLeast(Level.V7)) {
       catalog = catalog.rememberingRetentionsOf(before, version);

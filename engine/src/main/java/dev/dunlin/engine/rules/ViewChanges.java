@@ -18,6 +18,7 @@ import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Rebinder;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
+import dev.dunlin.plan.UnmaskedRead;
 import dev.dunlin.plan.Violations;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -274,6 +275,26 @@ final class ViewChanges {
       }
     }
     return next;
+  }
+
+  /** Stops the views whose plans rest on a right that is gone. They are bound again. */
+  void stopUnmasked(CatalogVersion catalog, long version) {
+    new LinkedHashMap<>(byTicket)
+        .forEach((ticket, change) -> {
+          if (change.views().stream().anyMatch(view -> runsUnmasked(view, catalog))) {
+            abandon(ticket, Violations.replaced(change.name()));
+          }
+        });
+    for (Relation relation : catalog.relations()) {
+      if (relation instanceof Relation.View view && runsUnmasked(view, catalog)) {
+        planner.suspendView(
+            view.id(), new Suspension(Suspension.REVOKE, version - 1, version, false));
+      }
+    }
+  }
+
+  private boolean runsUnmasked(Relation.View view, CatalogVersion catalog) {
+    return UnmaskedRead.lacksMask(view, catalog) && planner.suspension(view.id()).isEmpty();
   }
 
   private CatalogVersion rebuild(ViewChange change, CatalogVersion catalog) {

@@ -147,6 +147,6 @@ final class Format6Test {
   }
 
   private static Connection connectAs(TestCluster cluster, String user) throws SQLException {
-    return DriverManager.getConnection(cluster.jdbcUrl(2).replace("user=test", "user=" + user));
+    return DriverManager.getConnection(cluster.jdbcUrl(2).replace("user=admin", "user=" + user));
   }
 }

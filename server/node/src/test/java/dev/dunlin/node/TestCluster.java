@@ -155,7 +155,7 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public String jdbcUrl(int node) {
-    return "jdbc:postgresql://" + addresses.get(node) + "/dunlin?user=test";
+    return "jdbc:postgresql://" + addresses.get(node) + "/dunlin?user=admin";
   }
 
   public Connection connect(int node) throws SQLException {

@@ -262,7 +262,7 @@ final class UpgradesTest {
       sql.execute("INSERT INTO loaded SELECT generate_series(1, 20)");
     }
     try (Connection feed =
-            DriverManager.getConnection(cluster.jdbcUrl(2).replace("user=test", "user=feed"));
+            DriverManager.getConnection(cluster.jdbcUrl(2).replace("user=admin", "user=feed"));
         Statement own = feed.createStatement()) {
       String debit = "UPDATE accounts SET balance = balance - 10 WHERE id = 1";
       if (hasFormat4) {

@@ -83,6 +83,7 @@ final class Definitions {
     Errors.refuse(node.NO(), "WITH NO DATA");
     String name = Names.inPublicSchema(node.name());
     binding.storeIn("a materialized view");
+    binding.plainViews().define(name);
     Block block = QueryBinder.bind(node.query(), Scope.EMPTY, binding);
     DerivedTable rows = block.table(binding);
     FailingConstants.refuseIn(rows.rows());
@@ -119,7 +120,7 @@ final class Definitions {
             name,
             Outputs.fields(columns, rows, binding.catalog()),
             UniqueKeys.of(rows, binding.catalog()),
-            text.withZoneRulesOf(query),
+            text.withZoneRulesOf(query).with(binding.plainViews().unmasked()),
             query)
         .sortedBy(table.order().keys());
   }

@@ -132,6 +132,7 @@ final class Replacement implements Catalog {
       Function<Supplier<DerivedTable>, DerivedTable> checking,
       Binding binding) {
     Relation.View.Text text = view.text();
+    binding.plainViews().define(view.name());
     DerivedTable rows = checking.apply(() -> binding.plainViews().bindAgain(view));
     return Definitions.view(
         view.name(), view.fields().stream().map(Field::name).toList(), rows, text, binding);

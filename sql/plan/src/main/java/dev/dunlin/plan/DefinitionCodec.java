@@ -36,6 +36,7 @@ public final class DefinitionCodec {
   private static final int HAS_PLAN_VERSION = 2;
   private static final int HAS_ZONE_RULES = 4;
   private static final int HAS_ORDER = 8;
+  private static final int HAS_UNMASKED = 16;
 
   private DefinitionCodec() {}
 
@@ -176,7 +177,8 @@ public final class DefinitionCodec {
             HAS_PLAN_VERSION
                 | HAS_ZONE_RULES
                 | (view.key().isPresent() ? HAS_KEY : 0)
-                | (view.order().isEmpty() ? 0 : HAS_ORDER))
+                | (view.order().isEmpty() ? 0 : HAS_ORDER)
+                | (view.text().unmasked().isEmpty() ? 0 : HAS_UNMASKED))
         .writeInt(view.planVersion());
     view.key().ifPresent(out::writeInts);
     out.writeString(view.sql())
@@ -184,6 +186,9 @@ public final class DefinitionCodec {
         .writeList(view.text().inputs(), DefinitionCodec::writeInput)
         .writeList(view.plainViews(), (id, to) -> to.writeInt(id.number()))
         .writeLong(view.text().zoneRules());
+    if (!view.text().unmasked().isEmpty()) {
+      out.writeList(view.text().unmasked(), UnmaskedRead::write);
+    }
     RelCodec.write(view.query(), out);
     if (!view.order().isEmpty()) {
       out.writeList(view.order(), RelCodec::writeSortKey);
@@ -210,7 +215,8 @@ public final class DefinitionCodec {
                 ZoneId.of(in.readString()),
                 in.readList(DefinitionCodec::readInput),
                 in.readList(from -> new RelationId(from.readInt())),
-                (flags & HAS_ZONE_RULES) == 0 ? ZoneRuleDigest.NONE : in.readLong()),
+                (flags & HAS_ZONE_RULES) == 0 ? ZoneRuleDigest.NONE : in.readLong(),
+                (flags & HAS_UNMASKED) == 0 ? List.of() : in.readList(UnmaskedRead::read)),
             RelCodec.read(in))
         .withPlanVersion(planVersion)
         .sortedBy((flags & HAS_ORDER) == 0 ? List.of() : in.readList(RelCodec::readSortKey));

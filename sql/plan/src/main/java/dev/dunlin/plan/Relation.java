@@ -151,16 +151,21 @@ public sealed interface Relation {
         ZoneId zone,
         List<PlainView.Input> inputs,
         List<RelationId> plainViews,
-        long zoneRules) {
+        long zoneRules,
+        List<UnmaskedRead> unmasked) {
       public static final Text NONE = new Text("", ZoneOffset.UTC, List.of(), List.of());
 
       public Text(
           String sql, ZoneId zone, List<PlainView.Input> inputs, List<RelationId> plainViews) {
-        this(sql, zone, inputs, plainViews, ZoneRuleDigest.NONE);
+        this(sql, zone, inputs, plainViews, ZoneRuleDigest.NONE, List.of());
       }
 
       public Text withZoneRulesOf(Rel query) {
-        return new Text(sql, zone, inputs, plainViews, ZoneRuleDigest.of(query));
+        return new Text(sql, zone, inputs, plainViews, ZoneRuleDigest.of(query), unmasked);
+      }
+
+      public Text with(List<UnmaskedRead> reads) {
+        return new Text(sql, zone, inputs, plainViews, zoneRules, reads);
       }
     }
 

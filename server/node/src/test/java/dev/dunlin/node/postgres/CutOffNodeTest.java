@@ -69,7 +69,7 @@ class CutOffNodeTest {
       run(admin, "CREATE USER eve; GRANT INSERT, UPDATE ON t TO eve");
       Map<String, Callable<String>> asking = new LinkedHashMap<>();
       for (String sql : statements) {
-        Connection ann = CLUSTER.connect(0);
+        Connection ann = CLUSTER.connect(0, "&user=ann");
         run(ann, "SET read_mode = 'latest'; DECLARE c CURSOR WITH HOLD FOR TABLE t");
         asking.put(
             sql,

@@ -21,7 +21,9 @@ final class OneSession {
     try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       Thread.startVirtualThread(() -> serveOne(listener, server));
       return DriverManager.getConnection(
-          "jdbc:postgresql://127.0.0.1:" + listener.getLocalPort() + "/d?user=u&sslmode=disable");
+          "jdbc:postgresql://127.0.0.1:"
+              + listener.getLocalPort()
+              + "/d?user=admin&sslmode=disable");
     }
   }
 

@@ -94,7 +94,7 @@ CREATE USER ann; GRANT SELECT ON shares TO ann\
         .hasMessageContainingAll("\"shares\" has an error in its row (shop)=(5)", "'lots'");
     assertThatThrownBy(() -> column(sql, "SELECT max(share) FROM shares WHERE shop > 6"))
         .hasMessageContainingAll("(shop)=(7)", "(100 / 0");
-    try (Connection ann = DriverManager.getConnection(cluster.jdbcUrl(1).replace("test", "ann"))) {
+    try (Connection ann = DriverManager.getConnection(cluster.jdbcUrl(1).replace("admin", "ann"))) {
       ann.createStatement().execute("SET error_search_timeout = '1min'");
       assertThatThrownBy(() -> column(ann.createStatement(), "TABLE shares"))
           .hasMessageContaining("A row is in error")

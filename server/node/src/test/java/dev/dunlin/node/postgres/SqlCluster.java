@@ -104,7 +104,7 @@ final class SqlCluster implements BeforeAllCallback, AfterAllCallback {
     return DriverManager.getConnection(
         "jdbc:postgresql://127.0.0.1:"
             + port(node)
-            + "/shop?user=ann&socketTimeout=60"
+            + "/shop?user=admin&socketTimeout=60"
             + parameters);
   }
 

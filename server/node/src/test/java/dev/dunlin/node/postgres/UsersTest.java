@@ -297,6 +297,91 @@ class UsersTest {
     assertThatThrownBy(() -> nextChanges(ann)).hasMessageContaining("from before a replace");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT town, count(*) FROM revised WHERE tenant::int = 5 GROUP BY 1",
+        "SELECT DISTINCT t.town, r.id FROM revised t LEFT JOIN revised r"
+            + " ON r.town = t.town AND r.tenant::int = 5 WHERE t.id <= 20000"
+            + " AND t.id = coalesce(r.id, t.id)"
+      })
+  void noRowGoesMissingToTellTheGroupOfAHiddenOne(String query) throws Exception {
+    run(admin, "CREATE TABLE revised (id INT PRIMARY KEY, tenant TEXT, town INT)");
+    // So many that a version comes in several parts.
+    run(admin, "INSERT INTO revised SELECT i, '5', i FROM generate_series(1, 20000) i");
+    run(admin, "CREATE MATERIALIZED VIEW towns AS " + query + "; GRANT SELECT ON towns TO ann");
+    String subscribe = "CLOSE ALL; DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE towns";
+    String before = rows(ann, "SELECT max(_version) FROM towns").getFirst();
+    run(admin, "INSERT INTO revised VALUES (0, '6', 1); DELETE FROM revised WHERE id = 2");
+    run(ann, subscribe + " AFTER " + before);
+    assertThat(nextChanges(ann)).singleElement().asString().startsWith("delete|2|");
+    run(ann, subscribe);
+    int count = 0;
+    while (count < 19_999) {
+      List<String> part = rows(ann, "FETCH 30000 FROM c");
+      count += (int) part.stream().filter(row -> row.contains("|insert|")).count();
+    }
+    assertThat(count).isEqualTo(19_999);
+
+    run(admin, "INSERT INTO revised VALUES (30000, 'six', 19000)");
+    assertEndsWithNoRow(ann);
+    run(ann, subscribe);
+    assertEndsWithNoRow(ann);
+    String inDoubt = rows(admin, "SELECT max(_version) FROM revised").getFirst();
+    run(admin, "DELETE FROM revised WHERE id = 3");
+    assertThat(stateOf(ann, subscribe + " WITHOUT SNAPSHOT; FETCH 1 FROM c")).isEqualTo("22P02");
+    try (DunlinClient client = client("ann")) {
+      assertThatThrownBy(() -> client.subscribe("towns").next()).hasMessageContaining("invalid");
+    }
+
+    run(admin, "DELETE FROM revised WHERE id = 30000");
+    run(ann, subscribe + " AFTER " + inDoubt);
+    assertEndsWithNoRow(ann);
+    run(ann, subscribe);
+    assertThat(rows(ann, "FETCH 1 FROM c").getFirst()).contains("|insert|");
+  }
+
+  private static void assertEndsWithNoRow(Connection user) {
+    assertThatThrownBy(
+            () -> {
+              while (true) {
+                assertThat(rows(user, "FETCH 1 FROM c").getFirst()).contains("|progress|");
+              }
+            })
+        .hasFieldOrPropertyWithValue("SQLState", "22P02")
+        .hasMessageContaining("start from a snapshot");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "MATERIALIZED VIEW, REVOKE SELECT ON revised FROM ann",
+    "VIEW, REVOKE SELECT ON revised FROM ann",
+    "MATERIALIZED VIEW, REASSIGN OWNED BY ann TO bob"
+  })
+  void aViewIsMaskedOnceItsOwnerMayNotReadTheTables(String kind, String loss) throws Exception {
+    run(admin, "CREATE TABLE revised (email TEXT PRIMARY KEY, tenant TEXT)");
+    run(admin, "INSERT INTO revised VALUES ('other', '5')");
+    run(admin, "CREATE %s kept AS SELECT * FROM revised WHERE tenant::int = 5".formatted(kind));
+    run(admin, "GRANT SELECT ON kept TO ann, bob; GRANT SELECT ON revised TO ann");
+    run(admin, "GRANT CREATE ON SCHEMA public TO ann");
+    String guess = "MATERIALIZED VIEW %1$s AS SELECT * FROM kept WHERE email = '%1$s'";
+    run(ann, "CREATE " + guess.formatted("hidden"));
+    run(ann, "CREATE " + guess.formatted("other"));
+    run(ann, "CREATE MATERIALIZED VIEW above AS SELECT count(*) FROM other");
+    run(admin, loss);
+    Connection owner = loss.startsWith("REASSIGN") ? bob : ann;
+    assertThat(rows(owner, "TABLE other")).containsExactly("other|5");
+
+    run(admin, "INSERT INTO revised VALUES ('hidden', 'six')");
+    for (String view : List.of("hidden", "other", "above")) {
+      assertThat(stateOf(owner, "TABLE " + view)).as(view).isEqualTo("22P02");
+    }
+    run(admin, "CREATE OR REPLACE " + guess.formatted("other"));
+    assertThat(stateOf(owner, "TABLE other")).isEqualTo("22P02");
+    run(admin, "DELETE FROM revised WHERE email = 'hidden'");
+    assertThat(rows(owner, "TABLE above")).containsExactly("1");
+  }
+
   /** Those of the next version that has any, without their versions. */
   private static List<String> nextChanges(Connection user) throws SQLException {
     List<String> changes = new ArrayList<>();

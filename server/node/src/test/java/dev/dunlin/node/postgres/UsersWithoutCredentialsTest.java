@@ -33,11 +33,25 @@ class UsersWithoutCredentialsTest {
 
   @BeforeAll
   static void define() throws Exception {
-    try (Connection admin = CLUSTER.connect(0)) {
+    // Until there is a user, any name will do, and the session that creates the first goes on.
+    try (Connection admin = CLUSTER.connect(0, "&user=me")) {
       run(admin, "CREATE TABLE t (k INT PRIMARY KEY)");
       run(admin, "CREATE USER bob");
       run(admin, "CREATE USER eve");
     }
+  }
+
+  @Test
+  void aMistypedNameIsRefused() throws Exception {
+    for (int node = 0; node < 3; node++) {
+      int place = node;
+      assertThat(error(() -> CLUSTER.connect(place, "&user=bbo")).toString())
+          .contains("role \"bbo\" does not exist");
+    }
+    try (Socket socket = greet("bbo")) {
+      assertThat(refusalOf(socket, 0)).isEqualTo("28000");
+    }
+    assertThat(statusOfSelect("bbo")).isEqualTo(403);
   }
 
   @Test

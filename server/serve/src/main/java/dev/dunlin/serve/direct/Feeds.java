@@ -76,7 +76,10 @@ final class Feeds {
             : database.subscribe(relation, OptionalLong.of(request.version()), false, 0);
     Feed feed =
         new Feed(
-            call, failedRows.applyTo(subscription), principal.guard(List.of(relation)), failedRows);
+            call,
+            failedRows.applyTo(subscription, database, request.snapshot()),
+            principal.guard(List.of(relation)),
+            failedRows);
     feeds.put(call, feed);
     feed.advance();
   }

@@ -6,6 +6,7 @@ import dev.dunlin.core.Marks;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.Permissions;
@@ -19,6 +20,7 @@ import java.util.stream.IntStream;
  */
 public final class FailedRows {
   private final Principal principal;
+  private final Relation relation;
   private final List<RelationId> read;
   private final boolean areHidden;
 
@@ -28,15 +30,17 @@ public final class FailedRows {
   /** Call it before the subscription is opened. */
   public FailedRows(Principal principal, Relation relation, boolean resumes) {
     this.principal = principal;
+    this.relation = relation;
     read = List.of(relation.origin());
     OptionalLong from = principal.readsTablesFrom(read);
     areHidden = from.isEmpty();
     unjudgedThrough = resumes ? from.orElse(0) : 0;
   }
 
-  public Subscription applyTo(Subscription opened) {
-    if (areHidden) {
+  public Subscription applyTo(Subscription opened, Database database, boolean hasSnapshot) {
+    if (areHidden && relation instanceof Relation.View view) {
       opened.hideFailedRows();
+      return new SoundVersions(opened, database, view, hasSnapshot);
     }
     return opened;
   }

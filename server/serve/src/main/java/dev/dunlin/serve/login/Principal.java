@@ -71,7 +71,7 @@ public final class Principal {
     logsInFrom = user.dates().logsInFrom();
   }
 
-  /** For a cluster without credentials. It is an administrator, unless it takes a user's name. */
+  /** For a cluster without credentials. It is an administrator, unless it gives a name. */
   static Principal anonymous(Supplier<Catalog> catalog, Runnable confirmCatalog) {
     Principal principal = new Principal("dunlin", User.ADMIN, catalog);
     principal.isAnonymous = true;
@@ -80,7 +80,8 @@ public final class Principal {
   }
 
   /**
-   * Makes an anonymous client the user of this name, if there is one. A node may not know that user
+   * Makes an anonymous client the user of this name. Any name is the administrator's until the
+   * first user is created, and after that an unknown one is refused. A node may not know that user
    * yet: it may be recovering, or have been voted out and not know it. It lets the client in, so
    * that operators can look at it. But the client gets no right to a table or view until the
    * cluster has said whether it has such a user.
@@ -92,6 +93,8 @@ public final class Principal {
       if (!claimed.equals(User.ADMIN.name())) {
         CompletableFuture<?> confirming = startConfirming.get();
         knowsAllUsers = () -> confirming.state() == Future.State.SUCCESS;
+        // Otherwise a session that stays idle would be judged by the users of a later time.
+        var _ = confirming.thenRun(() -> lookUpName(false));
       }
       lookUpName(false);
     }
@@ -99,20 +102,28 @@ public final class Principal {
 
   /**
    * For a client that has just taken a name. An error on a connection that has opened may not reach
-   * it, so a name that this node knows as dropped is settled now.
+   * it, so a name that this node would refuse is settled now.
    */
   public void checkMayLogIn() {
-    if (knowsAllUsers != null && isKnownAsDropped()) {
+    if (knowsAllUsers != null && looksRefused()) {
       identify();
+    }
+    if (id == DROPPED_ID) {
+      throw new SqlException(SqlState.LOGIN_REFUSED, "role \"" + name + "\" does not exist")
+          .withDetail("Connect as a user of this cluster, or as " + User.ADMIN.name() + ".");
     }
     if (whyEnded().isPresent()) {
       throw Logins.mayNotLogIn(name);
     }
   }
 
-  private boolean isKnownAsDropped() {
+  private boolean refusesIfUnknown(Access access) {
+    return access.wasDropped(name) || access.users().size() > 1;
+  }
+
+  private boolean looksRefused() {
     try {
-      return catalog.get().access().wasDropped(name);
+      return refusesIfUnknown(catalog.get().access());
     } catch (SqlException _) {
       return false;
     }
@@ -128,6 +139,12 @@ public final class Principal {
   }
 
   private void lookUpName(boolean isCatalogConfirmed) {
+    if (knowsAllUsers != null) {
+      settleName(isCatalogConfirmed);
+    }
+  }
+
+  private synchronized void settleName(boolean isCatalogConfirmed) {
     BooleanSupplier isConfirmed = knowsAllUsers;
     if (isConfirmed == null) {
       return;
@@ -145,7 +162,7 @@ public final class Principal {
       verifier = user.get().verifier();
       logsInFrom = user.get().dates().logsInFrom();
       id = user.get().id();
-    } else if (isFinal && access.wasDropped(name)) {
+    } else if (isFinal && refusesIfUnknown(access)) {
       id = DROPPED_ID;
     }
     if (isFinal || user.isPresent()) {

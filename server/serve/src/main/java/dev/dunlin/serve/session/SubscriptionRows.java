@@ -12,6 +12,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.serve.login.FailedRows;
+import dev.dunlin.serve.login.SoundVersions;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -71,7 +72,9 @@ final class SubscriptionRows implements Rows {
             session
                 .database()
                 .subscribe(
-                    relation, statement.after(), statement.snapshot(), session.versions().floor()));
+                    relation, statement.after(), statement.snapshot(), session.versions().floor()),
+            session.database(),
+            statement.snapshot());
     subscription.reportProgressEvery(TimeUnit.NANOSECONDS.toMillis(IDLE_PROGRESS_NANOS) / 4);
     if (statement.after().isEmpty() && !statement.snapshot()) {
       awaitStart();
@@ -222,6 +225,7 @@ final class SubscriptionRows implements Rows {
 
   private SqlException withResumption(SqlException error) {
     if (resumeAfter.isEmpty()
+        || SoundVersions.isForDoubt(error)
         || error.state().equals(SqlState.UNDEFINED_TABLE)
         || error.state().equals(SqlState.DATATYPE_MISMATCH)
         || error.state().equals(SqlState.VERSION_TOO_OLD)) {

@@ -64,8 +64,10 @@ class RecoveringNodeTest {
   }
 
   @Test
-  void anyOtherNameIsStillAnAdministrator() {
-    assertThat(connect("bob", this::catchUp).id()).isEqualTo(User.ADMIN.id());
+  void anyOtherNameIsAnAdministratorOnlyWhileThereIsNoUser() {
+    assertThat(connect("bob", () -> {}).id()).isEqualTo(User.ADMIN.id());
+    assertThatThrownBy(() -> connect("bob", this::catchUp).check(Privilege.SELECT, TABLE))
+        .hasMessageContaining("terminating connection");
   }
 
   @Test

@@ -20,6 +20,7 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.HotKey;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.api.NodeStatus;
+import dev.dunlin.engine.api.Spool;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.engine.api.Ticket;
 import dev.dunlin.engine.api.ViewState;
@@ -330,6 +331,11 @@ class TroubledClusterTest {
     @Override
     public List<ViewState> viewStates() {
       return List.of();
+    }
+
+    @Override
+    public Spool newSpool() {
+      throw new UnsupportedOperationException();
     }
 
     @Override

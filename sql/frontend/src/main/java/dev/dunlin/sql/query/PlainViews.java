@@ -8,6 +8,7 @@ import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.RowMask;
+import dev.dunlin.plan.UnmaskedRead;
 import dev.dunlin.plan.access.Permissions;
 import dev.dunlin.sql.grammar.SqlParser.NameContext;
 import dev.dunlin.sql.grammar.SqlParser.QueryContext;
@@ -35,6 +36,11 @@ public final class PlainViews {
   /** The name of that view. */
   private @Nullable String insideName;
 
+  /** The materialized view that the statement's own text defines. */
+  private @Nullable String defined;
+
+  private final Set<UnmaskedRead> unmasked = new LinkedHashSet<>();
+
   PlainViews(Binding binding) {
     this.binding = binding;
   }
@@ -42,6 +48,14 @@ public final class PlainViews {
   /** The plain views that were read, at any depth. */
   public List<RelationId> expanded() {
     return List.copyOf(expanded);
+  }
+
+  public void define(String view) {
+    defined = view;
+  }
+
+  public List<UnmaskedRead> unmasked() {
+    return List.copyOf(unmasked);
   }
 
   public boolean wereRead() {
@@ -119,18 +133,32 @@ public final class PlainViews {
   /** A view's rows, as the author of the text being bound may put conditions on them. */
   DerivedTable forAuthor(Relation view, DerivedTable table) {
     Rel rows = table.rows();
-    return authorReadsTablesOf(Rels.relations(rows))
-            || isMaskedInside(view)
-            || !FailingConditions.areIn(rows, binding.catalog())
-        ? table
-        : table.with(RowMask.over(rows));
+    List<RelationId> read = Rels.relations(rows);
+    boolean readsTables = authorReadsTablesOf(read);
+    if ((readsTables && defined == null)
+        || isMaskedInside(view)
+        || !FailingConditions.areIn(rows, binding.catalog())) {
+      return table;
+    }
+    if (readsTables && defined != null) {
+      UnmaskedRead trust =
+          UnmaskedRead.of(insideName == null ? defined : insideName, read, binding.catalog());
+      // An administrator may replace the view of an owner who has fewer rights.
+      if (trust.isAllowed(binding.catalog())) {
+        unmasked.add(trust);
+        return table;
+      }
+    }
+    return table.with(RowMask.over(rows));
   }
 
   /** The inputs of the author's own plain view have just been masked for that same user. */
   private boolean isMaskedInside(Relation view) {
+    String author = insideName != null ? insideName : defined;
+    boolean isStored = author != null && binding.catalog().find(author).isPresent();
     return view instanceof Relation.PlainView
         && ownerOf(view.name())
-            == (insideName == null ? binding.context().userId() : ownerOf(insideName));
+            == (author != null && isStored ? ownerOf(author) : binding.context().userId());
   }
 
   private long ownerOf(String view) {

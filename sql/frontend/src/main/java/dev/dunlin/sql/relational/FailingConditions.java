@@ -13,8 +13,10 @@ import dev.dunlin.plan.SortKey;
 import dev.dunlin.plan.WindowCall;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Finds whether an error can leave it open if a row belongs to a plan, or to a view that it reads.
@@ -33,6 +35,26 @@ public final class FailingConditions {
     FailingConditions search = new FailingConditions(catalog);
     search.fallible(plan);
     return search.isFound;
+  }
+
+  /**
+   * Whether a row that a view would leave out can put another in doubt, such as its group, or its
+   * partner in a join.
+   */
+  public static boolean maySpreadIn(Relation.View view, Catalog catalog) {
+    return areIn(view.scan(), catalog) && combinesRows(view.query(), catalog, new HashSet<>());
+  }
+
+  private static boolean combinesRows(Rel plan, Catalog catalog, Set<RelationId> seen) {
+    return switch (plan) {
+      case Rel.Scan scan ->
+          seen.add(scan.relation())
+              && catalog.find(scan.relation()).orElse(null) instanceof Relation.View view
+              && combinesRows(view.query(), catalog, seen);
+      case Rel.Values _, Rel.Filter _, Rel.Project _, Rel.Repeat _, Rel.Union _ ->
+          Rels.inputs(plan).stream().anyMatch(input -> combinesRows(input, catalog, seen));
+      case Rel.Join _, Rel.Aggregate _, Rel.Rank _, Rel.Window _ -> true;
+    };
   }
 
   /** The columns that may hold an error, as long as no such condition has been found. */
