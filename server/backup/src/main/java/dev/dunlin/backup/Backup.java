@@ -1,5 +1,6 @@
 package dev.dunlin.backup;
 
+import java.util.concurrent.Semaphore;
 import dev.dunlin.client.Login;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.ShardId;
@@ -27,13 +28,21 @@ public final class Backup {
   /** A file is built in memory, and is one request to S3. */
   private static final int FILE_BYTES = 8 << 20;
 
-  private static final int WORKERS_FOR_EACH_NODE = 2;
+  /**
+   * A read keeps one core busy. Its thread has the lowest priority, but its garbage and its bytes
+   * do not, so more reads at once raise the live p99: see journal/online-backup.md.
+   */
+  private static final int CORES_FOR_EACH_READ = 8;
+
+  /** Some write their files while others read. */
+  private static final int WORKERS_FOR_EACH_READ = 3;
 
   /** What one call reads. */
   private record Piece(ShardId shard, long section, Arc arc) {}
 
   private final HeldCheckpoint held;
   private final BackupFiles files;
+  private final Semaphore reads;
   private final Queue<Piece> left;
   private final int pieceCount;
   private final Queue<BackupManifest.Entry> written = new ConcurrentLinkedQueue<>();
@@ -41,7 +50,8 @@ public final class Backup {
   private final AtomicInteger piecesRead = new AtomicInteger();
   private final AtomicLong rowsRead = new AtomicLong();
 
-  private Backup(HeldCheckpoint held, BackupFiles files) {
+  private Backup(HeldCheckpoint held, BackupFiles files, int readsMax) {
+    reads = new Semaphore(readsMax);
     this.held = held;
     this.files = files;
     left = new ConcurrentLinkedQueue<>(pieces(held));
@@ -64,12 +74,13 @@ public final class Backup {
     Instant startedAt = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     try (Members members = new Members(contacts, login, report);
         HeldCheckpoint held = HeldCheckpoint.take(members, number, report)) {
-      Backup backup = new Backup(held, files);
+      int readsMax = Math.max(1, members.cores() / CORES_FOR_EACH_READ);
+      Backup backup = new Backup(held, files, readsMax);
       files.start(id);
       report.accept("saving version %d to %s".formatted(held.checkpoint.version(), place));
       BackupManifest.Entry catalog = files.writeCatalog(held.checkpoint.catalog());
       Workers.run(
-          WORKERS_FOR_EACH_NODE * members.all().size(), backup::copy, backup::progress, report);
+          WORKERS_FOR_EACH_READ * readsMax, backup::copy, backup::progress, report);
       BackupManifest manifest =
           new BackupManifest(
               id,
@@ -105,7 +116,7 @@ public final class Backup {
     List<BackupBlock> blocks = new ArrayList<>();
     long bytes = 0;
     for (Piece piece = left.poll(); piece != null; piece = left.poll()) {
-      for (BackupBlock block : held.read(piece.shard(), piece.section(), piece.arc())) {
+      for (BackupBlock block : read(piece)) {
         blocks.add(block);
         bytes += block.encodedRows().array().length;
         rowsRead.addAndGet(BackupFiles.rowsIn(block));
@@ -117,6 +128,15 @@ public final class Backup {
       }
     }
     write(blocks);
+  }
+
+  private List<BackupBlock> read(Piece piece) throws InterruptedException {
+    reads.acquire();
+    try {
+      return held.read(piece.shard(), piece.section(), piece.arc());
+    } finally {
+      reads.release();
+    }
   }
 
   private void write(List<BackupBlock> blocks) {

@@ -78,6 +78,7 @@ final class Members implements AutoCloseable {
   private final AtomicLong cluster = new AtomicLong();
   private final AtomicInteger turns = new AtomicInteger();
   private final List<Member> all;
+  private final int coresOfOne;
 
   /** Learns the other members from those that are given. Throws if none of them answers. */
   Members(List<String> given, Optional<Login> login, Consumer<String> report)
@@ -108,10 +109,16 @@ final class Members implements AutoCloseable {
         .roster()
         .forEach(member -> byId.putIfAbsent(member.node(), new Member(member.address())));
     all = List.copyOf(byId.values());
+    coresOfOne = reports.getFirst().cores();
   }
 
   List<Member> all() {
     return all;
+  }
+
+  /** Of the whole cluster, if its nodes are alike. */
+  int cores() {
+    return coresOfOne * all.size();
   }
 
   /** Makes a call that any member can answer. */
