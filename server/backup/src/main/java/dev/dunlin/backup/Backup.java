@@ -1,6 +1,5 @@
 package dev.dunlin.backup;
 
-import java.util.concurrent.Semaphore;
 import dev.dunlin.client.Login;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.ShardId;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -79,8 +79,7 @@ public final class Backup {
       files.start(id);
       report.accept("saving version %d to %s".formatted(held.checkpoint.version(), place));
       BackupManifest.Entry catalog = files.writeCatalog(held.checkpoint.catalog());
-      Workers.run(
-          WORKERS_FOR_EACH_READ * readsMax, backup::copy, backup::progress, report);
+      Workers.run(WORKERS_FOR_EACH_READ * readsMax, backup::copy, backup::progress, report);
       BackupManifest manifest =
           new BackupManifest(
               id,
