@@ -26,11 +26,11 @@ final class AgedRows {
     if (table != Table.PAYMENTS) {
       return Optional.empty();
     }
-    if (state.equals(SqlState.UNAVAILABLE)) {
-      // The client did not send it, as it had a key in common with such a write.
-      return Optional.of(rows);
-    }
-    if (!state.equals(SqlState.CHECK_VIOLATION) && !state.equals(SqlState.OUTCOME_UNKNOWN)) {
+    // The client gives up rows that have a key in common with such a write, and may save the rest.
+    boolean wasHeldBack = String.valueOf(error.getMessage()).contains("the write was not sent");
+    if (!wasHeldBack
+        && !state.equals(SqlState.CHECK_VIOLATION)
+        && !state.equals(SqlState.OUTCOME_UNKNOWN)) {
       return Optional.empty();
     }
     long oldestMicros = (System.currentTimeMillis() - reach.toMillis()) * 1000;
@@ -46,6 +46,6 @@ final class AgedRows {
         mended.addFrom(rows, row, rows.weights()[row]);
       }
     }
-    return hasAged ? Optional.of(mended.build()) : Optional.empty();
+    return hasAged || wasHeldBack ? Optional.of(mended.build()) : Optional.empty();
   }
 }
