@@ -27,5 +27,5 @@ None of these was timed. One trap: a row whose condition has failed shows the er
 
 ## The cost
 
-A read of a sorted view is now sorted on one node, and so cannot be sent in parts. `ORDER BY NULL::int` drops the order for an export. The order of `VALUES`, a series or a bare `DISTINCT ON` is weaker:
+A read of a sorted view is now sorted on one node, and so cannot be sent in parts. `ORDER BY NULL::int` drops the order for an export. The order of `VALUES`, a series, a window or a bare `DISTINCT ON` is weaker:
 it is not stored, ends at a join, and never makes a whole result from tables be sorted.

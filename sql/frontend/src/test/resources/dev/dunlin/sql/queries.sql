@@ -309,3 +309,9 @@ SELECT lower('É'), lower('É' COLLATE "C"), upper(t || 'é' COLLATE "POSIX"), u
 SELECT upper(u), upper(v), regexp_like(u, '\w$'), initcap(CASE WHEN id > 2 THEN u END) FROM (SELECT id, (t || 'é') COLLATE "C" AS u, t || 'é' AS v FROM a) s
 -- Only the squares' digits past the 16,383rd keep this variance under a half.
 SELECT trim_scale(variance(a) * 1e1000) FROM (VALUES (0), (3e-500), (-3e-500), (4e-500 - 1e-16383), (1e-16383 - 4e-500)) v (a)
+-- Clauses after parentheses join those inside them.
+(SELECT id FROM a ORDER BY id DESC LIMIT 4) OFFSET 2
+(SELECT id FROM a LIMIT 3) ORDER BY id DESC
+((SELECT id FROM a OFFSET 1) ORDER BY id DESC) LIMIT 2
+SELECT NULL::int AS none, id FROM (SELECT id FROM a ORDER BY id DESC) s ORDER BY none LIMIT 3
+SELECT string_agg(t, ',' ORDER BY id) FROM (SELECT * FROM a ORDER BY to_jsonb(x)) s

@@ -114,7 +114,7 @@ class InnerOrderTest {
   }
 
   @Test
-  void valuesAndSeriesHaveTheOrderThatIsWritten() throws SQLException {
+  void valuesSeriesAndStepsThatSortHaveAnOrderToo() throws SQLException {
     for (String query :
         List.of(
             "SELECT string_agg(i::text, ',') FROM generate_series(1, 12) i",
@@ -123,7 +123,8 @@ class InnerOrderTest {
             "SELECT x, row_number() OVER (), lag(x) OVER () FROM (VALUES (3), (1), (2)) v (x)",
             "SELECT * FROM (SELECT * FROM generate_series(9, 1, -1) LIMIT 3) s",
             "SELECT DISTINCT ON (k) v FROM (VALUES (2, 9), (1, 5), (1, 4)) v (k, v)",
-            "SELECT DISTINCT ON (amount) amount FROM p LIMIT 3")) {
+            "SELECT DISTINCT ON (amount) amount FROM p LIMIT 3",
+            "SELECT id, rank() OVER (ORDER BY amount DESC) FROM p LIMIT 3")) {
       compare(query);
     }
   }

@@ -67,7 +67,11 @@ final class OrderedAggregates {
     Expr keyed = apply("||", new Expr.Literal(Type.TEXT, String.valueOf(Reading.KEY_END)), text);
     SortOrder order = SortOrder.written(Sorting.keys(node.orderBy(), binder::value));
     if (!distinct) {
-      order = order.then(inputOrder);
+      order =
+          order.then(
+              order.isEmpty()
+                  ? inputOrder
+                  : inputOrder.takeWhile(key -> !key.type().equals(Type.JSONB)));
     }
     for (SortKey key : order.keys().reversed()) {
       if (distinct && !key.value().equals(arguments.getFirst())) {

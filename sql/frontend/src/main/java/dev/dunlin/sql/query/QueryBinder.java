@@ -34,6 +34,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
@@ -53,14 +54,32 @@ public final class QueryBinder {
     } else {
       block = body(node.body(), scope, binding);
       if (node.orderBy() != null) {
-        block = sorted(block.settled(binding), node, scope, binding);
+        boolean isSorted = hasInside(node, inner -> inner.orderBy() != null);
+        block = sorted(isSorted ? block.settled(binding) : block, node, scope, binding);
       }
+    }
+    if (node.limit() == null
+        && node.offset() != null
+        && !hasInside(node, inner -> inner.offset() != null)) {
+      return block.sliced(offset(node.offset(), binding), block.limit());
     }
     return node.limit() == null && node.offset() == null
         ? block
         : block
             .settled(binding)
             .sliced(offset(node.offset(), binding), limit(node.limit(), binding));
+  }
+
+  /**
+   * Whether a query is one in parentheses that has some clause. If not, that clause after the
+   * parentheses counts as if it were inside them, as in PostgreSQL.
+   */
+  private static boolean hasInside(OrderedContext node, Predicate<OrderedContext> clause) {
+    if (!(node.body() instanceof NestedQueryContext nested)) {
+      return false;
+    }
+    OrderedContext inner = inside(nested.subquery()).ordered();
+    return clause.test(inner) || hasInside(inner, clause);
   }
 
   /** The query inside any number of parentheses. */

@@ -157,6 +157,7 @@ final class SelectBinder {
     return orderBy != null
         && from.order().isWritten()
         && orderBy.sortKey().size() == 1
+        && Sorting.output(orderBy.sortKey(0).expression(), outputs, "ORDER BY").isEmpty()
         && sortKey(orderBy.sortKey(0).expression()) instanceof Expr.Literal literal
         && literal.cell() == null;
   }

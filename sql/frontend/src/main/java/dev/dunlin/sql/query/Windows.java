@@ -173,11 +173,8 @@ final class Windows {
     return flow;
   }
 
-  /** The order of sorted rows after these functions. PostgreSQL leaves them in a window's. */
+  /** The order of rows after these functions. PostgreSQL leaves them in a window's. */
   SortOrder orderAfter(SortOrder inputOrder) {
-    if (inputOrder.isEmpty()) {
-      return inputOrder;
-    }
     SortOrder window =
         used.stream()
             .map(rows ->
