@@ -181,6 +181,7 @@ class UpstreamChecksTest {
         "retyped  | ALTER TABLE up_retyped ALTER n TYPE int USING n * 100 | was altered, and the table rewritten",
         "replaced | ALTER TABLE up_replaced DROP n, ADD n int             | was replaced by another",
         "renamed  | ALTER TYPE size RENAME VALUE 'small' TO 'tiny'        | has a label that was renamed",
+        "narrowed | ALTER TABLE up_narrowed RENAME n TO m                 | was dropped or renamed",
         "dropped  | DROP TABLE up_dropped                                 | has no table public.up_dropped"
       })
   void aChangeThatSendsNoEventStallsTheSource(String name, String change, String cause)

@@ -89,6 +89,15 @@ public record TableBaseline(
                   "No event has the values of the rows that were there."))
           .ifPresent(findings::add);
     }
+    List<String> names = now.columns().stream().map(UpstreamTable.Column::name).toList();
+    columns.forEach((name, old) -> {
+      if (old.isFollowed() && !names.contains(name)) {
+        findings.add(
+            Check.COLUMNS.found(
+                "the column \"%s\" of %s was dropped or renamed".formatted(name, now.name()),
+                "No event has its values any more."));
+      }
+    });
     if (isPartitioned) {
       whyPartitionsDiffer(now, rewritten)
           .map(why -> Check.PARTITIONS.found(why, "PostgreSQL sends no event for its rows."))

@@ -35,7 +35,7 @@ INSERT INTO up_unasked VALUES (0, ''), (1, ''), (2, (SELECT string_agg(md5(g::te
 DO $$
 DECLARE name text;
 BEGIN
-  FOREACH name IN ARRAY '{up_rekeyed, up_withdrawn, up_retyped, up_replaced, up_dropped, up_grown, up_lapsed, up_altered}'::text[] LOOP
+  FOREACH name IN ARRAY '{up_rekeyed, up_withdrawn, up_retyped, up_replaced, up_narrowed, up_dropped, up_grown, up_lapsed, up_altered}'::text[] LOOP
     EXECUTE format('CREATE TABLE %1$s (id int PRIMARY KEY, n int); INSERT INTO %1$s VALUES (1, 1)', name);
   END LOOP;
   FOREACH name IN ARRAY '{unfollowed_deferred, heir, half_keyed, full_generated, up_generated, up_wide, up_deferred,
