@@ -10,4 +10,5 @@ Found by an independent tester (a model).
 
 **Test.** `UpstreamChecksTest.theDatabasesOwnWritesGoOnAndItsTablesAreNotAltered` and `writesToAnotherDatabaseDoNotPileUpBehindTheSlot`.
 
-**What else was tried.** [The design's entry](../debezium-checks.md#the-example) has the other ways to make the publication.
+**What else was tried.** [The design's entry](../debezium-checks.md#the-example) has the other ways to make the publication. One run still showed 53 MB unconfirmed after 45 s, and we took the heartbeat for broken.
+Samples every 5 s in two more runs showed a second burst of that size, some 30 to 50 s after the load and probably from autovacuum, which was confirmed by the next sample or the one after.

@@ -94,7 +94,8 @@ final class DebeziumSettings {
             new Finding(
                 rule.name(),
                 "the connector " + rule.harm(),
-                "Give it %s=%s, and have it take a new snapshot, since its records so far may be wrong.".formatted(rule.name(), rule.advised())));
+                "Give it %s=%s, and have it take a new snapshot, since its records so far may be wrong."
+                    .formatted(rule.name(), rule.advised())));
       }
     }
     // A transformation may send records to any topic.

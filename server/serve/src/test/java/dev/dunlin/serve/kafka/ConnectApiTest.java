@@ -59,7 +59,13 @@ class ConnectApiTest {
   private ConnectApi.Answer ask(String name) throws Exception {
     String url = "http://127.0.0.1:%d/connectors/%s".formatted(server.getAddress().getPort(), name);
     Map<Option, String> options =
-        Map.of(Option.CONNECTOR, url, Option.CONNECTOR_USERNAME, "ann", Option.CONNECTOR_PASSWORD, "sesame");
+        Map.of(
+            Option.CONNECTOR,
+            url,
+            Option.CONNECTOR_USERNAME,
+            "ann",
+            Option.CONNECTOR_PASSWORD,
+            "sesame");
     return new ConnectApi(new Connector(1, Connector.Kind.SOURCE, "s", "t", options)).ask();
   }
 
