@@ -25,11 +25,18 @@ import java.util.Optional;
  * stage began. So it does not matter at which later version each piece's keys were found.
  */
 final class MatchedRows extends StagedRows {
-  private final Evaluator condition;
+  private Evaluator condition;
 
   MatchedRows(Stage stage, Table staged, Table target, StateTree state) {
     super(stage, staged, target, state);
     condition = Evaluator.compile(stage.condition().orElseThrow());
+  }
+
+  /** An upgrade may give the condition the functions that keep its old results. */
+  @Override
+  void follow(Stage now) {
+    super.follow(now);
+    condition = Evaluator.compile(now.condition().orElseThrow());
   }
 
   @Override

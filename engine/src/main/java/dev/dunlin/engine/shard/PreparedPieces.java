@@ -6,6 +6,7 @@ import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.message.Command;
+import dev.dunlin.expr.value.Meaning;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -23,7 +24,10 @@ import java.util.function.Consumer;
  * shard keep the order that it did.
  */
 final class PreparedPieces {
-  private final List<Command.Prepare> prepares = new ArrayList<>();
+  /** A piece that runs at the close must compute as it would have when it was taken. */
+  private record Taken(Command.Prepare prepare, Meaning meaning) {}
+
+  private final List<Taken> prepares = new ArrayList<>();
   private final Set<RelationId> tables = new HashSet<>();
   private final Set<WriteId> names = new HashSet<>();
   private final List<Runnable> waiting = new ArrayList<>();
@@ -32,7 +36,7 @@ final class PreparedPieces {
 
   /** The keys of one that is not {@code judged} stay unknown. */
   void add(Command.Prepare prepare, boolean judged) {
-    prepares.add(prepare);
+    prepares.add(new Taken(prepare, Meaning.current()));
     names.add(prepare.id());
     if (prepare.piece() instanceof Command.Write write) {
       tables.add(write.table());
@@ -84,7 +88,8 @@ final class PreparedPieces {
             || (piece instanceof Command.Write write && tables.contains(write.table()))
             || (piece instanceof Command.StagedWrite staged
                 && tables.contains(staged.piece().table())))) {
-      waiting.add(work);
+      Meaning meaning = Meaning.current();
+      waiting.add(() -> meaning.run(work));
     } else {
       work.run();
     }
@@ -93,9 +98,9 @@ final class PreparedPieces {
   /** Gives the pieces of the winning attempts, and then runs what has waited. */
   void finish(List<Long> winners, Consumer<Command.OfPiece> apply) {
     Set<Long> won = new HashSet<>(winners);
-    for (Command.Prepare prepare : prepares) {
-      if (won.contains(prepare.attempt())) {
-        apply.accept(prepare.piece());
+    for (Taken taken : prepares) {
+      if (won.contains(taken.prepare().attempt())) {
+        taken.meaning().run(() -> apply.accept(taken.prepare().piece()));
       }
     }
     waiting.forEach(Runnable::run);

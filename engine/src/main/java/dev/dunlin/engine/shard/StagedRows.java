@@ -59,6 +59,11 @@ abstract sealed class StagedRows permits ListedRows, MatchedRows {
             .withoutPastVersions();
   }
 
+  /** Takes note of the stage as the catalog has it now. */
+  void follow(Stage now) {
+    isCommitted |= now.isCommitted();
+  }
+
   static Layout overtakenLayout(Relation.Table stage) {
     return Layout.keyed(IntStream.range(0, stage.primaryKey().size()).boxed().toList());
   }

@@ -40,7 +40,7 @@ final class Stages {
     for (Stage stage : Stage.allIn(catalog)) {
       if (!catalog.isDropped(stage.target())) {
         StagedRows rows = find(stage.id()).orElseGet(() -> open(stage, tables, state));
-        rows.isCommitted |= stage.isCommitted();
+        rows.follow(stage);
         next.add(rows);
       }
     }

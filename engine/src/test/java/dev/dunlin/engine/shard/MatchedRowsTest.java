@@ -13,10 +13,13 @@ import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Functions;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.value.Meaning;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.OldChecks;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Stage;
 import dev.dunlin.plan.StagedName;
@@ -139,6 +142,40 @@ class MatchedRowsTest {
     finish(load, EPOCH);
     finish(stage, EPOCH);
     assertThat(storedKeys(EPOCH)).containsExactlyInAnyOrder(keys[1], keys[2]);
+  }
+
+  @Test
+  void aCommitAndTheWriteThatWaitsForItKeepTheMeaningOfTheirLog() {
+    put(2, "É");
+    put(3, "É");
+    Command.Write first = piece(TABLE, new Mutation.Delete(row(keys[2], ""), isLower()));
+    Command.Write second = piece(TABLE, new Mutation.Delete(row(keys[3], ""), isLower()));
+    Meaning.FORMAT_6.run(() -> {
+      Command.Prepare prepare = new Command.Prepare(9, ATTEMPT, EPOCH, OptionalLong.empty(), first);
+      tables.take(prepare, EPOCH, catalog, Optional.empty());
+      tables.take(second, EPOCH, catalog, Optional.empty());
+    });
+    tables.commit(List.of(ATTEMPT), EPOCH, catalog);
+    assertThat(storedKeys(EPOCH)).containsExactlyInAnyOrder(keys[0], keys[1]);
+  }
+
+  @Test
+  void aDeleteThatIsUnderWayAtAnUpgradeGoesOnWithItsOldFunctions() {
+    put(2, "É");
+    StagedName name = new StagedName(1, 2);
+    Stage lower = create(Stage.tableFor(name, table, isLower()));
+    put(3, "X");
+    // The catalog as an upgrade leaves it.
+    MatchedRowsTest upgraded = new MatchedRowsTest();
+    upgraded.create(OldChecks.keptInC(Stage.tableFor(name, table, isLower())));
+    catalog = upgraded.catalog;
+    put(4, "X");
+    assertThat(tables.stages.find(lower.id()).orElseThrow().hasAny(row(keys[2], ""))).isTrue();
+  }
+
+  private static Expr isLower() {
+    Expr text = new Expr.Input(3, Type.TEXT);
+    return Functions.call(Ops.EQUAL, List.of(text, Functions.call("lower", List.of(text))));
   }
 
   private Stage create(Relation.Table hidden) {

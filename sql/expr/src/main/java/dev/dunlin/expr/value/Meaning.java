@@ -16,8 +16,12 @@ public enum Meaning {
     ScopedValue.where(CURRENT, this).run(step);
   }
 
+  public static Meaning current() {
+    return CURRENT.orElse(NEWEST);
+  }
+
   /** Whether the thread computes as this release did, or an earlier one. */
   public boolean applies() {
-    return CURRENT.orElse(NEWEST).compareTo(this) <= 0;
+    return current().compareTo(this) <= 0;
   }
 }
