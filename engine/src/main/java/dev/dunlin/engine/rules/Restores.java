@@ -4,6 +4,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.dataflow.Planner;
 import dev.dunlin.dataflow.Suspension;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RestoreMarker;
@@ -67,6 +68,9 @@ public final class Restores {
               "a restore needs a new cluster, and this one has or has had tables, views or users")
           .withDetail("Nothing was changed. Found a cluster on empty folders.");
     }
+    if (!isAsOfToday(begin.catalog().level())) {
+      throw SqlException.notSupported("a backup of that level");
+    }
     List<Relation> hidden = new ArrayList<>();
     begin.catalog().tables().forEach(table -> hidden.add(RestoreMarker.hidden(table)));
     hidden.add(
@@ -75,6 +79,17 @@ public final class Restores {
     return catalog
         .withNew(hidden, epoch)
         .with(numbering.skipping(numbering.roster(), epoch, begin.firstVersion(), epoch));
+  }
+
+  /**
+   * Whether definitions of a level can be used as they are. A new level must do here what its
+   * upgrade does to the stored ones. There were no backups before level 7.
+   */
+  private static boolean isAsOfToday(Level level) {
+    return switch (level) {
+      case V5, V6 -> false;
+      case V7 -> true;
+    };
   }
 
   /** Views start suspended, so that they are built as after an upgrade, and reads wait for that. */
