@@ -254,6 +254,8 @@ visit("a write that was undone is not shown as done, nor a SET that does not las
   await page.getByText("INSERT 0 3: may or may not be saved").waitFor();
   await run(page, "CREATE TABLE unmade AS SELECT 1; SELECT 1 / 0");
   await page.getByText("SELECT 1: undone").waitFor();
+  await run(page, "BEGIN; GRANT SELECT ON undone TO PUBLIC; ROLLBACK");
+  await page.getByText("GRANT: undone").waitFor();
 });
 
 visit("a write that the browser sends twice counts once", "sql", async (page) => {

@@ -153,7 +153,7 @@ function caveat({ results = [], warnings = [], error }, place) {
   }
   // CREATE TABLE AS has the tag of a query, and no columns.
   const fillsTable = rest[0].startsWith("SELECT") && !results[place].columns;
-  const mayWait = /^(?:INSERT|UPDATE|DELETE|TRUNCATE|COPY|(?:CREATE|ALTER|DROP) TABLE)\b/.test(rest[0]);
+  const mayWait = /^(?:INSERT|UPDATE|DELETE|TRUNCATE|COPY|CREATE|ALTER|DROP|GRANT|REVOKE|REASSIGN)\b/.test(rest[0]);
   if (!mayWait && !fillsTable) return null;
   const end = rest.findIndex((command) => command === "COMMIT" || command === "ROLLBACK");
   if (rest[end] === "COMMIT" || (!error && end < 0)) return null;
@@ -162,7 +162,7 @@ function caveat({ results = [], warnings = [], error }, place) {
   // Some statements commit those before them.
   const isPartSaved =
     error?.code === "40003" ||
-    error?.message === "rolling back a definition is not supported" ||
+    error?.message === "rolling back statements that are saved is not supported" ||
     warnings.some(({ message }) => message.endsWith("and not undone"));
   return isPartSaved || (error && end >= 0) ? "may or may not be saved" : "undone";
 }

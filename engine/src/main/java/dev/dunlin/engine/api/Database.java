@@ -359,7 +359,7 @@ public interface Database {
   }
 
   /** A definition that is made if a commit's rows are saved, and without which none is. */
-  record TableChanges(Definition.ChangeTables change, long author) {}
+  record TableChanges(Definition.Batch change, long author) {}
 
   /**
    * What a commit registers as it is saved. It fails with {@code 40003} if the name has a

@@ -17,8 +17,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Drops the staged tables that nobody will finish. A node drops those that its sessions have given
- * up, and the owner of the ring's first shard those of processes that no longer own a shard.
+ * Drops the staged tables and uncommitted relations that nobody will finish. A node drops those
+ * that its sessions have given up, and the owner of the ring's first shard those of processes that
+ * no longer own a shard.
  *
  * <p>A drop goes by the staged name, so one that races the table's renaming either does nothing or
  * makes that fail.
@@ -29,6 +30,7 @@ final class AbandonedTables {
   private final StagedNames names;
   private final Set<String> dropping = new HashSet<>();
 
+  private boolean isRollingBack;
   private CatalogVersion searched = CatalogVersion.EMPTY;
   private List<Relation> staged = List.of();
 
@@ -58,6 +60,11 @@ final class AbandonedTables {
         .map(Relation::name)
         .filter(dropping::add)
         .forEach(this::drop);
+    List<StagedName> holders = searched.holders().stream().filter(this::isAbandoned).toList();
+    if (!holders.isEmpty() && !isRollingBack) {
+      isRollingBack = true;
+      send(new Definition.Rollback(holders), () -> isRollingBack = false);
+    }
   }
 
   /**
@@ -75,12 +82,17 @@ final class AbandonedTables {
     return names.isReleased(name) || fallsToThisNode(name, desk);
   }
 
-  /** If this fails, a later tick still finds the table. */
   private void drop(String name) {
-    Definition drop = new Definition.Drop(List.of(name), Relation.Kind.TABLE, true, true);
+    send(
+        new Definition.Drop(List.of(name), Relation.Kind.TABLE, true, true),
+        () -> dropping.remove(name));
+  }
+
+  /** If this fails, a later tick still finds the relations. */
+  private void send(Definition drop, Runnable ended) {
     long ticket = desk.newTicket();
     CompletableFuture<Database.Defined> result = new CompletableFuture<>();
-    var _ = result.whenComplete((_, _) -> desk.hub.execute(() -> dropping.remove(name)));
+    var _ = result.whenComplete((_, _) -> desk.hub.execute(ended));
     definitions.start(ticket, drop, new Bytes(new Command.Define(ticket, drop).encode()), result);
   }
 }

@@ -41,6 +41,10 @@ final class CatalogWeight {
   static long of(Definition definition) {
     if (definition instanceof Definition.Create create) {
       return of(create.relation());
+    } else if (definition instanceof Definition.Uncommitted uncommitted) {
+      return of(uncommitted.creation());
+    } else if (definition instanceof Definition.Batch batch) {
+      return batch.steps().stream().mapToLong(CatalogWeight::of).sum();
     } else if (definition instanceof Definition.Replace replace) {
       return replace.views().stream().mapToLong(CatalogWeight::of).sum();
     } else if (definition instanceof Definition.Restore(RestoreStep.Begin begin)) {

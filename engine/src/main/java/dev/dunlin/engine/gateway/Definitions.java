@@ -2,16 +2,11 @@ package dev.dunlin.engine.gateway;
 
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Hashing;
-import dev.dunlin.core.RelationId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
-import dev.dunlin.core.WireReader;
-import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.meter.RequestMemory;
-import dev.dunlin.dataflow.Planner;
-import dev.dunlin.dataflow.SharedPlanner;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Ticket;
 import dev.dunlin.engine.message.BuildOrder;
@@ -23,12 +18,12 @@ import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.TicketOutcomes;
 import dev.dunlin.engine.rules.ViewChange;
+import dev.dunlin.engine.rules.ViewVetting;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.plan.connect.ConnectorChange;
 import java.util.HashSet;
@@ -76,7 +71,9 @@ final class Definitions {
    */
   static void vet(Definition definition, Rules rules) {
     CatalogVersion catalog = rules.catalog();
-    if (definition instanceof Definition.Replace replace) {
+    if (definition instanceof Definition.Uncommitted uncommitted) {
+      vet(uncommitted.creation(), rules);
+    } else if (definition instanceof Definition.Replace replace) {
       vet(ViewChange.of(replace.views(), catalog), rules);
     } else if (definition instanceof Definition.Create(Relation.Table table, boolean _)) {
       vetKey(table);
@@ -86,18 +83,8 @@ final class Definitions {
   }
 
   private static void vet(ViewChange change, Rules rules) {
-    CatalogVersion catalog = rules.catalog();
     change.checkFitsWith(rules.building());
-    Planner planner = new SharedPlanner();
-    Set<RelationId> added = new HashSet<>();
-    for (Relation.View view : change.views()) {
-      added.add(view.id());
-      addWithInputs(view, change, catalog, planner, added);
-    }
-    var _ = planner.plan();
-    WireWriter recap = new WireWriter();
-    planner.write(recap);
-    var _ = SharedPlanner.read(new WireReader(recap.toBytes()));
+    ViewVetting.check(change, rules.catalog());
   }
 
   void start(
@@ -111,9 +98,7 @@ final class Definitions {
       return;
     }
     Cluster cluster = desk.cluster();
-    boolean builds =
-        definition instanceof Definition.Replace
-            || definition instanceof Definition.Create(Relation.View _, boolean _);
+    boolean builds = !definition.viewsToBuild().isEmpty();
     if (builds && cluster != null && cluster.isShortOf(Shortage.STATE)) {
       result.completeExceptionally(Desk.outOfMemory("the view was not built"));
       return;
@@ -136,13 +121,19 @@ final class Definitions {
     }
     String name =
         switch (definition) {
-          case Definition.Create create -> create.relation().name();
-          case Definition.Replace replace -> replace.views().getFirst().name();
-          case Definition.ReplacePlain replace -> replace.view().name();
+          case Definition.Create _,
+              Definition.Replace _,
+              Definition.ReplacePlain _,
+              Definition.Uncommitted _ ->
+              definition.definedName().orElseThrow();
           case Definition.ChangeAccess(AccessChange change) -> change.tag();
           case Definition.ChangeConnector(ConnectorChange change) -> change.name();
           case Definition.Alter alter -> alter.table();
-          case Definition.ChangeTables _, Definition.Restore _ -> Long.toString(ticket);
+          case Definition.ChangeTables _,
+              Definition.Batch _,
+              Definition.Rollback _,
+              Definition.Restore _ ->
+              Long.toString(ticket);
           case Definition.Drop drop -> drop.names().getFirst();
         };
     Pending entry =
@@ -289,19 +280,5 @@ final class Definitions {
                 + (key.type().kind() == Type.Kind.NUMERIC ? " with no scale" : ""));
       }
     }
-  }
-
-  private static void addWithInputs(
-      Relation.View view,
-      ViewChange change,
-      CatalogVersion catalog,
-      Planner planner,
-      Set<RelationId> added) {
-    for (RelationId id : Rels.relations(view.query())) {
-      if (added.add(id) && catalog.require(id) instanceof Relation.View input) {
-        addWithInputs(input, change, catalog, planner, added);
-      }
-    }
-    planner.add(change.prepare(view, catalog, planner));
   }
 }

@@ -1,6 +1,5 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.core.Lists;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
@@ -110,15 +109,14 @@ final class LargeWrites {
             .tables()
             .orElse(
                 new Database.TableChanges(
-                    new Definition.ChangeTables(List.of(), List.of()), User.ADMIN.id()));
-    Definition.ChangeTables all =
-        new Definition.ChangeTables(
-            own.change().drops(),
-            Lists.concat(
-                own.change().alters(),
-                staging.stages().stream()
-                    .map(stage -> stage.committing(caller.showsInParts()))
-                    .toList()));
+                    new Definition.Batch(List.of(), List.of(), List.of()), User.ADMIN.id()));
+    Definition.Batch all =
+        new Definition.Batch(
+            own.change().kept(),
+            own.change().steps(),
+            staging.stages().stream()
+                .map(stage -> stage.committing(caller.showsInParts()))
+                .toList());
     return requests
         .commit(
             Database.Commit.of(

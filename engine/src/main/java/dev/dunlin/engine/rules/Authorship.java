@@ -10,7 +10,6 @@ import dev.dunlin.plan.access.Power;
 import dev.dunlin.plan.access.Privilege;
 import dev.dunlin.plan.access.User;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * Who may make which definition. It is judged where the definition is applied, so no race with a
@@ -36,7 +35,8 @@ public final class Authorship {
       case Definition.Create _ -> checkMayCreateViews(permissions);
       case Definition.Replace _, Definition.ReplacePlain _ -> {
         checkMayCreateViews(permissions);
-        definedName(definition)
+        definition
+            .definedName()
             .flatMap(catalog::find)
             .ifPresent(last -> {
               permissions.checkOwns(last.name());
@@ -54,6 +54,9 @@ public final class Authorship {
           throw Permissions.denied("to alter a table");
       case Definition.Restore _ -> throw Permissions.denied("to restore a backup");
       case Definition.ChangeConnector _ -> throw deniedConnectors();
+      case Definition.Uncommitted uncommitted -> check(uncommitted.creation(), author, catalog);
+      // Each step is checked as it is applied, and only its own session knows a holder.
+      case Definition.Batch _, Definition.Rollback _ -> {}
       case Definition.Drop drop -> checkDrop(drop, permissions, catalog);
       case Definition.ChangeAccess(AccessChange change) -> {
         if (!(change instanceof AccessChange.SetUser set
@@ -67,27 +70,22 @@ public final class Authorship {
     }
   }
 
-  /** The name of the relation that a definition creates or replaces. */
-  static Optional<String> definedName(Definition definition) {
-    return switch (definition) {
-      case Definition.Create create -> Optional.of(create.relation().name());
-      case Definition.Replace replace -> Optional.of(replace.views().getFirst().name());
-      case Definition.ReplacePlain replace -> Optional.of(replace.view().name());
-      case Definition.Alter _,
-          Definition.ChangeTables _,
-          Definition.Drop _,
-          Definition.ChangeAccess _,
-          Definition.Restore _,
-          Definition.ChangeConnector _ ->
-          Optional.empty();
-    };
+  /** Only views have owners, so that one who is no longer an administrator keeps no table. */
+  static CatalogVersion withOwner(
+      Definition definition, long author, CatalogVersion before, CatalogVersion after) {
+    return definition
+        .definedName()
+        .filter(_ -> !(definition instanceof Definition.Create(Relation.Table _, boolean _)))
+        .filter(name -> before.find(name).isEmpty())
+        .map(name -> after.with(after.access().owned(name, author)))
+        .orElse(after);
   }
 
   private static void checkMayCreateViews(Permissions permissions) {
     permissions.check(Power.CREATE_VIEWS, "for schema public");
   }
 
-  /** A view that is being built is not in the catalog yet, so {@link Rulebook} checks that. */
+  /** A view that is being built is not in the catalog yet, so {@link CatalogEdit} checks that. */
   private static void checkDrop(
       Definition.Drop drop, Permissions permissions, CatalogVersion catalog) {
     List<String> live =

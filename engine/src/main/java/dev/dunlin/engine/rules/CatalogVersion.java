@@ -1,15 +1,19 @@
 package dev.dunlin.engine.rules;
 
+import static java.util.function.Predicate.not;
+
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.DefinitionCodec;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.Access;
 import dev.dunlin.plan.connect.ConnectorTables;
@@ -20,6 +24,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog after some number of definitions. */
@@ -33,7 +41,8 @@ public final class CatalogVersion implements Catalog {
           Access.NONE,
           Connectors.NONE,
           Level.V5,
-          Numbering.PLAIN);
+          Numbering.PLAIN,
+          Map.of());
 
   private record Entry(Relation relation, QueryVersions versions) {}
 
@@ -51,6 +60,12 @@ public final class CatalogVersion implements Catalog {
   private final Level level;
   private final Numbering numbering;
 
+  /** The holders of the {@link Definition.Uncommitted} relations, by name. */
+  private final Map<String, StagedName> uncommitted;
+
+  /** Kept, since every statement asks for it. */
+  private volatile @Nullable CatalogVersion committed;
+
   private CatalogVersion(
       Map<RelationId, Entry> byId,
       Map<String, Relation> byName,
@@ -59,7 +74,9 @@ public final class CatalogVersion implements Catalog {
       Access access,
       Connectors connectors,
       Level level,
-      Numbering numbering) {
+      Numbering numbering,
+      Map<String, StagedName> uncommitted) {
+    this.uncommitted = uncommitted;
     this.level = level;
     this.numbering = numbering;
     this.connectors = connectors;
@@ -190,7 +207,8 @@ public final class CatalogVersion implements Catalog {
             access,
             connectors,
             level,
-            numbering);
+            numbering,
+            uncommitted);
     relations()
         .forEach(relation ->
             next.put(
@@ -205,6 +223,10 @@ public final class CatalogVersion implements Catalog {
     tableDates.write(out.writeInt(lastNumber));
     access.write(out);
     connectors.write(out);
+    if (level.isAtLeast(Level.V7)) {
+      out.writeMap(
+          new TreeMap<>(uncommitted), (name, to) -> to.writeString(name), StagedName::write);
+    }
     out.writeList(
         relations(),
         (relation, to) -> {
@@ -223,7 +245,10 @@ public final class CatalogVersion implements Catalog {
             Access.read(in),
             Connectors.read(in),
             level,
-            numbering);
+            numbering,
+            level.isAtLeast(Level.V7)
+                ? in.readMap(WireReader::readString, StagedName::read)
+                : Map.of());
     in.readList(from -> new Entry(DefinitionCodec.readRelation(from), QueryVersions.read(from)))
         .forEach(catalog::put);
     return catalog;
@@ -239,7 +264,8 @@ public final class CatalogVersion implements Catalog {
         access,
         connectors,
         level,
-        numbering);
+        numbering,
+        uncommitted);
   }
 
   /** With a relation, which if it is a later query version takes the place of the last. */
@@ -283,29 +309,97 @@ public final class CatalogVersion implements Catalog {
     return with(tableDates.remembering(before.tableDates, version));
   }
 
+  /** The holders of the relations that their transactions have yet to commit. */
+  public Collection<StagedName> holders() {
+    return uncommitted.values();
+  }
+
+  boolean isHeld(String name) {
+    return uncommitted.containsKey(name);
+  }
+
+  /** In the same order on every node. */
+  List<String> namesHeldBy(Collection<StagedName> holders) {
+    return uncommitted.entrySet().stream()
+        .filter(entry -> holders.contains(entry.getValue()))
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
+  }
+
+  @Override
+  public CatalogVersion committed() {
+    CatalogVersion known = committed;
+    if (known == null) {
+      known = committedOrHeldBy(Set.of());
+      committed = known;
+    }
+    return known;
+  }
+
+  /** Without the relations that other holders have yet to commit. */
+  CatalogVersion committedOrHeldBy(Collection<StagedName> own) {
+    if (own.containsAll(holders())) {
+      return this;
+    }
+    List<String> hidden =
+        namesHeldBy(holders().stream().filter(not(own::contains)).collect(Collectors.toSet()));
+    return without(hidden.stream().map(this::find).flatMap(Optional::stream).toList())
+        .releasing(hidden);
+  }
+
+  CatalogVersion holding(String name, StagedName holder) {
+    Map<String, StagedName> more = new HashMap<>(uncommitted);
+    more.put(name, holder);
+    return withUncommitted(more);
+  }
+
+  CatalogVersion releasing(List<String> names) {
+    Map<String, StagedName> fewer = new HashMap<>(uncommitted);
+    names.forEach(fewer::remove);
+    return withUncommitted(fewer);
+  }
+
+  /** Without the rights and the holders of names that are gone. */
+  CatalogVersion keepingNames(Predicate<String> exists) {
+    List<String> gone = uncommitted.keySet().stream().filter(exists.negate()).toList();
+    return (gone.isEmpty() ? this : releasing(gone)).with(access.keeping(exists));
+  }
+
+  /** For a draft, whose relations have numbers of their own. */
+  CatalogVersion numberingFrom(int number) {
+    return new CatalogVersion(
+        byId, byName, number - 1, tableDates, access, connectors, level, numbering, uncommitted);
+  }
+
+  private CatalogVersion withUncommitted(Map<String, StagedName> others) {
+    return new CatalogVersion(
+        byId, byName, lastNumber, tableDates, access, connectors, level, numbering, others);
+  }
+
   CatalogVersion with(Level newer) {
     return new CatalogVersion(
-        byId, byName, lastNumber, tableDates, access, connectors, newer, numbering);
+        byId, byName, lastNumber, tableDates, access, connectors, newer, numbering, uncommitted);
   }
 
   CatalogVersion with(Numbering next) {
     return new CatalogVersion(
-        byId, byName, lastNumber, tableDates, access, connectors, level, next);
+        byId, byName, lastNumber, tableDates, access, connectors, level, next, uncommitted);
   }
 
   CatalogVersion with(Access other) {
     return new CatalogVersion(
-        byId, byName, lastNumber, tableDates, other, connectors, level, numbering);
+        byId, byName, lastNumber, tableDates, other, connectors, level, numbering, uncommitted);
   }
 
   CatalogVersion with(Connectors others) {
     return new CatalogVersion(
-        byId, byName, lastNumber, tableDates, access, others, level, numbering);
+        byId, byName, lastNumber, tableDates, access, others, level, numbering, uncommitted);
   }
 
   private CatalogVersion with(TableDates dates) {
     return new CatalogVersion(
-        byId, byName, lastNumber, dates, access, connectors, level, numbering);
+        byId, byName, lastNumber, dates, access, connectors, level, numbering, uncommitted);
   }
 
   CatalogVersion without(Collection<Relation> dropped) {
@@ -318,7 +412,8 @@ public final class CatalogVersion implements Catalog {
             access,
             connectors,
             level,
-            numbering);
+            numbering,
+            uncommitted);
     TableDates dates = tableDates;
     for (Relation relation : dropped) {
       next.byId.remove(relation.id());

@@ -24,9 +24,9 @@ import java.util.TreeMap;
 public final class Restores {
   private Restores() {}
 
-  /** Leaves out all that no client has been told of: staged tables, and views that are building. */
+  /** Leaves out all that no client has been told of: staged, building and uncommitted relations. */
   public static SavedCatalog saved(Rules rules) {
-    CatalogVersion catalog = rules.catalog();
+    CatalogVersion catalog = rules.catalog().committed();
     List<Relation> relations =
         catalog.relations().stream()
             .filter(relation -> StagedName.of(relation).isEmpty())

@@ -11,7 +11,6 @@ import dev.dunlin.dataflow.SharedPlanner;
 import dev.dunlin.engine.api.Ticket;
 import dev.dunlin.engine.message.BuildOrder;
 import dev.dunlin.engine.message.Command;
-import dev.dunlin.plan.Alteration;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Numbering;
@@ -20,16 +19,9 @@ import dev.dunlin.plan.OldDefaults;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RestoreMarker;
 import dev.dunlin.plan.RestoreStep;
-import dev.dunlin.plan.Stage;
+import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.Violations;
-import dev.dunlin.plan.access.AccessChange;
-import dev.dunlin.plan.access.AccessChanges;
-import dev.dunlin.plan.access.Permissions;
 import dev.dunlin.plan.access.ReopenedViews;
-import dev.dunlin.plan.connect.Connector;
-import dev.dunlin.plan.connect.ConnectorChange;
-import dev.dunlin.plan.connect.ConnectorTables;
-import dev.dunlin.plan.connect.Connectors;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -312,148 +304,93 @@ public final class Rulebook {
       return;
     }
     try {
-      long ticket = define.ticket();
-      catalog =
-          catalog.with(
-              catalog
-                  .access()
-                  .keeping(name -> catalog.find(name).isPresent() || viewChanges.creates(name)));
-      Authorship.check(define.definition(), define.author(), catalog);
       if (!(define.definition() instanceof Definition.Restore)) {
         RestoreMarker.requireNone(catalog);
       }
-      Optional<String> newName =
-          Authorship.definedName(define.definition()).filter(name -> catalog.find(name).isEmpty());
-      switch (define.definition()) {
-        case Definition.Create create -> create(ticket, create, version);
-        case Definition.Replace replace -> {
-          PlainViews.checkAllFit(replace, catalog);
-          catalog = viewChanges.begin(ticket, replace.views(), catalog);
-        }
-        case Definition.Drop drop -> listener.defined(ticket, version, drop(drop, define.author()));
-        case Definition.ChangeAccess(AccessChange change) -> {
-          catalog = catalog.with(AccessChanges.apply(change, version, catalog));
-          listener.defined(ticket, version, true);
-        }
-        case Definition.ChangeConnector(ConnectorChange change) ->
-            listener.defined(ticket, version, connect(change, version));
-        case Definition.Alter alter -> listener.defined(ticket, version, alter(alter, version));
-        case Definition.ChangeTables change -> {
-          changeTables(TableChange.of(change, catalog, version));
-          tableChanges.add(ticket);
-          listener.defined(ticket, version, true);
-        }
-        case Definition.Restore(RestoreStep step) -> {
-          catalog = Restores.apply(step, catalog, planner, version);
-          if (step instanceof RestoreStep.Finish) {
-            listener.forgetThrough(version);
-          }
-          listener.defined(ticket, version, true);
-        }
-        case Definition.ReplacePlain replace -> {
-          viewChanges.checkNameIsFree(replace.view().name());
-          checkNoInputIsChanging(replace.view());
-          CatalogVersion next = PlainViews.replace(replace.view(), catalog, version);
-          catalog.find(replace.view().name()).ifPresent(viewChanges::abandonAllThatNeed);
-          catalog = next;
-          listener.defined(ticket, version, true);
-        }
-      }
-      // Only views have owners, so that one who is no longer an administrator keeps no table.
-      if (!(define.definition() instanceof Definition.Create(Relation.Table _, boolean _))) {
-        newName.ifPresent(
-            name -> catalog = catalog.with(catalog.access().owned(name, define.author())));
-      }
+      catalog = CatalogEdit.withoutStaleNames(catalog, viewChanges);
+      make(define.ticket(), define.definition(), define.author(), version);
     } catch (SqlException error) {
       listener.rejected(define.ticket(), error);
     }
   }
 
-  private void create(long ticket, Definition.Create create, long version) {
-    Relation relation = catalog.numbered(create.relation());
-    if (catalog.find(relation.name()).isPresent()) {
-      if (create.ifNotExists()) {
-        listener.defined(ticket, version, false);
-        return;
-      }
-      throw Violations.exists(relation.name());
+  private void make(long ticket, Definition definition, long author, long version) {
+    Optional<String> name = definition.definedName();
+    if (name.filter(catalog::isHeld).isPresent()) {
+      // Its author tries again until the other transaction has ended.
+      throw Violations.replaced(name.get());
     }
-    if (create.relation() instanceof Relation.View view) {
-      catalog = viewChanges.begin(ticket, List.of(view), catalog);
+    if (definition instanceof Definition.Uncommitted(Definition creation, StagedName holder)) {
+      boolean isNew = catalog.find(name.orElseThrow()).isEmpty();
+      if (!isNew && !(creation instanceof Definition.Create)) {
+        // No rollback could bring back what it would replace.
+        throw Violations.replaced(name.get());
+      }
+      make(ticket, creation, author, version);
+      catalog = isNew ? catalog.holding(name.get(), holder) : catalog;
+    } else if (definition instanceof Definition.Restore(RestoreStep step)) {
+      Authorship.check(definition, author, catalog);
+      catalog = Restores.apply(step, catalog, planner, version);
+      if (step instanceof RestoreStep.Finish) {
+        listener.forgetThrough(version);
+      }
+      listener.defined(ticket, version, true);
+    } else if (definition.viewsToBuild().isEmpty()) {
+      edit(ticket, definition, author, version);
+    } else {
+      build(ticket, definition, author, version);
+    }
+  }
+
+  private void build(long ticket, Definition definition, long author, long version) {
+    Authorship.check(definition, author, catalog);
+    if (definition instanceof Definition.Create create && !CatalogEdit.isWanted(create, catalog)) {
+      listener.defined(ticket, version, false);
       return;
     }
-    viewChanges.checkNameIsFree(relation.name());
-    if (relation instanceof Relation.PlainView view) {
-      checkNoInputIsChanging(view);
-      PlainViews.checkInputs(view, catalog);
+    if (definition instanceof Definition.Replace replace) {
+      PlainViews.checkAllFit(replace, catalog);
     }
-    Stage.of(relation).ifPresent(stage -> stage.checkMayBegin(catalog));
-    catalog = catalog.with(relation, version);
-    listener.defined(ticket, version, true);
+    catalog =
+        Authorship.withOwner(
+            definition,
+            author,
+            catalog,
+            viewChanges.begin(ticket, definition.viewsToBuild(), catalog));
   }
 
-  private void checkNoInputIsChanging(Relation.PlainView view) {
-    view.inputs().forEach(input -> viewChanges.checkNameIsFree(input.name()));
+  private void edit(long ticket, Definition definition, long author, long version) {
+    CatalogEdit edit = new CatalogEdit(catalog, viewChanges, version);
+    boolean isChanged;
+    try {
+      isChanged = edit.apply(definition, author);
+    } catch (SqlException error) {
+      throw isOnlyHeldUp(definition, author, version) ? Violations.heldUp() : error;
+    }
+    edit.unbuilt.forEach(viewChanges::cancel);
+    release(edit.dropped);
+    edit.replacedPlainViews.forEach(viewChanges::abandonAllThatNeed);
+    catalog = edit.catalog();
+    if (definition instanceof Definition.ChangeTables || definition instanceof Definition.Batch) {
+      tableChanges.add(ticket);
+    }
+    listener.defined(ticket, version, isChanged);
   }
 
-  private boolean connect(ConnectorChange change, long version) {
-    Connectors next = catalog.connectors().after(change, catalog);
-    if (next.equals(catalog.connectors())) {
+  /** Whether only the uncommitted relations of other transactions stand in a definition's way. */
+  private boolean isOnlyHeldUp(Definition definition, long author, long version) {
+    if (catalog.holders().isEmpty()) {
       return false;
     }
-    if (change instanceof ConnectorChange.Create(Connector source, boolean _)
-        && source.kind() == Connector.Kind.SOURCE
-        && catalog.find(source.rejects()).isEmpty()) {
-      viewChanges.checkNameIsFree(source.rejects());
-      catalog = catalog.with(catalog.numbered(ConnectorTables.rejects(source)), version);
-    }
-    catalog = catalog.with(next);
-    return true;
-  }
-
-  private boolean alter(Definition.Alter alter, long version) {
-    Relation relation = catalog.find(alter.table()).orElse(null);
-    if (relation == null && alter.ifExists()) {
+    List<StagedName> own = definition instanceof Definition.Batch batch ? batch.kept() : List.of();
+    try {
+      var _ =
+          new CatalogEdit(catalog.committedOrHeldBy(Set.copyOf(own)), viewChanges, version)
+              .apply(definition, author);
+      return true;
+    } catch (SqlException _) {
       return false;
     }
-    Relation.Table table = Alteration.applyAll(alter, relation);
-    if (!table.name().equals(alter.table())) {
-      if (catalog.find(table.name()).isPresent()) {
-        throw Violations.exists(table.name());
-      }
-      viewChanges.checkNameIsFree(table.name());
-    }
-    catalog = catalog.altered(table, version);
-    return !table.equals(relation);
-  }
-
-  private void changeTables(TableChange change) {
-    for (String name : change.named()) {
-      if (viewChanges.creates(name)) {
-        throw Violations.exists(name);
-      }
-    }
-    release(change.dropped());
-    catalog = change.catalog();
-  }
-
-  private boolean drop(Definition.Drop drop, long author) {
-    List<String> unbuilt =
-        drop.names().stream()
-            .filter(
-                name -> drop.kind() == Relation.Kind.MATERIALIZED_VIEW && viewChanges.creates(name))
-            .toList();
-    unbuilt.forEach(
-        new Permissions(catalog.access().user(author).orElseThrow(), catalog)::checkOwns);
-    List<String> live = drop.names().stream().filter(name -> !unbuilt.contains(name)).toList();
-    List<Relation> dropped =
-        Drops.resolve(
-            new Definition.Drop(live, drop.kind(), drop.ifExists(), drop.cascade()), catalog);
-    Connectors left = Drops.connectorsLeft(dropped, drop.cascade(), catalog);
-    unbuilt.forEach(viewChanges::cancel);
-    release(dropped);
-    catalog = catalog.without(dropped).with(left);
-    return !dropped.isEmpty() || !unbuilt.isEmpty();
   }
 
   /** Ends the builds and the operators of relations that are dropped. */

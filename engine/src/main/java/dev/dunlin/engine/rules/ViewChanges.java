@@ -38,7 +38,7 @@ import java.util.stream.Stream;
  * first goes on, and the other is rejected, so nothing but a DROP can make a waiting change out of
  * date.
  */
-final class ViewChanges {
+final class ViewChanges implements CatalogEdit.Builds {
   private final Planner planner;
   private final Rulebook.Listener listener;
   private final RowCopies copies;
@@ -93,13 +93,15 @@ final class ViewChanges {
   }
 
   /** Whether a view of this name is waiting, and has no live version. */
-  boolean creates(String name) {
+  @Override
+  public boolean creates(String name) {
     return byTicket.values().stream()
         .anyMatch(change -> change.replaced().isEmpty() && change.defines(name));
   }
 
   /** Throws if a waiting change is about to take this name. */
-  void checkNameIsFree(String name) {
+  @Override
+  public void checkNameIsFree(String name) {
     if (byTicket.values().stream().anyMatch(change -> change.defines(name))) {
       throw Violations.replaced(name);
     }

@@ -162,7 +162,7 @@ class SqlCommandTest {
   }
 
   @Test
-  void viewsThatGoLiveWhileAnEarlierOneFailsAreNamed() throws Exception {
+  void noViewStaysThatWasBuiltBesideAnEarlierOneThatFails() throws Exception {
     sql(
             "-c",
             "CREATE TABLE crowd (id INT PRIMARY KEY, k INT); CREATE TABLE few (id INT PRIMARY KEY); INSERT INTO crowd SELECT n, 0 FROM generate_series(1, 20000) n")
@@ -175,10 +175,8 @@ class SqlCommandTest {
             CREATE MATERIALIZED VIEW quick AS SELECT count(*) FROM few;
             """);
     Run run = sql("-f", script);
-    assertThat(run.errors())
-        .contains(
-            script + ":1: ERROR", "54000", "\"quick\" was started before the error, and may exist");
-    assertThat(sql("-c", "COPY (TABLE quick) TO STDOUT").assertSuccess()).isEqualTo("0\n");
+    assertThat(run.errors()).contains(script + ":1: ERROR", "54000");
+    assertThat(sql("-c", "TABLE quick").errors()).contains("42P01");
     sql("-c", "DROP TABLE crowd, few CASCADE").assertSuccess();
   }
 

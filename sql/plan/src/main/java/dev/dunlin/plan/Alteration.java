@@ -3,6 +3,7 @@ package dev.dunlin.plan;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.MalformedException;
+import dev.dunlin.core.Marks;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
@@ -108,6 +109,18 @@ public sealed interface Alteration {
     }
   }
 
+  /** Goes before the columns that a transaction adds, whose rows have them at these places. */
+  record ExpectWidth(int width) implements Alteration {
+    @Override
+    public Relation.Table applyTo(Relation.Table table) {
+      if (table.fields().size() != width) {
+        throw new SqlException(SqlState.OUTDATED_PLAN, Marks.CONFLICT)
+            .withDetail("Another session has added a column to \"%s\".".formatted(table.name()));
+      }
+      return table;
+    }
+  }
+
   /** What has the name of an ALTER's table comes to, or an error for the client. */
   static Relation.Table applyAll(Definition.Alter alter, @Nullable Relation named) {
     if (!(named instanceof Relation.Table table)) {
@@ -154,6 +167,7 @@ public sealed interface Alteration {
                           (micros, to) -> to.writeLong(micros)));
       case DropRetention _ -> out.writeByte(3);
       case Rename rename -> out.writeByte(5).writeString(rename.name());
+      case ExpectWidth(int width) -> out.writeByte(80).writeInt(width);
     }
   }
 
@@ -174,6 +188,7 @@ public sealed interface Alteration {
               tag == 2 ? RetentionZone.UTC : RetentionZone.read(in));
       case 3 -> new DropRetention();
       case 5 -> new Rename(in.readString());
+      case 80 -> new ExpectWidth(in.readInt());
       default -> throw new MalformedException("unknown kind of alteration " + tag);
     };
   }

@@ -17,6 +17,11 @@ public interface Catalog {
   /** In the order of their creation. */
   List<Relation> relations();
 
+  /** Without the relations that open transactions have created. */
+  default Catalog committed() {
+    return this;
+  }
+
   /** The rules by which definitions and writes are applied at this position. */
   default Level level() {
     return Level.NEWEST;

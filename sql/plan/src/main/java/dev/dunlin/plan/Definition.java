@@ -4,9 +4,31 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.plan.connect.ConnectorChange;
 import java.util.List;
+import java.util.Optional;
 
 /** A change to the catalog. It is logged like any input, and checked when it is applied. */
 public sealed interface Definition {
+  /** The materialized views that must be built before it is made. */
+  default List<Relation.View> viewsToBuild() {
+    return switch (this) {
+      case Create(Relation.View view, boolean _) -> List.of(view);
+      case Replace replace -> replace.views();
+      case Uncommitted uncommitted -> uncommitted.creation().viewsToBuild();
+      default -> List.of();
+    };
+  }
+
+  /** The name of the relation that it creates or replaces. */
+  default Optional<String> definedName() {
+    return switch (this) {
+      case Create create -> Optional.of(create.relation().name());
+      case Replace replace -> Optional.of(replace.views().getFirst().name());
+      case ReplacePlain replace -> Optional.of(replace.view().name());
+      case Uncommitted uncommitted -> uncommitted.creation().definedName();
+      default -> Optional.empty();
+    };
+  }
+
   /** The relation's id is {@link Relation#UNASSIGNED}. */
   record Create(Relation relation, boolean ifNotExists) implements Definition {}
 
@@ -34,13 +56,32 @@ public sealed interface Definition {
   /** A step of {@code dunlin restore}. No statement gives one. */
   record Restore(RestoreStep step) implements Definition {}
 
+  /**
+   * Creates a relation in a transaction. It has its name and is built, but no other session sees it
+   * until a {@link Batch} keeps it. Once its holder is released or has ended, it is rolled back.
+   */
+  record Uncommitted(Definition creation, StagedName holder) implements Definition {}
+
+  /** Drops the {@link Uncommitted} relations of these holders. */
+  record Rollback(List<StagedName> holders) implements Definition {}
+
+  /**
+   * What a commit does to the catalog, all or none, in the order of these components.
+   *
+   * @param kept the holders of its {@link Uncommitted} relations
+   * @param steps definitions that need no build
+   * @param stages commits those of a large write, whoever the author is
+   */
+  record Batch(List<StagedName> kept, List<Definition> steps, List<ChangeTables.Altered> stages)
+      implements Definition {}
+
   /** Drops all of the relations, or none. */
   record Drop(List<String> names, Relation.Kind kind, boolean ifExists, boolean cascade)
       implements Definition {}
 
   /**
-   * What a transaction does to tables at its commit: the drops and then the alterations, all or
-   * none. It goes by ids, so it never takes a newer table that has the name of the one it meant.
+   * Changes tables: the drops and then the alterations, all or none. It goes by ids, so it never
+   * takes a newer table that has the name of the one it meant.
    */
   record ChangeTables(List<Dropped> drops, List<Altered> alters) implements Definition {
     /** A table that is gone already is passed over. */

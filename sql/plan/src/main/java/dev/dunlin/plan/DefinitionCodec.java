@@ -23,6 +23,9 @@ public final class DefinitionCodec {
   private static final byte ACCESS = 30;
   private static final byte CONNECTOR = 40;
   private static final byte RESTORE = 70;
+  private static final byte UNCOMMITTED = 80;
+  private static final byte ROLLBACK = 81;
+  private static final byte BATCH = 82;
   private static final byte REPLACE = 4;
   private static final byte CREATE_PLAIN = 10;
   private static final byte REPLACE_PLAIN = 11;
@@ -76,11 +79,18 @@ public final class DefinitionCodec {
               .writeList(
                   change.drops(),
                   (drop, to) -> to.writeInt(drop.table().number()).writeBoolean(drop.cascade()))
-              .writeList(
-                  change.alters(),
-                  (alter, to) ->
-                      to.writeInt(alter.table().number())
-                          .writeList(alter.actions(), Alteration::write));
+              .writeList(change.alters(), DefinitionCodec::writeAltered);
+      case Definition.Uncommitted(Definition creation, StagedName holder) -> {
+        write(creation, out.writeByte(UNCOMMITTED));
+        holder.write(out);
+      }
+      case Definition.Rollback(List<StagedName> holders) ->
+          out.writeByte(ROLLBACK).writeList(holders, StagedName::write);
+      case Definition.Batch batch ->
+          out.writeByte(BATCH)
+              .writeList(batch.kept(), StagedName::write)
+              .writeList(batch.steps(), DefinitionCodec::write)
+              .writeList(batch.stages(), DefinitionCodec::writeAltered);
       case Definition.ChangeAccess(AccessChange change) -> change.write(out.writeByte(ACCESS));
       case Definition.ChangeConnector(ConnectorChange change) ->
           change.write(out.writeByte(CONNECTOR));
@@ -112,9 +122,14 @@ public final class DefinitionCodec {
           new Definition.ChangeTables(
               in.readList(from ->
                   new Definition.ChangeTables.Dropped(RelationId.read(from), from.readBoolean())),
-              in.readList(from ->
-                  new Definition.ChangeTables.Altered(
-                      RelationId.read(from), from.readList(Alteration::read))));
+              in.readList(DefinitionCodec::readAltered));
+      case UNCOMMITTED -> new Definition.Uncommitted(read(in), StagedName.read(in));
+      case ROLLBACK -> new Definition.Rollback(in.readList(StagedName::read));
+      case BATCH ->
+          new Definition.Batch(
+              in.readList(StagedName::read),
+              in.readList(DefinitionCodec::read),
+              in.readList(DefinitionCodec::readAltered));
       case ACCESS -> new Definition.ChangeAccess(AccessChange.read(in));
       case CONNECTOR -> new Definition.ChangeConnector(ConnectorChange.read(in));
       case RESTORE -> new Definition.Restore(RestoreStep.read(in));
@@ -126,6 +141,14 @@ public final class DefinitionCodec {
               in.readBoolean());
       default -> throw new MalformedException("unknown kind of definition " + tag);
     };
+  }
+
+  private static void writeAltered(Definition.ChangeTables.Altered alter, WireWriter out) {
+    out.writeInt(alter.table().number()).writeList(alter.actions(), Alteration::write);
+  }
+
+  private static Definition.ChangeTables.Altered readAltered(WireReader in) {
+    return new Definition.ChangeTables.Altered(RelationId.read(in), in.readList(Alteration::read));
   }
 
   /** A relation as the catalog has it. */

@@ -45,6 +45,19 @@ public record Query(
         rows, fields, order, offset, limit, overlays, true, hidesRows, takesPartialVersions);
   }
 
+  public Query withRows(Rel others) {
+    return new Query(
+        others,
+        fields,
+        order,
+        offset,
+        limit,
+        overlays,
+        keepsErrors,
+        hidesRows,
+        takesPartialVersions);
+  }
+
   public Query hidingRows(boolean hides) {
     return new Query(
         rows, fields, order, offset, limit, overlays, keepsErrors, hides, takesPartialVersions);

@@ -1,12 +1,15 @@
 package dev.dunlin.plan;
 
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
 import java.util.HexFormat;
 import java.util.Optional;
 
 /**
  * The name of a <em>staged</em> table: one that CREATE TABLE AS is filling, or that waits for its
  * transaction's commit. It is longer than any name in SQL, so no statement can reach the table.
- * That of a {@link Stage} starts with one.
+ * That of a {@link Stage} starts with one. It also names the holder of a {@link
+ * Definition.Uncommitted} relation.
  *
  * @param process the run of the node that makes it. Once that is over, nobody will finish the table
  */
@@ -23,6 +26,14 @@ public record StagedName(long process, long serial) {
                 HexFormat.fromHexDigitsToLong(name, first, first + DIGITS),
                 HexFormat.fromHexDigitsToLong(name, first + DIGITS, first + 2 * DIGITS)))
         : Optional.empty();
+  }
+
+  public static StagedName read(WireReader in) {
+    return new StagedName(in.readLong(), in.readLong());
+  }
+
+  public void write(WireWriter out) {
+    out.writeLong(process).writeLong(serial);
   }
 
   public String text() {

@@ -93,6 +93,12 @@ public final class Violations {
             .formatted(field.name(), table.name()));
   }
 
+  /** Its author tries again until that transaction has ended. */
+  public static SqlException heldUp() {
+    return new SqlException(
+        SqlState.OUTDATED_PLAN, "a relation that another transaction has created is in the way");
+  }
+
   public static SqlException duplicateKey(Relation.Table table, Batch rows, int row) {
     return new SqlException(
             SqlState.UNIQUE_VIOLATION,

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.dunlin.client.Login;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -24,6 +25,7 @@ import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyOut;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.QueryExecutor;
+import org.postgresql.core.TransactionState;
 
 /** One session with a node, which runs statements and prints what they give. */
 public final class Shell implements AutoCloseable {
@@ -173,13 +175,22 @@ public final class Shell implements AutoCloseable {
   }
 
   private boolean create(ViewBatch views, String file, Supplier<CopyData> data) throws IOException {
-    Printer printer = new Printer(out, errors);
+    // One text is one transaction, so none of its views is made until all are.
+    StringWriter tags = new StringWriter();
+    Printer printer = new Printer(new PrintWriter(tags), errors);
     try {
       query(views.text(), printer);
+      out.print(tags);
       checkOutput();
       return true;
     } catch (SQLException e) {
       if (printer.doneCount() > 0 || !ViewBatch.mayBeOfAnyStatement(e)) {
+        ViewBatch undone = views.first(printer.doneCount());
+        if (!undone.statements().isEmpty()
+            && undone.statements().size() < views.statements().size()
+            && connection.getTransactionState() == TransactionState.IDLE) {
+          var _ = create(undone, file, data);
+        }
         errors.println(views.describe(e, file, printer.doneCount()));
         return false;
       }

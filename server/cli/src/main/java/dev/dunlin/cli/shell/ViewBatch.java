@@ -36,6 +36,12 @@ final class ViewBatch {
     return statements;
   }
 
+  ViewBatch first(int count) {
+    ViewBatch some = new ViewBatch();
+    statements.stream().limit(count).forEach(some::add);
+    return some;
+  }
+
   String text() {
     return text.toString();
   }

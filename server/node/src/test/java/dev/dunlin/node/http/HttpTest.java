@@ -295,6 +295,8 @@ class HttpTest {
     assertThat(json(failed).at("/error/code").asString()).isEqualTo("42703");
     assertThat(json(failed).at("/results").toString())
         .isEqualTo("[{\"command\":\"CREATE TABLE\"}]");
+    first.sql("CREATE TABLE half (id INT PRIMARY KEY)");
+    failed = first.attempt("INSERT INTO half VALUES (1) RETURNING _version; SELECT nope");
     assertThat(json(failed).at("/warnings/0/message").asString()).contains("are saved");
     for (String sql : List.of("SUBSCRIBE half", "COPY half FROM STDIN", "COPY half TO STDOUT")) {
       assertThat(json(first.attempt(sql)).at("/error/code").asString()).isEqualTo("0A000");

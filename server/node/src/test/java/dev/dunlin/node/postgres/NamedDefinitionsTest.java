@@ -150,7 +150,18 @@ class NamedDefinitionsTest {
   @Test
   void noReadLacksAColumnThatWaits() throws SQLException {
     String alter = "ALTER TABLE a ADD COLUMN n INT, SET (event_time = 'at', retention = '1 day');";
-    assertThat(stateOf(db, name + alter + "TABLE a")).isEqualTo("0A000");
+    run(db, name + alter + "SELECT n FROM a");
+    assertThat(rows(db, COLUMNS)).contains("a|n");
+  }
+
+  @Test
+  void itMayBeAloneInABlock() throws SQLException {
+    String create = "BEGIN;" + name + "CREATE MATERIALIZED VIEW v AS TABLE a;";
+    run(db, create + "ROLLBACK");
+    run(db, create + "COMMIT");
+    run(db, "DROP MATERIALIZED VIEW v");
+    run(db, create + "COMMIT");
+    assertThat(stateOf(db, "TABLE v")).isEqualTo("42P01");
   }
 
   /** Its session leaves no outcome in the log, as when its node dies. */

@@ -88,7 +88,9 @@ class PsqlTest {
 
   @Test
   void pointsAtAnErrorAndSaysWhatWasSavedBeforeIt() throws Exception {
-    assertThat(psql("CREATE TABLE early (id INT PRIMARY KEY); SELECT nope FROM early"))
+    assertThat(
+            psql(
+                "CREATE TABLE early (id INT PRIMARY KEY); SHOW last_version; SELECT nope FROM early"))
         .contains("are saved, and not undone", "column \"nope\" does not exist", "LINE 1:", "^");
   }
 

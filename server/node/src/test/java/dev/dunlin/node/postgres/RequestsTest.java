@@ -148,7 +148,8 @@ class RequestsTest {
     run(db, "RESET write_id; CREATE TABLE a AS SELECT 1 AS id, 7 AS n");
     run(other, "SET write_id = 'job:1'; DROP TABLE a");
     assertThat(balances()).containsExactly("7");
-    assertThat(stateOf(db, "BEGIN; SET write_id = 'job:2'; DROP TABLE a")).isEqualTo("0A000");
+    assertThat(stateOf(db, "BEGIN; SET write_id = 'job:2'; DROP TABLE a; CREATE TABLE a (id INT)"))
+        .isEqualTo("0A000");
     assertThat(stateOf(db, "ROLLBACK; SET write_id = 'job:3'; CREATE TABLE a AS SELECT 1"))
         .isEqualTo("42P07");
     run(db, "DROP TABLE a");

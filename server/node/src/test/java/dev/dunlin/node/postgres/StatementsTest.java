@@ -150,9 +150,12 @@ class StatementsTest {
       run(db, "INSERT INTO kept VALUES (2)");
       db.rollback();
       run(db, "INSERT INTO kept VALUES (3); ALTER TABLE kept ADD COLUMN n INT");
-      assertThat(error(db::rollback).getSQLState()).isEqualTo("0A000");
-      assertThat(rows(db, "SELECT * FROM kept")).containsExactly("1|null");
-      db.commit();
+      db.rollback();
+      assertThat(rows(db, "SELECT * FROM kept")).containsExactly("1");
+      db.setAutoCommit(true);
+      assertThat(stateOf(db, "INSERT INTO kept VALUES (4); SHOW last_version; ROLLBACK"))
+          .isEqualTo("0A000");
+      db.setAutoCommit(false);
 
       db.setReadOnly(true);
       assertThat(stateOf(db, "DELETE FROM kept")).isEqualTo("25006");

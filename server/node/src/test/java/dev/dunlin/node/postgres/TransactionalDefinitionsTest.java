@@ -72,10 +72,9 @@ class TransactionalDefinitionsTest {
   @Test
   void noOtherDefinitionMakesADropTakeEffect() throws SQLException {
     run(db, "BEGIN; DROP TABLE a; GRANT SELECT ON b TO PUBLIC; SAVEPOINT s");
-    assertThat(stateOf(db, "CREATE VIEW a AS TABLE b")).isEqualTo("0A000");
+    run(db, "CREATE VIEW a AS TABLE b");
     assertThat(stateOf(db, "ROLLBACK TO s; ALTER TABLE a ADD COLUMN n INT")).isEqualTo("42P01");
-    assertThat(stateOf(db, "ROLLBACK TO s; CREATE TABLE a (id INT); CREATE VIEW v AS TABLE a"))
-        .isEqualTo("0A000");
+    run(db, "ROLLBACK TO s; CREATE TABLE a (id INT); CREATE VIEW v AS TABLE a");
     assertThat(saved()).containsExactly("1", "2");
   }
 
@@ -86,8 +85,8 @@ class TransactionalDefinitionsTest {
     String bad = "; CREATE VIEW v AS TABLE c; SELECT 1 / 0";
     assertThat(stateOf(db, "DELETE FROM a; CREATE TABLE c AS SELECT 1" + bad)).isEqualTo("22012");
     assertThat(saved()).containsExactly("1", "2");
-    assertThat(stateOf(db, "DROP TABLE c CASCADE; CREATE TABLE c (id INT)" + bad))
-        .isEqualTo("40003");
+    assertThat(stateOf(db, "DROP TABLE a; CREATE TABLE c (id INT)" + bad)).isEqualTo("22012");
+    assertThat(saved()).containsExactly("1", "2");
   }
 
   @Test
@@ -157,8 +156,8 @@ class TransactionalDefinitionsTest {
     run(db, "CREATE MATERIALIZED VIEW total AS SELECT sum(id) FROM a");
     String change =
         "DROP TABLE a CASCADE; CREATE OR REPLACE MATERIALIZED VIEW total AS SELECT sum(id) FROM b";
-    assertThat(stateOf(db, "BEGIN;" + change)).isEqualTo("0A000");
-    run(db, "ROLLBACK");
+    run(db, "BEGIN;" + change + "; ROLLBACK");
+    assertThat(rows(other, "TABLE total")).containsExactly("1");
     run(db, change);
     assertThat(rows(other, "TABLE total")).containsExactly("2");
   }

@@ -238,8 +238,9 @@ class TransactionsTest {
         "SAVEPOINT s; DROP TABLE made; CREATE TABLE made AS SELECT 9 AS id; INSERT INTO made VALUES (8)");
     assertThat(rows(db, "SELECT sum(id) FROM made")).containsExactly("17");
     assertThat(stateOf(db, "CREATE TABLE made (id INT)")).isEqualTo("42P07");
-    // A view would show everybody the effect of the DELETE.
-    assertThat(stateOf(db, "ROLLBACK TO s; CREATE VIEW shown AS TABLE made")).isEqualTo("0A000");
+    // The view must not show everybody the effect of the DELETE.
+    run(db, "ROLLBACK TO s; CREATE VIEW shown AS TABLE made");
+    assertThat(stateOf(other, "TABLE shown")).isEqualTo("42P01");
     run(db, "ROLLBACK TO s; COMMIT");
     assertThat(rows(other, "SELECT id FROM made ORDER BY id")).containsExactly("2", "7");
 
@@ -253,8 +254,10 @@ class TransactionsTest {
     run(
         db,
         "DROP TABLE raced; COMMIT; BEGIN; CREATE TABLE raced AS SELECT 3 AS id; CREATE MATERIALIZED VIEW over_it AS TABLE raced");
+    assertThat(stateOf(other, "TABLE over_it")).isEqualTo("42P01");
+    run(db, "COMMIT");
     assertThat(rows(other, "TABLE over_it")).containsExactly("3");
-    run(db, "COMMIT; DROP TABLE made, raced CASCADE");
+    run(db, "DROP TABLE made, raced CASCADE");
   }
 
   @Test

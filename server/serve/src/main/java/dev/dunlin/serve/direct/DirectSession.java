@@ -447,6 +447,7 @@ public final class DirectSession {
     String name = request.name();
     Relation relation =
         catalog
+            .committed()
             .find(name)
             .orElseThrow(() ->
                 new SqlException(

@@ -7,6 +7,8 @@ import dev.dunlin.core.Type;
 import dev.dunlin.core.meter.Meter;
 import dev.dunlin.engine.shard.Conflicts;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Definition;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.wire.Formats;
 import dev.dunlin.sql.Binder;
@@ -14,6 +16,7 @@ import dev.dunlin.sql.ParsedStatement;
 import dev.dunlin.sql.Sql;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -139,6 +142,12 @@ public sealed interface Command {
               formats.of(statement),
               checkFields -> {
                 session.show(parsed.text());
+                if (statement instanceof Statement.Define) {
+                  session
+                      .deferred()
+                      .definitions()
+                      .bindAgainWith(binderOfDefinition(session, values));
+                }
                 session.versions().describeRequest(parsed.text(), values);
                 try {
                   return NamedDefinition.runOnce(
@@ -157,6 +166,18 @@ public sealed interface Command {
       return bound.context().mustBeConfirmedFor(bound.statement()) && !bound.context().isConfirmed()
           ? checked(session, values, binding)
           : bound;
+    }
+
+    /** A view keeps the zone that its session has now. */
+    private Function<Catalog, Definition> binderOfDefinition(
+        Session session, List<Expr.Literal> values) {
+      ZoneId zone = session.zone();
+      return catalog -> {
+        SessionContext context = new SessionContext(session, values, catalog, zone);
+        return ((Statement.Define)
+                SessionMeter.running(session, () -> Binder.bind(parsed, context)))
+            .definition();
+      };
     }
 
     Statement statement(Session session) {

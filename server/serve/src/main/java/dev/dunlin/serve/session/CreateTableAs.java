@@ -4,16 +4,16 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Ticket;
+import dev.dunlin.plan.Alteration;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Mutation;
-import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.Violations;
-import dev.dunlin.serve.transaction.PendingTables.Pending;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -30,10 +30,9 @@ record CreateTableAs(Session session, Writes writes) {
       writes.skipOrRefuse(statement.create());
       return Result.done("CREATE TABLE AS");
     }
-    Query query = deferred.overlaid(statement.rows());
-    Batch rows = writes.reads().readForWrite(query);
+    Batch rows = writes.reads().readForWrite(deferred.overlaid(statement.rows()));
     session.checkBinding();
-    stage(wanted, rows, readsUncommitted(query));
+    stage(wanted, rows);
     return Result.done(tag(rows));
   }
 
@@ -42,19 +41,24 @@ record CreateTableAs(Session session, Writes writes) {
   }
 
   /** Saves a table with these rows, and names it now or at the commit. */
-  void stage(Relation.Table wanted, Batch rows, boolean holdsUncommitted) throws IOException {
+  void stage(Relation.Table wanted, Batch rows) throws IOException {
     DeferredWrites deferred = session.deferred();
     StagedName staged = session.database().stagedNames().take();
     boolean waitsForCommit = false;
     try {
       Relation.Table table = fill(wanted, staged, new Mutation.Insert(rows, false));
-      Pending pending = new Pending(wanted.name(), staged, table.id(), holdsUncommitted);
+      Definition renaming =
+          new Definition.ChangeTables(
+              List.of(),
+              List.of(
+                  new Definition.ChangeTables.Altered(
+                      table.id(), List.of(new Alteration.Rename(wanted.name())))));
       if (deferred.isDeferring()) {
-        deferred.definitions().add(pending);
+        deferred.definitions().addRenaming(renaming, staged);
         waitsForCommit = true;
       } else {
         session.waiter().checkCanceled();
-        deferred.definitions().name(pending, deferred.definitions().ticket(tag(rows)));
+        name(renaming, deferred.definitions().ticket(tag(rows)));
       }
     } finally {
       if (!waitsForCommit) {
@@ -63,14 +67,11 @@ record CreateTableAs(Session session, Writes writes) {
     }
   }
 
-  private boolean readsUncommitted(Query query) {
-    return !query.overlays().isEmpty()
-        || session
-            .deferred()
-            .definitions()
-            .tablesWith(Rels.relations(query.rows())::contains)
-            .stream()
-            .anyMatch(Pending::holdsUncommitted);
+  private void name(Definition renaming, Optional<Ticket> ticket) {
+    session
+        .versions()
+        .wrote(Waiter.outcome(PendingDefinition.send(session, renaming, ticket)).version());
+    session.transaction().noteWrite();
   }
 
   /** Nobody can see the table yet, so no failure here leaves an outcome unknown. */

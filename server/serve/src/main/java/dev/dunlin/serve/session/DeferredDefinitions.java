@@ -1,40 +1,44 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Ticket;
-import dev.dunlin.plan.Alteration;
+import dev.dunlin.engine.rules.DraftCatalog;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.Violations;
-import dev.dunlin.serve.transaction.PendingDrops;
-import dev.dunlin.serve.transaction.PendingRetentions;
-import dev.dunlin.serve.transaction.PendingTables;
-import dev.dunlin.serve.transaction.PendingTables.Pending;
+import dev.dunlin.plan.StagedName;
+import dev.dunlin.plan.access.User;
+import dev.dunlin.serve.transaction.PendingColumns;
+import dev.dunlin.serve.transaction.PendingDefinitions;
 import dev.dunlin.sql.Statement;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.function.Function;
 
 /**
- * The definitions that wait for a commit: those that destroy rows, and the naming of staged tables.
- * The commit makes them all in one step. Every other definition takes effect at once.
+ * Decides what becomes of the definitions of a transaction. A new relation is created at once, so
+ * that the session can use it in every way, but is hidden from all others until the commit. Every
+ * other definition waits for the commit, and so does a new view that rests on one of those.
  */
 final class DeferredDefinitions {
-  record Savepoint(int dropCount, int tableCount, int retentionCount) {}
+  /** The node drops what was rolled back in any case. A session waits only to go on without it. */
+  private static final long ROLLBACK_WAIT_SECONDS = 2;
+
+  record Savepoint(int stepCount, int holderCount) {}
 
   private final Session session;
-  private final PendingDrops drops = new PendingDrops();
-  private final PendingRetentions retentions = new PendingRetentions();
-  private final PendingTables tables;
+  private final PendingDefinitions pending;
 
-  /** Discards the transaction's changes to the tables that are dropped. */
-  private final Consumer<Predicate<RelationId>> discardWrites;
+  /** Binds the running statement again, if that is a definition. */
+  private Function<Catalog, Definition> binder =
+      _ -> {
+        throw new IllegalStateException("no definition is running");
+      };
 
   /** The try of the running statement, if that is a definition with a name. */
   private Optional<NamedDefinition> running = Optional.empty();
@@ -45,18 +49,22 @@ final class DeferredDefinitions {
    */
   private Optional<NamedDefinition> waiting = Optional.empty();
 
-  /** The columns that it adds. They wait too, since a name stands for one change of the catalog. */
-  private List<Definition.ChangeTables.Altered> addedColumns = List.of();
-
-  DeferredDefinitions(
-      Session session, PendingTables tables, Consumer<Predicate<RelationId>> discardWrites) {
+  DeferredDefinitions(Session session) {
     this.session = session;
-    this.tables = tables;
-    this.discardWrites = discardWrites;
+    pending = new PendingDefinitions(session.database(), () -> session.principal().id());
   }
 
   boolean isEmpty() {
-    return drops.size() == 0 && tables.size() == 0 && retentions.size() == 0;
+    return !hasSteps() && pending.holderCount() == 0;
+  }
+
+  /** Whether any definition waits for the commit. */
+  boolean hasSteps() {
+    return pending.stepCount() > 0;
+  }
+
+  void bindAgainWith(Function<Catalog, Definition> again) {
+    binder = again;
   }
 
   void begin(NamedDefinition named) {
@@ -73,19 +81,10 @@ final class DeferredDefinitions {
   }
 
   boolean waitsUnderName() {
-    return waiting.isPresent() && !isEmpty();
+    return waiting.isPresent() && hasSteps();
   }
 
   void checkMayRun(Statement statement) {
-    // A read would lack the columns that wait.
-    boolean addsColumns = addedColumns.stream().anyMatch(alter -> !alter.actions().isEmpty());
-    if (addsColumns
-        && (statement instanceof Statement.Source
-            || statement instanceof Statement.Inspect
-            || statement instanceof Statement.Declare
-            || statement instanceof Statement.CopyOut)) {
-      throw underName();
-    }
     if (waitsUnderName()
         && (statement instanceof Statement.Write
             || statement instanceof Statement.CopyIn
@@ -95,202 +94,111 @@ final class DeferredDefinitions {
     }
   }
 
-  void commitUnderName() {
-    NamedDefinition named = waiting.orElseThrow();
-    named.commit(
-        tag -> define(prepareCommit().orElseThrow().change(), Optional.of(named.ticket(tag))));
-  }
-
-  boolean hasTables() {
-    return tables.size() > 0;
-  }
-
-  /** Whether only this session has a table of this name. */
-  boolean isPending(String name) {
-    return hasTables()
-        && tables.find(name, drops.hiddenIn(session.database().catalog())).isPresent();
-  }
-
-  /** Whether the name is free only once the transaction has committed. */
-  boolean frees(String name) {
-    return drops.covers(name);
-  }
-
   Catalog visible(Catalog whole) {
-    return tables.shownIn(drops.hiddenIn(whole));
+    return pending.visible(whole);
   }
 
-  void add(Pending table) {
-    letWait(session.deferred().hasChanges());
-    tables.add(table);
+  PendingColumns columns() {
+    return new PendingColumns(visible(session.database().catalog()), pending.savedWidths());
   }
 
-  void add(Definition.Drop drop) {
-    session.principal().checkAdministers("to drop a table");
-    letWait(session.deferred().hasChanges());
-    Catalog whole = Catalogs.confirmed(session.database());
-    if (!drops.add(tables.withStagedNames(drop, drops.hiddenIn(whole)), whole)) {
-      session.notice(Writes.nothingToDrop(drop));
-    }
+  /** Whether no shard has a relation yet as the transaction sees it. */
+  boolean waitsFor(Relation relation) {
+    return DraftCatalog.isDraft(relation.id()) || pending.savedWidths().containsKey(relation.id());
   }
 
-  /** Keeps what would make rows expire, and returns what is left to be made now. */
-  Optional<Definition.Alter> add(Definition.Alter alter) {
-    session.principal().checkAdministers("to alter a table");
-    Catalog whole = Catalogs.confirmed(session.database());
-    Relation seen = visible(whole).find(alter.table()).orElse(null);
-    if (seen == null && alter.ifExists()) {
-      session.notice(Writes.nothingToAlter(alter));
-      return Optional.empty();
-    }
-    Relation.Table table =
-        Alteration.applyAll(new Definition.Alter(alter.table(), false, List.of()), seen);
-    int waitingCount = retentions.size();
-    boolean followsChanges = session.deferred().hasChanges();
-    List<Alteration> rest = retentions.add(alter, table);
-    if (retentions.size() > waitingCount) {
-      letWait(followsChanges);
-    }
-    if (waitsUnderName()) {
-      addedColumns = List.of(new Definition.ChangeTables.Altered(table.id(), rest));
-      return Optional.empty();
-    }
-    // The cluster knows a staged table by another name.
-    String name = whole.find(table.id()).orElseThrow().name();
-    return Optional.of(new Definition.Alter(name, false, rest)).filter(_ -> !rest.isEmpty());
+  boolean drops(RelationId table) {
+    return pending.drops(table);
   }
 
-  /** The repeat of a transaction knows only its rows, and would make these once more. */
-  private void letWait(boolean followsChanges) {
-    if (running.isPresent() && (session.transaction().inBlock() || followsChanges)) {
-      throw underName();
-    }
+  /** Under a name, only the commit may make it, since a repeat takes what is made as done. */
+  boolean mayCreateNow(Definition definition) {
+    return definition.definedName().isPresent()
+        && !session.hasWriteId()
+        && !session.deferred().isNamed()
+        && (pending.isIndependent(definition, session.database().catalog())
+            || pending.isIndependent(definition, Catalogs.confirmed(session.database())));
+  }
+
+  /** Starts to create a relation that only this transaction sees. */
+  PendingDefinition create(Definition creation) {
+    StagedName holder = pending.hold(creation.definedName().orElseThrow());
+    return new PendingDefinition(session, new Definition.Uncommitted(creation, holder));
+  }
+
+  /** For a creation that has failed, or had nothing to do. */
+  void release(StagedName holder) {
+    pending.release(holder);
+  }
+
+  /** Throws what the definition would. Returns false if it has nothing to do. */
+  boolean add(Definition definition) {
+    checkMayWait();
+    boolean isKept = pending.add(definition, binder, Catalogs.confirmed(session.database()));
+    waiting = isKept ? running : waiting;
+    return isKept;
+  }
+
+  /** Has the commit give a staged table its name. */
+  void addRenaming(Definition renaming, StagedName staged) {
+    checkMayWait();
+    pending.addRenaming(renaming, staged);
     waiting = running;
   }
 
+  /** The repeat of a transaction knows only its rows, and would make these once more. */
+  private void checkMayWait() {
+    if (running.isPresent() && session.deferred().hasChanges()) {
+      throw underName();
+    }
+  }
+
   static SqlException underName() {
-    return SqlException.notSupported(
-            "DROP TABLE, CREATE TABLE AS or a shorter retention in a transaction with a write_id")
-        .withDetail("Send that statement alone, under a write_id of its own.");
+    return SqlException.notSupported("a definition beside other changes under one write_id")
+        .withDetail("Send that statement in a transaction of its own.");
   }
 
-  /** No drop is made early, and no table shows early if it holds what may be rolled back. */
-  Optional<SqlException> whyCommitMustPrecede(Definition definition) {
-    List<Pending> needed = tablesNeededBy(definition);
-    if (drops.standInWayOf(definition)
-        || needed.stream().map(Pending::name).anyMatch(drops::covers)) {
-      return Optional.of(
-          SqlException.notSupported("this definition after a DROP TABLE that is not committed")
-              .withDetail(
-                  "It takes effect at once, and would need the table to be gone for good. COMMIT first."));
-    }
-    return needed.stream()
-        .filter(Pending::holdsUncommitted)
-        .findFirst()
-        .map(table ->
-            SqlException.notSupported(
-                    "this use of table \"%s\" before COMMIT".formatted(table.name()))
-                .withDetail(
-                    "It would show others a table that was made from writes that are not committed. COMMIT first."));
+  /** As {@link DefinitionCommit#run}. */
+  void commit(Set<RelationId> written, Consumer<Optional<Database.TableChanges>> saveRows) {
+    new DefinitionCommit(session, pending, Optional::empty).run(written, saveRows);
   }
 
-  /** Names the staged tables that a definition uses. They show to everybody from now on. */
-  void nameTablesFor(Definition definition) {
-    for (Pending table : tablesNeededBy(definition)) {
-      name(table, Optional.empty());
-      tables.release(table::equals);
-      if (session.transaction().inBlock()) {
-        session.warn(
-            new SqlException(
-                Session.WARNING, "table \"%s\" now exists for everybody".formatted(table.name())));
-      }
-    }
-  }
-
-  /** Gives a staged table its name now. */
-  void name(Pending table, Optional<Ticket> ticket) {
-    define(new Definition.ChangeTables(List.of(), List.of(table.renaming())), ticket);
-  }
-
-  List<Pending> tablesWith(Predicate<RelationId> which) {
-    return tables.all().stream().filter(table -> which.test(table.id())).toList();
-  }
-
-  /** Throws if the definitions cannot be made. Otherwise it gives them, for the commit to make. */
-  Optional<Database.TableChanges> prepareCommit() {
-    if (isEmpty()) {
-      return Optional.empty();
-    }
-    List<Pending> kept = tablesWith(this::isKept);
-    Definition.ChangeTables change =
-        new Definition.ChangeTables(
-            drops.tables(),
-            Lists.concat(
-                Lists.concat(addedColumns, retentions.all()).stream()
-                    .filter(alter -> isKept(alter.table()))
-                    .toList(),
-                kept.stream().map(Pending::renaming).toList()));
-    check(kept);
-    discardWrites.accept(drops::covers);
-    return Optional.of(new Database.TableChanges(change, session.principal().id()));
-  }
-
-  /** The cluster checks the same again, but by then a large commit may have saved some parts. */
-  private void check(List<Pending> kept) {
-    Catalog whole = Catalogs.confirmed(session.database());
-    session.principal().checkAdministers("to change a table");
-    drops.checkAgainst(whole);
-    Catalog left = drops.hiddenIn(whole);
-    List<String> building =
-        session.database().viewStates().stream()
-            .map(state -> state.view().name())
-            .filter(name -> whole.find(name).isEmpty())
-            .toList();
-    for (Pending table : kept) {
-      if (left.find(table.name()).isPresent() || building.contains(table.name())) {
-        throw Violations.exists(table.name());
-      }
-    }
-    Stream.concat(
-            kept.stream().map(Pending::id),
-            retentions.all().stream().map(Definition.ChangeTables.Altered::table))
-        .filter(this::isKept)
-        .filter(table -> whole.find(table).isEmpty())
-        .findAny()
-        .ifPresent(_ -> {
-          throw Violations.dropped();
-        });
+  void commitUnderName() {
+    NamedDefinition named = waiting.orElseThrow();
+    named.commit(tag ->
+        new DefinitionCommit(session, pending, () -> Optional.of(named.ticket(tag)))
+            .run(Set.of(), _ -> {}));
   }
 
   Savepoint savepoint() {
-    return new Savepoint(drops.size(), tables.size(), retentions.size());
+    return new Savepoint(pending.stepCount(), pending.holderCount());
   }
 
-  void rollBackTo(Savepoint savepoint) {
-    discardWrites.accept(tables.after(savepoint.tableCount())::contains);
-    drops.keepFirst(savepoint.dropCount());
-    tables.keepFirst(savepoint.tableCount());
-    retentions.keepFirst(savepoint.retentionCount());
+  /** {@code narrow} hears of each table that loses columns, as it is to be again. */
+  void rollBackTo(Savepoint savepoint, Consumer<Relation.Table> narrow) {
+    for (PendingDefinitions.Step step :
+        pending.steps().subList(savepoint.stepCount(), pending.stepCount()).reversed()) {
+      step.widened().ifPresent(narrow);
+      pending.remove(pending.stepCount() - 1);
+    }
+    List<StagedName> holders =
+        pending.holders().subList(savepoint.holderCount(), pending.holderCount());
+    if (!holders.isEmpty()) {
+      holders.forEach(pending::release);
+      var _ =
+          session
+              .database()
+              .define(new Definition.Rollback(holders), User.ADMIN.id())
+              .handle((_, _) -> true)
+              .completeOnTimeout(false, ROLLBACK_WAIT_SECONDS, TimeUnit.SECONDS)
+              .join();
+    }
   }
 
   void discard() {
-    rollBackTo(new Savepoint(0, 0, 0));
+    if (!isEmpty()) {
+      rollBackTo(new Savepoint(0, 0), _ -> {});
+    }
     waiting = Optional.empty();
-    addedColumns = List.of();
-  }
-
-  private List<Pending> tablesNeededBy(Definition definition) {
-    return tables.neededBy(definition).stream().filter(table -> isKept(table.id())).toList();
-  }
-
-  private boolean isKept(RelationId table) {
-    return !drops.covers(table);
-  }
-
-  private void define(Definition definition, Optional<Ticket> ticket) {
-    session
-        .versions()
-        .wrote(Waiter.outcome(PendingDefinition.send(session, definition, ticket)).version());
-    session.transaction().noteWrite();
   }
 }

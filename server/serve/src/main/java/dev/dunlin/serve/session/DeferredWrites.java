@@ -7,16 +7,14 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
-import dev.dunlin.engine.api.StagedNames;
+import dev.dunlin.engine.rules.DraftCatalog;
 import dev.dunlin.plan.Catalog;
-import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.TextGrowth;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.serve.transaction.Commit;
-import dev.dunlin.serve.transaction.PendingTables;
 import dev.dunlin.serve.transaction.SavedRows;
 import dev.dunlin.serve.transaction.Workspace;
 import dev.dunlin.sql.Statement;
@@ -67,20 +65,9 @@ final class DeferredWrites {
   /** The request's name, if that has turned out to stand for its first write alone. */
   private Optional<WriteId> nameOfLoneWrite = Optional.empty();
 
-  /** Whether a definition has made some of the statements that were sent together commit. */
-  private boolean hasCommittedEarly;
-
-  DeferredWrites(Session session, StagedNames stagedNames) {
+  DeferredWrites(Session session) {
     this.session = session;
-    definitions =
-        new DeferredDefinitions(
-            session,
-            new PendingTables(stagedNames),
-            isDropped -> {
-              if (workspace != null) {
-                workspace.discard(isDropped);
-              }
-            });
+    definitions = new DeferredDefinitions(session);
   }
 
   DeferredDefinitions definitions() {
@@ -126,10 +113,6 @@ final class DeferredWrites {
     nameOfLoneWrite = Optional.empty();
   }
 
-  boolean hasCommittedEarly() {
-    return hasCommittedEarly;
-  }
-
   /** Outside a block, another write_id ends the writes that the last one names. */
   void changeName(Optional<String> text) {
     if (!session.transaction().inBlock() && (isNamed() || definitions.waitsUnderName())) {
@@ -155,10 +138,7 @@ final class DeferredWrites {
   void prepareFor(Statement statement) throws IOException {
     boolean writes = statement instanceof Statement.Write || statement instanceof Statement.CopyIn;
     boolean mayWait =
-        writes
-            || statement instanceof Statement.CreateAs
-            || statement instanceof Statement.Define(Definition.Drop _)
-            || statement instanceof Statement.Define(Definition.Alter _);
+        writes || statement instanceof Statement.CreateAs || statement instanceof Statement.Define;
     boolean hasName = session.versions().nextWriteId().isPresent();
     if (writes && nameOfLoneWrite.isPresent()) {
       throw NamedWrite.usedForAnother(nameOfLoneWrite.get());
@@ -173,13 +153,21 @@ final class DeferredWrites {
         throw new SqlException(SqlState.NOT_SUPPORTED, "a write has no version before its COMMIT")
             .withDetail("Use SHOW last_version after COMMIT, or write outside a transaction.");
       }
+      if (subscribed(statement).filter(definitions::waitsFor).isPresent()) {
+        throw SqlException.notSupported(
+            "SUBSCRIBE to a relation whose definition waits for COMMIT");
+      }
       isDeferring = true;
       return;
     }
 
-    if (asksForVersion(statement) || subscribes(statement)) {
+    if (asksForVersion(statement) || subscribed(statement).isPresent()) {
+      boolean wasBoundByDraft = definitions.hasSteps();
       commit();
       isDeferring = false;
+      if (wasBoundByDraft) {
+        throw new SqlException(SqlState.OUTDATED_PLAN, "its relations have just been committed");
+      }
     } else if (mayWait) {
       if (hasName && !isNamed()) {
         commit();
@@ -199,14 +187,20 @@ final class DeferredWrites {
     };
   }
 
-  private static boolean subscribes(Statement statement) {
-    return (statement instanceof Statement.CopyOut copy ? copy.source() : statement)
-        instanceof Statement.Subscribe;
+  private static Optional<Relation> subscribed(Statement statement) {
+    return switch (statement) {
+      case Statement.CopyOut copy -> subscribed(copy.source());
+      case Statement.Declare declare -> subscribed(declare.source());
+      case Statement.Subscribe subscribe -> Optional.of(subscribe.relation());
+      default -> Optional.empty();
+    };
   }
 
   /** The query as the session sees it. */
   Query overlaid(Query query) {
-    return workspace == null ? query : workspace.overlaid(query);
+    return workspace == null && !definitions.hasSteps()
+        ? query
+        : workspace().overlaid(query, definitions.columns());
   }
 
   /** Runs a write statement, unless its transaction has been committed before under its name. */
@@ -216,7 +210,7 @@ final class DeferredWrites {
       return write.run();
     }
     Optional<WriteId> name = session.versions().nextWriteId();
-    if (name.isPresent() && !definitions.isEmpty()) {
+    if (name.isPresent() && definitions.hasSteps()) {
       throw DeferredDefinitions.underName();
     }
     if (naming == null && name.isPresent()) {
@@ -268,6 +262,9 @@ final class DeferredWrites {
 
   /** Runs a write in the workspace. Under a name, call it only from within {@link #answer}. */
   Database.Saved save(Relation.Table table, Mutation mutation, boolean returning) {
+    if (DraftCatalog.isDraft(table.id())) {
+      throw SqlException.notSupported("writing to a source's rejects before that is committed");
+    }
     Naming names = naming();
     Mutation filled =
         NewRows.prepare(
@@ -314,33 +311,41 @@ final class DeferredWrites {
       return;
     }
     try {
-      Optional<Database.TableChanges> tables = definitions.prepareCommit();
       if (names != null) {
         checkName(names);
         session.waiter().checkCanceled();
       }
-      if (names != null || tables.isPresent()) {
-        Commit commit =
-            new Commit(
-                session.database(),
-                Writes::outcome,
-                version -> {
-                  session.versions().wrote(version);
-                  session.transaction().noteWrite();
-                });
-        if (named().isPresent()) {
-          named().get().commit(commit, workspace());
-        } else {
-          commit.run(workspace(), session.memory(), Optional.empty(), tables);
-        }
+      if (definitions.isEmpty()) {
+        saveRows(Optional.empty());
+      } else {
+        workspace().discard(definitions::drops);
+        definitions.commit(workspace().changedTables(), this::saveRows);
       }
-
     } catch (SqlException error) {
       throw error.state().equals(SqlState.OUTCOME_UNKNOWN) && !isNamed()
-          ? error.withDetail(Writes.NOT_REPEATABLE)
+          ? error.withDetail((error.detail() + " " + Writes.NOT_REPEATABLE).strip())
           : error;
     } finally {
       discard();
+    }
+  }
+
+  private void saveRows(Optional<Database.TableChanges> tables) {
+    if (naming == null) {
+      return;
+    }
+    Commit commit =
+        new Commit(
+            session.database(),
+            Writes::outcome,
+            version -> {
+              session.versions().wrote(version);
+              session.transaction().noteWrite();
+            });
+    if (named().isPresent()) {
+      named().get().commit(commit, workspace(), tables);
+    } else {
+      commit.run(workspace(), session.memory(), Optional.empty(), tables);
     }
   }
 
@@ -358,27 +363,8 @@ final class DeferredWrites {
     }
   }
 
-  /** At the end of a block, or of the statements that were sent together outside one. */
-  void endTransaction() {
-    discard();
-    hasCommittedEarly = false;
-  }
-
   Catalog visible(Catalog whole) {
     return definitions.visible(whole);
-  }
-
-  /** The definition takes effect at once, so what it depends on can wait no longer. */
-  void makeRoomFor(Definition definition) {
-    Optional<SqlException> obstacle = definitions.whyCommitMustPrecede(definition);
-    if (obstacle.isEmpty()) {
-      definitions.nameTablesFor(definition);
-    } else if (session.transaction().inBlock()) {
-      throw obstacle.get();
-    } else {
-      commit();
-      hasCommittedEarly = true;
-    }
   }
 
   Savepoint savepoint() {
@@ -392,7 +378,7 @@ final class DeferredWrites {
   void rollBackTo(Savepoint savepoint) {
     workspace().rollBackTo(savepoint.undoCount());
     named().ifPresent(named -> named.rollBackTo(savepoint.writeCount()));
-    definitions.rollBackTo(savepoint.definitions());
+    definitions.rollBackTo(savepoint.definitions(), workspace()::narrow);
   }
 
   void forgetSavepoints() {
@@ -417,7 +403,14 @@ final class DeferredWrites {
 
   private final class ClusterReader implements SavedRows.Reader {
     @Override
-    public Batch read(Query query, Relation.Table table, Batch keys, boolean fresh) {
+    public Batch read(Query asked, Relation.Table seen, Batch keys, boolean fresh) {
+      boolean isAltered = definitions.waitsFor(seen);
+      Query query = isAltered ? asked.withRows(definitions.columns().filled(asked.rows())) : asked;
+      Relation.Table table =
+          isAltered
+              ? (Relation.Table)
+                  session.database().catalog().find(seen.id()).orElseThrow(Violations::dropped)
+              : seen;
       try {
         return new SettledSearch(session, query)
             .lookUp(

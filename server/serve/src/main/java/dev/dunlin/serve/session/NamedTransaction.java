@@ -132,7 +132,8 @@ final class NamedTransaction implements AutoCloseable {
     return registered;
   }
 
-  void commit(Commit commit, Workspace workspace) {
+  /** A repeat has no rows, and so is given no {@code tables}. */
+  void commit(Commit commit, Workspace workspace, Optional<Database.TableChanges> tables) {
     if (registered.isPresent() && registered.get().wasSaved()) {
       return;
     }
@@ -151,7 +152,7 @@ final class NamedTransaction implements AutoCloseable {
             session.memory(),
             Optional.of(
                 new Commit.Name(scoped, token, request, answers.finish(), transcript.encode())),
-            Optional.empty());
+            tables);
       } catch (SqlException error) {
         throw unlessOvertaken(error);
       }

@@ -59,12 +59,12 @@ final class PendingDefinition {
     session.database().cancel(result);
   }
 
-  /** Waits for the outcome. */
-  boolean mayHaveTakenEffect() {
+  /** For a step of a commit, which must go on even if its client has left. */
+  Database.Defined awaitWithoutClient() {
     try {
-      return Waiter.outcome(result).changed();
-    } catch (SqlException error) {
-      return error.state().equals(SqlState.OUTCOME_UNKNOWN);
+      return await();
+    } catch (IOException gone) {
+      return Waiter.outcome(result);
     }
   }
 
@@ -92,12 +92,7 @@ final class PendingDefinition {
       return;
     }
     noticeAtNanos = System.nanoTime() + BETWEEN_NOTICES.toNanos();
-    List<String> names =
-        switch (definition) {
-          case Definition.Create create -> List.of(create.relation().name());
-          case Definition.Replace replace -> replace.views().stream().map(Relation::name).toList();
-          default -> List.of();
-        };
+    List<String> names = definition.viewsToBuild().stream().map(Relation::name).toList();
     OptionalDouble progress =
         session.database().viewStates().stream()
             .filter(

@@ -34,6 +34,8 @@ final class PooledName {
           "(.*), write_id ([0-9a-f]{16}) (\\d{1,9})(?: ((?:[\\w.*+-]|%[0-9A-F]{2}){1,110}))?");
 
   /**
+   * A name as it is reported.
+   *
    * @param definitionCount how many definitions have been made under it
    * @param name absent if it is too long to be reported
    */

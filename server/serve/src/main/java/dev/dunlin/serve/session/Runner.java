@@ -4,6 +4,7 @@ import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
+import dev.dunlin.engine.rules.DraftCatalog;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.Power;
 import dev.dunlin.serve.room.ClientMemory;
@@ -159,9 +160,9 @@ final class Runner {
 
   /** The operators that a view shares show parts of other users' queries. */
   private List<String> explain(Relation.View view) {
-    return session.principal().user().has(Power.READ_ALL)
+    return session.principal().user().has(Power.READ_ALL) && !DraftCatalog.isDraft(view.id())
         ? session.database().explain(view.id())
-        : PlanText.of(view.query(), session.database().catalog());
+        : PlanText.of(view.query(), session.deferred().visible(session.database().catalog()));
   }
 
   private static Result lines(List<String> lines) {
@@ -205,12 +206,13 @@ final class Runner {
       }
     } catch (SqlException error) {
       session.endTransaction(false);
-      throw wrote ? error.withContext("a COMMIT, whose transaction's definitions stay") : error;
+      throw wrote ? error.withContext("a COMMIT, after statements that were saved early") : error;
     }
     session.endTransaction(commit);
     if (wrote && !commit) {
-      throw Transaction.cannotUndo(
-          "The transaction has ended: its definitions stay, and the writes that waited for COMMIT are not saved.");
+      throw SqlException.notSupported("rolling back statements that are saved")
+          .withDetail(
+              "Outside a block, asking for a version or setting a write_id saves the statements before it. The later ones are not saved.");
     }
     return Result.done(commit ? "COMMIT" : "ROLLBACK");
   }

@@ -104,7 +104,7 @@ public final class Session implements AutoCloseable {
     this.replies = replies;
     this.postgres = postgres;
     this.processId = processId;
-    deferred = new DeferredWrites(this, database.stagedNames());
+    deferred = new DeferredWrites(this);
     transaction = new Transaction(settings, deferred, () -> Clocks.now(database));
     statements = new Registry<>(memory, "prepared statement", Prepared.UNDEFINED, "42P05", _ -> {});
     portals = new Registry<>(memory, "cursor", "34000", "42P03", Portal::close);
@@ -223,14 +223,6 @@ public final class Session implements AutoCloseable {
       transaction.fail();
       portals.removeIf(portal -> !portal.endTransaction(false));
     } else {
-      if (deferred.hasCommittedEarly() && !error.state().equals(SqlState.OUTCOME_UNKNOWN)) {
-        // Its own SQLSTATE would say that nothing is saved.
-        error =
-            new SqlException(SqlState.OUTCOME_UNKNOWN, error.getMessage())
-                .withDetail(
-                    "That error has SQLSTATE %s. The statements before an earlier definition are saved, since it needed them to be."
-                        .formatted(error.state()));
-      }
       warnOfSaved(error);
       // The name was for a write that has not happened, and must not pass to another. But a driver
       // sends a statement again by itself, with no SET, if it only has to be prepared anew.

@@ -4,6 +4,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
+import dev.dunlin.engine.rules.DraftCatalog;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
@@ -12,6 +13,7 @@ import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.Access;
+import dev.dunlin.plan.access.Permissions;
 import dev.dunlin.plan.access.Privilege;
 import dev.dunlin.plan.connect.Connectors;
 import dev.dunlin.serve.kafka.Progress;
@@ -51,10 +53,18 @@ final class SessionContext implements BindContext, Catalog {
 
   private @Nullable Catalog confirmed;
   private @Nullable Instant statementStart;
+  private @Nullable ZoneId zone;
 
   SessionContext(Session session, List<Expr.Literal> parameters) {
     this.session = session;
     this.parameters = parameters;
+  }
+
+  /** For a statement of the transaction that is bound again, by what it saw at the time. */
+  SessionContext(Session session, List<Expr.Literal> parameters, Catalog catalog, ZoneId zone) {
+    this(session, parameters);
+    this.catalog = catalog;
+    this.zone = zone;
   }
 
   /** A node that is starting has no catalog yet, but can run statements that need none. */
@@ -146,6 +156,11 @@ final class SessionContext implements BindContext, Catalog {
 
   @Override
   public void checkRead(Relation relation) {
+    if (DraftCatalog.isDraft(relation.id())) {
+      // Only the draft knows its owner.
+      new Permissions(session.principal().user(), fetched()).check(Privilege.SELECT, relation);
+      return;
+    }
     session.principal().check(Privilege.SELECT, relation);
     read.add(relation);
   }
@@ -188,7 +203,7 @@ final class SessionContext implements BindContext, Catalog {
 
   @Override
   public ZoneId zone() {
-    return session.zone();
+    return zone == null ? session.zone() : zone;
   }
 
   @Override

@@ -42,7 +42,8 @@ public final class SimpleQuery {
         portal.executeWhole();
       }
     } catch (SqlException error) {
-      cancelStarted();
+      // They go with the transaction, or with its savepoint.
+      started.values().forEach(PendingDefinition::cancel);
       throw error;
     }
     session.finishRequest();
@@ -57,7 +58,7 @@ public final class SimpleQuery {
   }
 
   private void startViewsFrom(int place) {
-    while (commands.size() > 1
+    while (place < commands.size() - 1
         && place + started.size() < commands.size()
         && started.size() < STARTED_MAX
         && started.values().stream().noneMatch(PendingDefinition::hasFailed)) {
@@ -65,14 +66,14 @@ public final class SimpleQuery {
       if (view.isEmpty()) {
         return;
       }
-      started.put(view.get().relation().name(), new PendingDefinition(session, view.get()));
+      started.put(
+          view.get().relation().name(), session.deferred().definitions().create(view.get()));
     }
   }
 
   /** Empty for any other statement, and for one with an error, which it then gives in its turn. */
   private Optional<Definition.Create> newView(Command command) {
     if (!(command instanceof Command.Parsed sql && sql.parsed().createsMaterializedView())
-        || session.deferred().definitions().hasTables()
         || session.versions().nextWriteId().isPresent()) {
       return Optional.empty();
     }
@@ -83,7 +84,7 @@ public final class SimpleQuery {
       return Binder.bind(sql.parsed(), new SessionContext(session, List.of()))
                   instanceof Statement.Define(Definition.Create create)
               && !started.containsKey(create.relation().name())
-              && session.database().catalog().find(create.relation().name()).isEmpty()
+              && session.deferred().definitions().mayCreateNow(create)
           ? Optional.of(create)
           : Optional.empty();
     } catch (SqlException _) {
@@ -109,19 +110,5 @@ public final class SimpleQuery {
       }
       return command.bind(session, List.of(), Formats.TEXT).result();
     }
-  }
-
-  private void cancelStarted() {
-    started.values().forEach(PendingDefinition::cancel);
-    started.forEach((name, view) -> {
-      if (view.mayHaveTakenEffect()) {
-        session.transaction().noteWrite();
-        session.warn(
-            new SqlException(
-                Session.WARNING,
-                "materialized view \"%s\" was started before the error, and may exist"
-                    .formatted(name)));
-      }
-    });
   }
 }

@@ -10,11 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The status and the savepoints of a transaction block. Its writes are {@link DeferredWrites}. A
- * definition takes effect at once, so this also knows when an undo is asked for that cannot be
- * given.
- */
+/** The status and the savepoints of a transaction block. Its changes are {@link DeferredWrites}. */
 final class Transaction {
   private enum State {
     IDLE,
@@ -26,7 +22,6 @@ final class Transaction {
 
   private record Savepoint(
       String name,
-      long writes,
       long cursorCount,
       DeferredWrites.Savepoint changes,
       Optional<Boolean> readOnly,
@@ -138,7 +133,7 @@ final class Transaction {
     requireBlock("SAVEPOINT");
     Limits.checkSize(savepoints.size() + 1L, SAVEPOINTS_MAX, "the transaction", "savepoints");
     savepoints.add(
-        new Savepoint(name, writes, cursorCount, deferred.savepoint(), readOnly, settings.save()));
+        new Savepoint(name, cursorCount, deferred.savepoint(), readOnly, settings.save()));
   }
 
   void release(String name) {
@@ -155,20 +150,12 @@ final class Transaction {
   long rollBackTo(String name) {
     int place = find(name, "ROLLBACK TO SAVEPOINT");
     Savepoint point = savepoints.get(place);
-    if (writes > point.writes()) {
-      throw cannotUndo("Those since the savepoint stay.");
-    }
     savepoints.subList(place + 1, savepoints.size()).clear();
     deferred.rollBackTo(point.changes());
     settings.restore(point.settings());
     readOnly = point.readOnly();
     state = State.OPEN;
     return point.cursorCount();
-  }
-
-  static SqlException cannotUndo(String outcome) {
-    return SqlException.notSupported("rolling back a definition")
-        .withDetail("Definitions, such as CREATE and ALTER, take effect at once. " + outcome);
   }
 
   private int find(String name, String command) {
@@ -192,7 +179,7 @@ final class Transaction {
 
   /** Ends a block, or the statements that were sent together outside one. */
   void end(boolean committed) {
-    deferred.endTransaction();
+    deferred.discard();
     settings.endTransaction(committed);
     state = State.IDLE;
     readOnly = Optional.empty();

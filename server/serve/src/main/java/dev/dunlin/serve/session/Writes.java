@@ -66,44 +66,26 @@ record Writes(Session session, Reads reads) {
     }
   }
 
-  Result define(Definition definition) throws IOException {
-    session.transaction().checkWritable(tag(definition));
-    DeferredWrites deferred = session.deferred();
-    Result done = Result.done(tag(definition));
-    switch (definition) {
-      case Definition.Drop drop
-          when deferred.isDeferring() && drop.kind() == Relation.Kind.TABLE -> {
-        deferred.definitions().add(drop);
-        return done;
-      }
-      case Definition.Alter alter when deferred.isDeferring() -> {
-        Optional<Definition.Alter> rest = deferred.definitions().add(alter);
-        return rest.isEmpty() ? done : make(rest.get());
-      }
-      case Definition.Create create
-          when deferred.definitions().isPending(create.relation().name()) -> {
-        skipOrRefuse(create);
-        return done;
-      }
-      case Definition.Create(Relation.Table table, boolean _)
-          when deferred.definitions().frees(table.name()) -> {
-        deferred.decide(false);
-        new CreateTableAs(session, this).stage(table, Batch.empty(table.types()), false);
-        return done;
-      }
-      default -> deferred.makeRoomFor(definition);
+  Result define(Definition bound) throws IOException {
+    session.transaction().checkWritable(tag(bound));
+    Definition definition =
+        bound instanceof Definition.ChangeConnector(ConnectorChange change) ? tried(change) : bound;
+    DeferredDefinitions definitions = session.deferred().definitions();
+    if (!session.deferred().isDeferring()) {
+      return finish(
+          new PendingDefinition(session, definition, definitions.ticket(tag(definition))));
     }
-
-    return make(
-        definition instanceof Definition.ChangeConnector(ConnectorChange change)
-            ? tried(change)
-            : definition);
-  }
-
-  private Result make(Definition definition) throws IOException {
-    return finish(
-        new PendingDefinition(
-            session, definition, session.deferred().definitions().ticket(tag(definition))));
+    if (definitions.mayCreateNow(definition)) {
+      return finish(definitions.create(definition));
+    }
+    if (definition instanceof Definition.Create(Relation.Table table, boolean _)
+        && definitions.visible(session.database().catalog()).find(table.name()).isEmpty()) {
+      // Rows need a table that the shards know, and its name is not free yet.
+      new CreateTableAs(session, this).stage(table, Batch.empty(table.types()));
+    } else if (!definitions.add(definition)) {
+      noticeSkipped(definition);
+    }
+    return Result.done(tag(definition));
   }
 
   /** For a CREATE whose name is taken. */
@@ -116,7 +98,7 @@ record Writes(Session session, Reads reads) {
 
   /** The engine checks the author too, but only after this node has connected out. */
   private Definition tried(ConnectorChange change) {
-    Catalog catalog = Catalogs.confirmed(session.database());
+    Catalog catalog = session.deferred().visible(Catalogs.confirmed(session.database()));
     session.principal().checkAdministers("to change a source or sink");
     return new Definition.ChangeConnector(Preflight.check(change, catalog));
   }
@@ -130,12 +112,18 @@ record Writes(Session session, Reads reads) {
       case Definition.ChangeConnector(ConnectorChange change) -> change.tag();
       case Definition.Alter _, Definition.ChangeTables _ -> "ALTER TABLE";
       case Definition.Restore _ -> "RESTORE";
+      case Definition.Uncommitted uncommitted -> tag(uncommitted.creation());
+      case Definition.Batch _ -> "COMMIT";
+      case Definition.Rollback _ -> "ROLLBACK";
       case Definition.Drop drop -> "DROP " + kind(drop.kind());
     };
   }
 
   Result finish(PendingDefinition pending) throws IOException {
     Definition definition = pending.definition();
+    if (definition instanceof Definition.Uncommitted uncommitted) {
+      return finish(pending, uncommitted);
+    }
     Database.Defined defined;
     try {
       defined = pending.await();
@@ -148,7 +136,38 @@ record Writes(Session session, Reads reads) {
     }
     if (defined.changed()) {
       session.transaction().noteWrite();
-    } else if (definition instanceof Definition.Create create) {
+    } else {
+      noticeSkipped(definition);
+    }
+    return Result.done(tag(definition));
+  }
+
+  /** Nobody else sees the relation, so no failure here leaves an outcome unknown. */
+  private Result finish(PendingDefinition pending, Definition.Uncommitted uncommitted)
+      throws IOException {
+    boolean isCreated = false;
+    try {
+      Database.Defined defined = pending.await();
+      session.versions().saw(defined.version());
+      isCreated = defined.changed();
+    } catch (SqlException error) {
+      throw error.state().equals(SqlState.OUTCOME_UNKNOWN)
+          ? new SqlException(
+              SqlState.UNAVAILABLE, "the cluster is not available, and nothing was created")
+          : error;
+    } finally {
+      if (!isCreated) {
+        session.deferred().definitions().release(uncommitted.holder());
+      }
+    }
+    if (!isCreated) {
+      noticeSkipped(uncommitted.creation());
+    }
+    return Result.done(tag(uncommitted));
+  }
+
+  private void noticeSkipped(Definition definition) {
+    if (definition instanceof Definition.Create create) {
       session.notice(skipping(create));
     } else if (definition instanceof Definition.Drop drop) {
       session.notice(nothingToDrop(drop));
@@ -158,18 +177,17 @@ record Writes(Session session, Reads reads) {
     } else if (definition instanceof Definition.Alter alter) {
       session.notice(nothingToAlter(alter));
     }
-    return Result.done(tag(definition));
   }
 
   private static String skipping(Definition.Create create) {
     return "relation \"" + create.relation().name() + "\" already exists, skipping";
   }
 
-  static String nothingToAlter(Definition.Alter alter) {
+  private static String nothingToAlter(Definition.Alter alter) {
     return "nothing to alter in relation \"" + alter.table() + "\", skipping";
   }
 
-  static String nothingToDrop(Definition.Drop drop) {
+  private static String nothingToDrop(Definition.Drop drop) {
     return "relation \"" + String.join("\", \"", drop.names()) + "\" does not exist, skipping";
   }
 

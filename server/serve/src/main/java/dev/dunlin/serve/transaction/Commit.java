@@ -58,10 +58,7 @@ public final class Commit {
     this.saved = saved;
   }
 
-  /**
-   * A named one has no {@code tables}. Throws 40003 if it may be saved. After any other error none
-   * of it is.
-   */
+  /** Throws 40003 if it may be saved. After any other error none of it is. */
   public void run(
       Workspace workspace,
       ClientMemory memory,

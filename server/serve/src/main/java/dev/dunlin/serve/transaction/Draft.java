@@ -44,20 +44,22 @@ final class Draft {
 
   /** Follows ALTER TABLE. A statement that was bound before it may bring the older definition. */
   synchronized void follow(Relation.Table other) {
-    int added = other.fields().size() - table.fields().size();
-    if (added < 0 || isDiscarded) {
-      return;
+    if (other.fields().size() >= table.fields().size()) {
+      fitTo(other);
     }
+  }
+
+  synchronized void fitTo(Relation.Table other) {
+    boolean isSameWidth = other.fields().size() == table.fields().size();
     table = other;
-    if (added > 0) {
-      try (ScratchRows narrow = entries) {
+    if (!isSameWidth && !isDiscarded) {
+      try (ScratchRows old = entries) {
         entries = newStore();
-        narrow
-            .latest()
+        old.latest()
             .scan(
                 Arc.WHOLE,
                 rows -> {
-                  entries.add(widened(rows));
+                  entries.add(fitted(rows));
                   if (entries.unsavedBytes() > memory.transactionBytesMax()) {
                     entries.spill();
                   }
@@ -82,7 +84,7 @@ final class Draft {
   /** Takes back the last {@link #put} that still stands, given what it returned. */
   synchronized void undo(Batch changes) {
     if (!isDiscarded) {
-      entries.add(new Batch(widened(changes).columns(), changes.weights()).negate());
+      entries.add(new Batch(fitted(changes).columns(), changes.weights()).negate());
     }
   }
 
@@ -136,7 +138,12 @@ final class Draft {
     return new KnownRows(key, Batch.concat(found));
   }
 
-  private Batch widened(Batch narrow) {
-    return Entries.of((CompareAndSet) AddedColumns.fit(Entries.toChange(narrow), stored()));
+  private Batch fitted(Batch some) {
+    CompareAndSet change = Entries.toChange(some);
+    return Entries.of(
+        CompareAndSet.of(
+            AddedColumns.fit(change.puts(), stored()),
+            change.expectations(),
+            AddedColumns.fit(change.read(), stored())));
   }
 }

@@ -28,9 +28,11 @@ final class DraftOverlay implements Overlay {
   private final Relation.Table stored;
   private final Consumer<Consumer<CompareAndSet>> changes;
   private final Batch hiddenKeys;
+  private final PendingColumns columns;
 
   /** If there are {@code pinned} rows, the query needs only their keys. */
-  DraftOverlay(Draft draft, Optional<Batch> pinned) {
+  DraftOverlay(Draft draft, Optional<Batch> pinned, PendingColumns columns) {
+    this.columns = columns;
     table = draft.table();
     stored = draft.stored();
     if (pinned.isPresent()) {
@@ -46,6 +48,10 @@ final class DraftOverlay implements Overlay {
 
   @Override
   public Rel unchanged(Rel.Scan scan) {
+    return columns.filled(withoutHiddenKeys(scan));
+  }
+
+  private Rel withoutHiddenKeys(Rel.Scan scan) {
     if (hiddenKeys.isEmpty()) {
       return scan;
     }

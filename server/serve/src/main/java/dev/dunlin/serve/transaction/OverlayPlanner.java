@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.rules.DraftCatalog;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Catalog;
@@ -22,36 +25,52 @@ import java.util.Optional;
 final class OverlayPlanner {
   private final Map<RelationId, Draft> drafts;
   private final Catalog catalog;
+  private final PendingColumns columns;
 
   /** For each changed table that is read, the only keys that matter, if the query pins them. */
   private final Map<RelationId, Optional<Batch>> pinned = new HashMap<>();
 
-  OverlayPlanner(Map<RelationId, Draft> drafts, Catalog catalog) {
+  OverlayPlanner(Map<RelationId, Draft> drafts, PendingColumns columns) {
     this.drafts = drafts;
-    this.catalog = catalog;
+    this.columns = columns;
+    catalog = columns.catalog();
   }
 
   Query plan(Query query) {
-    Rel rows = withViewsInlined(query.rows());
-    findPins(rows, Ops.TRUE);
+    Rel inlined = withViewsInlined(query.rows());
+    findPins(inlined, Ops.TRUE);
+    // An overlay has the new columns in its own rows, and fills them in for the saved ones.
+    Rel rows = columns.filled(inlined, table -> !drafts.containsKey(table));
+    if (pinned.isEmpty() && rows.equals(query.rows())) {
+      return query;
+    }
     Map<RelationId, Overlay> overlays = new HashMap<>();
-    pinned.forEach(
-        (id, keys) -> overlays.put(id, new DraftOverlay(requireNonNull(drafts.get(id)), keys)));
+    pinned.forEach((id, keys) ->
+        overlays.put(id, new DraftOverlay(requireNonNull(drafts.get(id)), keys, columns)));
     // An inlined view leaves rows out as a plain one does.
     return new Query(rows, query.fields(), query.order(), query.offset(), query.limit(), overlays)
-        .hidingRows(query.hidesRows() || !rows.equals(query.rows()));
+        .hidingRows(query.hidesRows() || !inlined.equals(query.rows()));
   }
 
   /**
    * A materialized view holds only what is saved, so one over a changed table is computed afresh.
+   * So is one that the commit has yet to build.
    */
   private Rel withViewsInlined(Rel rel) {
     if (rel instanceof Rel.Scan scan
         && catalog.find(scan.relation()).orElse(null) instanceof Relation.View view) {
       Rel query = withViewsInlined(view.query());
-      return Rels.relations(query).stream().anyMatch(drafts::containsKey)
+      return DraftCatalog.isDraft(view.id())
+              || Rels.relations(query).stream().anyMatch(drafts::containsKey)
           ? Rels.firstColumns(query, scan.types().size())
           : scan;
+    }
+    if (rel instanceof Rel.Scan scan && DraftCatalog.isDraft(scan.relation())) {
+      if (catalog.find(scan.relation()).isEmpty()) {
+        throw new SqlException(SqlState.OUTDATED_PLAN, "a view of the transaction was bound again");
+      }
+      // It is the table for the rejects of a source that has yet to start.
+      return new Rel.Values(scan.types(), List.of());
     }
     return Rels.map(rel, this::withViewsInlined, expr -> expr);
   }

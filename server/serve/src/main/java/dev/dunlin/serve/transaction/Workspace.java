@@ -26,7 +26,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * The writes of one transaction, which wait for its {@link Commit}. Each runs at once, by the
@@ -215,8 +217,8 @@ public final class Workspace implements AutoCloseable {
   }
 
   /** The query as the transaction sees it. */
-  public Query overlaid(Query query) {
-    Catalog catalog = database.catalog();
+  public Query overlaid(Query query, PendingColumns columns) {
+    Catalog catalog = columns.catalog();
     Map<RelationId, Draft> changed = new HashMap<>();
     for (Draft draft : drafts.values()) {
       if (!draft.isEmpty()
@@ -225,7 +227,7 @@ public final class Workspace implements AutoCloseable {
         changed.put(table.id(), draft);
       }
     }
-    return changed.isEmpty() ? query : new OverlayPlanner(changed, catalog).plan(query);
+    return new OverlayPlanner(changed, columns).plan(query);
   }
 
   /** Gives a point for {@link #rollBackTo}, which lasts until {@link #forgetSavepoints}. */
@@ -251,6 +253,18 @@ public final class Workspace implements AutoCloseable {
     drafts.values().stream()
         .filter(draft -> isDropped.test(draft.table().id()))
         .forEach(Draft::discard);
+  }
+
+  /** Takes back the columns that were added to a table since it was like this. */
+  public void narrow(Relation.Table table) {
+    Optional.ofNullable(drafts.get(table.id())).ifPresent(draft -> draft.fitTo(table));
+  }
+
+  public Set<RelationId> changedTables() {
+    return drafts.values().stream()
+        .filter(draft -> !draft.isEmpty())
+        .map(draft -> draft.table().id())
+        .collect(Collectors.toSet());
   }
 
   List<Draft> drafts() {

@@ -125,6 +125,9 @@ final class Definer {
                         Definition.ChangeTables _,
                         Definition.ChangeAccess _,
                         Definition.Restore _,
+                        Definition.Uncommitted _,
+                        Definition.Rollback _,
+                        Definition.Batch _,
                         Definition.ChangeConnector _ ->
                         throw new IllegalArgumentException("no step is such: " + definition);
                     case Definition.Replace _ ->

@@ -1,0 +1,99 @@
+package dev.dunlin.engine.rules;
+
+import dev.dunlin.core.RelationId;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.StagedName;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * The catalog as one transaction sees it: with the definitions that wait for its commit, and
+ * without the relations that others have yet to commit. Immutable.
+ */
+public final class DraftCatalog {
+  /** A relation that exists only in a draft has this number or a higher one. No shard knows it. */
+  public static final int FIRST_NUMBER = 1 << 30;
+
+  private final CatalogVersion catalog;
+  private final Predicate<String> isBuilding;
+
+  private DraftCatalog(CatalogVersion catalog, Predicate<String> isBuilding) {
+    this.catalog = catalog;
+    this.isBuilding = isBuilding;
+  }
+
+  /**
+   * The draft of a transaction that has no step yet.
+   *
+   * @param whole a node's own catalog
+   * @param own the holders of the relations that the transaction has created
+   * @param isBuilding whether a view of some name is being built, and has no live version
+   */
+  public static DraftCatalog of(Catalog whole, Set<StagedName> own, Predicate<String> isBuilding) {
+    return new DraftCatalog(((CatalogVersion) whole).committedOrHeldBy(own), isBuilding);
+  }
+
+  public static boolean isDraft(RelationId id) {
+    return id.number() >= FIRST_NUMBER;
+  }
+
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  /** The number that a relation would get next. */
+  public int nextNumber() {
+    return catalog.lastNumber() + 1;
+  }
+
+  /**
+   * Checks a definition as the cluster would, and gives what it leaves. That is this very draft if
+   * it has nothing to do. A view counts as built.
+   *
+   * @param firstNumber for the relations that it makes
+   */
+  public DraftCatalog after(Definition definition, long author, int firstNumber, long version) {
+    CatalogEdit.Builds builds = new Builds();
+    CatalogVersion before =
+        CatalogEdit.withoutStaleNames(catalog, builds).numberingFrom(firstNumber);
+    List<Relation.View> views = definition.viewsToBuild();
+    if (views.isEmpty()) {
+      CatalogEdit edit = new CatalogEdit(before, builds, version);
+      return edit.apply(definition, author) ? new DraftCatalog(edit.catalog(), isBuilding) : this;
+    }
+    Authorship.check(definition, author, before);
+    if (definition instanceof Definition.Create create && !CatalogEdit.isWanted(create, before)) {
+      return this;
+    }
+    if (definition instanceof Definition.Replace replace) {
+      PlainViews.checkAllFit(replace, before);
+    }
+    CatalogVersion next = before;
+    for (Relation.View view : ViewChange.of(views, before).views()) {
+      next = next.with(view, version);
+    }
+    return new DraftCatalog(Authorship.withOwner(definition, author, before, next), isBuilding);
+  }
+
+  /** Throws if the engine could not run the views of a definition that fits this draft. */
+  public void vet(Definition definition, int firstNumber) {
+    if (!definition.viewsToBuild().isEmpty()) {
+      CatalogVersion numbers = catalog.numberingFrom(firstNumber);
+      ViewVetting.check(ViewChange.of(definition.viewsToBuild(), numbers), numbers);
+    }
+  }
+
+  private final class Builds implements CatalogEdit.Builds {
+    @Override
+    public boolean creates(String name) {
+      return isBuilding.test(name);
+    }
+
+    /** The commit waits for any build that is in its way by then. */
+    @Override
+    public void checkNameIsFree(String name) {}
+  }
+}

@@ -1,0 +1,173 @@
+package dev.dunlin.serve.session;
+
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Ticket;
+import dev.dunlin.engine.shard.Conflicts;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.access.AccessChange;
+import dev.dunlin.serve.transaction.PendingDefinitions;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Makes a transaction's definitions at its commit. They count together with its writes, in one
+ * decision, unless it has one of two things that no decision can hold:
+ *
+ * <ul>
+ *   <li>a materialized view that has yet to be built. The steps before it are made first;
+ *   <li>rows with a column that it adds. All steps are made before the rows are saved.
+ * </ul>
+ */
+final class DefinitionCommit {
+  private final Session session;
+  private final PendingDefinitions pending;
+  private final Supplier<Optional<Ticket>> tickets;
+  private boolean hasBegun;
+  private Runnable restoreWaiter = () -> {};
+
+  DefinitionCommit(
+      Session session, PendingDefinitions pending, Supplier<Optional<Ticket>> tickets) {
+    this.session = session;
+    this.pending = pending;
+    this.tickets = tickets;
+  }
+
+  /**
+   * Makes them all, or throws.
+   *
+   * @param written the tables that the transaction has rows for
+   * @param saveRows saves those, together with the definitions that are left
+   */
+  void run(Set<RelationId> written, Consumer<Optional<Database.TableChanges>> saveRows) {
+    try {
+      if (pending.stepCount() > 0) {
+        // Any step that no longer fits must fail before the first is made.
+        var _ = pending.visible(session.database().catalog());
+      }
+      buildViews();
+      if (written.isEmpty() || !Collections.disjoint(written, pending.savedWidths().keySet())) {
+        makeFirst(pending.stepCount());
+      }
+      Optional<Definition.Batch> rest = batchOf(pending.stepCount());
+      rest.stream()
+          .flatMap(DefinitionCommit::accessChanges)
+          .forEach(session.principal()::expectChange);
+      saveRows.accept(
+          rest.map(batch -> new Database.TableChanges(batch, session.principal().id())));
+      rest.ifPresent(this::noteMade);
+    } catch (SqlException error) {
+      throw hasBegun ? inPart(error) : error;
+    } catch (IOException gone) {
+      throw new SqlException(SqlState.OUTCOME_UNKNOWN, "the client has gone: " + gone);
+    } finally {
+      restoreWaiter.run();
+    }
+  }
+
+  private void buildViews() throws IOException {
+    int place = 0;
+    while (place < pending.stepCount()) {
+      PendingDefinitions.Step step = pending.steps().get(place);
+      if (step.definition().viewsToBuild().isEmpty()) {
+        place++;
+      } else {
+        if (!mayGoFirst(step.definition(), place)) {
+          makeFirst(place);
+          place = 0;
+        }
+        make(() -> step.binder().apply(pending.beforeSteps(session.database().catalog())));
+        pending.remove(place);
+      }
+    }
+  }
+
+  /** A build is what most often fails, and then it is best that nothing has been made. */
+  private boolean mayGoFirst(Definition view, int place) {
+    Catalog catalog = session.database().catalog();
+    return view instanceof Definition.Replace
+        && pending.steps().stream()
+            .limit(place)
+            .allMatch(step -> step.definition() instanceof Definition.ChangeAccess)
+        && view.definedName().filter(pending::hasCreated).isEmpty()
+        && PendingDefinitions.inputsOf(view)
+            .flatMap(input -> catalog.find(input).stream())
+            .map(Relation::name)
+            .noneMatch(pending::hasCreated);
+  }
+
+  /** Keeps the uncommitted relations, and makes the first steps, none of which needs a build. */
+  private void makeFirst(int count) throws IOException {
+    Optional<Definition.Batch> batch = batchOf(count);
+    if (batch.isPresent()) {
+      accessChanges(batch.get()).forEach(session.principal()::expectChange);
+      make(() -> batchOf(count).orElseThrow());
+      noteMade(batch.get());
+    }
+  }
+
+  private Optional<Definition.Batch> batchOf(int count) {
+    List<Definition> steps =
+        pending.steps().stream().limit(count).map(PendingDefinitions.Step::definition).toList();
+    return Optional.of(new Definition.Batch(pending.holders(), steps, List.of()))
+        .filter(batch -> !batch.kept().isEmpty() || !steps.isEmpty());
+  }
+
+  private void noteMade(Definition.Batch batch) {
+    accessChanges(batch).forEach(session.principal()::noteChange);
+    batch.kept().forEach(pending::release);
+    batch.steps().forEach(_ -> pending.remove(0));
+  }
+
+  private static Stream<AccessChange> accessChanges(Definition.Batch batch) {
+    return batch.steps().stream()
+        .flatMap(step ->
+            step instanceof Definition.ChangeAccess(AccessChange change)
+                ? Stream.of(change)
+                : Stream.empty());
+  }
+
+  /** As a lone definition does, it waits for any other that is in its way, and is bound again. */
+  private void make(Supplier<Definition> binding) throws IOException {
+    session.waiter().beginStatement(session.settings().timeoutMillis());
+    for (int attempt = 0; ; attempt++) {
+      try {
+        PendingDefinition sent = new PendingDefinition(session, binding.get(), tickets.get());
+        session.versions().wrote(sent.awaitWithoutClient().version());
+        break;
+      } catch (SqlException error) {
+        if (!error.state().equals(SqlState.OUTDATED_PLAN) || Conflicts.isConflict(error)) {
+          throw error;
+        }
+      }
+      Catalogs.awaitChange(session, attempt);
+      var _ = pending.visible(session.database().catalog());
+    }
+    session.transaction().noteWrite();
+    if (!hasBegun) {
+      hasBegun = true;
+      restoreWaiter = session.waiter().outlastClient();
+    }
+  }
+
+  /** Its own SQLSTATE would say that nothing is saved. */
+  private static SqlException inPart(SqlException error) {
+    return error.state().equals(SqlState.OUTCOME_UNKNOWN)
+        ? error
+        : new SqlException(SqlState.OUTCOME_UNKNOWN, error.getMessage())
+            .withDetail(
+                "That error has SQLSTATE %s. The COMMIT had to make some of its definitions first, and those stay. None of its rows is saved. %s"
+                    .formatted(error.state(), error.detail())
+                    .strip());
+  }
+}
