@@ -38,4 +38,4 @@ A truncate that comes through Debezium is not staged, and still shows over sever
 
 ## Tests
 
-`WholeVersionsTest` scripts each case above but the flood and the slow subscriber. With `--staging`, the simulator's readers and subscribers check `NO_VERSION_HAS_PART_OF_A_WRITE` under every fault.
+`WholeVersionsTest` scripts the cases above, but for the sinks and the lookups. With `--staging`, the simulator's readers and subscribers check `NO_VERSION_HAS_PART_OF_A_WRITE` under every fault.

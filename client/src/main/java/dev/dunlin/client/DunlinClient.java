@@ -113,7 +113,15 @@ public final class DunlinClient implements AutoCloseable {
    * @throws SqlException at once, if the rows do not fit the table's types
    */
   public CompletableFuture<Saved> write(RelationInfo table, Batch rows) {
-    return write(table, rows, 1);
+    return write(table, rows, false, 1);
+  }
+
+  /**
+   * As {@link #write}, but all the rows are saved in one version, or none is. It waits for an
+   * epoch, and for all earlier writes of any of its keys.
+   */
+  public CompletableFuture<Saved> writeWhole(RelationInfo table, Batch rows) {
+    return write(table, rows, true, 1);
   }
 
   /**
@@ -121,13 +129,14 @@ public final class DunlinClient implements AutoCloseable {
    * differs. For testing a cluster.
    */
   public CompletableFuture<Saved> writeTwice(RelationInfo table, Batch rows) {
-    return write(table, rows, 2);
+    return write(table, rows, false, 2);
   }
 
   /** Rows that the table's writer is still gathering came from earlier calls, so they go first. */
-  private CompletableFuture<Saved> write(RelationInfo table, Batch rows, int times) {
+  private CompletableFuture<Saved> write(
+      RelationInfo table, Batch rows, boolean isWhole, int times) {
     Optional.ofNullable(writers.get(table.id())).ifPresent(TableWriters::send);
-    return producer.write(table, rows, times);
+    return producer.write(table, rows, isWhole, times);
   }
 
   /**

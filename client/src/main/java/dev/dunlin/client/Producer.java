@@ -68,16 +68,18 @@ final class Producer {
    * Blocks while too much is in flight. The write is sent until it has been saved {@code times}
    * times.
    */
-  CompletableFuture<Saved> write(RelationInfo table, Batch rows, int times) {
+  CompletableFuture<Saved> write(RelationInfo table, Batch rows, boolean isWhole, int times) {
     return submit(
         table,
         rows,
+        isWhole ? order::enterWhole : order::enter,
         parts -> {
           List<CompletableFuture<Saved>> each =
               parts.stream()
                   .map(part ->
                       CompletableFuture.supplyAsync(
-                          () -> delivery(table, part).run(part.encoded(), times), VIRTUAL_THREADS))
+                          () -> delivery(table, part, isWhole).run(part.encoded(), times),
+                          VIRTUAL_THREADS))
                   .toList();
           return each.size() == 1
               ? each.getFirst()
@@ -93,13 +95,14 @@ final class Producer {
     return submit(
         table,
         rows,
+        order::enter,
         parts ->
             CompletableFuture.allOf(
                     parts.stream()
                         .map(part ->
                             CompletableFuture.runAsync(
                                 () ->
-                                    delivery(table, part)
+                                    delivery(table, part, false)
                                         .runEach(
                                             part.rows(),
                                             rows.weights(),
@@ -115,6 +118,7 @@ final class Producer {
   private <T> CompletableFuture<T> submit(
       RelationInfo table,
       Batch rows,
+      Function<long[], WriteOrder.Entry> enter,
       Function<List<Part>, CompletableFuture<T>> start,
       Consumer<T> count) {
     checkIsTable(table);
@@ -127,7 +131,7 @@ final class Producer {
     long[] keyHashes = table.key().isPresent() ? hashKeys(table, rows) : new long[0];
     int bytes = encoded.array().length + OVERHEAD_BYTES;
     awaitRoom(bytes);
-    WriteOrder.Entry entry = order.enter(keyHashes);
+    WriteOrder.Entry entry = enter.apply(keyHashes);
     rowsHeldBack.add(entry.heldRows().cardinality());
     int held = entry.heldRows().isEmpty() ? 0 : 1;
     writesHeldBack.addAndGet(held);
@@ -211,7 +215,7 @@ final class Producer {
     lastVersion.accumulateAndGet(version, Math::max);
   }
 
-  private Delivery delivery(RelationInfo table, Part part) {
+  private Delivery delivery(RelationInfo table, Part part, boolean isWhole) {
     return new Delivery(
         order,
         part.turn(),
@@ -221,7 +225,8 @@ final class Producer {
                 new WriteId(WriteId.dated(name, nodes.version()), sequence),
                 table.id(),
                 rows,
-                table.stamp()),
+                table.stamp(),
+                isWhole),
         this::countAttempt,
         bytes -> giveRoom(-bytes));
   }

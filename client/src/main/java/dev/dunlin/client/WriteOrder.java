@@ -102,6 +102,24 @@ final class WriteOrder {
     return new Entry(turns, heldRows);
   }
 
+  /** One turn for all of a write, which waits if any of its rows must. */
+  synchronized Entry enterWhole(long[] keyHashes) {
+    lastWriters.reserve(keyHashes.length, this::unansweredNumbers);
+    Turn turn = new Turn(++lastNumber);
+    for (long hash : keyHashes) {
+      follow(unanswered.get(lastWriters.swap(hash, turn.number)), turn);
+    }
+    BitSet heldRows = new BitSet();
+    if (turn.awaited == 0) {
+      awaitingSequence.add(turn);
+    } else {
+      heldRows.set(0, keyHashes.length);
+    }
+    unanswered.put(turn.number, turn);
+    release();
+    return new Entry(List.of(turn), heldRows);
+  }
+
   /** For a further write within a turn that is due. The turn's own number stays the older. */
   synchronized long nextSequence() {
     searchSteps++;

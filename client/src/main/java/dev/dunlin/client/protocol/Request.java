@@ -60,11 +60,13 @@ public sealed interface Request {
 
   /**
    * {@code rows} is a batch in binary form, so that the client encodes it once for all attempts.
-   * {@code stamp} is the table's {@link RelationInfo#stamp}.
+   * {@code stamp} is the table's {@link RelationInfo#stamp}. If it {@code isWhole}, all its rows
+   * are saved in one version or none is.
    */
-  record Write(WriteId id, RelationId table, Bytes rows, long stamp) implements Request {
+  record Write(WriteId id, RelationId table, Bytes rows, long stamp, boolean isWhole)
+      implements Request {
     public Write(WriteId id, RelationId table, Bytes rows) {
-      this(id, table, rows, 0);
+      this(id, table, rows, 0, false);
     }
   }
 
@@ -118,7 +120,7 @@ public sealed interface Request {
         }
       }
       case Write write -> {
-        write.id().write(out.writeByte('W'));
+        write.id().write(out.writeByte(write.isWhole() ? 'A' : 'W'));
         out.writeInt(write.table().number()).writeBytes(write.rows().array());
         Frames.writeStamp(write.stamp(), out);
       }
@@ -155,12 +157,13 @@ public sealed interface Request {
           case 'L' -> new Drain(new NodeId(in.readInt()));
           case 'R' -> new Remove(new NodeId(in.readInt()), in.readBoolean());
           case 'D' -> new Describe(in.readString(), in.remaining() > 0 && in.readBoolean());
-          case 'W' ->
+          case 'W', 'A' ->
               new Write(
                   WriteId.read(in),
                   new RelationId(in.readInt()),
                   new Bytes(in.readBytes()),
-                  Frames.readStamp(in));
+                  Frames.readStamp(in),
+                  tag == 'A');
           case 'S' ->
               new Subscribe(
                   new RelationId(in.readInt()),

@@ -55,8 +55,12 @@ final class CommittedStages {
 
   private record Waiter(RelationId stage, long sinceMillis, CompletableFuture<Long> result) {}
 
-  /** One kind of the rows of one stage. */
-  private record Pass(Stage stage, Stage.Kind kind) {}
+  /** Some kinds of the rows of one stage. */
+  private record Pass(Stage stage, List<Stage.Kind> kinds) {
+    boolean isMixed() {
+      return kinds.size() > 1;
+    }
+  }
 
   private final Desk desk;
   private final Database database;
@@ -183,10 +187,22 @@ final class CommittedStages {
 
     Job(List<Stage> stages) {
       this.stages = stages;
+      if (stages.getFirst().hidesVersions()) {
+        // Nobody sees the order, and readers wait for each turn round the circle.
+        stages.forEach(stage -> passes.add(new Pass(stage, List.of(Stage.Kind.values()))));
+      } else {
+        goKindByKind();
+      }
+    }
+
+    private void goKindByKind() {
+      passes.clear();
+      from = 0;
+      keysMax = MoveStep.FIRST_KEYS;
       for (Stage.Kind kind : Stage.Kind.values()) {
         stages.stream()
             .filter(stage -> kind == Stage.Kind.REMOVED || stage.condition().isEmpty())
-            .forEach(stage -> passes.add(new Pass(stage, kind)));
+            .forEach(stage -> passes.add(new Pass(stage, List.of(kind))));
       }
     }
 
@@ -215,6 +231,11 @@ final class CommittedStages {
         then(database.define(new Definition.ChangeTables(drops, List.of())), _ -> tick());
         return;
       }
+      // Only deletes may take the last of the room.
+      if (passes.getFirst().isMixed()
+          && (cluster.isShortOf(Shortage.DISK) || cluster.isShortOf(Shortage.STATE))) {
+        goKindByKind();
+      }
       Pass pass = passes.getFirst();
       if (searched.isDropped(pass.stage().target())) {
         goOnFrom(Arc.TURN);
@@ -222,7 +243,7 @@ final class CommittedStages {
       }
       // The stage gives back the disk that its rows take, but not the room that views need.
       List<RelationId> views =
-          pass.kind() == Stage.Kind.REMOVED
+          pass.kinds().contains(Stage.Kind.REMOVED)
               ? List.of()
               : viewsOf(pass.stage().target(), cluster.rules());
       boolean isShort = !views.isEmpty() && cluster.isShortOf(Shortage.DISK);
@@ -241,7 +262,7 @@ final class CommittedStages {
       gathers.ask(
           // No shard may answer before it has all that was staged, and views have the last step.
           Math.max(cluster.versionWithAllSaved(), searched.firstVersion(pass.stage().id())),
-          new Question.StagedKeys(pass.stage().id(), pass.kind(), from, rowsMax),
+          new Question.StagedKeys(pass.stage().id(), pass.kinds(), from, rowsMax),
           keys::complete,
           keys::completeExceptionally);
       then(

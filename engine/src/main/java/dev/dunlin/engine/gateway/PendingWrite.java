@@ -233,7 +233,18 @@ final class PendingWrite {
     return isCommit()
         || (isGuarded() && rowCount() <= RECORD_ROWS_MAX)
         || (rowCount() <= memory.wholeWriteRowsMax()
-            && 2 * weight() <= memory.wholeWriteBytesMax());
+            && 2 * weight() <= memory.wholeWriteBytesMax()
+            && !hasPiecesThatBuildOnOthers());
+  }
+
+  /** An attempt judges each piece by the stored rows alone. A stage lays them over each other. */
+  private boolean hasPiecesThatBuildOnOthers() {
+    return unsettled.stream()
+        .anyMatch(strand ->
+            strand.write.request().mutation() instanceof Mutation.Put put
+                && put.isPartial()
+                && strand.next(desk).to() != Command.Write.END
+                && strand.repeatsKey());
   }
 
   /** Only an attempt can pass a source's places on all shards or on none. */

@@ -2,6 +2,7 @@ package dev.dunlin.engine.gateway;
 
 import static java.util.Objects.requireNonNull;
 
+import com.carrotsearch.hppc.LongHashSet;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.RowBytes;
@@ -130,6 +131,11 @@ final class Strand {
               SqlState.OUT_OF_MEMORY, "others hold the memory that this write's rows need")
           .withDetail("Nothing was saved. Try again later, or on another node.");
     }
+  }
+
+  boolean repeatsKey() {
+    LongHashSet seen = new LongHashSet(rows.length);
+    return Arrays.stream(rows).anyMatch(row -> !seen.add(write.hashes().values()[row]));
   }
 
   /** The first try of a search may have found more rows, whose pieces count for the answer too. */

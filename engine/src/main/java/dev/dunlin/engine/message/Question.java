@@ -102,7 +102,7 @@ public sealed interface Question {
    * that starts at {@code from}. Each shard ends it after about so many rows at most, and gives
    * that end as its tag.
    */
-  record StagedKeys(RelationId stage, Stage.Kind kind, long from, int rowsMax)
+  record StagedKeys(RelationId stage, List<Stage.Kind> kinds, long from, int rowsMax)
       implements Question {}
 
   /** The tombstones that some distinct keys of a table have now. */
@@ -129,7 +129,7 @@ public sealed interface Question {
       case StagedKeys keys ->
           out.writeByte(40)
               .writeInt(keys.stage().number())
-              .writeEnum(keys.kind())
+              .writeList(keys.kinds(), (kind, to) -> to.writeEnum(kind))
               .writeLong(keys.from())
               .writeInt(keys.rowsMax());
       case Tombstones graves ->
@@ -158,7 +158,7 @@ public sealed interface Question {
       case 40 ->
           new StagedKeys(
               new RelationId(in.readInt()),
-              in.readEnum(Stage.Kind.class),
+              in.readList(from -> from.readEnum(Stage.Kind.class)),
               in.readLong(),
               in.readInt());
       case 41 -> new Tombstones(new RelationId(in.readInt()), Tagged.read(in));

@@ -126,7 +126,7 @@ final class Answers {
     // Steps vary, and one that passes the whole bound floods its views.
     long stepBytes = passBytesMax.getAsLong() / 2;
     Arc arc = rows.pace.next(gateway, question, footprint, stepBytes);
-    return List.of(Tagged.of(arc.to(), rows.keysOn(arc, question.kind())));
+    return List.of(Tagged.of(arc.to(), rows.keysOn(arc, question.kinds())));
   }
 
   private LongRead.Slices input(Rel fragment, long version, Rules rules) {

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -43,16 +44,22 @@ final class KeyByKey {
 
   Outcome apply(Shard shard, long epoch) {
     Batch rows = rowsOn(shard);
-    return apply(rows, rows, epoch, (judge, effects) -> table.apply(epoch, judge, effects));
+    return apply(
+        rows, rows, epoch, table::judgeFor, (judge, effects) -> table.apply(epoch, judge, effects));
   }
 
   /** The same for only some of its {@link #rowsOn rows}, whose effects go elsewhere. */
-  Outcome apply(Batch rows, Batch some, long epoch, BiConsumer<Judge, Effects> out) {
+  Outcome apply(
+      Batch rows,
+      Batch some,
+      long epoch,
+      Function<Batch, Judge> judges,
+      BiConsumer<Judge, Effects> out) {
     Batch all = write.mutation().rows();
     if (some.isEmpty()) {
       return untouched(epoch);
     }
-    apply(some, table.judgeFor(some), out);
+    apply(some, judges.apply(some), out);
     if (error != null) {
       return new Outcome.Rejected(all.size() == 1 ? error : Violations.inPart(error));
     }

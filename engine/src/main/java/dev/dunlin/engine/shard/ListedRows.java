@@ -2,6 +2,7 @@ package dev.dunlin.engine.shard;
 
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Grouping;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.plan.AddedColumns;
@@ -31,7 +32,32 @@ final class ListedRows extends StagedRows {
 
   @Override
   void add(long epoch, Judge judge, Effects effects) {
+    put(epoch, judge, DryRun.putsOf(effects, target.definition()));
+  }
+
+  /** Judges the rows of some keys as they will be once what it has for them has moved. */
+  Judge judgeFor(Batch rows) {
+    Judge stored = target.judgeFor(rows);
+    TableRows.Read read = staged.read(rows, Long.MAX_VALUE);
+    return read.rowCount() == 0
+        ? stored
+        : stored.after(effectsOf(putsOf(Batch.concat(read.found())), stored));
+  }
+
+  /** As {@link #add}, where a key may come several times, and may have been staged before. */
+  void replace(long epoch, Judge judge, Effects effects) {
     Batch all = DryRun.putsOf(effects, target.definition());
+    int[] first = Grouping.firstRows(all.columns(key), all.size());
+    int[] last = new int[all.size()];
+    for (int row = 0; row < first.length; row++) {
+      last[first[row]] = row;
+    }
+    Batch puts = all.where(row -> last[first[row]] == row);
+    var _ = takeOut(puts, epoch);
+    put(epoch, judge, puts);
+  }
+
+  private void put(long epoch, Judge judge, Batch all) {
     Batch written = all.where(row -> all.weights()[row] > 0);
     KnownRows.Found stored = judge.rows().lookup(written);
     put(epoch, stored.missingOf(written), Stage.Kind.NEW);
@@ -46,26 +72,41 @@ final class ListedRows extends StagedRows {
 
   @Override
   void giveWay(Batch rows, long epoch) {
-    TableRows.Read read = staged.read(rows, Long.MAX_VALUE);
-    if (read.rowCount() == 0) {
+    Batch found = takeOut(rows, epoch);
+    if (found.isEmpty()) {
       return;
     }
-    Batch found = Batch.concat(read.found());
-    staged.apply(epoch, staged.judgeFor(read), new Effects(found.negate(), Optional.empty()));
     if (!isCommitted) {
       overtake(found, epoch);
       return;
     }
+    Batch puts = putsOf(found);
+    Judge judge = target.judgeFor(puts);
+    target.apply(epoch, judge, effectsOf(puts, judge));
+  }
+
+  /** Removes what it has for the keys of some rows, and gives that. */
+  private Batch takeOut(Batch rows, long epoch) {
+    TableRows.Read read = staged.read(rows, Long.MAX_VALUE);
+    if (read.rowCount() == 0) {
+      return Batch.empty(stage.table().types());
+    }
+    Batch found = Batch.concat(read.found());
+    staged.apply(epoch, staged.judgeFor(read), new Effects(found.negate(), Optional.empty()));
+    return found;
+  }
+
+  /** What some of its own rows do in their table. */
+  private Batch putsOf(Batch found) {
     long[] weights =
         Arrays.stream(((LongColumn) found.column(stage.kindColumn())).values())
             .map(kind -> kind == Stage.Kind.REMOVED.code ? -1 : 1)
             .toArray();
-    Batch puts = new Batch(AddedColumns.first(found, stage.kindColumn()).columns(), weights);
-    Judge judge = target.judgeFor(puts);
-    target.apply(
-        epoch,
-        judge,
-        judge.effectsOf(new Mutation.Put(puts), TableOptions.Retention.BEFORE_ALL_MICROS));
+    return new Batch(AddedColumns.first(found, stage.kindColumn()).columns(), weights);
+  }
+
+  private static Effects effectsOf(Batch puts, Judge judge) {
+    return judge.effectsOf(new Mutation.Put(puts), TableOptions.Retention.BEFORE_ALL_MICROS);
   }
 
   @Override
@@ -83,12 +124,12 @@ final class ListedRows extends StagedRows {
   }
 
   @Override
-  Batch keysOn(Arc arc, Stage.Kind kind) {
+  Batch keysOn(Arc arc, List<Stage.Kind> wanted) {
     return keysOn(
         arc,
         rows -> {
           long[] kinds = ((LongColumn) rows.column(stage.kindColumn())).values();
-          return rows.where(row -> kinds[row] == kind.code);
+          return rows.where(row -> wanted.stream().anyMatch(kind -> kinds[row] == kind.code));
         });
   }
 

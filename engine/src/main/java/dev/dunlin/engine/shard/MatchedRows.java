@@ -90,7 +90,7 @@ final class MatchedRows extends StagedRows {
   }
 
   @Override
-  Batch keysOn(Arc arc, Stage.Kind kind) {
+  Batch keysOn(Arc arc, List<Stage.Kind> kinds) {
     return unlisted(keysOn(arc, this::matching));
   }
 

@@ -5,6 +5,7 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.plan.Stage;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -40,8 +41,8 @@ final class MovePace {
     }
   }
 
-  /** One node's way round the circle, for one kind of rows. */
-  private record Pass(NodeId gateway, Stage.Kind kind) {}
+  /** One node's way round the circle, for some kinds of rows. */
+  private record Pass(NodeId gateway, List<Stage.Kind> kinds) {}
 
   /**
    * @param lengthMin that of the first step. A build's work counts as the move's, and must not stop
@@ -65,7 +66,7 @@ final class MovePace {
   /** {@code stepBytes} is how much a step should cause on this shard. */
   Arc next(NodeId gateway, Question.StagedKeys question, Footprint footprint, long stepBytes) {
     Totals now = new Totals(footprint.handledBytes(), footprint.inputBytes(), movedBytes);
-    Pass pass = new Pass(gateway, question.kind());
+    Pass pass = new Pass(gateway, question.kinds());
     Step last = lastSteps.get(pass);
     long from = question.from();
     long lengthMin = last == null ? firstLength(stepBytes) : last.lengthMin();

@@ -7,8 +7,10 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.expr.value.Meaning;
+import dev.dunlin.plan.Mutation;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,6 +24,9 @@ import java.util.function.Consumer;
  * could change that waits until then: writes to its table or under its name, the clock, and
  * forgetting. What waits follows from the log alone, and not from any verdict, so both halves of a
  * shard keep the order that it did.
+ *
+ * <p>Attempts that want one key are rivals, unless both are <em>blind</em>: they put whole rows,
+ * and so pass whatever is stored. Those may win together, and all shards apply them in one order.
  */
 final class PreparedPieces {
   /** A piece that runs at the close must compute as it would have when it was taken. */
@@ -32,12 +37,18 @@ final class PreparedPieces {
   private final Set<WriteId> names = new HashSet<>();
   private final List<Runnable> waiting = new ArrayList<>();
   private final LongObjectHashMap<List<Long>> attemptsByKey = new LongObjectHashMap<>();
+  private final Set<Long> blind = new HashSet<>();
   private boolean knowsAllKeys = true;
 
   /** The keys of one that is not {@code judged} stay unknown. */
   void add(Command.Prepare prepare, boolean judged) {
     prepares.add(new Taken(prepare, Meaning.current()));
     names.add(prepare.id());
+    if (prepare.piece() instanceof Command.Write write
+        && write.mutation() instanceof Mutation.Put put
+        && !put.isPartial()) {
+      blind.add(prepare.attempt());
+    }
     if (prepare.piece() instanceof Command.Write write) {
       tables.add(write.table());
     } else if (prepare.piece() instanceof Command.Seal seal) {
@@ -55,13 +66,16 @@ final class PreparedPieces {
   List<Long> rivalsOf(Command.Prepare prepare, long[] keyHashes) {
     List<Long> alone = List.of(prepare.attempt());
     Set<Long> rivals = new TreeSet<>();
-    // Two tries under one name are rivals even where they share no row.
-    want(prepare.id().hash(), alone, rivals);
     if (prepare.piece() instanceof Command.Write write) {
       for (long hash : keyHashes) {
         want(Hashing.combine(hash, write.table().number()), alone, rivals);
       }
     }
+    if (blind.contains(prepare.attempt())) {
+      rivals.removeAll(blind);
+    }
+    // Two tries under one name are rivals even where they share no row.
+    want(prepare.id().hash(), alone, rivals);
     rivals.remove(prepare.attempt());
     return List.copyOf(rivals);
   }
@@ -98,12 +112,16 @@ final class PreparedPieces {
   /** Gives the pieces of the winning attempts, and then runs what has waited. */
   void finish(List<Long> winners, Consumer<Command.OfPiece> apply) {
     Set<Long> won = new HashSet<>(winners);
-    for (Taken taken : prepares) {
-      if (won.contains(taken.prepare().attempt())) {
-        taken.meaning().run(() -> apply.accept(taken.prepare().piece()));
-      }
-    }
+    prepares.stream()
+        .filter(taken -> won.contains(taken.prepare().attempt()))
+        .sorted(Comparator.comparingLong(taken -> placeOf(taken.prepare().attempt())))
+        .forEach(taken -> taken.meaning().run(() -> apply.accept(taken.prepare().piece())));
     waiting.forEach(Runnable::run);
+  }
+
+  /** Other winners share no key, and keep the order of the log. */
+  private long placeOf(long attempt) {
+    return blind.contains(attempt) ? attempt : Long.MIN_VALUE;
   }
 
   boolean isEmpty() {

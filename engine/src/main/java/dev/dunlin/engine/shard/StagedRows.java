@@ -117,7 +117,7 @@ abstract sealed class StagedRows permits ListedRows, MatchedRows {
   abstract Table searchedForKeys();
 
   /** The keys that are left to move, as rows of the stage's table. */
-  abstract Batch keysOn(Arc arc, Stage.Kind kind);
+  abstract Batch keysOn(Arc arc, List<Stage.Kind> kinds);
 
   Batch keysOn(Arc arc, UnaryOperator<Batch> filter) {
     List<Batch> keys = new ArrayList<>(List.of(Batch.empty(stage.table().types())));

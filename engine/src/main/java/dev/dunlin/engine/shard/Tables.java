@@ -326,12 +326,27 @@ final class Tables {
     KeyByKey piece = new KeyByKey(table, write, clockMicros);
     Batch rows = piece.rowsOn(shard);
     Batch all = into.takenOf(rows);
+    // Only the pieces of a Put may share a key. Each lies over the ones before it.
+    ListedRows under =
+        write.mutation() instanceof Mutation.Put && into instanceof ListedRows own ? own : null;
     Batch free = all;
     for (StagedRows stage : stages.on(write.table())) {
-      free = stage.freeFor(into, free);
+      free = stage.equals(under) ? free : stage.freeFor(into, free);
     }
     Outcome outcome =
-        piece.apply(rows, free, epoch, (judge, effects) -> into.add(epoch, judge, effects));
+        under == null
+            ? piece.apply(
+                rows,
+                free,
+                epoch,
+                table::judgeFor,
+                (judge, effects) -> into.add(epoch, judge, effects))
+            : piece.apply(
+                rows,
+                free,
+                epoch,
+                under::judgeFor,
+                (judge, effects) -> under.replace(epoch, judge, effects));
     // Its rows have passed a trial, so only another write can have made one fail.
     return outcome instanceof Outcome.Applied applied && free.size() == all.size()
         ? applied.in(staged.stage())

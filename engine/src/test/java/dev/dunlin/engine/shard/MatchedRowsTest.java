@@ -219,7 +219,8 @@ class MatchedRowsTest {
 
   private void finish(Stage committed, long epoch) {
     for (Stage.Kind kind : List.of(Stage.Kind.NEW, Stage.Kind.REMOVED)) {
-      Batch left = tables.stages.find(committed.id()).orElseThrow().keysOn(Arc.WHOLE, kind);
+      Batch left =
+          tables.stages.find(committed.id()).orElseThrow().keysOn(Arc.WHOLE, List.of(kind));
       tables.apply(piece(committed.id(), new Mutation.Delete(left, Ops.TRUE)), epoch, catalog);
     }
   }

@@ -144,7 +144,7 @@ class WholeVersionsTest {
     Follower live = following("t");
     long before = live.reached;
     CompletableFuture<Database.Saved> commit = beginMove(stage(fill(0)));
-    console.scheduler.runFor(SECOND / 5);
+    console.scheduler.runFor(SECOND / 20);
     long during = write("INSERT INTO t VALUES (0, 0)");
     assertThat(isMoving()).isTrue();
     long version = console.await(commit).version();
@@ -166,7 +166,7 @@ class WholeVersionsTest {
   void itStaysWholeIfItsNodeDiesInTheMove() {
     Follower books = following("books");
     var _ = beginMove(stage(fill(0)));
-    console.scheduler.runFor(SECOND / 5);
+    console.scheduler.runFor(SECOND / 20);
     assertThat(isMoving()).isTrue();
     console.cluster.stop(console.cluster.machines().get(1), Cluster.Ending.KILL);
 
@@ -197,7 +197,7 @@ class WholeVersionsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void writesThatOverlapStarveNobody(boolean subscribes) {
-    List<Staged> writes = IntStream.range(0, 6).mapToObj(n -> stage(fill(n * ROWS))).toList();
+    List<Staged> writes = IntStream.range(0, 16).mapToObj(n -> stage(fill(n * ROWS))).toList();
     var _ = beginMove(writes.getFirst());
     CompletableFuture<?> seen =
         subscribes
@@ -208,7 +208,7 @@ class WholeVersionsTest {
             : read("TABLE books", false);
     int committed = 1;
     while (!seen.isDone() && committed < writes.size()) {
-      console.scheduler.runFor(SECOND / 3);
+      console.scheduler.runFor(SECOND / 12);
       var _ = writes.get(committed++).commit();
     }
 
@@ -216,7 +216,64 @@ class WholeVersionsTest {
     writes.stream().skip(committed).forEach(write -> console.await(write.commit()));
     console.awaitUntil(() -> node(2).catalog().relations().size() == 2);
     assertThat(console.read(node(2), "TABLE books", false).rows().row(0))
-        .hasToString("[120000, 0]");
+        .hasToString("[320000, 0]");
+  }
+
+  /**
+   * It is flooded near the end of the move, and lacks the version that would have had the write.
+   */
+  @Test
+  void aViewThatIsFloodedInTheMoveComesBackWithAllOfIt() {
+    console.define(node(0), "CREATE TABLE rates (amount BIGINT PRIMARY KEY, rate BIGINT)");
+    write("INSERT INTO rates VALUES (100, 1), (-100, 1)");
+    console.await(stage(fill(ROWS)).commit());
+    console.define(
+        node(0),
+        "CREATE MATERIALIZED VIEW rated AS SELECT k, rate FROM t JOIN rates USING (amount)");
+    Follower rated = following("rated");
+    CompletableFuture<Database.Saved> commit = beginMove(stage(fill(0)));
+    while (Moves.countRows(console, node(2), "SELECT k FROM t WHERE k <= " + ROWS) < ROWS / 10) {
+      assertThat(commit).isNotDone();
+    }
+    console.cluster.processes().forEach(process -> process.limitViewBytes(100_000));
+    write("INSERT INTO rates VALUES (100, 2) ON CONFLICT (amount) DO UPDATE SET rate = 2");
+    assertThat(isMoving()).isTrue();
+
+    long moved = console.await(commit).version();
+    assertThat(rated.rowsThrough(moved))
+        .extracting(List::size)
+        .containsExactly(ROWS, ROWS + ROWS / 2);
+    assertThat(rated.versions.getLast().causes()).containsExactly(ChangeCause.QUERY);
+  }
+
+  /** The later writes' changes take more than a subscriber may fall behind. */
+  @Test
+  void aSubscriberThatIsStillReadingOneIsNotCutOffByTheNext() {
+    console.define(node(0), "CREATE TABLE wide (k INT PRIMARY KEY, body TEXT)");
+    Subscription slow =
+        node(2)
+            .subscribe(node(2).catalog().find("wide").orElseThrow(), OptionalLong.empty(), true, 0);
+    console.await(slow.next());
+    String load =
+        "INSERT INTO wide SELECT i, repeat('x', 2000) || i FROM generate_series(%d, %d) i";
+    console.await(stage(load.formatted(1, 2_000)).commit());
+    Changes part;
+    do {
+      part = console.await(slow.next());
+    } while (part.rows().isEmpty());
+
+    for (int first = 2_001; first < 26_000; first += 6_000) {
+      console.await(stage(load.formatted(first, first + 5_999)).commit());
+    }
+    List<Integer> totals = new ArrayList<>();
+    for (int count = part.rows().size(); count < 26_000 || !part.complete(); ) {
+      part = console.await(slow.next());
+      count += part.rows().size();
+      if (part.complete() && !totals.contains(count)) {
+        totals.add(count);
+      }
+    }
+    assertThat(totals).containsExactly(2_000, 8_000, 14_000, 20_000, 26_000);
   }
 
   @Test

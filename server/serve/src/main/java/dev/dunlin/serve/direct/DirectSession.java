@@ -409,7 +409,13 @@ public final class DirectSession {
     var _ =
         database
             .write(
-                new Database.Write(Optional.of(principal.scoped(request.id())), table, put, false))
+                new Database.Write(
+                    Optional.of(principal.scoped(request.id())),
+                    table,
+                    put,
+                    false,
+                    Optional.empty(),
+                    request.isWhole()))
             .whenComplete((saved, error) ->
                 outbox.post(() -> {
                   budget.release(cost);

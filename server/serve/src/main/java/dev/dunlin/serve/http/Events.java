@@ -4,7 +4,9 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Stage;
 import dev.dunlin.serve.json.JsonCells;
 import dev.dunlin.serve.session.Attempt;
 import dev.dunlin.serve.session.Command;
@@ -172,10 +174,18 @@ final class Events implements Replies {
   }
 
   private void breakSilence() throws IOException {
-    if (hasRows && System.nanoTime() - sentNanos > SILENCE_NANOS_MAX) {
+    if (System.nanoTime() - sentNanos > SILENCE_NANOS_MAX
+        && (hasRows || exchange.hasBegun() || mayAwaitLargeWrite())) {
       out.writeRaw(": waiting\n");
       send();
     }
+  }
+
+  /** Even a first version may then take minutes, and a client that gave up would start over. */
+  private boolean mayAwaitLargeWrite() {
+    Database database = sessions.database();
+    return database.status().ready()
+        && Stage.allIn(database.catalog()).stream().anyMatch(Stage::hidesVersions);
   }
 
   private void send() throws IOException {

@@ -27,9 +27,10 @@ enum Setting {
   READ_MODE("read_mode", "fresh", oneOf("fresh", "latest")),
   /**
    * With parts, a large write shows while its rows move, and so holds up no read or subscriber of
-   * its tables. The rows of a POST are then saved key by key, with no wait for an epoch. It is off
-   * because others see totals that no write has meant. Choose it for bulk loads, and for streams of
-   * separate events. See journal/whole-versions.md.
+   * its tables. The rows of a POST are then saved key by key, with no wait for an epoch: two rows
+   * took 2 ms in place of 8, and 500,000 took 0.2 s in place of 1.5. It is off because others see
+   * totals that no write has meant. Choose it for bulk loads, and for streams of separate events.
+   * See journal/whole-versions.md and journal/whole-posts.md.
    */
   WRITE_MODE("write_mode", "whole", oneOf("whole", "parts")),
   BATCH_INSERTS("batch_inserts", "on", onOrOff("batch_inserts")),

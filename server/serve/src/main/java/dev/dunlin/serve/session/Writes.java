@@ -477,15 +477,16 @@ record Writes(Session session, Reads reads) {
         : save(id, table, mutation, returning, searched, send);
   }
 
-  /** Rows that each stand for themselves need not wait for an epoch, as those of a statement do. */
+  /** Rows that may show in parts need not wait for an epoch, and are saved key by key. */
   Database.Saved saveRows(Optional<WriteId> given, Relation.Table table, Mutation mutation) {
+    Database database = session.database();
     return save(
         given,
         table,
         mutation,
         Returned.NONE,
         Optional.empty(),
-        write -> session.database().write(write.inPieces()));
+        write -> database.write(database.caller().showsInParts() ? write.inPieces() : write));
   }
 
   Database.Saved save(

@@ -1,12 +1,15 @@
 package dev.dunlin.sim.client;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.shard.Conflicts;
+import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Stage;
 import dev.dunlin.sim.check.Invariant;
 import dev.dunlin.sql.Statement;
@@ -21,6 +24,7 @@ import java.util.stream.IntStream;
 /**
  * Clerks who add to every row of a table by staged writes, as large statements do, while others
  * change single rows. A raise is named, and sent until its outcome is known. A bonus is sent once.
+ * Planners race to put all rows of another table, as POSTs do.
  */
 final class Payroll {
   private static final int STAFF = 40;
@@ -28,7 +32,8 @@ final class Payroll {
   private static final int VISITS_AT_ONCE = 4;
   private static final long PATIENCE_MICROS = 300_000;
 
-  private static final int FOLLOWERS_MAX = 6;
+  private static final int FOLLOWERS_MAX = 9;
+  private static final int PLANS_AT_ONCE = 4;
 
   private final Users users;
   private final PayrollReaders readers;
@@ -39,6 +44,7 @@ final class Payroll {
   private long sequence;
   private long lastSavedAt = 1;
   private int writesUnderWay;
+  private int plansUnderWay;
   private int visitsUnderWay;
   private boolean isOpen;
 
@@ -54,6 +60,9 @@ final class Payroll {
     }
     if (users.oneIn(2)) {
       visit(readers::read);
+    }
+    while (plansUnderWay < PLANS_AT_ONCE && users.oneIn(2)) {
+      plan();
     }
     if (users.oneIn(30) && readers.followerCount() < FOLLOWERS_MAX) {
       visit(readers::follow);
@@ -133,10 +142,45 @@ final class Payroll {
                       isOpen = true;
                       finish.run();
                     }));
+    String table =
+        "CREATE TABLE IF NOT EXISTS %s (k BIGINT PRIMARY KEY, pay BIGINT, bonus BIGINT, visits BIGINT)";
+    Runnable view = () -> define(PayrollReaders.TEAMS, List.of("staff"), fill);
     define(
-        "CREATE TABLE IF NOT EXISTS staff (k BIGINT PRIMARY KEY, pay BIGINT, bonus BIGINT, visits BIGINT)",
+        table.formatted("staff"),
         List.of(),
-        () -> define(PayrollReaders.TEAMS, List.of("staff"), fill));
+        () -> define(table.formatted("rota"), List.of(), view));
+  }
+
+  /** Two that win one epoch must be applied in the same order on every shard. */
+  private void plan() {
+    plansUnderWay++;
+    Runnable finish = users.begin("a new rota");
+    Runnable done =
+        () -> {
+          plansUnderWay--;
+          finish.run();
+        };
+    long number = ++sequence;
+    visit(visit -> {
+      Relation.Table rota = (Relation.Table) visit.catalog().find("rota").orElseThrow();
+      BatchBuilder rows = new BatchBuilder(rota.types(), STAFF);
+      IntStream.range(0, STAFF).forEach(k -> rows.add(1, (long) k, number, 0L, 0L));
+      Mutation put = new Mutation.Put(rows.build());
+      Database.Write write =
+          new Database.Write(Optional.empty(), rota, put, false, Optional.empty(), true);
+      if (users.oneIn(10)) {
+        stage(visit, write, _ -> done.run(), _ -> done.run());
+        return;
+      }
+      users.await(
+          visit,
+          visit.database().write(write),
+          _ -> done.run(),
+          error -> {
+            Users.requireReason(users.isPassingForWrites(error), "a new rota", error);
+            done.run();
+          });
+    });
   }
 
   private void define(String sql, List<String> needed, Runnable done) {
@@ -251,7 +295,7 @@ final class Payroll {
   }
 
   private void visit(Consumer<Users.Visit> task) {
-    visit(List.of("staff", "teams"), task);
+    visit(List.of("staff", "teams", "rota"), task);
   }
 
   private void visit(List<String> needed, Consumer<Users.Visit> task) {

@@ -13,15 +13,15 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
- * Reads and follows the {@link Payroll}'s table, and a view of it. Every write changes all rows
- * alike, so a version in which they differ has part of one.
+ * Reads and follows the {@link Payroll}'s tables, and a view. Every write changes all rows alike,
+ * so a version in which they differ has part of one.
  */
 final class PayrollReaders {
   static final String TEAMS =
       "CREATE MATERIALIZED VIEW IF NOT EXISTS teams AS SELECT k % 4 AS team, sum(pay) AS pay,"
           + " sum(bonus) AS bonus, sum(visits) AS visits FROM staff GROUP BY 1";
 
-  private static final List<String> RELATIONS = List.of("staff", "teams");
+  private static final List<String> RELATIONS = List.of("staff", "teams", "rota");
   private static final int TEAM_COUNT = 4;
   private static final int READS_AT_ONCE = 3;
 
@@ -97,7 +97,9 @@ final class PayrollReaders {
     }
     for (Seen seen : all) {
       requireWhole(seen);
-      if (staff.firstKey() <= seen.version() && seen.version() <= staff.lastKey()) {
+      if (!seen.relation().equals("rota")
+          && staff.firstKey() <= seen.version()
+          && seen.version() <= staff.lastKey()) {
         Map<Row, Integer> rows = staff.floorEntry(seen.version()).getValue();
         Map<Row, Integer> right = seen.relation().equals("staff") ? rows : teamsOf(rows);
         Invariant.RESULT_EQUALS_RECOMPUTATION.require(
@@ -107,7 +109,7 @@ final class PayrollReaders {
   }
 
   private Seen requireWhole(Seen seen) {
-    int count = seen.relation().equals("staff") ? staffCount : TEAM_COUNT;
+    int count = seen.relation().equals("teams") ? TEAM_COUNT : staffCount;
     Invariant.NO_VERSION_HAS_PART_OF_A_WRITE.require(
         seen.rows().isEmpty()
             || (seen.rows().size() == count
