@@ -31,7 +31,11 @@ The source keeps a baseline of the catalog in its options, and moves it on whene
 | `ALTER ... TYPE ... USING` | a new file and a new `xmin` of the column | The type may stay the same. A new file alone is also `VACUUM FULL` |
 | a partition's `TRUNCATE` | a new file whose transaction is not that of the last truncate event | "Only some partitions changed" misses a truncate that lists them all |
 | `ATTACH PARTITION` | the columns changed in the command that linked it | Our first sign was that the table is older than its link. That misses a table that is made, filled and attached in one transaction |
+| `DETACH`, a change and `ATTACH` | a new `xmin` of the link | Both can fall between two checks, so the list of partitions stays the same |
+| out of the publication and in again | a new oid of the entry, or a new `xmin` of the publication | the same |
+| a rename, or another schema, and back | a new `xmin` of the table's row type | The table's own row also changes with every grant and added column |
 
+A second independent tester (a model) found the last three, and that unlogged partitions and inheriting tables were not refused: with two that leave no trace, 9 of its 26 cases ended wrong with no sign.
 `VACUUM FULL` of a partition, or a wider integer type, stalls in vain. We preferred that to missing a change.
 
 ## The example

@@ -182,6 +182,11 @@ class UpstreamChecksTest {
         "replaced | ALTER TABLE up_replaced DROP n, ADD n int             | was replaced by another",
         "renamed  | ALTER TYPE size RENAME VALUE 'small' TO 'tiny'        | has a label that was renamed",
         "narrowed | ALTER TABLE up_narrowed RENAME n TO m                 | was dropped or renamed",
+        "inherited | CREATE TABLE child () INHERITS (up_inherited) | other tables inherit",
+        "unlogged | CREATE UNLOGGED TABLE unlogged_2 PARTITION OF up_unlogged DEFAULT | is unlogged",
+        "aside | ALTER TABLE up_aside RENAME TO away; DELETE FROM away; ALTER TABLE away RENAME TO up_aside | the name, schema or owner",
+        "readded | ALTER PUBLICATION dbz_publication DROP TABLE up_readded; DELETE FROM up_readded; ALTER PUBLICATION dbz_publication ADD TABLE up_readded | in again",
+        "relinked | ALTER TABLE up_relinked DETACH PARTITION relinked_1; UPDATE relinked_1 SET n = 7; ALTER TABLE up_relinked ATTACH PARTITION relinked_1 FOR VALUES IN (1) | was dropped or detached",
         "dropped  | DROP TABLE up_dropped                                 | has no table public.up_dropped"
       })
   void aChangeThatSendsNoEventStallsTheSource(String name, String change, String cause)

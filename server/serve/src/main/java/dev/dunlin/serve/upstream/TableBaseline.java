@@ -20,6 +20,8 @@ import tools.jackson.databind.json.JsonMapper;
  * stored as JSON in the source's options, so its components keep their names.
  *
  * @param files for the table and each partition, by oid: see {@link UpstreamTable.Member#file}
+ * @param links for each partition, by oid: see {@link UpstreamTable.Member#linkedBy}
+ * @param stamps for each publication, by name: see {@link UpstreamTable.Publication#stamp}
  * @param truncatedBy the transaction of the last truncate that the source has applied, or 0
  */
 public record TableBaseline(
@@ -27,6 +29,9 @@ public record TableBaseline(
     boolean isPartitioned,
     Map<Long, Long> files,
     Map<String, Column> columns,
+    long namedBy,
+    Map<Long, Long> links,
+    Map<String, String> stamps,
     long truncatedBy) {
   /** See {@link UpstreamTable.Column}. */
   public record Column(int number, long changedBy, boolean isFollowed, List<String> labels) {}
@@ -44,7 +49,19 @@ public record TableBaseline(
               column.placeIn(local).isPresent(),
               column.labels()));
     }
-    return new TableBaseline(upstream.oid(), upstream.isPartitioned(), files, columns, 0);
+    Map<Long, Long> links = new TreeMap<>();
+    upstream.members().forEach(member -> links.put(member.oid(), member.linkedBy()));
+    Map<String, String> stamps = new TreeMap<>();
+    upstream.publications().forEach(each -> stamps.put(each.name(), each.stamp()));
+    return new TableBaseline(
+        upstream.oid(),
+        upstream.isPartitioned(),
+        files,
+        columns,
+        upstream.namedBy(),
+        links,
+        stamps,
+        0);
   }
 
   public static Optional<TableBaseline> of(Connector source) {
@@ -65,7 +82,14 @@ public record TableBaseline(
   /** The catalog has only the low 32 bits of a transaction's id. */
   public TableBaseline afterTruncate(long transaction) {
     return new TableBaseline(
-        oid, isPartitioned, files, columns, Integer.toUnsignedLong((int) transaction));
+        oid,
+        isPartitioned,
+        files,
+        columns,
+        namedBy,
+        links,
+        stamps,
+        Integer.toUnsignedLong((int) transaction));
   }
 
   /** What has happened since that may have changed rows with no event. */
@@ -98,6 +122,9 @@ public record TableBaseline(
                 "No event has its values any more."));
       }
     });
+    whyEventsMayLack(now)
+        .map(why -> Check.PUBLICATION.found(why, "Changes of that time may not have been sent."))
+        .ifPresent(findings::add);
     if (isPartitioned) {
       whyPartitionsDiffer(now, rewritten)
           .map(why -> Check.PARTITIONS.found(why, "PostgreSQL sends no event for its rows."))
@@ -134,10 +161,26 @@ public record TableBaseline(
         : Optional.empty();
   }
 
+  /** A statement and its undoing can both fall between two checks, but leave these traces. */
+  private Optional<String> whyEventsMayLack(UpstreamTable now) {
+    if (now.namedBy() != namedBy) {
+      return Optional.of("the name, schema or owner of %s was changed".formatted(now.name()));
+    }
+    return now.publications().stream()
+        .filter(each -> !stamps.getOrDefault(each.name(), each.stamp()).equals(each.stamp()))
+        .findFirst()
+        .map(each ->
+            "the publication %s was altered, or has taken %s in again"
+                .formatted(each.name(), now.name()));
+  }
+
   private Optional<String> whyPartitionsDiffer(
       UpstreamTable now, List<UpstreamTable.Member> rewritten) {
     List<Long> oids = now.members().stream().map(UpstreamTable.Member::oid).toList();
-    if (!oids.containsAll(files.keySet())) {
+    if (!oids.containsAll(files.keySet())
+        || now.members().stream()
+            .anyMatch(member ->
+                links.getOrDefault(member.oid(), member.linkedBy()) != member.linkedBy())) {
       return Optional.of("a partition of %s was dropped or detached".formatted(now.name()));
     }
     return now.members().stream()

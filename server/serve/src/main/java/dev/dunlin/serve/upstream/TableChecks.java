@@ -28,6 +28,7 @@ public final class TableChecks {
                     "Run ALTER TABLE %s REPLICA IDENTITY DEFAULT there, with a plain primary key, or else FULL."
                         .formatted(member.name()))));
     checkPublication(upstream, local, publication, findings);
+    checkAllRowsAreLogged(upstream, findings);
     return findings;
   }
 
@@ -106,6 +107,26 @@ public final class TableChecks {
                     ? "It is generated. Use a table that lacks it, and compute it in a view."
                     : "Add it to the publication's list of columns."));
       }
+    }
+  }
+
+  private static void checkAllRowsAreLogged(UpstreamTable upstream, List<Finding> findings) {
+    upstream.members().stream()
+        .filter(UpstreamTable.Member::isUnlogged)
+        .findFirst()
+        .ifPresent(member ->
+            findings.add(
+                Check.PUBLICATION.found(
+                    "%s is unlogged, so PostgreSQL sends none of its changes"
+                        .formatted(member.name()),
+                    "Run ALTER TABLE %s SET LOGGED there, and have its rows read again."
+                        .formatted(member.name()))));
+    if (upstream.hasChildTables()) {
+      findings.add(
+          Check.PUBLICATION.found(
+              "other tables inherit from %s, and their changes are not sent under its name"
+                  .formatted(upstream.name()),
+              "Make them its partitions, or have them inherit no longer."));
     }
   }
 

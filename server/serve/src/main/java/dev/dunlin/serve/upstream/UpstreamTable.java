@@ -23,6 +23,8 @@ import tools.jackson.databind.json.JsonMapper;
  * What PostgreSQL's catalog says of a table at one moment. Any user who may connect can read it.
  *
  * @param name as SQL would have it, with its schema
+ * @param hasChildTables whether others inherit from it, apart from partitions
+ * @param namedBy the transaction that last changed its name, schema or owner
  * @param key the columns of its primary key, if it has one
  * @param members the table itself, and its partitions at all depths
  * @param publications those that send its changes under its own name
@@ -31,6 +33,8 @@ public record UpstreamTable(
     long oid,
     String name,
     boolean isPartitioned,
+    boolean hasChildTables,
+    long namedBy,
     List<Column> columns,
     List<String> key,
     boolean isKeyDeferrable,
@@ -68,6 +72,7 @@ public record UpstreamTable(
    *     nothing}
    * @param file the number of the file with its rows, which a truncate or rewrite changes, or 0
    * @param changedBy the transaction that last changed its definition or its file
+   * @param linkedBy the transaction that made it a partition, or 0
    * @param wasAttachedWithRows whether it became a partition after it was made, and is not empty
    */
   public record Member(
@@ -76,15 +81,18 @@ public record UpstreamTable(
       String identity,
       long file,
       long changedBy,
+      long linkedBy,
+      boolean isUnlogged,
       boolean wasAttachedWithRows) {}
 
   /**
    * What a publication sends of the table.
    *
+   * @param stamp changes when its settings do, and when the table is added to it again
    * @param sendsAll whether it has inserts, updates, deletes and truncates, with no row filter
    * @param columns those that it sends
    */
-  public record Publication(String name, boolean sendsAll, List<String> columns) {}
+  public record Publication(String name, String stamp, boolean sendsAll, List<String> columns) {}
 
   private static final String QUERY = resource("table.sql");
 

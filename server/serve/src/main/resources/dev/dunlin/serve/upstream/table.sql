@@ -1,6 +1,6 @@
 -- One table of PostgreSQL 13 or later, by its schema and name, as the JSON of an UpstreamTable.
 WITH RECURSIVE target AS (
-  SELECT c.oid, c.relkind, n.nspname, c.relname
+  SELECT c.oid, c.relkind, c.reltype, n.nspname, c.relname
   FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
   WHERE n.nspname = ? AND c.relname = ? AND c.relkind IN ('r', 'p')
 ), member (oid, was_attached) AS (
@@ -20,6 +20,9 @@ SELECT json_build_object(
   'oid', target.oid::bigint,
   'name', target.oid::regclass::text,
   'isPartitioned', target.relkind = 'p',
+  'hasChildTables', target.relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = target.oid),
+  -- The row of its type changes with its name, schema and owner, and unlike its own with nothing else.
+  'namedBy', (SELECT xmin::text::bigint FROM pg_type WHERE oid = target.reltype),
   'columns', ARRAY(
     SELECT json_build_object(
       'name', a.attname,
@@ -48,6 +51,8 @@ SELECT json_build_object(
         ELSE 'nothing' END,
       'file', c.relfilenode::bigint,
       'changedBy', c.xmin::text::bigint,
+      'linkedBy', coalesce((SELECT xmin::text::bigint FROM pg_inherits WHERE inhrelid = c.oid AND c.oid <> target.oid), 0),
+      'isUnlogged', c.relpersistence = 'u' AND c.relkind = 'r',
       'wasAttachedWithRows', member.was_attached AND EXISTS (
         SELECT FROM pg_partition_tree(c.oid) WHERE pg_relation_size(relid) > 0))
     FROM member JOIN pg_class c USING (oid) ORDER BY c.oid),
@@ -55,6 +60,7 @@ SELECT json_build_object(
     -- Row filters and lists of columns came with version 15, and generated columns with 18.
     SELECT json_build_object(
       'name', p.pubname,
+      'stamp', concat(p.xmin, '/', (SELECT oid FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = target.oid)),
       'sendsAll', p.pubinsert AND p.pubupdate AND p.pubdelete AND p.pubtruncate AND to_jsonb(listed) ->> 'rowfilter' IS NULL,
       'columns', ARRAY(
         SELECT attname FROM attribute

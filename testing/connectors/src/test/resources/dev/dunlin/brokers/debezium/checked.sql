@@ -28,6 +28,11 @@ CREATE TABLE up_lossy (id int PRIMARY KEY, body text);
 CREATE TABLE up_reindexed (id int PRIMARY KEY, code text NOT NULL UNIQUE DEFAULT 'main');
 CREATE TABLE up_unasked (id int PRIMARY KEY, body text, ns int[]);
 
+CREATE TABLE up_relinked (id int PRIMARY KEY, n int) PARTITION BY LIST (id);
+CREATE TABLE relinked_1 PARTITION OF up_relinked FOR VALUES IN (1);
+CREATE TABLE up_unlogged (id int PRIMARY KEY, n int) PARTITION BY LIST (id);
+CREATE TABLE unlogged_1 PARTITION OF up_unlogged FOR VALUES IN (1);
+
 INSERT INTO up_parted VALUES (1, 1), (2, 2);
 INSERT INTO up_reindexed VALUES (0, 'zero'), (1, 'main');
 INSERT INTO up_unasked VALUES (0, ''), (1, ''), (2, (SELECT string_agg(md5(g::text), '') FROM generate_series(1, 500) g));
@@ -35,11 +40,12 @@ INSERT INTO up_unasked VALUES (0, ''), (1, ''), (2, (SELECT string_agg(md5(g::te
 DO $$
 DECLARE name text;
 BEGIN
-  FOREACH name IN ARRAY '{up_rekeyed, up_withdrawn, up_retyped, up_replaced, up_narrowed, up_dropped, up_grown, up_lapsed, up_altered}'::text[] LOOP
+  FOREACH name IN ARRAY '{up_rekeyed, up_withdrawn, up_retyped, up_replaced, up_narrowed, up_dropped, up_grown, up_lapsed, up_altered,
+      up_readded, up_aside, up_inherited}'::text[] LOOP
     EXECUTE format('CREATE TABLE %1$s (id int PRIMARY KEY, n int); INSERT INTO %1$s VALUES (1, 1)', name);
   END LOOP;
   FOREACH name IN ARRAY '{unfollowed_deferred, heir, half_keyed, full_generated, up_generated, up_wide, up_deferred,
-      up_by_index, up_floats, up_renamed, up_lossy}'::text[] LOOP
+      up_by_index, up_floats, up_renamed, up_lossy, up_relinked, up_unlogged}'::text[] LOOP
     EXECUTE format('INSERT INTO %s (id) VALUES (1)', name);
   END LOOP;
 END $$;
