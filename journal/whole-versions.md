@@ -38,4 +38,7 @@ A truncate that comes through Debezium is not staged, and still shows over sever
 
 ## Tests
 
-`WholeVersionsTest` scripts the cases above, but for the sinks and the lookups. With `--staging`, the simulator's readers and subscribers check `NO_VERSION_HAS_PART_OF_A_WRITE` under every fault.
+`WholeVersionsTest` scripts the cases above, but for the sinks and the lookups. `SinkTest` sends a large write to a sink. With `--staging`, the simulator's readers and subscribers check `NO_VERSION_HAS_PART_OF_A_WRITE` under every fault.
+
+On four node processes of 384 MB that shared four cores, three clients each sent three named `INSERT`s of 200,000 rows at once, and one node was killed. Subscribers of the table and of its total got six versions with changes, all whole.
+The slowest of 51 reads of the total took 5.0 s, and the slowest of 160 reads of another table's view 0.7 s.

@@ -30,7 +30,10 @@ def test(cluster):
     )
     cluster.load("t", "i, 0, md5(i::text)", ROWS, 4_000)
     cluster.must("INSERT INTO t VALUES (-1, 0, repeat('x', 20000))")
-    spawn(cluster.ask, "UPDATE t SET n = n + 1", seconds=600)
+    # Only in parts can a read tell that the move has begun.
+    updater = cluster.session()
+    updater.must("SET write_mode = 'parts'")
+    spawn(updater.ask, "UPDATE t SET n = n + 1", seconds=600)
     for writer in range(4):
         spawn(load, writer)
     assert until(lambda: cluster.ask("SELECT 1 FROM t WHERE n = 1 LIMIT 1").rows, 180)

@@ -72,6 +72,21 @@ class SinkTest {
   }
 
   @Test
+  void aLargeWriteComesAsOneChangeOfItsTotal(Rig rig) throws Exception {
+    rig.createTopic("books", 1);
+    rig.sql(
+        "CREATE TABLE entries (id INT PRIMARY KEY, amount INT); INSERT INTO entries VALUES (0, 0)");
+    rig.sql("CREATE MATERIALIZED VIEW books AS SELECT count(*), sum(amount) FROM entries");
+    rig.sql("CREATE SINK books FROM books WITH (" + rig.options("books") + ")");
+    try (SinkReader reader = new SinkReader(rig, "books", "read_uncommitted")) {
+      Rig.await(reader::rows, List.of("1|0"));
+      rig.sql("INSERT INTO entries SELECT i, 1 - 2 * (i % 2) FROM generate_series(1, 270000) i");
+      Rig.await(reader::rows, List.of("270001|0"));
+      assertThat(reader.changes).extracting("op").containsExactly("insert", "replace");
+    }
+  }
+
+  @Test
   void eachRecordNamesItsCause(Rig rig) throws Exception {
     rig.createTopic("takings", 1);
     rig.sql("CREATE TABLE tills (id INT PRIMARY KEY, shop INT, n INT, at TIMESTAMPTZ)");
