@@ -11,7 +11,9 @@ public enum ChangeCause {
   /** Rows have left a table because of its retention, and nothing else has happened. */
   EXPIRY,
   /** The view was replaced or built again, and this is the difference. */
-  QUERY;
+  QUERY,
+  /** Time has passed in a view that reads {@code now()}, and nothing else has happened. */
+  TIME;
 
   /** Its name in SQL, in JSON and in a sink's records. */
   public String text() {

@@ -85,6 +85,7 @@ public final class OneOff {
       }
       case Rel.Join join -> join(join, out);
       case Rel.Aggregate aggregate -> aggregate(aggregate, out);
+      case Rel.Timed timed -> stream(timed.asProject(), out);
       case Rel.Partitioned step -> partitioned(step, out);
       case Rel.Union union -> union.inputs().forEach(input -> stream(input, out));
     }

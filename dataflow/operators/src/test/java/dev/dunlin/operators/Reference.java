@@ -63,6 +63,7 @@ final class Reference {
           groups(window.input(), window.partition())
               .values()
               .forEach(partition -> WindowReference.add(this, window, partition, out));
+      case Rel.Timed _ -> throw new IllegalArgumentException("the reference has no time");
       case Rel.Repeat repeat -> repeat(repeat, out);
       case Rel.Union union -> union.inputs().forEach(input -> run(input).weights.forEach(out::add));
     }

@@ -52,7 +52,7 @@ final class Blame {
         || switch (operator.step()) {
           case Step.Partitioned rows -> rows.rel() instanceof Rel.Window;
           case Step.Join _ -> readsDerivedRows(operator, plan);
-          case Step.Table _, Step.Constants _, Step.Aggregate _, Step.Keep _, Step.Threshold _ ->
+          case Step.Table _, Step.Constants _, Step.Aggregate _, Step.Keep _, Step.Threshold _, Step.TimeIndex _, Step.TimeTest _ ->
               false;
         };
   }
@@ -108,6 +108,7 @@ final class Blame {
         .anyMatch(source ->
             source.step() instanceof Step.Aggregate
                 || source.step() instanceof Step.Partitioned
+                || source.step() instanceof Step.TimeTest
                 || readsDerivedRows(source, plan));
   }
 }

@@ -64,11 +64,12 @@ final class Cursors {
    * empty, but its readers may do better to wait until it is full.
    */
   boolean needsTap(Operator source, Operator target) {
-    if (tapsNothing || source.isArrangement()) {
+    if (tapsNothing || source.isReadInPlace()) {
       return false;
     }
     boolean isLarge = tapsAll || isLarge(source);
-    boolean mayHaveRows = !isUnplanned(source.number()) || source.step() instanceof Step.Table;
+    boolean mayHaveRows = !isUnplanned(source.number()) || source.step() instanceof Step.Table
+ || (source.step() instanceof Step.TimeTest test && !isUnplanned(test.index().source()));
     return mayHaveRows
         ? isLarge || target.lineage().amplified()
         : isLarge && revisesMuch(source.step(), target.step());

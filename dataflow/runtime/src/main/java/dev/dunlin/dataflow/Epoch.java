@@ -14,6 +14,11 @@ final class Epoch {
   final long number;
   final SharedPlan plan;
   final Watchers watchers;
+
+  /** The time of the version before it, and its own. */
+  final long microsBefore;
+
+  final long micros;
   private final Fills fillsBefore;
   private final int firstNewOperator;
   private final Map<Integer, List<Handout>> handoutsByStage;
@@ -38,7 +43,9 @@ final class Epoch {
       SharedPlan before,
       SharedPlan plan,
       Watchers watchers,
-      Map<RelationId, Batch> tableChanges) {
+      Map<RelationId, Batch> tableChanges, long microsBefore, long micros) {
+    this.microsBefore = microsBefore;
+    this.micros = micros;
     this.number = number;
     this.plan = plan;
     this.watchers = watchers;

@@ -114,6 +114,8 @@ final class Explanation {
                       .collect(Collectors.joining(", ")),
                   aggregate.keyTypes().size());
       case Step.Partitioned rows -> StepText.of(rows.rel());
+      case Step.TimeIndex _ -> "Index by time";
+      case Step.TimeTest test -> StepText.timeTests(test.tests());
       case Step.Keep _ -> "Keep";
       case Step.Threshold _ -> "Threshold";
     };

@@ -58,6 +58,7 @@ final class Flow implements ShardFlow {
 
   private final IntObjectHashMap<Running> operators = new IntObjectHashMap<>();
   private final Map<RelationId, Running> tables = new TreeMap<>();
+  private final Map<Integer, Running> timeTests = new TreeMap<>();
   private final Backlog backlog;
   private final Halts halts = new Halts();
   private final Overruns overruns = new Overruns(halts, open);
@@ -70,6 +71,8 @@ final class Flow implements ShardFlow {
   private List<Cursor> cursors = List.of();
   private @Nullable Watchers watchers;
   private long lastOpened;
+  private long lastOpenedMicros;
+  private long nextMicros;
   private long finishedCut;
   private int turn;
   private boolean isHurried;
@@ -110,6 +113,11 @@ final class Flow implements ShardFlow {
   }
 
   @Override
+  public void setTime(long micros) {
+    nextMicros = micros;
+  }
+
+  @Override
   public void open(
       long epoch, Plan epochPlan, Set<RelationId> watched, Map<RelationId, Batch> tableChanges) {
     check(epoch == lastOpened + 1, "epoch %d opened after %d", epoch, lastOpened);
@@ -119,7 +127,8 @@ final class Flow implements ShardFlow {
     SharedPlan shared = (SharedPlan) epochPlan;
     open.add(
         new Epoch(
-            epoch, lastOpenedPlan, shared, watchers(shared, watched), Map.copyOf(tableChanges)));
+            epoch, lastOpenedPlan, shared, watchers(shared, watched), Map.copyOf(tableChanges), lastOpenedMicros, nextMicros));
+    lastOpenedMicros = nextMicros;
     if (!shared.hasOperatorsOf(lastOpenedPlan)) {
       switches.add(open.getLast());
     }
@@ -184,6 +193,7 @@ final class Flow implements ShardFlow {
   public void loaded(Plan cutPlan, long epoch) {
     adopt((SharedPlan) cutPlan);
     lastOpened = epoch;
+    lastOpenedMicros = nextMicros;
     cursors.forEach(cursor -> cursor.epoch = epoch + 1);
   }
 
@@ -489,7 +499,8 @@ final class Flow implements ShardFlow {
     }
     epoch.delivered[stage] = null;
     StagePass pass = new StagePass(epoch, cursor.stage, overruns, operators, backlog, halts, shard);
-    bar(pass, !sections.isEmpty() || !epoch.tableChanges.isEmpty() || epoch.hasStep());
+    boolean ticks = epoch.micros != epoch.microsBefore;
+    bar(pass, !sections.isEmpty() || !epoch.tableChanges.isEmpty() || epoch.hasStep() || ticks);
     hotValues.add(sections, epoch.plan);
     busyJoins.add(sections, epoch.plan);
     advisor.add(sections);
@@ -502,6 +513,9 @@ final class Flow implements ShardFlow {
       });
     }
     pass.begin(sections);
+    if (ticks) {
+      timeTests.values().stream().filter(test -> test.node.operator().stage() == stage).forEach(pass::tick);
+    }
     return pass;
   }
 
@@ -622,6 +636,8 @@ final class Flow implements ShardFlow {
     update(operator, node);
     if (node.operator().step() instanceof Step.Table table) {
       tables.put(table.scan().relation(), operator);
+    } else if (node.operator().step() instanceof Step.TimeTest) {
+      timeTests.put(operator.number, operator);
     }
   }
 
@@ -630,6 +646,7 @@ final class Flow implements ShardFlow {
     backlog.catchUp(operators.get(operator.number()));
     cacheBytes -= operators.remove(operator.number()).bytes;
     halts.remove(operator.number());
+    timeTests.remove(operator.number());
     if (operator.step() instanceof Step.Table table) {
       tables.remove(table.scan().relation());
     }

@@ -488,11 +488,14 @@ final class Graph implements Normaliser.Operators {
     }
     int number = newNumber();
     Operator operator =
-        step instanceof Step.Join join
-            ? withInputs(
+        switch (step) {
+          case Step.Join join -> withInputs(
                 new Operator(number, step, lineage, stageFor(join, number), List.of(), List.of()),
-                join)
-            : placer.place(number, step, lineage, upstream(step), planVersion);
+                join);
+          case Step.TimeTest test ->
+              placer.placeTimeTest(nodes.get(test.index().source()).operator().stage(), number, test, lineage);
+          default -> placer.place(number, step, lineage, upstream(step), planVersion);
+        };
     return add(operator.withPlanVersion(planVersion));
   }
 
@@ -608,7 +611,7 @@ final class Graph implements Normaliser.Operators {
     return step.inputs().stream()
         .flatMap(List::stream)
         .map(arm -> nodes.get(arm.source()).operator())
-        .filter(source -> !source.isArrangement())
+        .filter(source -> !source.isReadInPlace())
         .map(Operator::stage)
         .collect(Collectors.toCollection(TreeSet::new));
   }

@@ -52,7 +52,7 @@ record Handout(int operator, List<Slice> slices, List<ViewPlan> views) {
 
   private static List<Slice> slices(int operator, SharedPlan before, SharedPlan after) {
     Node now = after.nodes().get(operator);
-    if (now.operator().isArrangement()) {
+    if (now.operator().isReadInPlace()) {
       return List.of();
     }
     Node then = Objects.requireNonNullElse(before.nodes().find(operator), new Node(now.operator()));

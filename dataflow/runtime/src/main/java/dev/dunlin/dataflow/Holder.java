@@ -66,7 +66,8 @@ interface Holder {
       case Step.Join _ -> new JoinHolder(running, shard);
       case Step.Partitioned step when step.rel() instanceof Rel.Repeat ->
           new RepeatHolder(operator, shard);
-      case Step.Aggregate _, Step.Partitioned _, Step.Keep _, Step.Threshold _ ->
+      case Step.TimeTest test -> new TimeTestHolder(test, shard);
+      case Step.Aggregate _, Step.Partitioned _, Step.Keep _, Step.Threshold _, Step.TimeIndex _ ->
           new StateHolder(operator, shard);
     };
   }

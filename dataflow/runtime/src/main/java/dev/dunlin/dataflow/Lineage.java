@@ -71,11 +71,15 @@ record Lineage(
               case Rel.Rank rank
                   when rank.kind() == Rel.RankKind.ROW_NUMBER && rank.placeMax() == 1 ->
                   List.of(Set.copyOf(columns));
-              case Rel.Rank _, Rel.Window _ -> keysOf(rows.input(), sources, 0);
+              case Rel.Rank _, Rel.Window _, Rel.Timed _ -> keysOf(rows.input(), sources, 0);
             };
       }
       case Step.Threshold threshold -> columns = places(0, threshold.keyCount());
       case Step.Keep keep -> keys = keysOf(keep.input(), sources, 0);
+      case Step.TimeIndex _, Step.TimeTest _ -> {
+        columns = List.of(TimeBuckets.COLUMN);
+        keys = keysOf(step.inputs().getFirst(), sources, 0);
+      }
       case Step.Join join -> {
         int leftWidth = Arm.types(join.left()).size();
         boolean leftOnly = join.kind() == Rel.JoinKind.SEMI || join.kind() == Rel.JoinKind.ANTI;

@@ -58,6 +58,11 @@ record Operator(
     return step instanceof Step.Join join && join.storage() == Step.Join.Storage.ARRANGEMENT;
   }
 
+  /** Whether the operators that it feeds are in its own stage, and read its store. */
+  boolean isReadInPlace() {
+    return isArrangement() || step instanceof Step.TimeIndex;
+  }
+
   /** Whether it can get other feeds now. One that may be halted never does. */
   boolean canMove(IntTrie<Node> nodes) {
     return !lineage.amplified()

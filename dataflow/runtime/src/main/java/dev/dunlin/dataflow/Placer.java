@@ -99,6 +99,10 @@ final class Placer {
       }
       case Step.Threshold _ ->
           throw new IllegalArgumentException("a threshold has the stage of its members");
+      case Step.TimeIndex index ->
+          member(number, step, lineage, byTime(stages.acquire(upstream, Stages.NO_JOIN), step), index.input());
+      case Step.TimeTest _ ->
+          throw new IllegalArgumentException("a test has the stage of its index");
       case Step.Keep keep -> {
         int stage = stages.acquire(upstream, Stages.NO_JOIN);
         // With no operator's number in the hash, a row that has its table's key stays on that
@@ -131,6 +135,16 @@ final class Placer {
         Family.ofRows(stages.join(stage, upstream), Arm.types(step.input()), step.keyCount())
             .placedBy(Lineage.places(0, step.keyCount() - 1));
     return member(number, step, lineage, family, step.input());
+  }
+
+  /** Places a test in the stage of its index. Its feed only says that it reads that index. */
+  Operator placeTimeTest(int stage, int number, Step.TimeTest step, Lineage lineage) {
+    return member(number, step, lineage, byTime(stages.join(stage, Set.of()), step), List.of(step.index()));
+  }
+
+  private static Family byTime(int stage, Step step) {
+    List<Type> types = step.keyTypes();
+    return Family.ofRows(stage, types, types.size()).placedBy(Lineage.places(0, types.size()));
   }
 
   /** Places a helper of an aggregate in a stage. */

@@ -104,6 +104,12 @@ public interface ShardFlow {
   }
 
   /**
+   * Sets the logged time of the epochs that are opened or loaded from now on. Views that read the
+   * time change in the epoch in which it does.
+   */
+  void setTime(long micros);
+
+  /**
    * Starts the next epoch. Epochs count from 1, with no gap. If a view is new in {@code plan}, its
    * changes in this epoch are all its rows so far.
    *

@@ -175,6 +175,14 @@ final class StagePass {
     enqueue(operator);
   }
 
+  /** Has a test give the rows whose results change with this epoch's time. */
+  void tick(Running test) {
+    if (!halts.has(test.number)) {
+      enqueue(test);
+      ((TimeTestHolder) test.holder).tick(epoch.number);
+    }
+  }
+
   /** Gives some of what an operator held before this epoch to those of its readers that lack it. */
   private void handOut(Predicate<Operator> isDue) {
     for (Handout handout : epoch.handouts(stage.number())) {
@@ -409,6 +417,9 @@ final class StagePass {
   private void enqueue(Running operator) {
     if (!operator.queued) {
       operator.queued = true;
+      if (operator.holder instanceof TimeTestHolder test) {
+        test.enter(epoch);
+      }
       // An arrangement's readers are in its stage, and must have its changes before they begin.
       if (operator.node.operator().isArrangement()) {
         queue.addFirst(operator);
@@ -426,7 +437,13 @@ final class StagePass {
     operator.rowCount += changes.size();
     meter.countSource(fuse == null ? changes.size() : fuse.give(changes.size()));
     Node node = operator.node;
-    if (!node.feeds().isEmpty()) {
+    if (node.operator().step() instanceof Step.TimeIndex) {
+      for (Feed feed : node.feeds().values()) {
+        if (!halts.has(feed.target())) {
+          add(operators.get(feed.target()), 0, changes);
+        }
+      }
+    } else if (!node.feeds().isEmpty()) {
       operator.router.send(node, changes, sink);
     }
     if (!node.taps().isEmpty()) {

@@ -66,6 +66,7 @@ class StateHolder implements Holder {
       case Step.Aggregate _ -> aggregation(operator).layout(part, byKey);
       case Step.Partitioned step when step.rel() instanceof Rel.Repeat ->
           byKey.withLookups(Layout.Lookups.NONE);
+      case Step.TimeIndex index -> TimeBuckets.layout(index.types().size());
       default -> byKey;
     };
   }

@@ -80,7 +80,7 @@ class BacklogTest implements FakeCluster.Observer {
   }
 
   private static Epoch epoch(long number, SharedPlan before, SharedPlan plan) {
-    return new Epoch(number, before, plan, new Watchers(plan, Set.of()), Map.of());
+    return new Epoch(number, before, plan, new Watchers(plan, Set.of()), Map.of(), 0, 0);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.epoch;
 
+import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
@@ -31,6 +32,7 @@ public final class Closer {
   private final Pace pace;
   private final Headroom headroom;
   private final Expiry expiry;
+  private final ClockTicks ticks;
   private final Reservations reservations = new Reservations();
 
   private int piecesSinceClose;
@@ -44,11 +46,20 @@ public final class Closer {
     this.headroom = headroom;
     this.expiry = expiry;
     ledger = residents.ledger();
+    ticks = new ClockTicks(ledger, residents.owned().stream().anyMatch(resident -> ring.shard(resident.id()).holds(0)));
+  }
+
+  /** The nodes' clocks have come with a barrier. */
+  void setTime(ClusterTime time) {
+    expiry.setTime(time);
+    ticks.setTime(time);
   }
 
   public void append(ShardId shard, byte[] command) {
     if (Command.isOfPiece(command)) {
       appendIn(shard, reservations.firstFor(shard, log.openEpoch(shard)), command);
+    } else if (ticks.holds(shard, command)) {
+      pace.want(log.openEpoch(shard));
     } else {
       log.append(shard, Notices.toLog(ring.shard(shard), command));
       pace.wantAtOnce(log.openEpoch(shard));
@@ -79,7 +90,7 @@ public final class Closer {
   /** Gives an epoch from which on none closes here, until the ticket is released. */
   public long reserve(Message.Reserve request) {
     long first = reservations.firstToPromise(request.shard(), log.openEpoch(request.shard()));
-    long epoch = expiry.isForExpiry(first) ? first + 1 : first;
+    long epoch = expiry.isSetAside(first) ? first + 1 : first;
     reservations.promise(request, epoch, pace.nowMillis());
     return epoch;
   }
@@ -105,15 +116,16 @@ public final class Closer {
     long current = ledger.current();
     pace.finished(finished);
     long unfinished = current - finished;
-    boolean isForExpiry = expiry.isForExpiry(current);
-    // Writes wait while an epoch for expiry is open, and a longer one would gather nothing.
-    boolean isBehind = unfinished > UNFINISHED_MAX && !isForExpiry;
+    ticks.release().forEach(held -> append(held.shard(), held.command().array()));
+    boolean isSetAside = expiry.isSetAside(current);
+    // Writes wait while an epoch that is set aside is open, and a longer one would gather nothing.
+    boolean isBehind = unfinished > UNFINISHED_MAX && !isSetAside;
     if (unfinished > TRICKLING_MAX) {
       return Long.MAX_VALUE;
     }
-    if (isForExpiry) {
+    if (isSetAside) {
       pace.wantAtOnce(current);
-    } else if (expiry.isDue()) {
+    } else if (expiry.isDue() || ticks.isDue()) {
       pace.want(current);
     }
     long dueAtMillis = pace.dueAtMillis(current, isBehind);
@@ -135,6 +147,7 @@ public final class Closer {
         if (closableAtMillis > nowMillis) {
           return closableAtMillis;
         }
+        ticks.takeNotice().ifPresent(notice -> log.append(id, Notices.toLog(ring.shard(id), notice)));
         if (expiry.closeEpoch(id, unfinished)) {
           pace.want(current + 1);
         }

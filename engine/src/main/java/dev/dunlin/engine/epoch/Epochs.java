@@ -412,7 +412,7 @@ public final class Epochs {
       if (ledger.isCut(ledger.current())) {
         pace.cutCalled();
       }
-      expiry.setTime(ClusterTime.of(barrier.nodesByClock(), memberCount));
+      closer.setTime(ClusterTime.of(barrier.nodesByClock(), memberCount));
       straggling.heard(barrier.nodesByCost());
       shortages = barrier.shortages();
       headroom.heard(shortages);

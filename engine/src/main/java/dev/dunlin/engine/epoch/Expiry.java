@@ -33,7 +33,7 @@ import java.util.concurrent.TimeUnit;
  * expires and refuses the same rows.
  *
  * <p>Rows expire in {@link TableDates#isForExpiry epochs of their own}. Such an epoch closes at
- * once, and writes wait here while it is open.
+ * once, and writes wait here while it is open. So they do in an epoch that moves the time of views.
  */
 final class Expiry {
   /** A worker weighs its recent changes a little after it has finished their epoch. */
@@ -104,8 +104,8 @@ final class Expiry {
     uncountedBytes.headMap(residents.finished() - COUNT_LAG_EPOCHS).clear();
   }
 
-  boolean isForExpiry(long epoch) {
-    return dates().isForExpiry(epoch);
+  boolean isSetAside(long epoch) {
+    return residents.ledger().rules().isSetAside(epoch);
   }
 
   /** Whether some shard has rows to expire, or writes to forget. */
@@ -130,7 +130,7 @@ final class Expiry {
 
   /** Logs a piece of a write, in the open epoch or else in the next. */
   void append(ShardId shard, byte[] piece) {
-    if (isForExpiry(log.openEpoch(shard)) || held.containsKey(shard)) {
+    if (isSetAside(log.openEpoch(shard)) || held.containsKey(shard)) {
       held.computeIfAbsent(shard, _ -> new ArrayList<>()).add(piece);
       return;
     }
@@ -149,7 +149,7 @@ final class Expiry {
     boolean isBehind = unfinished > TableDates.EXPIRY_PERIOD_EPOCHS + 1;
     ExpiryPlan plan = residents.worker(shard).expiryPlan();
     List<Slice.OnArc> slices =
-        isForExpiry(log.openEpoch(shard)) && !hasNewCatalog(log.openEpoch(shard))
+        dates().isForExpiry(log.openEpoch(shard)) && !hasNewCatalog(log.openEpoch(shard))
             ? dueSlices(shard, plan, isBehind)
             : List.of();
     if (!slices.isEmpty()

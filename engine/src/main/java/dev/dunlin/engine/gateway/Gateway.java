@@ -349,7 +349,7 @@ public final class Gateway implements Database {
   private CompletableFuture<Answer> read(
       Query query, long versionMin, boolean latest, boolean anySize) {
     return request(result -> {
-      if (Rels.relations(query.rows()).isEmpty()) {
+      if (!Rels.needsVersion(query.rows())) {
         long version = Math.max(finishedVersion(), versionMin);
         Supplier<Answer> answer =
             () ->
@@ -357,7 +357,7 @@ public final class Gateway implements Database {
                     version,
                     false,
                     Reads.finish(
-                        Reads.split(query, version, CatalogVersion.EMPTY::require), List.of()));
+                        Reads.split(query, version, OptionalLong.empty(), CatalogVersion.EMPTY::require), List.of()));
         desk.queries.execute(new LastStep<>(List.of(), answer, result));
       } else {
         desk.hub.execute(() -> reads.start(query, versionMin, latest, anySize, result));

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.gateway;
 
+import java.util.OptionalLong;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
@@ -379,7 +380,7 @@ final class Reads {
 
   private void ask(Read read, long epoch, boolean stale, Rules rules) {
     long version = rules.catalog().numbering().versionOf(epoch);
-    SplitQuery split = split(read.query, version, rules.catalog()::require);
+    SplitQuery split = split(read.query, version, timeOf(epoch), rules.catalog()::require);
     Optional<LongColumn> homes = Lookup.homes(split.fragments(), rules);
     Optional<Catalog> catalog =
         Optional.of(requireNonNull(desk.readable()).rulesAfter(epoch).catalog());
@@ -419,7 +420,8 @@ final class Reads {
 
   private void askInPages(Read read, long epoch, CatalogVersion names, Optional<Catalog> catalog) {
     long version = names.numbering().versionOf(epoch);
-    Function<Query, SplitQuery> splits = query -> split(query, version, names::require);
+    OptionalLong micros = timeOf(epoch);
+    Function<Query, SplitQuery> splits = query -> split(query, version, micros, names::require);
     Spool spool = desk.newSpool();
     read.spool = spool;
     SpooledPages pages =
@@ -504,11 +506,20 @@ final class Reads {
     }
   }
 
-  static SplitQuery split(Query query, long version, Function<RelationId, Relation> relations) {
+  /** Empty if no view has read the time, or if it is that of a suspended view's rows from long ago. */
+  private OptionalLong timeOf(long epoch) {
+    return requireNonNull(desk.readable()).rulesAfter(epoch - 1).clock().timeOf(epoch);
+  }
+
+  static SplitQuery split(Query query, long version, OptionalLong micros, Function<RelationId, Relation> relations) {
     UnaryOperator<Expr> withVersion =
         expr ->
             expr.mapLeaves(leaf ->
-                leaf instanceof Expr.ReadVersion ? new Expr.Literal(Type.BIGINT, version) : leaf);
+                switch (leaf) {
+  case Expr.ReadVersion _ -> new Expr.Literal(Type.BIGINT, version);
+  case Expr.VersionTime _ -> new Expr.Literal(leaf.type(), micros.isPresent() ? micros.getAsLong() : null);
+  default -> leaf;
+});
     Rel rows = Rels.mapExpressions(query.rows(), withVersion);
     return SplitQuery.of(
         new Query(

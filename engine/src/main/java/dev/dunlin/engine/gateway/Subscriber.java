@@ -512,13 +512,16 @@ final class Subscriber {
     outlet.add(version, queryVersions.at(version).number(), cause, rows, bytes);
   }
 
-  /** Of the version that is given next. No epoch mixes expiry with a write or a switch. */
+  /** Of the version that is given next. No epoch mixes a write with expiry or with a move of the time. */
   private ChangeCause causeOf(long version) {
     if (given == NO_VERSION) {
       return ChangeCause.SNAPSHOT;
     }
     if (queryVersions.switchesAt(version)) {
       return ChangeCause.QUERY;
+    }
+    if (desk.rules().clock().isForTime(version)) {
+      return ChangeCause.TIME;
     }
     return desk.rules().catalog().tableDates().isForExpiry(version)
         ? ChangeCause.EXPIRY

@@ -48,6 +48,7 @@ public sealed interface Command {
   byte RENUMBER = 59;
   byte UPGRADE = 60;
   byte LOAD = 70;
+  byte CLOCK = 80;
 
   /** Never logged. A replay gives it to the writes that format 4 logged. */
   byte FORMAT_4_WRITE = 61;
@@ -364,6 +365,9 @@ public sealed interface Command {
    */
   record Renumber(long roster, long lastSharedEpoch, long firstVersion) implements Notice {}
 
+  /** Moves the time of versions forward, from the next epoch on. An earlier time does nothing. */
+  record Clock(long micros) implements Notice {}
+
   /** What one node wants of a relation's changes. */
   record Watch(NodeId node, long ticket, RelationId relation, Interest interest)
       implements Notice {}
@@ -493,6 +497,7 @@ public sealed interface Command {
               .writeLong(forget.arc().to());
       case Cut _ -> out.writeByte(CUT);
       case Recap _ -> out.writeByte(RECAP);
+      case Clock clock -> out.writeByte(CLOCK).writeLong(clock.micros());
       case Settle settle ->
           out.writeByte(SETTLE).writeLong(settle.ticket()).writeLong(settle.sinceVersion());
       case Upgrade upgrade -> upgrade.level().write(out.writeByte(UPGRADE));
@@ -614,6 +619,7 @@ public sealed interface Command {
               in.readLong(), in.readInt(), new Arc(in.readLong(), in.readLong()), tag == FORGET);
       case FORMAT_4_FORGET -> new Forget(in.readLong(), in.readInt(), Arc.WHOLE, false);
       case CUT -> new Cut();
+      case CLOCK -> new Clock(in.readLong());
       case RECAP -> new Recap();
       case UPGRADE -> new Upgrade(Level.read(in));
       case SETTLE -> new Settle(in.readLong(), in.readLong());

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.rules;
 
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -74,8 +75,9 @@ public final class Rulebook {
   private long upgraded;
   private CatalogVersion catalog = CatalogVersion.EMPTY;
   private PartialVersions partialVersions = PartialVersions.NONE;
+  private VersionClock clock = VersionClock.NONE;
   private Rules rules =
-      new Rules(catalog, planner.plan(), Watches.NONE, List.of(), Map.of(), 0, 0, partialVersions);
+      new Rules(catalog, planner.plan(), Watches.NONE, List.of(), Map.of(), 0, 0, partialVersions, clock);
 
   Rulebook(Listener listener) {
     this.listener = new TicketOutcomes(listener);
@@ -106,6 +108,7 @@ public final class Rulebook {
     }
     if (!catalog.equals(before)) {
       partialVersions = partialVersions.after(before, catalog, version);
+      clock = clock.after(before, catalog, version);
     }
     publish(notices, version);
     return Set.copyOf(tableChanges);
@@ -116,7 +119,7 @@ public final class Rulebook {
    * their {@link #standing} is kept, so what a lasting notice does must not depend on them.
    */
   static boolean isLasting(Command.Notice notice) {
-    return !(notice instanceof Command.Watch);
+    return !(notice instanceof Command.Watch || notice instanceof Command.Clock);
   }
 
   /** All that the lasting notices so far have come to. */
@@ -139,6 +142,7 @@ public final class Rulebook {
     }
     if (catalog.level().isAtLeast(Level.V7)) {
       partialVersions.write(out);
+      clock.write(out);
     }
     return new Bytes(out.toBytes());
   }
@@ -167,6 +171,7 @@ public final class Rulebook {
       listener.read(in);
     }
     partialVersions = level.isAtLeast(Level.V7) ? PartialVersions.read(in) : PartialVersions.NONE;
+    clock = level.isAtLeast(Level.V7) ? clock.read(in) : clock;
     recapped = version;
     SqlException unknown =
         new SqlException(
@@ -179,13 +184,19 @@ public final class Rulebook {
 
   /** Notices that, in any order, have the same effect as all the passing ones so far. */
   List<Dated> standing() {
-    return interests.standing();
+    return Lists.concat(interests.standing(), clock.standing());
   }
 
   /** Puts the standing at {@code version} in place of the effect of all passing notices. */
   void restore(List<Dated> standing, long version) {
     interests.clear();
-    standing.forEach(dated -> take(dated.notice(), dated.version()));
+    for (Dated dated : standing) {
+      if (dated.notice() instanceof Command.Clock time) {
+        clock = clock.set(time, dated.version());
+      } else {
+        take(dated.notice(), dated.version());
+      }
+    }
     publish(standing.stream().map(Dated::notice).toList(), version);
   }
 
@@ -214,6 +225,7 @@ public final class Rulebook {
       }
       case Command.Upgrade(Level level) -> upgrade(level, version);
       case Command.Renumber renumber -> renumber(renumber, version);
+      case Command.Clock time -> clock = clock.after(time, version);
       case Command.Watch watch ->
           interests.set(watch.relation(), watch.node(), watch.interest(), version);
     }
@@ -262,7 +274,8 @@ public final class Rulebook {
             viewChanges.postponed.all(),
             recapped,
             upgraded,
-            partialVersions);
+            partialVersions,
+ clock);
     listener.published(rules);
     listener.applied(notices, version);
   }

@@ -22,7 +22,13 @@ public record Rules(
     Map<Long, Relation.View> postponed,
     long recapped,
     long upgraded,
-    PartialVersions partialVersions) {
+    PartialVersions partialVersions,
+    VersionClock clock) {
+  /** Whether an epoch takes no write. The rules of the epoch before are enough to tell. */
+  public boolean isSetAside(long epoch) {
+    return catalog.tableDates().isForExpiry(epoch) || clock.isForTime(epoch);
+  }
+
 
   /** The writes of formats 4 and 5 are all in the epochs before this one. */
   public long endOfOldWrites() {

@@ -204,6 +204,7 @@ public final class ShardWorker {
   private void loaded(long through, Rules rules) {
     tables.opened(through, rules.catalog());
     openEpoch = through + 1;
+    flow.setTime(rules.clock().micros());
     flow.loaded(rules.plan(), through);
     history.opened(through);
     questions.forgetBefore(through);
@@ -323,6 +324,7 @@ public final class ShardWorker {
       changes.values().forEach(footprint::addChanges);
 
       feed(Routes.TABLE_STAGE, epoch);
+      flow.setTime(rules.clock().micros());
       flow.open(epoch, rules.plan(), rules.watches().views(), changes);
       queueAdvance();
     });

@@ -107,7 +107,7 @@ class WeighingTest {
         Map.of(),
         0,
         epoch,
-        rules.partialVersions());
+        rules.partialVersions(), rules.clock());
   }
 
   @Test

@@ -36,6 +36,17 @@ public sealed interface Expr {
     }
   }
 
+  /**
+   * The logged time of a version, which is {@code now()} in a materialized view. The engine replaces
+   * it before anything is computed.
+   */
+  record VersionTime() implements Expr {
+    @Override
+    public Type type() {
+      return Type.TIMESTAMPTZ;
+    }
+  }
+
   /** This expression with each leaf, which is anything but a call, replaced. */
   default Expr mapLeaves(UnaryOperator<Expr> change) {
     if (this instanceof Call call) {

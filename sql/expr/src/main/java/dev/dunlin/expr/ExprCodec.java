@@ -16,6 +16,7 @@ public final class ExprCodec {
   private static final byte CALL = 2;
   private static final byte PARAMETER = 3;
   private static final byte READ_VERSION = 4;
+  private static final byte VERSION_TIME = 5;
 
   private ExprCodec() {}
 
@@ -30,6 +31,7 @@ public final class ExprCodec {
               .writeList(call.arguments(), ExprCodec::write);
       case Expr.Parameter parameter -> out.writeByte(PARAMETER).writeInt(parameter.index());
       case Expr.ReadVersion _ -> out.writeByte(READ_VERSION);
+      case Expr.VersionTime _ -> out.writeByte(VERSION_TIME);
     }
   }
 
@@ -49,6 +51,7 @@ public final class ExprCodec {
       case CALL -> new Expr.Call(in.readString(), in.readList(rest -> read(rest, depth + 1)), type);
       case PARAMETER -> new Expr.Parameter(in.readInt(), type);
       case READ_VERSION -> new Expr.ReadVersion();
+      case VERSION_TIME -> new Expr.VersionTime();
       default -> throw new MalformedException("unknown kind of expression " + tag);
     };
   }

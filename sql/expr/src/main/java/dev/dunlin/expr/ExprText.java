@@ -22,6 +22,7 @@ public final class ExprText {
       case Expr.Input input -> names.apply(input.index());
       case Expr.Parameter parameter -> "$" + (parameter.index() + 1);
       case Expr.ReadVersion _ -> "_version";
+      case Expr.VersionTime _ -> "now()";
       case Expr.Literal literal -> describe(literal.type(), literal.cell());
       case Expr.Call call -> describeCall(call, names);
     };

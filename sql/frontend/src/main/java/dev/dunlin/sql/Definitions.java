@@ -1,5 +1,6 @@
 package dev.dunlin.sql;
 
+import dev.dunlin.sql.relational.TimeTests;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
@@ -83,6 +84,7 @@ final class Definitions {
     Errors.refuse(node.NO(), "WITH NO DATA");
     String name = Names.inPublicSchema(node.name());
     binding.storeIn("a materialized view");
+    binding.beginStandingQuery();
     binding.plainViews().define(name);
     Block block = QueryBinder.bind(node.query(), Scope.EMPTY, binding);
     DerivedTable rows = block.table(binding);
@@ -112,8 +114,8 @@ final class Definitions {
     Rel limited =
         CopyLimits.apply(TextGrowth.limit(table.rows()), binding.catalog(), binding.symbols());
     Rel query =
-        new EarlyFilters(binding.catalog())
-            .apply(limited, !text.plainViews().isEmpty(), binding.symbols());
+        TimeTests.plan(new EarlyFilters(binding.catalog())
+            .apply(limited, !text.plainViews().isEmpty(), binding.symbols()));
 
     return new Relation.View(
             Relation.UNASSIGNED,

@@ -133,6 +133,7 @@ final class Replacement implements Catalog {
       Binding binding) {
     Relation.View.Text text = view.text();
     binding.plainViews().define(view.name());
+    binding.beginStandingQuery();
     DerivedTable rows = checking.apply(() -> binding.plainViews().bindAgain(view));
     return Definitions.view(
         view.name(), view.fields().stream().map(Field::name).toList(), rows, text, binding);

@@ -22,6 +22,7 @@ final class Sources {
   private Sources() {}
 
   static Statement.Select select(QueryContext node, Binding binding) {
+    binding.beginRead();
     return new Statement.Select(QueryBinder.bind(node, Scope.EMPTY, binding).query(binding));
   }
 

@@ -1,5 +1,6 @@
 package dev.dunlin.plan;
 
+import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
@@ -159,6 +160,53 @@ public sealed interface Rel {
     @Override
     public List<Expr> expressions() {
       return List.of(count);
+    }
+  }
+
+  /**
+   * The input's columns, then a BOOLEAN for each test. A test compares one value of the row, which
+   * is held as a long and is the same for all tests, with a {@linkplain TimeBounds bound}. So its
+   * result changes as time passes. No other step of a view's plan reads the time.
+   *
+   * @param bucketWidth by how much the bounds rise in about a second, or 1. Rows are stored in
+   *     buckets of so many values. No result depends on it
+   */
+  record Timed(Rel input, List<Expr> tests, long bucketWidth) implements Partitioned {
+    public static Expr valueOf(Expr test) {
+      return ((Expr.Call) test).arguments().getFirst();
+    }
+
+    public static Expr boundOf(Expr test) {
+      return ((Expr.Call) test).arguments().getLast();
+    }
+
+    public Expr value() {
+      return valueOf(tests.getFirst());
+    }
+
+    /** Whether a test can be an error for a value that is none. */
+    public boolean mayFailByBound() {
+      return tests.stream().map(Timed::boundOf).anyMatch(TimeBounds::mayFail);
+    }
+
+    /** The same rows, for tests in which the time has been replaced by a constant. */
+    public Project asProject() {
+      return new Project(input, Lists.concat(partition(), tests));
+    }
+
+    @Override
+    public List<Type> types() {
+      return Lists.concat(input.types(), Ops.types(tests));
+    }
+
+    @Override
+    public List<Expr> partition() {
+      return Ops.identity(input.types());
+    }
+
+    @Override
+    public List<Expr> expressions() {
+      return tests;
     }
   }
 

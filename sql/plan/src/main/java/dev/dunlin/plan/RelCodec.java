@@ -21,6 +21,7 @@ public final class RelCodec {
   private static final byte UNION = 8;
   private static final byte WINDOW = 9;
   private static final byte REPEAT = 10;
+  private static final byte TIMED = 11;
 
   private RelCodec() {}
 
@@ -55,6 +56,7 @@ public final class RelCodec {
             .writeList(window.calls(), WindowCodec::write);
       }
       case Rel.Repeat repeat -> ExprCodec.write(repeat.count(), out.writeByte(REPEAT));
+      case Rel.Timed timed -> writeExpressions(timed.tests(), out.writeByte(TIMED).writeLong(timed.bucketWidth()));
       case Rel.Union _ -> out.writeByte(UNION);
     }
   }
@@ -92,6 +94,10 @@ public final class RelCodec {
               in.readList(RelCodec::readSortKey),
               in.readList(WindowCodec::read));
       case REPEAT -> new Rel.Repeat(inputs.getFirst(), ExprCodec.read(in));
+      case TIMED -> {
+        long bucketWidth = in.readLong();
+        yield new Rel.Timed(inputs.getFirst(), readExpressions(in), bucketWidth);
+      }
       case UNION -> new Rel.Union(inputs);
       default -> throw new MalformedException("unknown step of a plan " + tag);
     };

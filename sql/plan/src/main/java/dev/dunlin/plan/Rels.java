@@ -1,5 +1,6 @@
 package dev.dunlin.plan;
 
+import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
@@ -65,6 +66,7 @@ public final class Rels {
               each(window.calls(), call -> call.map(expr)));
       case Rel.Repeat repeat ->
           new Rel.Repeat(input.apply(repeat.input()), expr.apply(repeat.count()));
+      case Rel.Timed timed -> new Rel.Timed(input.apply(timed.input()), each(timed.tests(), expr), timed.bucketWidth());
       case Rel.Union union -> new Rel.Union(each(union.inputs(), input));
     };
   }
@@ -81,6 +83,7 @@ public final class Rels {
           new Rel.Rank(rows, rank.kind(), partition, rank.order(), rank.placeMax());
       case Rel.Window window -> new Rel.Window(rows, partition, window.order(), window.calls());
       case Rel.Repeat repeat -> repeat;
+      case Rel.Timed timed -> timed;
     };
   }
 
@@ -114,6 +117,16 @@ public final class Rels {
           inputs(rel).stream().allMatch(Rels::isListed);
       default -> false;
     };
+  }
+
+  /** Whether a view's own plan gives other rows as time passes. */
+  public static boolean isTimed(Rel rel) {
+    return rel instanceof Rel.Timed || inputs(rel).stream().anyMatch(Rels::isTimed);
+  }
+
+  /** Whether a one-off query's rows depend on the version that it reads. */
+  public static boolean needsVersion(Rel rel) {
+    return !relations(rel).isEmpty() || !mapExpressions(rel, expr -> TimeBounds.at(0, expr)).equals(rel);
   }
 
   /** The tables and views that a plan reads, each once. */

@@ -24,7 +24,12 @@ public final class StepText {
               + list(" ", window.calls(), StepText::call)
               + ordering(window.partition(), window.order());
       case Rel.Repeat repeat -> "Repeat " + ExprText.describe(repeat.count()) + " times";
+      case Rel.Timed timed -> timeTests(timed.tests());
     };
+  }
+
+  public static String timeTests(List<Expr> tests) {
+    return list("Test as time passes: ", tests, ExprText::describe);
   }
 
   public static String sortKey(SortKey key) {

@@ -67,6 +67,16 @@ class SimulationTest {
   }
 
   @Test
+  void viewsThatReadTheTimeKeepThePromises() {
+    Simulation.Options options =
+        new Simulation.Options(Optional.empty(), Optional.empty(), Optional.of(Workload.Mix.TIMED));
+    Seeds seeds = Seeds.run(0, SEEDS / 5, options, System.out);
+
+    assertThat(seeds.failures()).isEmpty();
+    assertThat(seeds.tallies()).containsKeys("results compared", "versions that time has changed");
+  }
+
+  @Test
   void revisionsAndRetentionKeepThePromises() {
     Simulation.Options options =
         new Simulation.Options(

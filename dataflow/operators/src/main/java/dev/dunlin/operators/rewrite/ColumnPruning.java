@@ -50,7 +50,7 @@ public final class ColumnPruning {
   static boolean ignoresTies(Rel.Partitioned step) {
     return switch (step) {
       case Rel.Rank _ -> false;
-      case Rel.Repeat _ -> true;
+      case Rel.Repeat _, Rel.Timed _ -> true;
       case Rel.Window window ->
           window.calls().stream()
               .noneMatch(call ->

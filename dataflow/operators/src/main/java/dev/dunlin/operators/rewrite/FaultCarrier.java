@@ -1,5 +1,6 @@
 package dev.dunlin.operators.rewrite;
 
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
@@ -98,6 +99,7 @@ public final class FaultCarrier {
       case Rel.Rank rank -> rank(carry(rank.input()), rank);
       case Rel.Window window -> WindowFaults.window(carry(window.input()), window);
       case Rel.Repeat repeat -> WindowFaults.repeat(carry(repeat.input()), repeat);
+      case Rel.Timed timed -> timed(carry(timed.input()), timed);
       case Rel.Union union -> union(union.inputs().stream().map(this::carry).toList());
     };
   }
@@ -256,6 +258,19 @@ public final class FaultCarrier {
     List<Expr> columns = new ArrayList<>(capped.visibleColumns());
     columns.add(capped.columns().get(place));
     return capped.project(columns, List.of());
+  }
+
+  /** A test that fails is a value in error. Only the step that reads it can put its row in doubt. */
+  private static Carried timed(Carried input, Rel.Timed timed) {
+    Rel.Timed tested = new Rel.Timed(input.rel(), timed.tests(), timed.bucketWidth());
+    int first = input.rel().types().size();
+    int width = tested.types().size();
+    BitSet fallible = (BitSet) input.fallible().clone();
+    fallible.set(first, width, input.risks(timed.value()) || timed.mayFailByBound());
+    Carried all = new Carried(tested, width, input.faults(), fallible, input.groupKeys());
+    return first == input.width()
+        ? all
+        : all.project(Lists.concat(input.visibleColumns(), all.columns().subList(first, width)), List.of());
   }
 
   private static Carried union(List<Carried> inputs) {

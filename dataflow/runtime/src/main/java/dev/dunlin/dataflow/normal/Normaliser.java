@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow.normal;
 
+import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.JoinConditions;
@@ -82,6 +83,7 @@ public final class Normaliser {
       case Rel.Project project ->
           Arm.filter(bounded(Arm.project(arms(project.input()), project.columns())), conditions);
       case Rel.Aggregate aggregate -> List.of(aggregate(aggregate, conditions));
+      case Rel.Timed timed -> List.of(timed(timed).filter(conditions));
       case Rel.Partitioned step -> List.of(partitioned(step).filter(conditions));
       case Rel.Union union ->
           Arm.filter(
@@ -135,6 +137,25 @@ public final class Normaliser {
     return operators.share(
         new Step.Aggregate(Arm.project(input, keys), measures),
         groups -> groups.project(asWritten).filter(having));
+  }
+
+  /** The index does not depend on the bounds, so views that differ only in those share it. */
+  private Arm timed(Rel.Timed timed) {
+    List<Expr> own = timed.partition();
+    List<Expr> lead = List.of(TimeBounds.bucket(timed.value(), timed.bucketWidth()), timed.value());
+    List<Expr> stored = Step.concat(lead, own).stream().distinct().toList();
+    Arm index = operators.share(new Step.TimeIndex(Arm.project(arms(timed.input()), stored)));
+    List<Expr> tests = new ArrayList<>();
+    for (Expr test : timed.tests()) {
+      List<Expr> sides = List.of(index.columns().get(1), Rel.Timed.boundOf(test));
+      tests.add(new Expr.Call(((Expr.Call) test).function(), sides, test.type()));
+    }
+    Arm rows = operators.share(new Step.TimeTest(index, tests, timed.bucketWidth()));
+    return Arm.of(
+        rows.source(),
+        Step.concat(
+            own.stream().map(column -> rows.columns().get(stored.indexOf(column))).toList(),
+            rows.columns().subList(stored.size(), rows.columns().size())));
   }
 
   private Arm partitioned(Rel.Partitioned step) {

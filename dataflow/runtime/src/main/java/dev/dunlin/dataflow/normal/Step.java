@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow.normal;
 
+import dev.dunlin.expr.Ops;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Rel;
@@ -17,6 +18,8 @@ public sealed interface Step {
       case Partitioned step -> List.of(step.input());
       case Keep keep -> List.of(keep.input());
       case Threshold threshold -> List.of(threshold.input());
+      case TimeIndex index -> List.of(index.input());
+      case TimeTest test -> List.of(List.of(test.index()));
     };
   }
 
@@ -34,6 +37,8 @@ public sealed interface Step {
       case Partitioned step -> step.rel().types();
       case Keep keep -> Arm.types(keep.input());
       case Threshold threshold -> concat(Arm.types(threshold.input()), List.of(Type.BIGINT));
+      case TimeIndex index -> Arm.types(index.input());
+      case TimeTest test -> concat(Ops.types(test.index().columns()), Ops.types(test.tests()));
     };
   }
 
@@ -45,13 +50,15 @@ public sealed interface Step {
       case Partitioned step -> Arm.types(step.input()).subList(0, step.rel().partition().size());
       case Keep keep -> Arm.types(keep.input()).subList(0, keep.keyCount());
       case Threshold threshold -> Arm.types(threshold.input()).subList(0, threshold.keyCount());
+      case TimeIndex index -> Arm.types(index.input());
+      case TimeTest test -> Ops.types(test.index().columns());
     };
   }
 
   /** Whether views are read from its state. That of a whole table or join would be too much. */
   default boolean canBeScanned() {
     return switch (this) {
-      case Table _, Constants _, Join _, Threshold _ -> false;
+      case Table _, Constants _, Join _, Threshold _, TimeIndex _, TimeTest _ -> false;
       case Partitioned step -> !(step.rel() instanceof Rel.Repeat);
       case Aggregate _, Keep _ -> true;
     };
@@ -151,6 +158,22 @@ public sealed interface Step {
       implements Step {
     public static final long ALL_ROWS = -1;
   }
+
+  /**
+   * Stores its input by buckets of time, for the {@link TimeTest}s that read it in place. Its rows
+   * are placed by all their columns, so the rows of one second spread over all shards.
+   *
+   * @param input the bucket of a value, that value, and the other columns
+   */
+  record TimeIndex(List<Arm> input) implements Step {}
+
+  /**
+   * Gives the rows of a {@link TimeIndex}, each with the results of some tests as in {@link
+   * Rel.Timed}. It stores nothing, and runs in the stage of its index.
+   *
+   * @param index all rows and columns of that operator
+   */
+  record TimeTest(Arm index, List<Expr> tests, long bucketWidth) implements Step {}
 
   /**
    * Stores its input and passes it on. Each row lives where the hash of its first {@code keyCount}

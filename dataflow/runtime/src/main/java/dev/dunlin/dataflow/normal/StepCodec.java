@@ -18,6 +18,8 @@ public final class StepCodec {
   private static final byte KEEP = 6;
   private static final byte THRESHOLD = 7;
   private static final byte JOIN = 16;
+  private static final byte TIME_INDEX = 17;
+  private static final byte TIME_TEST = 18;
 
   private StepCodec() {}
 
@@ -43,6 +45,11 @@ public final class StepCodec {
       case Step.Partitioned rows ->
           RelCodec.write(
               rows.rel(), out.writeByte(PARTITIONED).writeList(rows.input(), StepCodec::writeArm));
+      case Step.TimeIndex index -> out.writeByte(TIME_INDEX).writeList(index.input(), StepCodec::writeArm);
+      case Step.TimeTest test -> {
+        writeArm(test.index(), out.writeByte(TIME_TEST));
+        out.writeList(test.tests(), ExprCodec::write).writeLong(test.bucketWidth());
+      }
       case Step.Keep keep ->
           out.writeByte(KEEP)
               .writeList(keep.input(), StepCodec::writeArm)
@@ -76,6 +83,8 @@ public final class StepCodec {
       case PARTITIONED ->
           new Step.Partitioned(
               in.readList(StepCodec::readArm), (Rel.Partitioned) RelCodec.read(in));
+      case TIME_INDEX -> new Step.TimeIndex(in.readList(StepCodec::readArm));
+      case TIME_TEST -> new Step.TimeTest(readArm(in), in.readList(ExprCodec::read), in.readLong());
       case KEEP -> new Step.Keep(in.readList(StepCodec::readArm), in.readInt());
       case THRESHOLD ->
           new Step.Threshold(

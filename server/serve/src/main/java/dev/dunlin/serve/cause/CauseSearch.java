@@ -1,5 +1,6 @@
 package dev.dunlin.serve.cause;
 
+import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Field;
@@ -195,7 +196,8 @@ public final class CauseSearch {
   }
 
   private static Column evaluate(Expr expression, Batch row) {
-    return Evaluator.compile(expression).evaluate(row);
+    // A test of the time fails by its value, at any time.
+    return Evaluator.compile(TimeBounds.at(0, expression)).evaluate(row);
   }
 
   private Relation relation(RelationId id) {

@@ -230,7 +230,7 @@ record Reads(Session session) {
    * A query of no relation is answered at once, so it shows nothing about the cluster's version.
    */
   static boolean asksShards(Query query) {
-    return !Rels.relations(query.rows()).isEmpty();
+    return Rels.needsVersion(query.rows());
   }
 
   private void saw(Query query, Database.Answer answer) {

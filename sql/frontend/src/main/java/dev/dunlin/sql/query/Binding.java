@@ -1,5 +1,7 @@
 package dev.dunlin.sql.query;
 
+import dev.dunlin.sql.relational.TimeTests;
+import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Marks;
@@ -41,6 +43,8 @@ public final class Binding {
   private final WrittenCasts writtenCasts = new WrittenCasts();
   private int depth;
   private boolean hasReadSession;
+  private boolean isStanding;
+  private boolean readsOneVersion;
 
   public Binding(BindContext context, Parameters parameters) {
     this(context, context.catalog(), parameters);
@@ -82,6 +86,26 @@ public final class Binding {
   public void storeIn(String definition) {
     storedIn = Optional.of(definition);
     refuseParameters(definition);
+  }
+
+  /** What is bound from now on is a materialized view, whose time is that of each version. */
+  public void beginStandingQuery() {
+    isStanding = true;
+  }
+
+  /** What is bound from now on is a query that reads one version, and may ask for its time. */
+  public void beginRead() {
+    readsOneVersion = true;
+  }
+
+  /** What a function of no arguments gives, if that follows from a version's time. */
+  Optional<Expr> ofVersionTime(ParserRuleContext node, String function) {
+    if (!function.equals("version_time")) {
+      return isStanding ? TimeBounds.call(function, new Expr.VersionTime()) : Optional.empty();
+    } else if (isStanding || readsOneVersion) {
+      return Optional.of(new Expr.VersionTime());
+    }
+    throw Errors.unsupported(node, "version_time() outside a SELECT or a materialized view");
   }
 
   public void refuseParameters(String definition) {
@@ -232,6 +256,9 @@ public final class Binding {
     }
     if (readsVersion(constant)) {
       throw SqlException.notSupported("_version in place of a constant");
+    }
+    if (TimeBounds.readsTime(constant)) {
+      throw TimeTests.refusal();
     }
     if (parameters.areUnknown()) {
       return Optional.empty();

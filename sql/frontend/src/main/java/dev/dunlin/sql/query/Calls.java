@@ -152,6 +152,10 @@ public final class Calls {
     if (late.isPresent()) {
       return late.get();
     }
+    Optional<Expr> ofVersion = arguments.isEmpty() ? binding.ofVersionTime(node, name) : Optional.empty();
+    if (ofVersion.isPresent()) {
+      return ofVersion.get();
+    }
     Optional<Expr> ofSession =
         Errors.located(node, () -> binding.context().sessionFunction(name, arguments));
     if (ofSession.isEmpty() && !UNSTABLE.contains(name)) {

@@ -51,7 +51,7 @@ public final class FailingConditions {
           seen.add(scan.relation())
               && catalog.find(scan.relation()).orElse(null) instanceof Relation.View view
               && combinesRows(view.query(), catalog, seen);
-      case Rel.Values _, Rel.Filter _, Rel.Project _, Rel.Repeat _, Rel.Union _ ->
+      case Rel.Values _, Rel.Filter _, Rel.Project _, Rel.Repeat _, Rel.Timed _, Rel.Union _ ->
           Rels.inputs(plan).stream().anyMatch(input -> combinesRows(input, catalog, seen));
       case Rel.Join _, Rel.Aggregate _, Rel.Rank _, Rel.Window _ -> true;
     };
@@ -113,6 +113,10 @@ public final class FailingConditions {
                   || call.kind() == WindowCall.Kind.SUM
                   || !risky(call.expressions(), input).isEmpty());
         }
+      }
+      case Rel.Timed timed -> {
+        columns.or(input);
+        columns.set(timed.input().types().size(), width, timed.mayFailByBound() || !risky(List.of(timed.value()), input).isEmpty());
       }
       case Rel.Partitioned step -> {
         judge(step.expressions(), input);

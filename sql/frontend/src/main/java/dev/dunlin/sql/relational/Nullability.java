@@ -30,7 +30,7 @@ public final class Nullability {
           columns.add(values.rows().stream().anyMatch(row -> mayBeNull(row.get(place), List.of())));
         }
       }
-      case Rel.Filter _ -> columns.addAll(inputs.getFirst());
+      case Rel.Filter _, Rel.Timed _ -> columns.addAll(inputs.getFirst());
       case Rel.Project project ->
           project.columns().forEach(column -> columns.add(mayBeNull(column, inputs.getFirst())));
       case Rel.Join join -> {
@@ -70,7 +70,7 @@ public final class Nullability {
       case Expr.Input input -> inputs.get(input.index());
       case Expr.Literal literal -> literal.cell() == null;
       case Expr.ReadVersion _ -> false;
-      case Expr.Call _, Expr.Parameter _ -> true;
+      case Expr.Call _, Expr.Parameter _, Expr.VersionTime _ -> true;
     };
   }
 }

@@ -1,5 +1,6 @@
 package dev.dunlin.sql.relational;
 
+import dev.dunlin.expr.TimeBounds;
 import static dev.dunlin.core.Lists.concat;
 
 import dev.dunlin.expr.Casts;
@@ -98,8 +99,9 @@ public final class UniqueKeys {
       case Rel.Join join -> join(join);
       case Rel.Aggregate aggregate -> aggregate(aggregate);
       case Rel.Rank rank -> rank(rank);
-      case Rel.Window window -> window(window);
+      case Rel.Window window -> withResults(window.input(), window.calls().size());
       case Rel.Repeat repeat -> repeat(repeat);
+      case Rel.Timed timed -> withResults(timed.input(), timed.tests().size());
       case Rel.Union union -> unrelated(union.types().size());
     };
   }
@@ -168,9 +170,9 @@ public final class UniqueKeys {
     return new Attributes(concat(input.columns(), List.of(place)), input.row());
   }
 
-  private Attributes window(Rel.Window window) {
-    Attributes input = visit(window.input());
-    Attributes results = unrelated(window.calls().size());
+  private Attributes withResults(Rel rows, int resultCount) {
+    Attributes input = visit(rows);
+    Attributes results = unrelated(resultCount);
     add(List.of(input.row()), results.row());
     return new Attributes(concat(input.columns(), results.columns()), input.row());
   }
@@ -186,7 +188,9 @@ public final class UniqueKeys {
   /** Notes what is known of rows that pass a condition. */
   private void learn(Expr condition, List<Integer> columns) {
     for (Expr part : Ops.conjuncts(condition)) {
+      // The planner sees only the result of a test of the time, so no key may rest on that.
       if (part instanceof Expr.Call call
+          && !TimeBounds.readsTime(call)
           && call.function().equals(Ops.EQUAL)
           && Ops.types(call.arguments()).stream().allMatch(Equality::isCanonical)) {
         List<Integer> sides = attributes(call.arguments(), columns);

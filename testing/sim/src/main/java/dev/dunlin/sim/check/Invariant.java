@@ -61,7 +61,12 @@ public enum Invariant {
    * and it does not stay for long after.
    */
   ONLY_OLD_ROWS_EXPIRE,
-  /** A subscriber is told that expiry caused a change just when its version has no write. */
+  /**
+   * All nodes give a version one time, at which its views equal a recomputation. It never falls, is
+   * never ahead of the true time, and catches up with that once faults stop.
+   */
+  EACH_VERSION_HAS_ONE_TIME,
+  /** A subscriber is told that expiry or time caused a change just when its version has no write. */
   CHANGES_NAME_THEIR_CAUSE,
   /** The balances of all accounts total 0 at every version. */
   TRANSFERS_TOTAL_ZERO,

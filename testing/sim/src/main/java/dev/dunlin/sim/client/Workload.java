@@ -1,5 +1,6 @@
 package dev.dunlin.sim.client;
 
+import java.util.function.LongSupplier;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sim.check.Checker;
@@ -34,6 +35,7 @@ public final class Workload {
   private final List<Archive> archives = new ArrayList<>();
   private @Nullable Bank bank;
   private @Nullable Payroll payroll;
+  private @Nullable FraudDesk fraudDesk;
 
   /** Which clients a run has. */
   public enum Mix {
@@ -45,7 +47,9 @@ public final class Workload {
     /** Only tellers, whose commits span two tables. */
     BANKING,
     /** Only clerks, whose writes are staged as large ones are. */
-    STAGING
+    STAGING,
+    /** Only those of views that read now(), while one machine has the wrong year. */
+    TIMED
   }
 
   /** Starts the clients. */
@@ -69,15 +73,21 @@ public final class Workload {
       users.repeat(random.nextLong(10_000, 80_000), payroll::act);
       return;
     }
-    if (mix == Mix.EXPIRING) {
+    if (mix == Mix.EXPIRING || mix == Mix.TIMED) {
       users.hasViewSpecs = false;
       users
           .pick(cluster.machines())
           .setCalendarError(Duration.ofDays(users.oneIn(2) ? 20_000 : -10_000));
+      LongSupplier clockMicros = () -> ChronoUnit.MICROS.between(Instant.EPOCH, cluster.calendar());
+      if (mix == Mix.TIMED) {
+        fraudDesk = new FraudDesk(users, clockMicros);
+        users.repeat(random.nextLong(20_000, 100_000), fraudDesk::act);
+        return;
+      }
       for (boolean hasKey : List.of(true, false)) {
         archives.add(
             new Archive(
-                users, () -> ChronoUnit.MICROS.between(Instant.EPOCH, cluster.calendar()), hasKey));
+users, clockMicros, hasKey));
         users.repeat(random.nextLong(20_000, 100_000), archives.getLast()::act);
       }
       return;
@@ -136,6 +146,9 @@ public final class Workload {
 
   /** The subscribers that have not been given this version yet. */
   public List<String> behind(long version) {
+    if (fraudDesk != null) {
+      return fraudDesk.behind(version);
+    }
     return Stream.concat(
             followers.stream().filter(one -> !one.hasReached(version)).map(Follower::toString),
             archives.stream().flatMap(archive -> archive.behind(version).stream()))
@@ -145,6 +158,9 @@ public final class Workload {
   /** Tells the model when rows expired. Call before results are compared. */
   public void verifyExpiry() {
     archives.forEach(Archive::verify);
+    if (fraudDesk != null) {
+      fraudDesk.verify();
+    }
   }
 
   /** Reads every relation, each on some node of a healthy cluster. */
@@ -155,6 +171,10 @@ public final class Workload {
     }
     if (payroll != null) {
       payroll.audit(invariant);
+      return;
+    }
+    if (fraudDesk != null) {
+      fraudDesk.audit(invariant);
       return;
     }
     if (!archives.isEmpty()) {

@@ -1,0 +1,123 @@
+package dev.dunlin.engine.epoch;
+
+import dev.dunlin.core.Bytes;
+import dev.dunlin.core.ShardId;
+import dev.dunlin.engine.message.ClusterTime;
+import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.rules.Ledger;
+import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.engine.rules.VersionClock;
+import dev.dunlin.expr.TimeBounds;
+import dev.dunlin.expr.value.Timestamps;
+import dev.dunlin.plan.Definition;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says when this node is to log the {@link VersionClock}'s next time, under one roster. That time is
+ * the latest which more than half of the nodes' clocks have reached, so no minority can move it.
+ *
+ * <p>The clock stands still while no view reads it. So the first definition that does is held back
+ * until the clock is right again, and no version of a view has a time from long ago. A gateway sends
+ * again what is held here when the roster ends.
+ */
+final class ClockTicks {
+  /** A definition or an order that waits for the clock. */
+  record Held(ShardId shard, Bytes command) {}
+
+  private static final long LAG_MICROS_MAX = 2 * Timestamps.SECOND;
+
+  private final Ledger ledger;
+  private final boolean ownsFirstShard;
+  private final Set<Held> held = new LinkedHashSet<>();
+  private ClusterTime heard = ClusterTime.UNKNOWN;
+
+  /** The rules that {@link #isWanted} was worked out for. */
+  private @Nullable Rules known;
+
+  private boolean isWanted;
+  private long lastLoggedEpoch;
+
+  ClockTicks(Ledger ledger, boolean ownsFirstShard) {
+    this.ledger = ledger;
+    this.ownsFirstShard = ownsFirstShard;
+  }
+
+  void setTime(ClusterTime time) {
+    heard = time;
+  }
+
+  /** Holds a notice back if it needs a time that the clock does not have yet, and says so. */
+  boolean holds(ShardId shard, byte[] notice) {
+    if (isRight() || !needsTime(notice)) {
+      return false;
+    }
+    held.add(new Held(shard, new Bytes(notice)));
+    return true;
+  }
+
+  /** Gives up the notices that need wait no longer. */
+  List<Held> release() {
+    if (held.isEmpty() || !isRight()) {
+      return List.of();
+    }
+    List<Held> all = List.copyOf(held);
+    held.clear();
+    return all;
+  }
+
+  /** Whether this node has a later time to log, so that epochs should not idle. */
+  boolean isDue() {
+    return target() > ledger.rules().clock().micros()
+        && (!held.isEmpty() || (ownsFirstShard && isWanted()));
+  }
+
+  /** The notice to log in the current epoch, which is about to close. It comes only once. */
+  Optional<byte[]> takeNotice() {
+    long epoch = ledger.current();
+    if (epoch == lastLoggedEpoch || !isDue() || !ledger.rules().clock().mayMoveIn(epoch + 1)) {
+      return Optional.empty();
+    }
+    lastLoggedEpoch = epoch;
+    return Optional.of(new Command.Clock(target()).encode());
+  }
+
+  private long target() {
+    return Math.min(heard.earliestMicros(), TimeBounds.LATEST_MICROS);
+  }
+
+  private boolean isRight() {
+    return !heard.isInDoubt() && ledger.rules().clock().micros() >= target() - LAG_MICROS_MAX;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Comparing all of the rules would cost more than it saves.
+  private boolean isWanted() {
+    Rules rules = ledger.rules();
+    if (rules != known) {
+      known = rules;
+      isWanted =
+          rules.clock().isRead()
+              || rules.building().stream()
+                  .flatMap(change -> change.views().stream())
+                  .anyMatch(VersionClock::isReadBy);
+    }
+    return isWanted;
+  }
+
+  /** A restore brings views that no definition has built, and an order then builds them. */
+  private boolean needsTime(byte[] notice) {
+    VersionClock clock = ledger.rules().clock();
+    if (notice[0] == Command.BUILD) {
+      return clock.isRead() && clock.micros() == 0;
+    }
+    return notice[0] == Command.DEFINE
+        && switch (((Command.Define) Command.decode(notice)).definition()) {
+          case Definition.Create create -> VersionClock.isReadBy(create.relation());
+          case Definition.Replace replace -> replace.views().stream().anyMatch(VersionClock::isReadBy);
+          default -> false;
+        };
+  }
+}
