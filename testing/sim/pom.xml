@@ -25,5 +25,10 @@
       <groupId>dev.dunlin</groupId>
       <artifactId>dunlin-sql</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.dunlin</groupId>
+      <artifactId>dunlin-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
