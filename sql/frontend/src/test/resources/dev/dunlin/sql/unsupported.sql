@@ -33,7 +33,7 @@ CREATE TABLE d (id INT PRIMARY KEY, x TIMESTAMP(3)) -- precision
 CREATE TABLE d (id INT PRIMARY KEY, x FLOAT8 DEFAULT random()) -- random() in a column default
 CREATE MATERIALIZED VIEW v AS SELECT 1 WITH NO DATA -- WITH NO DATA
 CREATE MATERIALIZED VIEW v AS SELECT random() -- random() in a materialized view
-CREATE MATERIALIZED VIEW v AS SELECT id FROM a WHERE ts > current_timestamp -- current_timestamp in a materialized view
+CREATE MATERIALIZED VIEW v AS SELECT id, current_timestamp FROM a -- this use of now() in a materialized view
 CREATE MATERIALIZED VIEW v AS SELECT _version AS k FROM a -- _version in a materialized view
 CREATE MATERIALIZED VIEW v AS SELECT a._query_version AS k FROM a -- _query_version in a materialized view
 CREATE MATERIALIZED VIEW v AS SELECT $1 -- a parameter in a materialized view
