@@ -24,7 +24,8 @@ public interface PartitionedState {
       case Rel.Rank rank ->
           new RankState(types, rank.kind(), partition, rank.order(), rank.placeMax());
       case Rel.Window window -> new WindowState(types, partition, window.order(), window.calls());
-      case Rel.Repeat _, Rel.Timed _ -> throw new IllegalArgumentException("this step sorts nothing");
+      case Rel.Repeat _, Rel.Timed _ ->
+          throw new IllegalArgumentException("this step sorts nothing");
     };
   }
 

@@ -52,7 +52,13 @@ final class Blame {
         || switch (operator.step()) {
           case Step.Partitioned rows -> rows.rel() instanceof Rel.Window;
           case Step.Join _ -> readsDerivedRows(operator, plan);
-          case Step.Table _, Step.Constants _, Step.Aggregate _, Step.Keep _, Step.Threshold _, Step.TimeIndex _, Step.TimeTest _ ->
+          case Step.Table _,
+              Step.Constants _,
+              Step.Aggregate _,
+              Step.Keep _,
+              Step.Threshold _,
+              Step.TimeIndex _,
+              Step.TimeTest _ ->
               false;
         };
   }

@@ -68,8 +68,10 @@ final class Cursors {
       return false;
     }
     boolean isLarge = tapsAll || isLarge(source);
-    boolean mayHaveRows = !isUnplanned(source.number()) || source.step() instanceof Step.Table
- || (source.step() instanceof Step.TimeTest test && !isUnplanned(test.index().source()));
+    boolean mayHaveRows =
+        !isUnplanned(source.number())
+            || source.step() instanceof Step.Table
+            || (source.step() instanceof Step.TimeTest test && !isUnplanned(test.index().source()));
     return mayHaveRows
         ? isLarge || target.lineage().amplified()
         : isLarge && revisesMuch(source.step(), target.step());

@@ -43,7 +43,9 @@ final class Epoch {
       SharedPlan before,
       SharedPlan plan,
       Watchers watchers,
-      Map<RelationId, Batch> tableChanges, long microsBefore, long micros) {
+      Map<RelationId, Batch> tableChanges,
+      long microsBefore,
+      long micros) {
     this.microsBefore = microsBefore;
     this.micros = micros;
     this.number = number;

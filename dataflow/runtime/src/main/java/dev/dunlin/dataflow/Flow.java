@@ -127,7 +127,13 @@ final class Flow implements ShardFlow {
     SharedPlan shared = (SharedPlan) epochPlan;
     open.add(
         new Epoch(
-            epoch, lastOpenedPlan, shared, watchers(shared, watched), Map.copyOf(tableChanges), lastOpenedMicros, nextMicros));
+            epoch,
+            lastOpenedPlan,
+            shared,
+            watchers(shared, watched),
+            Map.copyOf(tableChanges),
+            lastOpenedMicros,
+            nextMicros));
     lastOpenedMicros = nextMicros;
     if (!shared.hasOperatorsOf(lastOpenedPlan)) {
       switches.add(open.getLast());
@@ -514,7 +520,9 @@ final class Flow implements ShardFlow {
     }
     pass.begin(sections);
     if (ticks) {
-      timeTests.values().stream().filter(test -> test.node.operator().stage() == stage).forEach(pass::tick);
+      timeTests.values().stream()
+          .filter(test -> test.node.operator().stage() == stage)
+          .forEach(pass::tick);
     }
     return pass;
   }

@@ -489,11 +489,13 @@ final class Graph implements Normaliser.Operators {
     int number = newNumber();
     Operator operator =
         switch (step) {
-          case Step.Join join -> withInputs(
-                new Operator(number, step, lineage, stageFor(join, number), List.of(), List.of()),
-                join);
+          case Step.Join join ->
+              withInputs(
+                  new Operator(number, step, lineage, stageFor(join, number), List.of(), List.of()),
+                  join);
           case Step.TimeTest test ->
-              placer.placeTimeTest(nodes.get(test.index().source()).operator().stage(), number, test, lineage);
+              placer.placeTimeTest(
+                  nodes.get(test.index().source()).operator().stage(), number, test, lineage);
           default -> placer.place(number, step, lineage, upstream(step), planVersion);
         };
     return add(operator.withPlanVersion(planVersion));

@@ -100,7 +100,12 @@ final class Placer {
       case Step.Threshold _ ->
           throw new IllegalArgumentException("a threshold has the stage of its members");
       case Step.TimeIndex index ->
-          member(number, step, lineage, byTime(stages.acquire(upstream, Stages.NO_JOIN), step), index.input());
+          member(
+              number,
+              step,
+              lineage,
+              byTime(stages.acquire(upstream, Stages.NO_JOIN), step),
+              index.input());
       case Step.TimeTest _ ->
           throw new IllegalArgumentException("a test has the stage of its index");
       case Step.Keep keep -> {
@@ -139,7 +144,8 @@ final class Placer {
 
   /** Places a test in the stage of its index. Its feed only says that it reads that index. */
   Operator placeTimeTest(int stage, int number, Step.TimeTest step, Lineage lineage) {
-    return member(number, step, lineage, byTime(stages.join(stage, Set.of()), step), List.of(step.index()));
+    return member(
+        number, step, lineage, byTime(stages.join(stage, Set.of()), step), List.of(step.index()));
   }
 
   private static Family byTime(int stage, Step step) {

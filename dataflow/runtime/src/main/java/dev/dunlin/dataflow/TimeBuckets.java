@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.stream.LongStream;
 
 /**
- * A store whose rows start with the number of a bucket of time, and are found by it. Reading a
- * span of time costs only that span's rows, and each run of the store knows which buckets it has.
+ * A store whose rows start with the number of a bucket of time, and are found by it. Reading a span
+ * of time costs only that span's rows, and each run of the store knows which buckets it has.
  */
 final class TimeBuckets {
   static final int COLUMN = 0;

@@ -1,11 +1,11 @@
 package dev.dunlin.dataflow;
 
 import dev.dunlin.core.Arc;
-import dev.dunlin.dataflow.normal.Arm;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.Type;
 import dev.dunlin.dataflow.match.Fanout;
+import dev.dunlin.dataflow.normal.Arm;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Projection;
@@ -28,8 +28,8 @@ import java.util.function.Consumer;
  * <p>An epoch's changes have two parts, which may come in any order. The rows that the index held
  * before the epoch go from the old time to the new, and the index's own changes are tested at the
  * new time. A row's result can change only if its value lies between a bound's old place and its
- * new one, so only those buckets are read. That holds also where a bound falls, as a local time does
- * in autumn.
+ * new one, so only those buckets are read. That holds also where a bound falls, as a local time
+ * does in autumn.
  */
 final class TimeTestHolder implements Holder {
   /** The tests with their bounds as they are at one time. */
@@ -144,6 +144,7 @@ final class TimeTestHolder implements Holder {
   private Tests compile(long micros) {
     return new Tests(
         micros,
-        Projection.compile(step.tests().stream().map(test -> TimeBounds.at(micros, test)).toList()));
+        Projection.compile(
+            step.tests().stream().map(test -> TimeBounds.at(micros, test)).toList()));
   }
 }

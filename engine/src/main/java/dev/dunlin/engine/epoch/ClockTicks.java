@@ -17,12 +17,12 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says when this node is to log the {@link VersionClock}'s next time, under one roster. That time is
- * the latest which more than half of the nodes' clocks have reached, so no minority can move it.
+ * Says when this node is to log the {@link VersionClock}'s next time, under one roster. That time
+ * is the latest which more than half of the nodes' clocks have reached, so no minority can move it.
  *
  * <p>The clock stands still while no view reads it. So the first definition that does is held back
- * until the clock is right again, and no version of a view has a time from long ago. A gateway sends
- * again what is held here when the roster ends.
+ * until the clock is right again, and no version of a view has a time from long ago. A gateway
+ * sends again what is held here when the roster ends.
  */
 final class ClockTicks {
   /** A definition or an order that waits for the clock. */
@@ -93,7 +93,8 @@ final class ClockTicks {
     return !heard.isInDoubt() && ledger.rules().clock().micros() >= target() - LAG_MICROS_MAX;
   }
 
-  @SuppressWarnings("ReferenceEquality") // Comparing all of the rules would cost more than it saves.
+  @SuppressWarnings(
+      "ReferenceEquality") // Comparing all of the rules would cost more than it saves.
   private boolean isWanted() {
     Rules rules = ledger.rules();
     if (rules != known) {
@@ -116,7 +117,8 @@ final class ClockTicks {
     return notice[0] == Command.DEFINE
         && switch (((Command.Define) Command.decode(notice)).definition()) {
           case Definition.Create create -> VersionClock.isReadBy(create.relation());
-          case Definition.Replace replace -> replace.views().stream().anyMatch(VersionClock::isReadBy);
+          case Definition.Replace replace ->
+              replace.views().stream().anyMatch(VersionClock::isReadBy);
           default -> false;
         };
   }

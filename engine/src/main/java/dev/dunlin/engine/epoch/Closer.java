@@ -1,7 +1,7 @@
 package dev.dunlin.engine.epoch;
 
-import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.core.ShardId;
+import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.resident.Headroom;
@@ -46,7 +46,10 @@ public final class Closer {
     this.headroom = headroom;
     this.expiry = expiry;
     ledger = residents.ledger();
-    ticks = new ClockTicks(ledger, residents.owned().stream().anyMatch(resident -> ring.shard(resident.id()).holds(0)));
+    ticks =
+        new ClockTicks(
+            ledger,
+            residents.owned().stream().anyMatch(resident -> ring.shard(resident.id()).holds(0)));
   }
 
   /** The nodes' clocks have come with a barrier. */
@@ -147,7 +150,9 @@ public final class Closer {
         if (closableAtMillis > nowMillis) {
           return closableAtMillis;
         }
-        ticks.takeNotice().ifPresent(notice -> log.append(id, Notices.toLog(ring.shard(id), notice)));
+        ticks
+            .takeNotice()
+            .ifPresent(notice -> log.append(id, Notices.toLog(ring.shard(id), notice)));
         if (expiry.closeEpoch(id, unfinished)) {
           pace.want(current + 1);
         }

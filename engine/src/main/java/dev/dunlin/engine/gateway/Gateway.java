@@ -357,7 +357,9 @@ public final class Gateway implements Database {
                     version,
                     false,
                     Reads.finish(
-                        Reads.split(query, version, OptionalLong.empty(), CatalogVersion.EMPTY::require), List.of()));
+                        Reads.split(
+                            query, version, OptionalLong.empty(), CatalogVersion.EMPTY::require),
+                        List.of()));
         desk.queries.execute(new LastStep<>(List.of(), answer, result));
       } else {
         desk.hub.execute(() -> reads.start(query, versionMin, latest, anySize, result));

@@ -1,6 +1,5 @@
 package dev.dunlin.engine.gateway;
 
-import java.util.OptionalLong;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
@@ -33,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -506,20 +506,24 @@ final class Reads {
     }
   }
 
-  /** Empty if no view has read the time, or if it is that of a suspended view's rows from long ago. */
+  /**
+   * Empty if no view has read the time, or if it is that of a suspended view's rows from long ago.
+   */
   private OptionalLong timeOf(long epoch) {
     return requireNonNull(desk.readable()).rulesAfter(epoch - 1).clock().timeOf(epoch);
   }
 
-  static SplitQuery split(Query query, long version, OptionalLong micros, Function<RelationId, Relation> relations) {
+  static SplitQuery split(
+      Query query, long version, OptionalLong micros, Function<RelationId, Relation> relations) {
     UnaryOperator<Expr> withVersion =
         expr ->
             expr.mapLeaves(leaf ->
                 switch (leaf) {
-  case Expr.ReadVersion _ -> new Expr.Literal(Type.BIGINT, version);
-  case Expr.VersionTime _ -> new Expr.Literal(leaf.type(), micros.isPresent() ? micros.getAsLong() : null);
-  default -> leaf;
-});
+                  case Expr.ReadVersion _ -> new Expr.Literal(Type.BIGINT, version);
+                  case Expr.VersionTime _ ->
+                      new Expr.Literal(leaf.type(), micros.isPresent() ? micros.getAsLong() : null);
+                  default -> leaf;
+                });
     Rel rows = Rels.mapExpressions(query.rows(), withVersion);
     return SplitQuery.of(
         new Query(

@@ -512,7 +512,10 @@ final class Subscriber {
     outlet.add(version, queryVersions.at(version).number(), cause, rows, bytes);
   }
 
-  /** Of the version that is given next. No epoch mixes a write with expiry or with a move of the time. */
+  /**
+   * Of the version that is given next. No epoch mixes a write with expiry or with a move of the
+   * time.
+   */
   private ChangeCause causeOf(long version) {
     if (given == NO_VERSION) {
       return ChangeCause.SNAPSHOT;

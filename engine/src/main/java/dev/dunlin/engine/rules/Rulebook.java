@@ -1,7 +1,7 @@
 package dev.dunlin.engine.rules;
 
-import dev.dunlin.core.Lists;
 import dev.dunlin.core.Bytes;
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WireReader;
@@ -77,7 +77,8 @@ public final class Rulebook {
   private PartialVersions partialVersions = PartialVersions.NONE;
   private VersionClock clock = VersionClock.NONE;
   private Rules rules =
-      new Rules(catalog, planner.plan(), Watches.NONE, List.of(), Map.of(), 0, 0, partialVersions, clock);
+      new Rules(
+          catalog, planner.plan(), Watches.NONE, List.of(), Map.of(), 0, 0, partialVersions, clock);
 
   Rulebook(Listener listener) {
     this.listener = new TicketOutcomes(listener);
@@ -275,7 +276,7 @@ public final class Rulebook {
             recapped,
             upgraded,
             partialVersions,
- clock);
+            clock);
     listener.published(rules);
     listener.applied(notices, version);
   }

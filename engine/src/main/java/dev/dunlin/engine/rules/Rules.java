@@ -29,7 +29,6 @@ public record Rules(
     return catalog.tableDates().isForExpiry(epoch) || clock.isForTime(epoch);
   }
 
-
   /** The writes of formats 4 and 5 are all in the epochs before this one. */
   public long endOfOldWrites() {
     return catalog.level().isAtLeast(Level.V6) ? upgraded : Long.MAX_VALUE;

@@ -50,7 +50,9 @@ public record VersionClock(long micros, long since, Set<RelationId> readers, Lis
     return !readers.isEmpty();
   }
 
-  /** Whether an epoch is set aside for the time. The rules of the epoch before are enough to tell. */
+  /**
+   * Whether an epoch is set aside for the time. The rules of the epoch before are enough to tell.
+   */
   public boolean isForTime(long epoch) {
     return epoch % PERIOD_EPOCHS == PHASE
         && spans.stream().anyMatch(span -> span.from() < epoch && epoch < span.until());
@@ -84,15 +86,22 @@ public record VersionClock(long micros, long since, Set<RelationId> readers, Lis
   VersionClock after(CatalogVersion before, CatalogVersion catalog, long epoch) {
     Set<RelationId> next = new HashSet<>();
     for (Relation relation : catalog.relations()) {
-      if (before.find(relation.id()).isPresent() ? readers.contains(relation.id()) : isReadBy(relation)) {
+      if (before.find(relation.id()).isPresent()
+          ? readers.contains(relation.id())
+          : isReadBy(relation)) {
         next.add(relation.id());
       }
     }
     List<Span> all = spans;
     if (next.isEmpty() && isRead()) {
-      all = Lists.concat(spans.subList(0, spans.size() - 1), List.of(new Span(spans.getLast().from(), epoch)));
+      all =
+          Lists.concat(
+              spans.subList(0, spans.size() - 1), List.of(new Span(spans.getLast().from(), epoch)));
     } else if (!next.isEmpty() && !isRead()) {
-      all = Lists.concat(spans.subList(Math.max(0, spans.size() + 1 - SPANS_MAX), spans.size()), List.of(new Span(epoch, OPEN)));
+      all =
+          Lists.concat(
+              spans.subList(Math.max(0, spans.size() + 1 - SPANS_MAX), spans.size()),
+              List.of(new Span(epoch, OPEN)));
     }
     return new VersionClock(micros, since, next, all);
   }

@@ -107,7 +107,8 @@ class WeighingTest {
         Map.of(),
         0,
         epoch,
-        rules.partialVersions(), rules.clock());
+        rules.partialVersions(),
+        rules.clock());
   }
 
   @Test

@@ -90,6 +90,25 @@ class BackupCommandTest {
   }
 
   @Test
+  void aViewThatReadsTheTimeGoesOnAtTheTimeOfItsNewCluster() throws Exception {
+    LocalCluster first = start("first", 3);
+    sql(first, "CREATE TABLE t (k INT PRIMARY KEY, at TIMESTAMPTZ)");
+    sql(first, "INSERT INTO t VALUES (1, '2001-01-01'), (2, '2201-01-01')");
+    sql(first, "CREATE MATERIALIZED VIEW past AS SELECT k FROM t WHERE at < now()");
+    backUp(first, folder.resolve("timed")).assertSuccess();
+    first.nodes().forEach(NodeProcess::kill);
+
+    LocalCluster second = start("second", 3);
+    restore(second, folder.resolve("timed")).assertSuccess();
+
+    assertThat(sql(second, "SELECT k FROM past")).containsExactly("1");
+    sql(second, "INSERT INTO t VALUES (3, now() + INTERVAL '1 second')");
+    while (sql(second, "SELECT k FROM past WHERE k = 3").isEmpty()) {
+      Thread.sleep(100);
+    }
+  }
+
+  @Test
   void aBadBackupIsRefusedByNameAndLeavesTheClusterFitForOneOfFormat1() throws Exception {
     LocalCluster cluster = start("new", 3);
     restore(cluster, folder.resolve("nothing")).assertFailure("there is no backup at");

@@ -37,8 +37,8 @@ public sealed interface Expr {
   }
 
   /**
-   * The logged time of a version, which is {@code now()} in a materialized view. The engine replaces
-   * it before anything is computed.
+   * The logged time of a version, which is {@code now()} in a materialized view. The engine
+   * replaces it before anything is computed.
    */
   record VersionTime() implements Expr {
     @Override

@@ -1,13 +1,13 @@
 package dev.dunlin.expr;
 
-import java.util.List;
+import dev.dunlin.core.Type;
 import dev.dunlin.expr.function.PlanFunctions;
 import dev.dunlin.expr.value.Floats;
 import dev.dunlin.expr.value.Types;
-import java.util.Optional;
-import dev.dunlin.core.Type;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -27,7 +27,8 @@ public final class TimeBounds {
   /** What a function gives at a time, if it is one that tells the time. */
   public static Optional<Expr> call(String function, Expr now) {
     return switch (function) {
-      case "now", "current_timestamp", "transaction_timestamp", "statement_timestamp" -> Optional.of(now);
+      case "now", "current_timestamp", "transaction_timestamp", "statement_timestamp" ->
+          Optional.of(now);
       case "localtimestamp" -> Optional.of(Casts.explicit(now, Type.TIMESTAMP));
       case "current_date" -> Optional.of(Casts.explicit(now, Type.DATE));
       default -> Optional.empty();
@@ -91,7 +92,6 @@ public final class TimeBounds {
 
   private static boolean isOfTimes(Expr part) {
     return !(part instanceof Expr.Call call)
-        || (isTime(call.type())
-            && call.arguments().stream().allMatch(TimeBounds::isOfTimes));
+        || (isTime(call.type()) && call.arguments().stream().allMatch(TimeBounds::isOfTimes));
   }
 }

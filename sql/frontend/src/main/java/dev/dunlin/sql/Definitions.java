@@ -1,6 +1,5 @@
 package dev.dunlin.sql;
 
-import dev.dunlin.sql.relational.TimeTests;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
@@ -28,6 +27,7 @@ import dev.dunlin.sql.query.Scope;
 import dev.dunlin.sql.relational.CopyLimits;
 import dev.dunlin.sql.relational.EarlyFilters;
 import dev.dunlin.sql.relational.FailingConstants;
+import dev.dunlin.sql.relational.TimeTests;
 import dev.dunlin.sql.relational.UniqueKeys;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Names;
@@ -114,8 +114,9 @@ final class Definitions {
     Rel limited =
         CopyLimits.apply(TextGrowth.limit(table.rows()), binding.catalog(), binding.symbols());
     Rel query =
-        TimeTests.plan(new EarlyFilters(binding.catalog())
-            .apply(limited, !text.plainViews().isEmpty(), binding.symbols()));
+        TimeTests.plan(
+            new EarlyFilters(binding.catalog())
+                .apply(limited, !text.plainViews().isEmpty(), binding.symbols()));
 
     return new Relation.View(
             Relation.UNASSIGNED,

@@ -1,11 +1,11 @@
 package dev.dunlin.plan;
 
-import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.TimeBounds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

@@ -56,7 +56,8 @@ public final class RelCodec {
             .writeList(window.calls(), WindowCodec::write);
       }
       case Rel.Repeat repeat -> ExprCodec.write(repeat.count(), out.writeByte(REPEAT));
-      case Rel.Timed timed -> writeExpressions(timed.tests(), out.writeByte(TIMED).writeLong(timed.bucketWidth()));
+      case Rel.Timed timed ->
+          writeExpressions(timed.tests(), out.writeByte(TIMED).writeLong(timed.bucketWidth()));
       case Rel.Union _ -> out.writeByte(UNION);
     }
   }

@@ -1,9 +1,9 @@
 package dev.dunlin.plan;
 
-import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.TimeBounds;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -66,7 +66,8 @@ public final class Rels {
               each(window.calls(), call -> call.map(expr)));
       case Rel.Repeat repeat ->
           new Rel.Repeat(input.apply(repeat.input()), expr.apply(repeat.count()));
-      case Rel.Timed timed -> new Rel.Timed(input.apply(timed.input()), each(timed.tests(), expr), timed.bucketWidth());
+      case Rel.Timed timed ->
+          new Rel.Timed(input.apply(timed.input()), each(timed.tests(), expr), timed.bucketWidth());
       case Rel.Union union -> new Rel.Union(each(union.inputs(), input));
     };
   }
@@ -126,7 +127,8 @@ public final class Rels {
 
   /** Whether a one-off query's rows depend on the version that it reads. */
   public static boolean needsVersion(Rel rel) {
-    return !relations(rel).isEmpty() || !mapExpressions(rel, expr -> TimeBounds.at(0, expr)).equals(rel);
+    return !relations(rel).isEmpty()
+        || !mapExpressions(rel, expr -> TimeBounds.at(0, expr)).equals(rel);
   }
 
   /** The tables and views that a plan reads, each once. */

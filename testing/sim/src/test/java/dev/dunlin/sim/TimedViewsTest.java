@@ -19,6 +19,7 @@ import dev.dunlin.testkit.PostgresServer;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Timestamp;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -28,7 +29,6 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.sql.Timestamp;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,7 +94,8 @@ class TimedViewsTest {
           .lines()
           .toList();
 
-  private final Console console = Console.quick(3, Settings.DEFAULT.withBuilds(BuildSettings.slow(3)), 1L << 30);
+  private final Console console =
+      Console.quick(3, Settings.DEFAULT.withBuilds(BuildSettings.slow(3)), 1L << 30);
   private final List<Machine> machines = console.cluster.machines();
   private final Database database = machines.getFirst().process().orElseThrow().database();
   private long sequence;
@@ -121,14 +122,18 @@ class TimedViewsTest {
           String query = withSpans(QUERIES.get(queries.size() % QUERIES.size()), random);
           console.define(
               database,
-              "CREATE MATERIALIZED VIEW v%d WITH (timezone = '%s') AS %s".formatted(queries.size(), zone, query));
-          queries.add(query.replace("FROM v0", "FROM (" + (queries.isEmpty() ? "" : queries.getFirst()) + ") v0"));
+              "CREATE MATERIALIZED VIEW v%d WITH (timezone = '%s') AS %s"
+                  .formatted(queries.size(), zone, query));
+          queries.add(
+              query.replace(
+                  "FROM v0", "FROM (" + (queries.isEmpty() ? "" : queries.getFirst()) + ") v0"));
         }
         for (String change : changes(random)) {
           write(change);
           run(postgres, change);
         }
-        Instant next = step % 5 == 1 ? STOPS.get(step / 5) : now().plusSeconds(random.nextInt(3) * 900L);
+        Instant next =
+            step % 5 == 1 ? STOPS.get(step / 5) : now().plusSeconds(random.nextInt(3) * 900L);
         setCalendars(next);
         console.scheduler.runFor(random.nextLong(3 * SECOND));
         for (int view = 0; view < queries.size(); view++) {
@@ -158,7 +163,8 @@ class TimedViewsTest {
     machines.getFirst().setCalendarError(Duration.ofDays(365));
     console.scheduler.runFor(5 * SECOND);
     assertThat(console.countRows(database, "TABLE recent")).isOne();
-    assertThat(versionTime()).isBetween(console.cluster.calendar().minusSeconds(3), console.cluster.calendar());
+    assertThat(versionTime())
+        .isBetween(console.cluster.calendar().minusSeconds(3), console.cluster.calendar());
 
     setCalendars(console.cluster.calendar().plus(Duration.ofHours(2)));
     console.scheduler.runFor(5 * SECOND);
@@ -181,14 +187,18 @@ class TimedViewsTest {
     console.scheduler.runFor(70 * SECOND);
     assertThat(versionTime()).isEqualTo(stopped);
 
-    console.define(database, "CREATE MATERIALIZED VIEW recent AS SELECT k FROM t WHERE at > now() - INTERVAL '1 minute'");
+    console.define(
+        database,
+        "CREATE MATERIALIZED VIEW recent AS SELECT k FROM t WHERE at > now() - INTERVAL '1 minute'");
     assertThat(console.read(database, "TABLE recent", true).rows().size()).isZero();
   }
 
   @Test
   void aTestThatFailsShowsItsErrorUntilItsRowIsCorrected() {
     console.define(database, "CREATE TABLE t (k INT PRIMARY KEY, at TEXT)");
-    console.define(database, "CREATE MATERIALIZED VIEW late AS SELECT count(*) FROM t WHERE at::TIMESTAMPTZ < now()");
+    console.define(
+        database,
+        "CREATE MATERIALIZED VIEW late AS SELECT count(*) FROM t WHERE at::TIMESTAMPTZ < now()");
     write("INSERT INTO t VALUES (1, 'soon')");
     console.scheduler.runFor(3 * SECOND);
     assertThat(console.outcome(console.startRead(database, "TABLE late", 0))).startsWith("22");
@@ -218,7 +228,8 @@ class TimedViewsTest {
     """
         .lines()
         .forEach(query ->
-            assertThatThrownBy(() -> Console.bind(database, "CREATE MATERIALIZED VIEW v AS " + query), query)
+            assertThatThrownBy(
+                    () -> Console.bind(database, "CREATE MATERIALIZED VIEW v AS " + query), query)
                 .isInstanceOfSatisfying(
                     SqlException.class,
                     error -> {
@@ -231,7 +242,8 @@ class TimedViewsTest {
     console.define(database, "CREATE TABLE IF NOT EXISTS t (k INT PRIMARY KEY, at TIMESTAMPTZ)");
     console.define(
         database,
-        "CREATE MATERIALIZED VIEW %s AS SELECT k FROM t WHERE at > now() - INTERVAL '%s'".formatted(view, span));
+        "CREATE MATERIALIZED VIEW %s AS SELECT k FROM t WHERE at > now() - INTERVAL '%s'"
+            .formatted(view, span));
   }
 
   private void write(String sql) {
@@ -243,7 +255,8 @@ class TimedViewsTest {
   }
 
   private void setCalendars(Instant time) {
-    machines.forEach(machine -> machine.setCalendarError(Duration.between(console.cluster.calendar(), time)));
+    machines.forEach(
+        machine -> machine.setCalendarError(Duration.between(console.cluster.calendar(), time)));
   }
 
   private Instant versionTime() {
@@ -261,7 +274,10 @@ class TimedViewsTest {
 
   private List<String> changes(SplittableRandom random) {
     String pay =
-        random.ints(15, 0, 60).distinct().mapToObj(id ->
+        random
+            .ints(15, 0, 60)
+            .distinct()
+            .mapToObj(id ->
                 "(%d, %d, %d, %s, %s, %s, %d)"
                     .formatted(
                         id,
@@ -281,7 +297,9 @@ class TimedViewsTest {
   }
 
   private String literal(SplittableRandom random, int length) {
-    return random.nextInt(12) == 0 ? "NULL" : "'" + near(random).toString().substring(0, length) + "'";
+    return random.nextInt(12) == 0
+        ? "NULL"
+        : "'" + near(random).toString().substring(0, length) + "'";
   }
 
   /** A whole second, so that many a row lies exactly on a bound. */
@@ -291,8 +309,12 @@ class TimedViewsTest {
     return center.truncatedTo(ChronoUnit.SECONDS).plusSeconds(random.nextLong(-reach, reach));
   }
 
-  private void compare(Connection postgres, String view, String query, String zone) throws SQLException {
-    String sql = "SELECT * FROM (SELECT version_time()) t LEFT JOIN (SELECT TRUE AS found, * FROM " + view + ") v ON TRUE";
+  private void compare(Connection postgres, String view, String query, String zone)
+      throws SQLException {
+    String sql =
+        "SELECT * FROM (SELECT version_time()) t LEFT JOIN (SELECT TRUE AS found, * FROM "
+            + view
+            + ") v ON TRUE";
     Query read = ((Statement.Select) Console.bind(database, sql)).query();
     Batch rows = console.await(database.read(read, 0, false)).rows();
     List<String> given = new ArrayList<>();
@@ -303,17 +325,24 @@ class TimedViewsTest {
               .mapToObj(c -> text(read.fields().get(c).type(), cells.get(c)))
               .collect(Collectors.joining(" | ")));
     }
-    String time = "TIMESTAMPTZ '" + TextFormat.format(Type.TIMESTAMPTZ, requireNonNull(rows.column(0).cell(0))) + "'";
+    String time =
+        "TIMESTAMPTZ '"
+            + TextFormat.format(Type.TIMESTAMPTZ, requireNonNull(rows.column(0).cell(0)))
+            + "'";
     String atThatTime =
         query
             .replaceAll("now\\(\\)|current_timestamp", "(" + time + ")")
             .replace("current_date", "(" + time + ")::DATE")
             .replace("localtimestamp", "(" + time + ")::TIMESTAMP");
-    assertThat(given).as("%s in %s", atThatTime, zone).containsExactlyInAnyOrderElementsOf(rows(postgres, atThatTime));
+    assertThat(given)
+        .as("%s in %s", atThatTime, zone)
+        .containsExactlyInAnyOrderElementsOf(rows(postgres, atThatTime));
   }
 
   private static String text(Type type, @Nullable Object cell) {
-    return cell == null ? "null" : type.equals(Type.TIMESTAMPTZ) ? cell.toString() : TextFormat.format(type, cell);
+    return cell == null
+        ? "null"
+        : type.equals(Type.TIMESTAMPTZ) ? cell.toString() : TextFormat.format(type, cell);
   }
 
   private static List<String> rows(Connection postgres, String query) throws SQLException {

@@ -260,7 +260,9 @@ public final class FaultCarrier {
     return capped.project(columns, List.of());
   }
 
-  /** A test that fails is a value in error. Only the step that reads it can put its row in doubt. */
+  /**
+   * A test that fails is a value in error. Only the step that reads it can put its row in doubt.
+   */
   private static Carried timed(Carried input, Rel.Timed timed) {
     Rel.Timed tested = new Rel.Timed(input.rel(), timed.tests(), timed.bucketWidth());
     int first = input.rel().types().size();
@@ -270,7 +272,8 @@ public final class FaultCarrier {
     Carried all = new Carried(tested, width, input.faults(), fallible, input.groupKeys());
     return first == input.width()
         ? all
-        : all.project(Lists.concat(input.visibleColumns(), all.columns().subList(first, width)), List.of());
+        : all.project(
+            Lists.concat(input.visibleColumns(), all.columns().subList(first, width)), List.of());
   }
 
   private static Carried union(List<Carried> inputs) {

@@ -1,8 +1,8 @@
 package dev.dunlin.dataflow.normal;
 
-import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.plan.JoinConditions;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;

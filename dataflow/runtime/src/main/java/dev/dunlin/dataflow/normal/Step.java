@@ -1,8 +1,8 @@
 package dev.dunlin.dataflow.normal;
 
-import dev.dunlin.expr.Ops;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Rel;
 import java.util.List;
 import java.util.stream.Stream;

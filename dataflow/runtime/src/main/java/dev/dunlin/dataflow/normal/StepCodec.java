@@ -45,7 +45,8 @@ public final class StepCodec {
       case Step.Partitioned rows ->
           RelCodec.write(
               rows.rel(), out.writeByte(PARTITIONED).writeList(rows.input(), StepCodec::writeArm));
-      case Step.TimeIndex index -> out.writeByte(TIME_INDEX).writeList(index.input(), StepCodec::writeArm);
+      case Step.TimeIndex index ->
+          out.writeByte(TIME_INDEX).writeList(index.input(), StepCodec::writeArm);
       case Step.TimeTest test -> {
         writeArm(test.index(), out.writeByte(TIME_TEST));
         out.writeList(test.tests(), ExprCodec::write).writeLong(test.bucketWidth());

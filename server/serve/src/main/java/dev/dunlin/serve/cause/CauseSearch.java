@@ -1,6 +1,5 @@
 package dev.dunlin.serve.cause;
 
-import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Field;
@@ -12,6 +11,7 @@ import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.ExprText;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.operators.Faults;
 import dev.dunlin.operators.rewrite.ErrorExprs;
 import dev.dunlin.plan.Catalog;

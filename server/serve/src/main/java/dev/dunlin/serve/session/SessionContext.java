@@ -8,6 +8,7 @@ import dev.dunlin.engine.rules.DraftCatalog;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.QueryVersions;
@@ -292,12 +293,7 @@ final class SessionContext implements BindContext, Catalog {
 
   /** What a function gives at a time, if it is one that tells the time. */
   static @Nullable Expr ofTheMoment(String name, Instant now) {
-    return switch (name) {
-      case "now", "current_timestamp", "transaction_timestamp", "statement_timestamp" -> time(now);
-      case "localtimestamp" -> Casts.explicit(time(now), Type.TIMESTAMP);
-      case "current_date" -> Casts.explicit(time(now), Type.DATE);
-      default -> null;
-    };
+    return TimeBounds.call(name, time(now)).orElse(null);
   }
 
   /** A query has no effects, so it can only give a setting the value that it has. */

@@ -1,7 +1,5 @@
 package dev.dunlin.sql.query;
 
-import dev.dunlin.sql.relational.TimeTests;
-import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Marks;
@@ -11,11 +9,13 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.BindContext;
 import dev.dunlin.sql.grammar.SqlParser.NameContext;
 import dev.dunlin.sql.relational.Symbols;
+import dev.dunlin.sql.relational.TimeTests;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Limits;
 import dev.dunlin.sql.syntax.Names;

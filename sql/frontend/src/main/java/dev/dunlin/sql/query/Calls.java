@@ -152,7 +152,8 @@ public final class Calls {
     if (late.isPresent()) {
       return late.get();
     }
-    Optional<Expr> ofVersion = arguments.isEmpty() ? binding.ofVersionTime(node, name) : Optional.empty();
+    Optional<Expr> ofVersion =
+        arguments.isEmpty() ? binding.ofVersionTime(node, name) : Optional.empty();
     if (ofVersion.isPresent()) {
       return ofVersion.get();
     }

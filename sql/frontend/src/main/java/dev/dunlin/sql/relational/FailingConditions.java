@@ -116,7 +116,10 @@ public final class FailingConditions {
       }
       case Rel.Timed timed -> {
         columns.or(input);
-        columns.set(timed.input().types().size(), width, timed.mayFailByBound() || !risky(List.of(timed.value()), input).isEmpty());
+        columns.set(
+            timed.input().types().size(),
+            width,
+            timed.mayFailByBound() || !risky(List.of(timed.value()), input).isEmpty());
       }
       case Rel.Partitioned step -> {
         judge(step.expressions(), input);

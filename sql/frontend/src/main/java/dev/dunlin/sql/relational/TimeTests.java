@@ -1,8 +1,5 @@
 package dev.dunlin.sql.relational;
 
-import dev.dunlin.expr.value.Intervals;
-import dev.dunlin.plan.JoinConditions;
-import dev.dunlin.plan.FilterPushdown;
 import dev.dunlin.core.Interval;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
@@ -11,7 +8,10 @@ import dev.dunlin.expr.Functions;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.expr.kernel.Comparison;
+import dev.dunlin.expr.value.Intervals;
 import dev.dunlin.expr.value.Timestamps;
+import dev.dunlin.plan.FilterPushdown;
+import dev.dunlin.plan.JoinConditions;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rels;
 import java.util.ArrayList;
@@ -22,9 +22,10 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
- * Takes {@code now()} out of a view's expressions. Each comparison of a row's value with a {@linkplain
- * TimeBounds bound} becomes a column, which a {@link Rel.Timed} beneath keeps up to date. The step
- * that had the comparison reads that column, so it may stand anywhere in a condition or a value.
+ * Takes {@code now()} out of a view's expressions. Each comparison of a row's value with a
+ * {@linkplain TimeBounds bound} becomes a column, which a {@link Rel.Timed} beneath keeps up to
+ * date. The step that had the comparison reads that column, so it may stand anywhere in a condition
+ * or a value.
  */
 public final class TimeTests {
   /** A bound is tried at this time, and at each of the next years. Any time would do. */
@@ -114,9 +115,10 @@ public final class TimeTests {
     } else if (right.stream().anyMatch(TimeBounds::readsTime)) {
       return testingRight(join, timed(join.right(), right));
     } else if (join.kind() != Rel.JoinKind.INNER) {
-      throw refusal().withDetail(
-          "In an outer join or a subquery, each comparison with now() may read the columns of"
-              + " only one side. Compare them after the join.");
+      throw refusal()
+          .withDetail(
+              "In an outer join or a subquery, each comparison with now() may read the columns of"
+                  + " only one side. Compare them after the join.");
     }
     List<Expr> plain = new ArrayList<>(Ops.conjuncts(join.condition()));
     List<Expr> tested = plain.stream().filter(TimeBounds::readsTime).toList();
@@ -219,7 +221,8 @@ public final class TimeTests {
       }
       values.add(value);
     }
-    double perSecond = ((double) values.getLast() - (double) values.getFirst()) / (PROBES * PROBE_SECONDS);
+    double perSecond =
+        ((double) values.getLast() - (double) values.getFirst()) / (PROBES * PROBE_SECONDS);
     if (perSecond == 0) {
       throw refusal();
     }
@@ -266,7 +269,8 @@ public final class TimeTests {
           .filter(micros -> micros.bitLength() < Long.SIZE)
           .map(micros -> new Expr.Literal(type, new Interval(0, 0, micros.longValue())));
     }
-    return Optional.of(span).filter(days -> days instanceof Expr.Literal && days.type().equals(Type.INTEGER));
+    return Optional.of(span)
+        .filter(days -> days instanceof Expr.Literal && days.type().equals(Type.INTEGER));
   }
 
   private static Expr compare(Comparison comparison, Expr value, Expr bound) {
@@ -275,7 +279,8 @@ public final class TimeTests {
 
   private static Expr withArguments(Expr expression, UnaryOperator<Expr> change) {
     return expression instanceof Expr.Call call
-        ? new Expr.Call(call.function(), call.arguments().stream().map(change).toList(), call.type())
+        ? new Expr.Call(
+            call.function(), call.arguments().stream().map(change).toList(), call.type())
         : expression;
   }
 }

@@ -1,11 +1,11 @@
 package dev.dunlin.sql.relational;
 
-import dev.dunlin.expr.TimeBounds;
 import static dev.dunlin.core.Lists.concat;
 
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.plan.AggregateCall;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Rel;

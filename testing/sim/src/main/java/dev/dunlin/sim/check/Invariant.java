@@ -66,7 +66,9 @@ public enum Invariant {
    * never ahead of the true time, and catches up with that once faults stop.
    */
   EACH_VERSION_HAS_ONE_TIME,
-  /** A subscriber is told that expiry or time caused a change just when its version has no write. */
+  /**
+   * A subscriber is told that expiry or time caused a change just when its version has no write.
+   */
   CHANGES_NAME_THEIR_CAUSE,
   /** The balances of all accounts total 0 at every version. */
   TRANSFERS_TOTAL_ZERO,

@@ -14,7 +14,6 @@ import dev.dunlin.sim.model.Row;
 import dev.dunlin.sim.model.TimedRule;
 import dev.dunlin.sql.Statement;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -76,7 +75,9 @@ final class FraudDesk {
           } else if (watchers.containsKey(rule)) {
             read(visit, Invariant.RESULT_EQUALS_RECOMPUTATION, rule, beganAtMicros);
           } else {
-            watchers.put(rule, new Watcher(users, visit.catalog().find(rule.view()).orElseThrow(), clockMicros));
+            watchers.put(
+                rule,
+                new Watcher(users, visit.catalog().find(rule.view()).orElseThrow(), clockMicros));
           }
         });
   }
@@ -112,7 +113,8 @@ final class FraudDesk {
     for (Watcher.Version version : watcher.versions) {
       Map.Entry<Long, Long> before = timeOfVersion.floorEntry(version.number());
       Map.Entry<Long, Long> after = timeOfVersion.ceilingEntry(version.number());
-      long latest = Math.min(version.seenAtMicros(), after == null ? Long.MAX_VALUE : after.getValue());
+      long latest =
+          Math.min(version.seenAtMicros(), after == null ? Long.MAX_VALUE : after.getValue());
       List<Row> table = tableAt(version.number());
       time = before == null ? time : Math.max(time, before.getValue());
       while (!Row.bag(rule.rows(table, time, version.held().keySet())).equals(version.held())) {
@@ -120,7 +122,8 @@ final class FraudDesk {
         Invariant.EACH_VERSION_HAS_ONE_TIME.require(
             time <= latest, () -> "no time explains that " + watcher + " got " + version);
       }
-      ChangeCause cause = inputs.containsKey(version.number()) ? ChangeCause.WRITE : ChangeCause.TIME;
+      ChangeCause cause =
+          inputs.containsKey(version.number()) ? ChangeCause.WRITE : ChangeCause.TIME;
       Invariant.CHANGES_NAME_THEIR_CAUSE.require(
           List.of(cause, ChangeCause.SNAPSHOT, ChangeCause.QUERY).containsAll(version.causes()),
           () -> watcher + " got " + version + ", which comes of " + cause);
@@ -159,7 +162,9 @@ final class FraudDesk {
           },
           error -> {
             Users.requireReason(
-                users.isPassingFor(sql, error) || error.state().equals(SqlState.OUTDATED_PLAN), sql, error);
+                users.isPassingFor(sql, error) || error.state().equals(SqlState.OUTDATED_PLAN),
+                sql,
+                error);
             define(finish);
           });
     });
@@ -183,7 +188,8 @@ final class FraudDesk {
     Statement.Write bound = (Statement.Write) visit.bind(sql);
     send(
         visit,
-        new Database.Write(Optional.of(new WriteId("timed", ++sequence)), bound.table(), bound.mutation(), false),
+        new Database.Write(
+            Optional.of(new WriteId("timed", ++sequence)), bound.table(), bound.mutation(), false),
         deletes ? Row.of(key) : Row.of(key, card, at),
         users.begin(sql));
   }
@@ -238,8 +244,12 @@ final class FraudDesk {
     Map.Entry<Long, Long> after = timeOfVersion.ceilingEntry(version);
     Invariant.EACH_VERSION_HAS_ONE_TIME.require(
         time >= Math.max(earliest, before == null ? 0 : before.getValue())
-            && time <= Math.min(clockMicros.getAsLong(), after == null ? Long.MAX_VALUE : after.getValue()),
-        () -> "at %d, version %d has the time %d, between %s and %s".formatted(clockMicros.getAsLong(), version, time, before, after));
+            && time
+                <= Math.min(
+                    clockMicros.getAsLong(), after == null ? Long.MAX_VALUE : after.getValue()),
+        () ->
+            "at %d, version %d has the time %d, between %s and %s"
+                .formatted(clockMicros.getAsLong(), version, time, before, after));
     timeOfVersion.put(version, time);
   }
 }

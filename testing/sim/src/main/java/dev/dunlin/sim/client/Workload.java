@@ -1,6 +1,5 @@
 package dev.dunlin.sim.client;
 
-import java.util.function.LongSupplier;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sim.check.Checker;
@@ -19,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -85,9 +85,7 @@ public final class Workload {
         return;
       }
       for (boolean hasKey : List.of(true, false)) {
-        archives.add(
-            new Archive(
-users, clockMicros, hasKey));
+        archives.add(new Archive(users, clockMicros, hasKey));
         users.repeat(random.nextLong(20_000, 100_000), archives.getLast()::act);
       }
       return;

@@ -7,8 +7,8 @@ import java.util.Locale;
 import java.util.function.Predicate;
 
 /**
- * Views of {@code timed (k, card, at)} that read {@code now()}, and what they should hold. Each also
- * has the row (-1, seconds), which tells the interval of the query version that gave the rows.
+ * Views of {@code timed (k, card, at)} that read {@code now()}, and what they should hold. Each
+ * also has the row (-1, seconds), which tells the interval of the query version that gave the rows.
  */
 public enum TimedRule {
   VELOCITY("SELECT card, count(*) FROM timed WHERE at > now() - %s GROUP BY card"),
@@ -59,20 +59,31 @@ public enum TimedRule {
           case QUIET ->
               countByCard(
                   table.stream()
-                      .filter(row -> table.stream().filter(isRecent).noneMatch(other -> other.get(CARD).equals(row.get(CARD))))
+                      .filter(row ->
+                          table.stream()
+                              .filter(isRecent)
+                              .noneMatch(other -> other.get(CARD).equals(row.get(CARD))))
                       .toList(),
                   _ -> true);
           case FEATURES ->
-              countByCard(table, row -> row.exceeds(TIME, bound - 1) && !row.exceeds(TIME, nowMicros));
+              countByCard(
+                  table, row -> row.exceeds(TIME, bound - 1) && !row.exceeds(TIME, nowMicros));
           case PARTNERS ->
               table.stream()
-                  .map(row -> row.pick(KEY).plus(table.stream().filter(isRecent).filter(other -> other.get(KEY).equals(row.get(CARD))).count()))
+                  .map(row ->
+                      row.pick(KEY)
+                          .plus(
+                              table.stream()
+                                  .filter(isRecent)
+                                  .filter(other -> other.get(KEY).equals(row.get(CARD)))
+                                  .count()))
                   .toList();
         });
     return rows;
   }
 
   private static List<Row> countByCard(List<Row> rows, Predicate<Row> counts) {
-    return Rows.group(rows, row -> row.pick(CARD), group -> Row.of(group.stream().filter(counts).count()));
+    return Rows.group(
+        rows, row -> row.pick(CARD), group -> Row.of(group.stream().filter(counts).count()));
   }
 }

@@ -1,0 +1,45 @@
+# `now()` in a standing view
+
+## The problem
+
+A fraud team's first rule is "three payments in the last ten minutes", and it was refused. Such a view changes with no input. Every shard, every replay and every shadow must agree on when,
+one wrong clock must change nothing, a move of the time must cost only the rows that cross it, and a cluster with no such view must pay nothing.
+
+The options that lost were argued, and not built.
+
+## Whose time, and where it is logged
+
+The value is the one that [retention](retention.md) uses: the last second that a majority of the clocks have reached, which comes with each barrier.
+
+| option | |
+|---|---|
+| Retention's `Tick`, in each shard's log | Each shard logs its own, at its own epochs, and it may fall. A join of two shards' rows would have no one time |
+| The barrier's clocks themselves | A barrier is sent again after a failover, with new clocks. A replay would differ from the first run |
+| A hidden table of one row | It has no place in a catalog, a grant or a backup, and its row reaches other shards only through a join |
+| **A notice** | It governs the next epoch on every node, as a definition does. It is *passing*, like a subscriber's interest, so a checkpoint keeps only the last |
+
+Retention's journal rejected a notice each second, since that makes new rules on every node. It does, but the plan and the catalog in them stay the same objects. And it is paid only while a view reads the time.
+
+Since the clock stops when nothing reads it, the first view would be built at a time from long ago, and raise false alerts for a moment. Putting the time in the definition covers neither a restore nor a term in which no
+majority of clocks has reported yet. So the owner holds such a definition until it has seen the clock come right.
+
+## Telling time from a correction
+
+As for expiry, the version's number says it. Every eighth epoch takes no write, and only there may the time move. Sharing expiry's epochs would cost no more rounds, but a row that *enters* would have the cause `expiry`.
+Every fourth epoch would leave only half of them for writes in a cluster that has both. Every sixteenth would have an idle cluster run 16 epochs a second.
+
+## The operator
+
+| option | |
+|---|---|
+| A join to a clock | Every move revises every row |
+| Work out when each row enters and leaves, and store those future changes, as Materialize does | It needs the inverse of the bound, which months, zones and `date_trunc` make hard. Each interval has its own store, and `OR` and `FILTER` need more rules |
+| One operator that gives each row with the time, and only the rows that some reader cares about | The planner lifts conditions above joins and into thresholds, which would store that time |
+| **A store by the compared value, and a stateless test for each set of bounds** | The comparison becomes a column, so `OR`, `CASE`, `FILTER` and `ON` need nothing more. The test reads from a bound's old place to its new one, so it needs no inverse, and is right even where the bound falls |
+
+The state tree is ordered by hash. The index uses a second's number as its key, so a move is a lookup of two keys, and the runs' bounds on that column skip most files. Placing rows by that key too would send all rows of a second to
+one shard, so they are placed by all their columns.
+
+A test sits in its index's stage. In the next stage it could use an ordinary exchange, but a shadow is given its parcels by the owner, perhaps before its own index has got that far.
+
+That a bound rises is checked by trying it at nine times. No answer rests on that check: it only keeps out bounds for which each move would read much.
