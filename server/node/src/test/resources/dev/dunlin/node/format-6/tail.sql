@@ -20,3 +20,10 @@ INSERT INTO people (id, name) VALUES (3, 'Ödön')
 UPDATE people SET seen = '2026-11-01 06:15Z' WHERE id = 1
 SET TIME ZONE 'America/New_York'; UPDATE people SET span = age(seen, timestamptz '2026-11-01 05:30Z') WHERE id = 1
 UPDATE people SET seen = ('2011-03-27 02:30 MSK' || left(name, 0))::timestamptz WHERE id = 2
+
+-- These change several rows, so they are logged as commits.
+CREATE TABLE words (id INT PRIMARY KEY, word TEXT, n INT)
+INSERT INTO words SELECT i, CASE i % 3 WHEN 0 THEN 'müller' WHEN 1 THEN 'MÜLLER' ELSE 'élan' END, 0 FROM generate_series(1, 12) i
+UPDATE words SET n = n + 1 WHERE word !~* 'MÜLLER'
+DELETE FROM words WHERE id > 6 AND word NOT ILIKE '%MÜLLER%'
+UPDATE words SET word = upper(word)
