@@ -49,11 +49,12 @@ record NameUse(Kind kind, Optional<Transcript.Reader> answers, Optional<Bytes> r
 
   /**
    * Whether a write with this error could be the repeat of a saved one. A lone write fits its own
-   * table for as long as that exists, so one that does not is another request.
+   * table for as long as that exists, so one that does not is another request. But an earlier
+   * release may have taken what this one refuses.
    */
   boolean mayBeHiddenBy(SqlException error, Session session) {
     return registration
-        .map(first -> FailedRepeat.isOfSession(error) || NamedWrite.hasLostTable(first, session))
+        .map(first -> FailedRepeat.isOfSession(error) || NamedWrite.isOfEarlierRelease(first) || NamedWrite.hasLostTable(first, session))
         .orElse(isUsed());
   }
 

@@ -196,6 +196,10 @@ final class NamedWrite {
         .map(bytes -> new RelationId(ByteBuffer.wrap(bytes).getInt(Fingerprint.BYTES)));
   }
 
+  static boolean isOfEarlierRelease(Bytes description) {
+    return tableOf(requestOf(description)).isEmpty();
+  }
+
   /** Whether the table of the write that is described has been dropped. */
   static boolean hasLostTable(Bytes description, Session session) {
     return tableOf(requestOf(description))
@@ -337,6 +341,6 @@ final class NamedWrite {
   private static SqlException otherKeys() {
     return Violations.unknownOutcome(
             "this repeat has other keys than its first try, and was not applied")
-        .withDetail("A named write must not compute a key from the time or from a setting.");
+        .withDetail("A key may have come from the time or from a setting, or an earlier release may have read its rows in another way.");
   }
 }
