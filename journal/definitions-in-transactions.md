@@ -20,10 +20,22 @@ Only the last was built.
 ## The choice
 
 - An *uncommitted* relation has its real name and number, and a holder in the catalog. Sessions hide those of other holders, so no acknowledged write can be lost with one. The code that drops abandoned staged tables rolls them back, also after a node's death.
-  Another definition that meets one is told to bind again, which makes it wait as for PostgreSQL's lock.
+  Another definition that meets one is told to bind again, which makes it wait as for PostgreSQL's lock. No node sees all waits, so a transaction that holds a relation itself gives up after a while, in case of a deadlock.
 - `CatalogEdit` is the one place that applies a definition with no build. Every node uses it for the log, and a session for its draft, so an error comes at the statement and in the same words. It replaced three classes that each imitated one kind of definition.
 - A view that exists only in a draft has a number from 2<sup>30</sup> on, and is read by its query. A number is never used twice, since a statement may have been bound by an older draft.
 - A column that waits is filled in above the scan. Its step names the table's width, or another session's new column could take its place.
+
+## The order of a commit in steps
+
+I first made the steps in the order of their statements, let a replace pass grants and revokes, and saved the rows last. An independent tester (a model) broke that within minutes:
+
+| the transaction | what happened | now |
+|---|---|---|
+| copies a table's rows, drops it, and has a new column or a view that waits | The drop was made, the rows lost a race, and both copies were gone | The rows go with the first step that removes any, and all later steps on tables join it (`CommitOrder`). Only the new column comes early |
+| revokes, and replaces the view | The user got the new query's rows | A revoke is also made before the first replace, and grants come after the builds |
+| grants or drops by name, while another session makes that name anew | It reached the newer view or user | The session notes whom a step meant, and checks that as its commit begins |
+
+That last check is the session's, so a namesake that is made within the commit's own few milliseconds still passes it. Tables that are dropped or altered go by number, and have no such gap.
 
 ## What is left
 
@@ -34,4 +46,4 @@ A definition under a `write_id` must be alone in its transaction. Its tries shar
 
 The draft is worked out again whenever the catalog changes, so a script that takes turns between `CREATE` and statements that wait is quadratic in its length.
 
-**Tests.** `RollbackTest`, and `UncommittedRelationsTest` in the simulator.
+**Tests.** `RollbackTest`, and `UncommittedRelationsTest` in the simulator. A throwaway script also sent 40 seeds of random definitions, writes and savepoints to Dunlin and to PostgreSQL 15, and no answer differed.

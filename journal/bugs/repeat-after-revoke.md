@@ -17,6 +17,7 @@ The same went for these repeats, which all get `40003` now:
 | is refused for a full disk, after its name has shown that it is a repeat | `53100` |
 | is of a lone write whose table has been dropped, or created again | `42P01`, `22023`, or an error of its data. A registration now has its table's number, by which this is told from another request |
 | has a parameter that does not fit the type that is now inferred | `22P02` |
+| has data that an earlier release took, and this one refuses. An independent tester (a model) found this after the other fixes | `22P04` |
 | has two equal rows, which an earlier release saved as one | It would have got `23505` |
 
 **Tests.** `FailedRepeatsTest`. The last case has none.

@@ -84,7 +84,7 @@ final class CatalogEdit {
         return alter(alter);
       }
       case Definition.ChangeAccess(AccessChange change) ->
-          catalog = catalog.with(AccessChanges.apply(change, version, catalog));
+          catalog = catalog.with(AccessChanges.apply(change, version, seenBy(change)));
       case Definition.ChangeTables change -> changeTables(change);
       case Definition.ReplacePlain replace -> replace(withLiveInputs(replace.view()));
       case Definition.Batch batch -> {
@@ -97,6 +97,15 @@ final class CatalogEdit {
           throw SqlException.notSupported("this definition as a step of a commit");
     }
     return true;
+  }
+
+  /**
+   * A transaction lists its own relations for a grant on all, which so covers no uncommitted one.
+   */
+  private CatalogVersion seenBy(AccessChange change) {
+    return change instanceof AccessChange.Grant grant && grant.relations().isEmpty()
+        ? catalog.committed()
+        : catalog;
   }
 
   /** Whether a CREATE has anything to do. Throws if its name is taken and that is an error. */

@@ -332,7 +332,7 @@ public final class Rulebook {
     Optional<String> name = definition.definedName();
     if (name.filter(catalog::isHeld).isPresent()) {
       // Its author tries again until the other transaction has ended.
-      throw Violations.replaced(name.get());
+      throw Violations.heldUp();
     }
     if (definition instanceof Definition.Uncommitted(Definition creation, StagedName holder)) {
       boolean isNew = catalog.find(name.orElseThrow()).isEmpty();
@@ -374,6 +374,15 @@ public final class Rulebook {
   }
 
   private void edit(long ticket, Definition definition, long author, long version) {
+    // A new view may read what its own transaction has created, of which it names no holder.
+    boolean seesAll =
+        catalog.holders().isEmpty()
+            || definition instanceof Definition.Rollback
+            || definition.definedName().isPresent();
+    if (!seesAll && !tryWithoutOthers(definition, author, version)) {
+      listener.defined(ticket, version, false);
+      return;
+    }
     CatalogEdit edit = new CatalogEdit(catalog, viewChanges, version);
     boolean isChanged;
     try {
@@ -396,15 +405,18 @@ public final class Rulebook {
     if (catalog.holders().isEmpty()) {
       return false;
     }
-    List<StagedName> own = definition instanceof Definition.Batch batch ? batch.kept() : List.of();
     try {
-      var _ =
-          new CatalogEdit(catalog.committedOrHeldBy(Set.copyOf(own)), viewChanges, version)
-              .apply(definition, author);
-      return true;
+      return tryWithoutOthers(definition, author, version);
     } catch (SqlException _) {
       return false;
     }
+  }
+
+  /** Whether it would change the catalog that its author sees. Throws if it would fail there. */
+  private boolean tryWithoutOthers(Definition definition, long author, long version) {
+    List<StagedName> own = definition instanceof Definition.Batch batch ? batch.kept() : List.of();
+    return new CatalogEdit(catalog.committedOrHeldBy(Set.copyOf(own)), viewChanges, version)
+        .apply(definition, author);
   }
 
   /** Ends the builds and the operators of relations that are dropped. */

@@ -5,8 +5,11 @@ import static dev.dunlin.node.postgres.SqlCluster.run;
 import static dev.dunlin.node.postgres.SqlCluster.stateOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.Bytes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.WireWriter;
+import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.ForwardingDatabase;
@@ -142,6 +145,16 @@ class FailedRepeatsTest {
         run(admin, change);
       }
     }
+  }
+
+  @Test
+  void ofDataThatOnlyAnEarlierReleaseTook() throws Exception {
+    // Its registration had a fingerprint with no table's number, a hash of rows, and no refusals.
+    Bytes description =
+        new Bytes(WireWriter.encode(out -> out.writeBytes(new byte[16]).writeLong(1).writeInt(0)));
+    CLUSTER.nodes().database(0).register(new WriteId(key.replace(":1", ""), 1), description).join();
+    run(admin, name);
+    assertThat(copy(admin, "bad\n")).isEqualTo("40003");
   }
 
   @Test

@@ -199,6 +199,69 @@ class RollbackTest {
         .isEqualTo(rows(db, LISTINGS.getFirst()).contains("plain|id"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE fresh ADD COLUMN m INT; INSERT INTO fresh TABLE t; DROP TABLE t CASCADE",
+        "INSERT INTO fresh TABLE t; DROP TABLE t CASCADE; ALTER TABLE fresh ADD COLUMN m INT",
+        "INSERT INTO fresh TABLE t; DROP TABLE t CASCADE; CREATE MATERIALIZED VIEW total AS TABLE fresh"
+      })
+  void aTableGoesOnlyWithTheRowsThatWereCopiedFromIt(String move) throws SQLException {
+    run(db, "CREATE TABLE fresh (id INT PRIMARY KEY, n INT)");
+    run(db, "BEGIN;" + move);
+    run(other, "INSERT INTO fresh VALUES (1)");
+    assertThat(stateOf(db, "COMMIT")).isIn("40001", "40003");
+    assertThat(rows(other, "SELECT count(*) FROM t")).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReplaceThatStaysIsCoveredByTheRevokeBesideIt(boolean revokesFirst) throws SQLException {
+    run(db, "GRANT SELECT ON twice TO feed");
+    String revoke = "REVOKE SELECT ON twice FROM feed;";
+    String replace = "CREATE OR REPLACE MATERIALIZED VIEW twice AS SELECT n FROM total;";
+    run(db, "BEGIN;" + (revokesFirst ? revoke + replace : replace + revoke) + "DELETE FROM t");
+    run(other, "UPDATE t SET n = 1");
+    assertThat(stateOf(db, "COMMIT")).isEqualTo("40003");
+    assertThat(rows(other, "TABLE dunlin.grants")).noneMatch(grant -> grant.contains("twice"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "GRANT SELECT ON plain TO feed/DROP VIEW plain; CREATE VIEW plain AS TABLE t",
+        "GRANT SELECT ON plain TO feed/DROP USER feed; CREATE USER feed",
+        "DROP VIEW plain/DROP VIEW plain; CREATE VIEW plain AS TABLE t"
+      })
+  void aDefinitionThatWaitsDoesNotPassToANewerNamesake(String both) throws SQLException {
+    run(db, "BEGIN;" + both.substring(0, both.indexOf('/')));
+    run(other, both.substring(both.indexOf('/') + 1));
+    List<String> before = all(other);
+    assertThat(stateOf(db, "COMMIT")).isEqualTo("40001");
+    assertThat(all(other)).isEqualTo(before);
+  }
+
+  @Test
+  void nobodyElseChangesAnUncommittedRelation() throws SQLException {
+    run(db, "BEGIN; CREATE TABLE fresh (id INT)");
+    assertThat(stateOf(other, "ALTER TABLE fresh ADD COLUMN n INT")).isEqualTo("42P01");
+    assertThat(stateOf(other, "GRANT ALL ON fresh TO feed")).isEqualTo("42P01");
+    run(other, "DROP TABLE IF EXISTS fresh");
+    run(other, "GRANT SELECT ON ALL TABLES IN SCHEMA public TO feed");
+    run(db, "COMMIT");
+    assertThat(rows(other, "TABLE dunlin.grants")).noneMatch(grant -> grant.contains("fresh"));
+    assertThat(rows(other, "TABLE fresh")).isEmpty();
+  }
+
+  @Test
+  void oneThatHasCreatedSomethingDoesNotWaitForEver() throws SQLException {
+    run(db, "BEGIN; CREATE VIEW a AS TABLE t");
+    run(other, "SET statement_timeout = '30s'; BEGIN; CREATE VIEW b AS TABLE t");
+    assertThat(stateOf(other, "CREATE VIEW a AS TABLE t")).isEqualTo("40P01");
+    run(other, "ROLLBACK");
+    run(db, "CREATE VIEW b AS TABLE t; COMMIT");
+  }
+
   @Test
   void aUserReplacesAndReadsHerOwnViewsInABlock() throws SQLException {
     run(db, "GRANT CREATE ON SCHEMA public TO feed");

@@ -212,6 +212,7 @@ public sealed interface Command {
               || statement instanceof Statement.Commit) {
             throw error;
           }
+          session.deferred().definitions().checkMayWaitAgain(error, attempt);
         }
         Catalogs.awaitChange(session, attempt);
         bound = binding.get();

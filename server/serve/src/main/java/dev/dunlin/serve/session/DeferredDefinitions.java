@@ -9,6 +9,7 @@ import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.StagedName;
+import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.User;
 import dev.dunlin.serve.transaction.PendingColumns;
 import dev.dunlin.serve.transaction.PendingDefinitions;
@@ -28,6 +29,9 @@ import java.util.function.Function;
 final class DeferredDefinitions {
   /** The node drops what was rolled back in any case. A session waits only to go on without it. */
   private static final long ROLLBACK_WAIT_SECONDS = 2;
+
+  /** About five seconds' worth. */
+  private static final int WAITS_WHILE_HOLDING_MAX = 20;
 
   record Savepoint(int stepCount, int holderCount) {}
 
@@ -124,6 +128,19 @@ final class DeferredDefinitions {
   PendingDefinition create(Definition creation) {
     StagedName holder = pending.hold(creation.definedName().orElseThrow());
     return new PendingDefinition(session, new Definition.Uncommitted(creation, holder));
+  }
+
+  /**
+   * Call before a definition is tried again. Two transactions could each wait for a relation of the
+   * other, and no node knows of both.
+   */
+  void checkMayWaitAgain(SqlException error, int attempt) {
+    if (attempt >= WAITS_WHILE_HOLDING_MAX
+        && pending.holderCount() > 0
+        && error.getMessage().equals(Violations.heldUp().getMessage())) {
+      throw new SqlException("40P01", "possible deadlock: " + error.getMessage())
+          .withDetail("That one may be waiting for this transaction. Run it again.");
+    }
   }
 
   /** For a creation that has failed, or had nothing to do. */

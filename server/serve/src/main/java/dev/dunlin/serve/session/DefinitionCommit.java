@@ -9,10 +9,11 @@ import dev.dunlin.engine.shard.Conflicts;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.access.AccessChange;
+import dev.dunlin.serve.transaction.CommitOrder;
 import dev.dunlin.serve.transaction.PendingDefinitions;
 import java.io.IOException;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -26,14 +27,17 @@ import java.util.stream.Stream;
  *
  * <ul>
  *   <li>a materialized view that has yet to be built. The steps before it are made first;
- *   <li>rows with a column that it adds. All steps are made before the rows are saved.
+ *   <li>rows with a column that it adds. That column is added first.
  * </ul>
+ *
+ * <p>The rows are saved last, or with the first step that {@link CommitOrder#removesRows}.
  */
 final class DefinitionCommit {
   private final Session session;
   private final PendingDefinitions pending;
   private final Supplier<Optional<Ticket>> tickets;
   private boolean hasBegun;
+  private boolean hasSavedRows;
   private Runnable restoreWaiter = () -> {};
 
   DefinitionCommit(
@@ -53,19 +57,28 @@ final class DefinitionCommit {
     try {
       if (pending.stepCount() > 0) {
         // Any step that no longer fits must fail before the first is made.
-        var _ = pending.visible(session.database().catalog());
+        Catalog whole = Catalogs.confirmed(session.database());
+        var _ = pending.visible(whole);
+        pending.orderForCommit(!written.isEmpty(), whole);
       }
-      buildViews();
-      if (written.isEmpty() || !Collections.disjoint(written, pending.savedWidths().keySet())) {
-        makeFirst(pending.stepCount());
+      while (true) {
+        List<PendingDefinitions.Step> steps = pending.steps();
+        int count = (int) steps.stream().takeWhile(step -> !CommitOrder.builds(step)).count();
+        if (!written.isEmpty()
+            && !hasSavedRows
+            && (count == steps.size()
+                || steps.stream().limit(count).anyMatch(CommitOrder::removesRows))) {
+          saveWith(count, written, saveRows);
+        } else if (count < steps.size()) {
+          build(steps.get(count), count);
+        } else {
+          break;
+        }
       }
-      Optional<Definition.Batch> rest = batchOf(pending.stepCount());
-      rest.stream()
-          .flatMap(DefinitionCommit::accessChanges)
-          .forEach(session.principal()::expectChange);
-      saveRows.accept(
-          rest.map(batch -> new Database.TableChanges(batch, session.principal().id())));
-      rest.ifPresent(this::noteMade);
+      makeFirst(pending.stepCount());
+      if (written.isEmpty()) {
+        saveRows.accept(Optional.empty());
+      }
     } catch (SqlException error) {
       throw hasBegun ? inPart(error) : error;
     } catch (IOException gone) {
@@ -75,30 +88,38 @@ final class DefinitionCommit {
     }
   }
 
-  private void buildViews() throws IOException {
-    int place = 0;
-    while (place < pending.stepCount()) {
-      PendingDefinitions.Step step = pending.steps().get(place);
-      if (step.definition().viewsToBuild().isEmpty()) {
-        place++;
-      } else {
-        if (!mayGoFirst(step.definition(), place)) {
-          makeFirst(place);
-          place = 0;
-        }
-        make(() -> step.binder().apply(pending.beforeSteps(session.database().catalog())));
-        pending.remove(place);
-      }
+  /** Saves the rows together with the first steps. */
+  private void saveWith(
+      int count, Set<RelationId> written, Consumer<Optional<Database.TableChanges>> saveRows)
+      throws IOException {
+    List<Definition> columns = pending.takeColumns(count, written);
+    if (!columns.isEmpty()) {
+      List<StagedName> kept = pending.holders();
+      make(() -> new Definition.Batch(kept, columns, List.of()));
+      kept.forEach(pending::release);
     }
+    Optional<Definition.Batch> batch = batchOf(count);
+    batch.stream()
+        .flatMap(DefinitionCommit::accessChanges)
+        .forEach(session.principal()::expectChange);
+    saveRows.accept(batch.map(all -> new Database.TableChanges(all, session.principal().id())));
+    batch.ifPresent(this::noteMade);
+    hasSavedRows = true;
+    begin();
   }
 
-  /** A build is what most often fails, and then it is best that nothing has been made. */
-  private boolean mayGoFirst(Definition view, int place) {
+  private void build(PendingDefinitions.Step step, int place) throws IOException {
+    if (place > 0 || !mayPrecedeCreations(step.definition())) {
+      makeFirst(place);
+    }
+    make(() -> step.binder().apply(pending.beforeSteps(session.database().catalog())));
+    pending.remove(0);
+  }
+
+  /** A build is what most often fails, and then it is best that nothing has been kept. */
+  private boolean mayPrecedeCreations(Definition view) {
     Catalog catalog = session.database().catalog();
     return view instanceof Definition.Replace
-        && pending.steps().stream()
-            .limit(place)
-            .allMatch(step -> step.definition() instanceof Definition.ChangeAccess)
         && view.definedName().filter(pending::hasCreated).isEmpty()
         && PendingDefinitions.inputsOf(view)
             .flatMap(input -> catalog.find(input).stream())
@@ -149,11 +170,17 @@ final class DefinitionCommit {
         if (!error.state().equals(SqlState.OUTDATED_PLAN) || Conflicts.isConflict(error)) {
           throw error;
         }
+        session.deferred().definitions().checkMayWaitAgain(error, attempt);
       }
       Catalogs.awaitChange(session, attempt);
       var _ = pending.visible(session.database().catalog());
     }
     session.transaction().noteWrite();
+    begin();
+  }
+
+  /** From now on the commit goes on, even if its client leaves. */
+  private void begin() {
     if (!hasBegun) {
       hasBegun = true;
       restoreWaiter = session.waiter().outlastClient();
@@ -161,13 +188,13 @@ final class DefinitionCommit {
   }
 
   /** Its own SQLSTATE would say that nothing is saved. */
-  private static SqlException inPart(SqlException error) {
+  private SqlException inPart(SqlException error) {
     return error.state().equals(SqlState.OUTCOME_UNKNOWN)
         ? error
         : new SqlException(SqlState.OUTCOME_UNKNOWN, error.getMessage())
             .withDetail(
-                "That error has SQLSTATE %s. The COMMIT had to make some of its definitions first, and those stay. None of its rows is saved. %s"
-                    .formatted(error.state(), error.detail())
+                "That error has SQLSTATE %s. The COMMIT had to make some of its definitions first, and those stay. %s of its rows are saved. %s"
+                    .formatted(error.state(), hasSavedRows ? "All" : "None", error.detail())
                     .strip());
   }
 }

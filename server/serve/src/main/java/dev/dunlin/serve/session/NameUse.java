@@ -54,7 +54,10 @@ record NameUse(Kind kind, Optional<Transcript.Reader> answers, Optional<Bytes> r
    */
   boolean mayBeHiddenBy(SqlException error, Session session) {
     return registration
-        .map(first -> FailedRepeat.isOfSession(error) || NamedWrite.isOfEarlierRelease(first) || NamedWrite.hasLostTable(first, session))
+        .map(first ->
+            FailedRepeat.isOfSession(error)
+                || NamedWrite.isOfEarlierRelease(first)
+                || NamedWrite.hasLostTable(first, session))
         .orElse(isUsed());
   }
 

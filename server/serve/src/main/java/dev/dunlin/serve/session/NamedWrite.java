@@ -270,7 +270,12 @@ final class NamedWrite {
 
   private Try register(Try own) {
     Try first = register(session, id, own);
-    session.versions().noteRegistration(first.secret().equals(own.secret()));
+    session
+        .versions()
+        .noteRegistration(
+            first.secret().equals(own.secret())
+                ? Versions.Registration.FIRST
+                : Versions.Registration.REPEAT);
     return first;
   }
 
@@ -283,6 +288,7 @@ final class NamedWrite {
     Bytes first =
         Waiter.outcome(session.database().register(session.principal().scoped(id), own.encode()));
     if (!isSame(requestOf(first), own.request())) {
+      session.versions().noteRegistration(Versions.Registration.ANOTHER_REQUEST);
       throw mismatch(id, first, session);
     }
     return Try.decode(first);
@@ -341,6 +347,7 @@ final class NamedWrite {
   private static SqlException otherKeys() {
     return Violations.unknownOutcome(
             "this repeat has other keys than its first try, and was not applied")
-        .withDetail("A key may have come from the time or from a setting, or an earlier release may have read its rows in another way.");
+        .withDetail(
+            "A key may have come from the time or from a setting, or an earlier release may have read its rows in another way.");
   }
 }

@@ -14,7 +14,8 @@ final class Versions {
   enum Registration {
     NONE,
     FIRST,
-    REPEAT
+    REPEAT,
+    ANOTHER_REQUEST
   }
 
   private Registration registration = Registration.NONE;
@@ -99,9 +100,9 @@ final class Versions {
   }
 
   /** A statement that searches again finds its own first registration. */
-  void noteRegistration(boolean isFirst) {
+  void noteRegistration(Registration found) {
     if (registration == Registration.NONE) {
-      registration = isFirst ? Registration.FIRST : Registration.REPEAT;
+      registration = found;
     }
   }
 

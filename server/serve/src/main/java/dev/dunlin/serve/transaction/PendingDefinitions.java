@@ -15,6 +15,7 @@ import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.access.Access;
 import dev.dunlin.plan.access.AccessChange;
+import dev.dunlin.plan.access.User;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -22,8 +23,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,13 +43,19 @@ public final class PendingDefinitions {
    * @param binder binds a view's statement again, by another catalog
    * @param widened the table to which it adds columns, as that was before
    * @param staged the name that the table which it renames has until then
+   * @param meant as {@link #meantBy}
    */
   public record Step(
       Definition definition,
       int firstNumber,
       Function<Catalog, Definition> binder,
       Optional<Relation.Table> widened,
-      Optional<StagedName> staged) {
+      Optional<StagedName> staged,
+      Map<String, Object> meant) {
+    Step with(Definition other) {
+      return new Step(other, firstNumber, binder, widened, staged, meant);
+    }
+
     private boolean definesView() {
       return definition.definedName().isPresent();
     }
@@ -55,6 +64,16 @@ public final class PendingDefinitions {
       return definition instanceof Definition.ChangeTables change
           ? change.alters().stream()
           : Stream.empty();
+    }
+
+    private Definition withActions(Predicate<Alteration> which) {
+      return new Definition.ChangeTables(
+          List.of(),
+          alters()
+              .map(alter ->
+                  new Definition.ChangeTables.Altered(
+                      alter.table(), alter.actions().stream().filter(which).toList()))
+              .toList());
     }
 
     private boolean givesName(String name) {
@@ -170,8 +189,15 @@ public final class PendingDefinitions {
     before.vet(definition, nextNumber);
     Optional<Relation.Table> widened = widenedBy(definition, before.catalog(), after.catalog());
     pinned(definition, before.catalog(), widened)
-        .ifPresent(
-            pinned -> steps.add(new Step(pinned, nextNumber, binder, widened, Optional.empty())));
+        .ifPresent(pinned ->
+            steps.add(
+                new Step(
+                    pinned,
+                    nextNumber,
+                    binder,
+                    widened,
+                    Optional.empty(),
+                    meantBy(pinned, before.catalog()))));
     nextNumber = after.nextNumber();
     draft = after;
     return true;
@@ -179,7 +205,9 @@ public final class PendingDefinitions {
 
   /** Has the commit give a staged table its name. */
   public void addRenaming(Definition renaming, StagedName staged) {
-    steps.add(new Step(renaming, nextNumber, _ -> renaming, Optional.empty(), Optional.of(staged)));
+    steps.add(
+        new Step(
+            renaming, nextNumber, _ -> renaming, Optional.empty(), Optional.of(staged), Map.of()));
     draftedFrom = null;
   }
 
@@ -187,6 +215,65 @@ public final class PendingDefinitions {
   public void remove(int place) {
     steps.remove(place).staged().ifPresent(database.stagedNames()::release);
     draftedFrom = null;
+  }
+
+  /** Puts the steps in the {@link CommitOrder}. */
+  public void orderForCommit(boolean hasRows, Catalog whole) {
+    List<Step> ordered = CommitOrder.of(steps(), hasRows, beforeSteps(whole));
+    steps.clear();
+    steps.addAll(ordered);
+    draftedFrom = null;
+  }
+
+  /** Takes the columns that some tables are to gain out of the first steps. */
+  public List<Definition> takeColumns(int stepCount, Set<RelationId> tables) {
+    List<Definition> taken = new ArrayList<>();
+    for (int place = 0; place < stepCount; place++) {
+      Step step = steps.get(place);
+      if (step.widened().map(Relation::id).filter(tables::contains).isPresent()) {
+        Predicate<Alteration> adds =
+            action ->
+                action instanceof Alteration.AddColumn || action instanceof Alteration.ExpectWidth;
+        taken.add(step.withActions(adds));
+        steps.set(place, step.with(step.withActions(adds.negate())));
+        draftedFrom = null;
+      }
+    }
+    return taken;
+  }
+
+  /** Which saved relations and users a definition that goes by their names is about. */
+  private Map<String, Object> meantBy(Definition definition, Catalog catalog) {
+    List<String> relations = definition instanceof Definition.Drop drop ? drop.names() : List.of();
+    List<String> users = List.of();
+    if (definition instanceof Definition.ChangeAccess(AccessChange change)) {
+      relations = change instanceof AccessChange.Grant grant ? grant.relations() : List.of();
+      users =
+          switch (change) {
+            case AccessChange.Grant grant -> grant.users();
+            case AccessChange.Empower empower -> empower.users();
+            case AccessChange.DropUsers drop -> drop.users();
+            case AccessChange.SetUser set -> List.of(set.name());
+            case AccessChange.Reassign reassign ->
+                Lists.concat(reassign.users(), List.of(reassign.heir()));
+          };
+    }
+    Map<String, Object> meant = new HashMap<>();
+    relations.stream()
+        .flatMap(name -> catalog.find(name).stream())
+        .filter(relation -> !DraftCatalog.isDraft(relation.origin()))
+        .forEach(relation -> meant.put("relation " + relation.name(), relation.origin()));
+    users.stream()
+        .flatMap(name -> catalog.access().user(name).stream())
+        .filter(user ->
+            database
+                .catalog()
+                .access()
+                .user(user.id())
+                .map(User::name)
+                .equals(Optional.of(user.name())))
+        .forEach(user -> meant.put("user " + user.name(), user.id()));
+    return meant;
   }
 
   public boolean drops(RelationId table) {
@@ -306,6 +393,12 @@ public final class PendingDefinitions {
     boolean isRebinding = hasOtherRights;
     for (int place = 0; place < steps.size(); place++) {
       Step step = steps.get(place);
+      for (Map.Entry<String, Object> now : meantBy(step.definition(), next.catalog()).entrySet()) {
+        if (!step.meant().getOrDefault(now.getKey(), now.getValue()).equals(now.getValue())) {
+          throw new SqlException(
+              SqlState.OUTDATED_PLAN, "Another session has made a new " + now.getKey() + ".");
+        }
+      }
       if (!(isRebinding && step.definesView())) {
         try {
           next = after(next, step.definition(), step.firstNumber());
@@ -318,7 +411,9 @@ public final class PendingDefinitions {
       }
       isRebinding = true;
       Definition again = step.binder().apply(next.catalog());
-      steps.set(place, new Step(again, nextNumber, step.binder(), step.widened(), step.staged()));
+      steps.set(
+          place,
+          new Step(again, nextNumber, step.binder(), step.widened(), step.staged(), Map.of()));
       next = after(next, again, nextNumber);
       nextNumber = Math.max(nextNumber, next.nextNumber());
     }
