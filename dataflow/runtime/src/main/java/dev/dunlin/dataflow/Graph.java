@@ -180,7 +180,7 @@ final class Graph implements Normaliser.Operators {
     planVersion = version;
   }
 
-  /** Makes a change that shares no join which has rows, and fills the sides of its own in turn. */
+  /** Makes a change that shares no join or time index which has rows, and fills the sides of its own in turn. */
   void inSlices(Runnable change) {
     isInSlices = true;
     change.run();
@@ -237,10 +237,11 @@ final class Graph implements Normaliser.Operators {
   /**
    * A new reader gets a join's rows a key at a time. One key of a join that multiplies, or that has
    * no key, may have too many, and a join of the first plan version cannot give its rows that way.
+   * So may one bucket of a time index.
    */
   private boolean takesNewReaders(int number) {
     Operator operator = nodes.get(number).operator();
-    if (isInSlices && operator.step() instanceof Step.Join && !operator.isArrangement()) {
+    if (isInSlices && givesWholeKeys(operator.step()) && !operator.isArrangement()) {
       return cursors.isUnplanned(number);
     }
     return planVersion == Relation.View.FIRST_PLAN_VERSION
@@ -248,6 +249,11 @@ final class Graph implements Normaliser.Operators {
         || (!join.isOfFirstPlanVersion()
             && (cursors.isUnplanned(number)
                 || (!operator.lineage().amplified() && !join.leftKey().isEmpty())));
+  }
+
+  /** A build that is to go in slices gets such an operator of its own, so two may be equal. */
+  private static boolean givesWholeKeys(Step step) {
+    return step instanceof Step.Join || step instanceof Step.TimeIndex || step instanceof Step.TimeTest;
   }
 
   @Override
@@ -556,7 +562,7 @@ final class Graph implements Normaliser.Operators {
             return others.isEmpty() ? null : others;
           });
     } else if (numbers.remove(operator.step(), operator.number())
-        && operator.step() instanceof Step.Join
+        && givesWholeKeys(operator.step())
         && operator.planVersion() >= TWIN_JOINS_FROM) {
       // A graph that is read from a recap offers the newest of the equal joins, and so must this.
       nodes.values().stream()

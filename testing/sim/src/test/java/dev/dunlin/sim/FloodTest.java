@@ -1,5 +1,8 @@
 package dev.dunlin.sim;
 
+import java.time.ZoneOffset;
+import java.time.LocalDate;
+import java.time.Duration;
 import static dev.dunlin.sim.Payments.JOINED;
 import static dev.dunlin.sim.Payments.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -52,6 +55,44 @@ class FloodTest {
     assertThat(shop.count("SELECT id FROM converted WHERE usd = 2")).isEqualTo(ROWS);
     assertThat(shop.find("total").queryVersion()).isOne();
     assertThat(joinOf("converted")).isNotEqualTo(joinOf("total"));
+  }
+
+  @Test
+  void aViewIsBuiltAgainIfTooManyRowsCrossItsBoundAtOnce() {
+    loadOneDay();
+    shop.view("past", "SELECT id, memo FROM days WHERE day < current_date");
+    shop.view("recent", "SELECT id, memo FROM days WHERE day >= current_date - 7");
+    shop.limitPasses(PASS_BYTES);
+
+    console.cluster.machines().forEach(machine -> machine.setCalendarError(Duration.ofDays(1)));
+    console.scheduler.runFor(3 * SECOND);
+
+    assertThat(shop.count("SELECT id FROM past")).isEqualTo(ROWS);
+    assertThat(shop.find("past").queryVersion()).isEqualTo(2);
+    assertThat(shop.find("recent").queryVersion()).isOne();
+  }
+
+  @Test
+  void aBuildOverOneCrowdedDayGetsATimeIndexOfItsOwn() {
+    loadOneDay();
+    shop.view("today", "SELECT id, memo FROM days WHERE day >= current_date");
+    shop.limitPasses(PASS_BYTES);
+
+    shop.view("recent", "SELECT id, memo FROM days WHERE day >= current_date - 7");
+
+    assertThat(shop.count("SELECT id FROM recent")).isEqualTo(ROWS);
+    assertThat(shop.find("today").queryVersion()).isOne();
+  }
+
+  private void loadOneDay() {
+    shop.define("CREATE TABLE days (id INT PRIMARY KEY, day DATE, memo TEXT)");
+    String day = LocalDate.ofInstant(console.cluster.calendar(), ZoneOffset.UTC).toString();
+    for (int first = 0; first < ROWS; first += 1_000) {
+      shop.write(
+          IntStream.range(first, first + 1_000)
+              .mapToObj(id -> "(%d, '%s', '%0100d')".formatted(id, day, id))
+              .collect(Collectors.joining(", ", "INSERT INTO days VALUES ", "")));
+    }
   }
 
   @Test

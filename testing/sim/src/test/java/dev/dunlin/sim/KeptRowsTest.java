@@ -44,6 +44,10 @@ class KeptRowsTest {
 
   private final CutAudit audit = new CutAudit();
 
+  static LongStream fewerSeeds() {
+    return seeds().filter(seed -> seed % 3 == 0);
+  }
+
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("seeds", 8));
   }
@@ -118,6 +122,41 @@ class KeptRowsTest {
     compare(shop, replicas);
     audit.compare();
     assertThat(shop.find("converted").queryVersion()).isGreaterThan(1);
+  }
+
+  @ParameterizedTest
+  @MethodSource("fewerSeeds")
+  void viewsThatReadTheTimeEqualTheirQueriesThroughFloodsAndFaults(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Payments shop =
+        new Payments(Settings.DEFAULT.withBuilds(new BuildSettings(50, 1, 200, 100)), 1L << 30);
+    Cluster cluster = shop.console.cluster;
+    cluster.watchCuts(audit::add);
+    List<String> queries =
+        List.of(
+            "SELECT id, memo FROM pay WHERE amount > extract(epoch FROM now())",
+            "SELECT id, memo FROM pay WHERE amount < extract(epoch FROM now()) - 1",
+            "SELECT id, rate" + JOINED + " WHERE amount < extract(epoch FROM now()) - 2");
+    for (int round = 0; round < 5; round++) {
+      if (round < queries.size()) {
+        cluster.processes().forEach(process -> process.setMeters(TinyLimits.unseen(random)));
+        shop.view("v" + round, queries.get(round));
+      }
+      cluster.processes().forEach(process -> process.setMeters(TinyLimits.flooding(random)));
+      long soon = cluster.calendar().getEpochSecond() + 1;
+      shop.load(1_000 * round, 1_000 * (round + 1), id -> "(%d, 0, %d, '%0200d')".formatted(id, soon + id % 2, id));
+      shop.console.scheduler.runFor(random.nextLong(4 * SECOND));
+      disturb(shop, random);
+      shop.console.awaitUntil(() -> cluster.isServing() && shop.database().viewStates().isEmpty());
+      for (int view = 0; view <= Math.min(round, queries.size() - 1); view++) {
+        String differences =
+            "(TABLE v%1$d EXCEPT ALL %2$s) UNION ALL (%2$s EXCEPT ALL TABLE v%1$d)"
+                .formatted(view, queries.get(view).replace("now()", "version_time()"));
+        assertThat(shop.count(differences)).as(queries.get(view)).isZero();
+      }
+    }
+    audit.compare();
+    assertThat(IntStream.range(0, queries.size())).anyMatch(view -> shop.find("v" + view).queryVersion() > 1);
   }
 
   private static void disturb(Payments shop, SplittableRandom random) {

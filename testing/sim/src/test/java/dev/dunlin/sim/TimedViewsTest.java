@@ -1,5 +1,8 @@
 package dev.dunlin.sim;
 
+import java.util.OptionalLong;
+import dev.dunlin.core.Changes;
+import dev.dunlin.engine.api.Subscription;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -191,6 +194,28 @@ class TimedViewsTest {
         database,
         "CREATE MATERIALIZED VIEW recent AS SELECT k FROM t WHERE at > now() - INTERVAL '1 minute'");
     assertThat(console.read(database, "TABLE recent", true).rows().size()).isZero();
+  }
+
+  @Test
+  void aSubscriberCanTellTimeFromWritesAndFromExpiry() {
+    console.define(
+        database,
+        "CREATE TABLE t (k INT PRIMARY KEY, at TIMESTAMPTZ) WITH (event_time = 'at', retention = '10 seconds')");
+    console.define(database, "CREATE MATERIALIZED VIEW aged AS SELECT k, at < now() - INTERVAL '3 seconds' FROM t");
+    Subscription subscription =
+        database.subscribe(database.catalog().find("aged").orElseThrow(), OptionalLong.empty(), true, 0);
+    assertThat(console.await(subscription.next()).complete()).isTrue();
+    write("INSERT INTO t VALUES (1, '" + now() + "')");
+
+    List<String> told = new ArrayList<>();
+    Instant deadline = now().plusSeconds(30);
+    while (now().isBefore(deadline)) {
+      Changes changes = console.await(subscription.next());
+      IntStream.range(0, changes.rows().size())
+          .forEach(row -> told.add(changes.ops().get(row) + " " + changes.causes().get(row)));
+    }
+
+    assertThat(told).containsExactly("INSERT WRITE", "REPLACE TIME", "EXPIRE EXPIRY");
   }
 
   @Test
