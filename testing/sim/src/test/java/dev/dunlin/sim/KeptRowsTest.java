@@ -147,6 +147,8 @@ class KeptRowsTest {
       shop.load(1_000 * round, 1_000 * (round + 1), id -> "(%d, 0, %d, '%0200d')".formatted(id, soon + id % 2, id));
       shop.console.scheduler.runFor(random.nextLong(4 * SECOND));
       disturb(shop, random);
+      // The steps of a build are sized by one node's limit, which a restart has lifted.
+      cluster.processes().forEach(process -> process.setMeters(TinyLimits.flooding(random)));
       shop.console.awaitUntil(() -> cluster.isServing() && shop.database().viewStates().isEmpty());
       for (int view = 0; view <= Math.min(round, queries.size() - 1); view++) {
         String differences =
