@@ -180,7 +180,10 @@ final class Graph implements Normaliser.Operators {
     planVersion = version;
   }
 
-  /** Makes a change that shares no join or time index which has rows, and fills the sides of its own in turn. */
+  /**
+   * Makes a change that shares no join or time index which has rows, and fills the sides of its own
+   * in turn.
+   */
   void inSlices(Runnable change) {
     isInSlices = true;
     change.run();
@@ -253,7 +256,9 @@ final class Graph implements Normaliser.Operators {
 
   /** A build that is to go in slices gets such an operator of its own, so two may be equal. */
   private static boolean givesWholeKeys(Step step) {
-    return step instanceof Step.Join || step instanceof Step.TimeIndex || step instanceof Step.TimeTest;
+    return step instanceof Step.Join
+        || step instanceof Step.TimeIndex
+        || step instanceof Step.TimeTest;
   }
 
   @Override

@@ -1,8 +1,5 @@
 package dev.dunlin.sim;
 
-import java.time.ZoneOffset;
-import java.time.LocalDate;
-import java.time.Duration;
 import static dev.dunlin.sim.Payments.JOINED;
 import static dev.dunlin.sim.Payments.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +10,9 @@ import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.engine.build.BuildSettings;
 import dev.dunlin.plan.Relation;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;

@@ -144,10 +144,14 @@ class KeptRowsTest {
       }
       cluster.processes().forEach(process -> process.setMeters(TinyLimits.flooding(random)));
       long soon = cluster.calendar().getEpochSecond() + 1;
-      shop.load(1_000 * round, 1_000 * (round + 1), id -> "(%d, 0, %d, '%0200d')".formatted(id, soon + id % 2, id));
+      shop.load(
+          1_000 * round,
+          1_000 * (round + 1),
+          id -> "(%d, 0, %d, '%0200d')".formatted(id, soon + id % 2, id));
       shop.console.scheduler.runFor(random.nextLong(4 * SECOND));
       disturb(shop, random);
-      // The steps of a build are sized by one node's limit, which a restart has lifted.
+      // The steps of a build are sized by one node's limit, which a new process lacks.
+      shop.console.awaitUntil(() -> cluster.processes().size() == cluster.machines().size());
       cluster.processes().forEach(process -> process.setMeters(TinyLimits.flooding(random)));
       shop.console.awaitUntil(() -> cluster.isServing() && shop.database().viewStates().isEmpty());
       for (int view = 0; view <= Math.min(round, queries.size() - 1); view++) {
@@ -158,7 +162,8 @@ class KeptRowsTest {
       }
     }
     audit.compare();
-    assertThat(IntStream.range(0, queries.size())).anyMatch(view -> shop.find("v" + view).queryVersion() > 1);
+    assertThat(IntStream.range(0, queries.size()))
+        .anyMatch(view -> shop.find("v" + view).queryVersion() > 1);
   }
 
   private static void disturb(Payments shop, SplittableRandom random) {

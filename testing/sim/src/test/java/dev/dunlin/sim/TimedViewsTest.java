@@ -1,18 +1,17 @@
 package dev.dunlin.sim;
 
-import java.util.OptionalLong;
-import dev.dunlin.core.Changes;
-import dev.dunlin.engine.api.Subscription;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Changes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.engine.build.BuildSettings;
 import dev.dunlin.expr.TextFormat;
 import dev.dunlin.plan.Query;
@@ -28,6 +27,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -201,9 +201,12 @@ class TimedViewsTest {
     console.define(
         database,
         "CREATE TABLE t (k INT PRIMARY KEY, at TIMESTAMPTZ) WITH (event_time = 'at', retention = '10 seconds')");
-    console.define(database, "CREATE MATERIALIZED VIEW aged AS SELECT k, at < now() - INTERVAL '3 seconds' FROM t");
+    console.define(
+        database,
+        "CREATE MATERIALIZED VIEW aged AS SELECT k, at < now() - INTERVAL '3 seconds' FROM t");
     Subscription subscription =
-        database.subscribe(database.catalog().find("aged").orElseThrow(), OptionalLong.empty(), true, 0);
+        database.subscribe(
+            database.catalog().find("aged").orElseThrow(), OptionalLong.empty(), true, 0);
     assertThat(console.await(subscription.next()).complete()).isTrue();
     write("INSERT INTO t VALUES (1, '" + now() + "')");
 
