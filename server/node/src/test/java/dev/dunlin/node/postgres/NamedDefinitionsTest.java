@@ -133,7 +133,7 @@ class NamedDefinitionsTest {
       for (int round = 0; round < 2; round++) {
         client.send(message('Q', name)).answers();
         assertThat(flushed(client, definition)).startsWith("C:");
-        assertThat(client.send(message('S')).answers()).endsWith("Z:I").doesNotContain("E:");
+        assertThat(client.send(message('S')).answers()).isEqualTo("S Z:I");
         assertThat(rows(db, COLUMNS)).isNotEqualTo(before);
       }
     }

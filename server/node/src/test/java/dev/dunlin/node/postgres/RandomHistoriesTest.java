@@ -35,5 +35,8 @@ class RandomHistoriesTest {
     assertThat(cases.failedSeeds).as("seeds that failed, as printed above").isEmpty();
     assertThat(cases.coverage.count("reads of a relation, with rows")).isPositive();
     assertThat(cases.coverage.count("subscribers' copies")).isPositive();
+    // PostgreSQL cannot confirm these refusals, and their views are not compared.
+    assertThat(cases.coverage.count("views that are refused for a constant"))
+        .isLessThanOrEqualTo(cases.coverage.cases() / 10);
   }
 }

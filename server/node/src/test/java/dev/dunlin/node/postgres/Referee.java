@@ -161,7 +161,12 @@ final class Referee implements AutoCloseable {
     if (step.probes().isEmpty()) {
       return false;
     }
-    awaitCreations();
+    // Builds of other views go on, so that they still race with this one's.
+    for (String input : Oracle.names(query)) {
+      if (creations.containsKey(input)) {
+        creations.get(input).get();
+      }
+    }
     try (Connection connection = dunlin.connect()) {
       run(connection, "EXPLAIN CREATE MATERIALIZED VIEW tried AS " + Dialect.DUNLIN.of(query));
       return false;

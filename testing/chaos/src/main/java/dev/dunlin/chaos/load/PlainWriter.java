@@ -6,7 +6,7 @@ import dev.dunlin.core.SqlState;
 import java.util.List;
 import java.util.Random;
 
-/** A client that does not name its writes, and so may repeat only an INSERT. */
+/** A client that does not name its writes, and so may repeat only those that set a whole row. */
 final class PlainWriter extends SqlWriter {
   PlainWriter(Stage stage, String name, Random random) {
     super(stage, name, random);
@@ -31,8 +31,8 @@ final class PlainWriter extends SqlWriter {
     }
     while (outcome == Outcome.UNKNOWN && !stage.isStopping()) {
       session.close();
-      // If an earlier try was saved, this one is refused.
-      outcome = send(insert(row), row, SqlState.UNIQUE_VIOLATION).outcome();
+      // A second INSERT could be refused, and then nothing would oblige the cluster to keep the row.
+      outcome = send(overwrite(row.getFirst()), row, "").outcome();
     }
   }
 

@@ -1,0 +1,45 @@
+# The tests that changed with format 7
+
+A fault test may be replaced only by one as strict. So an independent tester (a model) read each change since `8a6c6b5f` to an existing test, simulator client or checker, beside its commit and journal entry.
+This was a reading. The fixes were not taken out again to see the tests fail.
+
+## Made strict again
+
+| check | what it let pass | what it asks now |
+|---|---|---|
+| `PlainWriter` in `dunlin chaos` | After an `INSERT` with an unknown outcome, its repeat could end with `23505`. No write of that row was then recorded as saved, so the row could be lost unseen | It repeats the row as an upsert until that is saved |
+| `Referee` in random histories | Before each view with a fallible expression it waited for all builds, so fewer of them raced | It waits only for the view's inputs |
+| `RandomHistoriesTest` | Any number of views could be refused for a constant, and go uncompared | At most a tenth. PostgreSQL accepts such views, so it cannot judge each refusal |
+| `PlacementTest` | A node could have 1.33 times the mean at every size with over three shards for each node | 1.25 times, except at 23, 46 and 47 nodes, where [the new rule](shards-that-multiply.md#the-price) gives up to 1.31 |
+| `NamedDefinitionsTest` | Any messages but an error before the end of a `Sync` | The exact messages |
+| The known issue `running_copies_lack_a_write` | It was deleted, since copied folders now wait. Snapshots of volumes [still have the bug](copied-folders.md#what-is-left) | It is back for those, as `running_snapshots_lack_a_write` |
+
+## Weaker, and left so
+
+| check | what it no longer asks | why |
+|---|---|---|
+| `WideRowsTest` | That the first try gets `54000`. Up to 19 may get `53200` | [Which limit comes first is a race](bugs/a-query-that-is-too-large-may-first-be-told-to-try-again.md). One account for each statement would remove half of it |
+| `RealDebeziumTest` | That the example's connector and a source with default options carry every column type. Its sources now have `unchecked = 'all'` | Its tables include kinds that the checks refuse. `UpstreamChecksTest` has the defaults, with fewer types |
+| `PastFailuresTest` | Nothing that its seeds still asked | [Ten of eleven cases passed without their fix](past-failures-as-scripts.md). Two scripts do so too, and so guard only an outcome |
+
+## As strict as before
+
+| tests | the change that they follow |
+|---|---|
+| `FullDiskTest`, `CommittedStagesTest`, `MovePaceTest`, `LargeWritesTest` | Clients no longer see a large write in parts. The tests ask for the parts to time their faults, and assert the same outcomes. New cases cover the default |
+| `CopyFormatsTest` | A stray quote is data. PostgreSQL gets the same fields well quoted and still decides, and as many cases must be accepted |
+| `BackupTest`, `FailoverTest`, `RestoredClientTest` | Copied folders wait for `accept-copy`. `CopiedFoldersTest` checks the wait |
+| `DebeziumTest`, `WavesTest` | A rejected correction stalls its source. Cases about what follows a skipped one ask to skip, and `CorrectionsTest` has the default |
+| `CarelessTest`, `MemoryTest`, `ColdStateTest`, the simulator's `Author` | A second `INSERT` of a key gets `23505`. The first three take that for success only after an unknown outcome |
+| The tests of transactions, users, zones and names | Each new expectation has its row in the changelog |
+| The benchmark's `AnswerCheck` | With a retention it skips the versions at which queries switched, whose rows [it cannot know](hour-six-benchmark.md). Other runs are checked as before |
+
+Each other known issue that was deleted has a test of its fix:
+
+| known issue | test |
+|---|---|
+| `debezium_deletes_wrong_row`, `debezium_silent_nulls` | `UpstreamChecksTest` |
+| `placeholder_after_compaction` | `DebeziumTest` |
+| `missing_row_tells_group`, `view_from_before_a_revoke_tells_key` | `UsersTest` |
+| `repeat_after_revoke`, `second_copy_says_not_saved` | `FailedRepeatsTest` |
+| `wide_commit_in_versions` | `LargeWritesTest` |
