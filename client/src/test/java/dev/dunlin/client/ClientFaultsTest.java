@@ -58,6 +58,8 @@ class ClientFaultsTest {
   void aClientThatPrefersItsFirstNodeLeavesItOnlyWhileItIsNotReady() throws Exception {
     nodes.forEach(node -> node.pong = READY);
     connect(ClientOptions.DEFAULT.withPrefersFirst(true).withSilenceMax(Duration.ofSeconds(6)));
+    // Another node may be the first to answer a ping.
+    awaitWriteOn(nodes.getFirst());
     for (int write = 0; write < 30; write++) {
       assertThat(nodeOfNextWrite()).isSameAs(nodes.getFirst());
     }
