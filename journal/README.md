@@ -1,0 +1,215 @@
+# The journal
+
+Each entry records one design decision as it was made: the problem, the options with their numbers, and the wrong guesses.
+Its figures are of the code of that time, and [the manual](../docs/architecture.md) describes today's. [bugs/](bugs/) has an entry for each bug.
+
+The last column says what of an entry has been replaced, and where to read on.
+
+## Foundations
+
+| entry | subject | replaced |
+|---|---|---|
+| [prior-art](prior-art.md) | What Dunlin takes from earlier systems, and what it leaves | |
+| [prefix-without-a-sequencer](prefix-without-a-sequencer.md) | How each version is a prefix of the inputs, with no master | |
+| [input-log](input-log.md) | The log that keeps each write on three disks | |
+| [levels-and-upgrades](levels-and-upgrades.md) | How today's code replays the commands of earlier releases | |
+| [node-runtime](node-runtime.md) | A node's garbage collector and threads | |
+
+## Membership and placement
+
+| entry | subject | replaced |
+|---|---|---|
+| [membership](membership.md) | Paxos over rosters, and failure detection | |
+| [one-number-for-fencing](one-number-for-fencing.md) | The roster's number as membership, fence and retransmission | In part, by [terms](terms.md) and [links-that-resend](links-that-resend.md) |
+| [terms](terms.md) | A new roster interrupts only the shards that it changes | Its planned moves, by [shadows](shadows.md) |
+| [busy-nodes](busy-nodes.md) | Not voting out a node that is only busy | |
+| [paused-nodes](paused-nodes.md) | What a node may still run after it was voted out | |
+| [founding-order](founding-order.md) | Why a new cluster needs an order to found | |
+| [old-disks](old-disks.md) | Two replicas that come back with old disks | |
+| [rosters-that-branch](rosters-that-branch.md) | Old folders that could start a second history | Its verdict that copies cannot be told, by [copied-folders](copied-folders.md) |
+| [placement](placement.md) | Balancing shards and their replicas | |
+| [splitting-shards](splitting-shards.md) | Splitting a shard while it runs | Its rule for when to split, by [shards-that-multiply](shards-that-multiply.md) |
+| [shards-that-multiply](shards-that-multiply.md) | Only growth adds shards | |
+
+## Network and large clusters
+
+| entry | subject | replaced |
+|---|---|---|
+| [links-and-clients](links-and-clients.md) | One-way connections, and how a client picks a node | Its handling of a broken link, by [links-that-resend](links-that-resend.md) |
+| [links-that-resend](links-that-resend.md) | A broken connection is repaired with no new roster | |
+| [grid-or-mesh](grid-or-mesh.md) | Exchanging rows over a grid or a full mesh | |
+| [stable-grid-places](stable-grid-places.md) | Keeping nodes' places in the grid through failures | |
+| [parcel-names](parcel-names.md) | Counting each shard's rows once, whoever relayed them | |
+| [large-clusters](large-clusters.md) | What had to change from 64 nodes to 800 | |
+| [a-thousand-starts](a-thousand-starts.md) | Why live nodes were voted out among 1,000 that started | |
+
+## Failover and moves
+
+| entry | subject | replaced |
+|---|---|---|
+| [local-recovery](local-recovery.md) | Recovering one shard without rolling others back | Its loading of state, by [state-tree](state-tree.md) |
+| [failover-cold-or-warm](failover-cold-or-warm.md) | Failover from a checkpoint or from a standby | All, by [warm-replicas](warm-replicas.md) |
+| [warm-replicas](warm-replicas.md) | Keeping a second replica's caches warm | |
+| [planned-stops](planned-stops.md) | Handing shards over before a stop | How a successor takes over, by [shadows](shadows.md) |
+| [shadows](shadows.md) | Moving a shard with nothing to replay | |
+| [gateways-through-faults](gateways-through-faults.md) | Keeping subscribers and writers going through a failure | |
+| [late-results-after-a-change-of-nodes](late-results-after-a-change-of-nodes.md) | Why results came late after a subscriber changed nodes | |
+| [reads-at-a-standstill](reads-at-a-standstill.md) | Answering reads while no epoch can close | |
+
+## Backups
+
+| entry | subject | replaced |
+|---|---|---|
+| [online-backup](online-backup.md) | Backing up a running cluster, and restoring at any size | |
+| [copied-folders](copied-folders.md) | Telling a copied data folder from the original | |
+| [versions-that-skip](versions-that-skip.md) | Why version numbers jump at a cold start | |
+
+## State and storage
+
+| entry | subject | replaced |
+|---|---|---|
+| [state-layout](state-layout.md) | Packed rows on the heap | As the home of state, by [state-on-disk](state-on-disk.md) and [state-tree](state-tree.md) |
+| [checkpoints-as-deltas](checkpoints-as-deltas.md) | Checkpoints as chains of deltas | Its replay and compaction, by [state-tree](state-tree.md) |
+| [state-on-disk](state-on-disk.md) | A private disk tier under each container, and RocksDB against it | All, by [state-tree](state-tree.md) |
+| [state-tree](state-tree.md) | State as an LSM tree of replicated files | Its copying of merges, by [who-merges](who-merges.md) |
+| [tables-in-the-tree](tables-in-the-tree.md) | Tables in the tree, and expiry by a scan | |
+| [operators-as-caches](operators-as-caches.md) | Aggregates and ranks as caches of the tree | |
+| [joins-in-the-tree](joins-in-the-tree.md) | Joins that store only their rows | |
+| [blocks-and-filters](blocks-and-filters.md) | Blocks that are read in place, and one key filter for a store | |
+| [who-merges](who-merges.md) | Each replica compacts its own files | |
+| [beyond-memory](beyond-memory.md) | State of several times the memory, and the goal that it missed | |
+
+## Retention and time
+
+| entry | subject | replaced |
+|---|---|---|
+| [retention](retention.md) | Whose clock expires a row, and at which version | |
+| [expiry-under-load](expiry-under-load.md) | What expiry costs when as many rows leave as arrive | |
+| [cause-of-changes](cause-of-changes.md) | Telling subscribers whether a write or expiry caused a change | |
+| [now-in-views](now-in-views.md) | Materialized views that read `now()` | |
+
+## Writes and transactions
+
+| entry | subject | replaced |
+|---|---|---|
+| [client-ordering](client-ordering.md) | How the Java client keeps a key's writes in order | |
+| [names-of-writes](names-of-writes.md) | Binding an idempotency key to one request | |
+| [names-behind-a-pooler](names-behind-a-pooler.md) | Keeping that key with its client behind PgBouncer | |
+| [table-shapes](table-shapes.md) | Tables with no key, added columns and large updates | Its large updates, by [staged-writes](staged-writes.md) |
+| [pipelined-inserts](pipelined-inserts.md) | Saving a pipeline of `INSERT`s as one write | |
+| [transactions](transactions.md) | What a transaction keeps until `COMMIT` | Its commits and definitions, by [atomic-commits](atomic-commits.md) and [definitions-in-transactions](definitions-in-transactions.md) |
+| [atomic-commits](atomic-commits.md) | Commits that are atomic across shards | Its large commits, by [staged-writes](staged-writes.md) |
+| [staged-writes](staged-writes.md) | Writes too large for one epoch | Their showing in parts, by [whole-versions](whole-versions.md) |
+| [whole-versions](whole-versions.md) | Showing a large write in one version | |
+| [whole-posts](whole-posts.md) | Saving the rows of a `POST` as one commit | |
+| [definitions-in-transactions](definitions-in-transactions.md) | Rolling back `CREATE`, `DROP` and `GRANT` | |
+
+## SQL
+
+| entry | subject | replaced |
+|---|---|---|
+| [sql-front-end](sql-front-end.md) | Parsing and binding PostgreSQL's SQL | |
+| [value-representation](value-representation.md) | How values are held and computed | |
+| [errors-as-values](errors-as-values.md) | A failing row does not stop its view | |
+| [plain-views-and-zones](plain-views-and-zones.md) | Plain views as text, and the session's time zone | The zone of a plain view, by [plain-view-ignored-its-readers-zone](bugs/plain-view-ignored-its-readers-zone.md) |
+| [inner-order](inner-order.md) | Keeping the `ORDER BY` of a view or subquery | |
+| [window-functions](window-functions.md) | Window functions that store their input and no results | |
+| [time-as-plan-rewrites](time-as-plan-rewrites.md) | Sliding windows, sessions and time joins as rewrites of the plan | |
+| [regex-groups](regex-groups.md) | Where RE2's groups differ from PostgreSQL's | |
+| [catalog-queries](catalog-queries.md) | Answering tools' queries of `pg_catalog` | |
+
+## Plans and operators
+
+| entry | subject | replaced |
+|---|---|---|
+| [shared-plan](shared-plan.md) | One plan that thousands of views share | Its builds, and how rows reach aggregates, by [paced-builds](paced-builds.md) and [rows-or-partials](rows-or-partials.md) |
+| [kernels-or-generated-code](kernels-or-generated-code.md) | Vectorized kernels against generated code | |
+| [rows-or-partials](rows-or-partials.md) | Sending rows or partial aggregates | |
+| [thresholds](thresholds.md) | Not storing the groups below a `HAVING` bound | |
+| [filters-before-joins](filters-before-joins.md) | Filtering before a many-to-many join | |
+| [hot-roots](hot-roots.md) | Spreading an operator that has a hot key | |
+| [storms](storms.md) | Letting other views pass a large fan-out | |
+
+## Building and replacing views
+
+| entry | subject | replaced |
+|---|---|---|
+| [paced-builds](paced-builds.md) | Backfilling a view in steps, by a logged cursor | |
+| [many-views-at-once](many-views-at-once.md) | Creating thousands of views from a file | |
+| [query-versions](query-versions.md) | Switching to a new query at one version | |
+| [short-replaces](short-replaces.md) | Keeping and sending a changed row without its old values | |
+| [last-rows](last-rows.md) | Giving subscribers a difference that fits in no heap | |
+
+## Limits and overload
+
+| entry | subject | replaced |
+|---|---|---|
+| [bounds-and-memory](bounds-and-memory.md) | A memory budget for state and queues | Its bound on state, by [state-tree](state-tree.md) |
+| [multiplied-rows](multiplied-rows.md) | Backpressure under a view that multiplies rows | |
+| [runaways](runaways.md) | Halting and suspending a join that explodes | Its bound, by [meters](meters.md) and [floods-and-rebuilds](floods-and-rebuilds.md) |
+| [meters](meters.md) | Stopping costly queries by measuring them | |
+| [large-corrections](large-corrections.md) | Rebuilding a view after a correction larger than memory | Its bound, and when a rebuild starts, by [floods-and-rebuilds](floods-and-rebuilds.md) |
+| [floods-and-rebuilds](floods-and-rebuilds.md) | One bound on what an epoch may send, and rebuilds past it | |
+| [results-of-any-size](results-of-any-size.md) | Streaming results and loads that exceed memory | |
+
+## Clients and access
+
+| entry | subject | replaced |
+|---|---|---|
+| [postgres-protocol](postgres-protocol.md) | Serving PostgreSQL's wire protocol | Its saving of each statement at once, by [transactions](transactions.md) |
+| [http-and-console](http-and-console.md) | The HTTP API, metrics and the console | |
+| [shell-sends-each-statement-alone](shell-sends-each-statement-alone.md) | Why `dunlin sql -c` is not one transaction | |
+| [credentials-and-tls](credentials-and-tls.md) | Credentials, and the choice of TLS engine | |
+| [users-and-grants](users-and-grants.md) | Users, owners and grants | |
+
+## Kafka and Debezium
+
+| entry | subject | replaced |
+|---|---|---|
+| [kafka-exactly-once](kafka-exactly-once.md) | Reading and writing each Kafka record once | |
+| [kafka-lost-records-and-debezium](kafka-lost-records-and-debezium.md) | Brokers that lose records, and values that Debezium leaves out | |
+| [sources-that-read-their-table](sources-that-read-their-table.md) | Records that depend on a stored row | |
+| [rejected-corrections](rejected-corrections.md) | When a source may skip a bad record | |
+| [debezium-checks](debezium-checks.md) | What a source checks of its connector and database | |
+
+## Speed
+
+| entry | subject | replaced |
+|---|---|---|
+| [fixed-costs](fixed-costs.md) | What an event and an epoch cost besides their queries | |
+| [cost-of-groups](cost-of-groups.md) | Where aggregates and ranks spent their time | |
+| [unlike-queries](unlike-queries.md) | What queries cost that share nothing | |
+| [waiting-in-an-epoch](waiting-in-an-epoch.md) | What a result waits for | |
+| [single-statements](single-statements.md) | Where one statement's time goes | |
+| [slowest-requests](slowest-requests.md) | Tail latency under 3,000 views | |
+| [lookups](lookups.md) | Reads by key | |
+| [copy-from-bytes](copy-from-bytes.md) | Parsing `COPY` data as bytes | |
+
+## Benchmarks and their runs
+
+| entry | subject | replaced |
+|---|---|---|
+| [baseline](baseline.md) | The first version that ran the whole benchmark | Its figures, by [figures-before-the-state-tree](figures-before-the-state-tree.md) |
+| [figures-before-the-state-tree](figures-before-the-state-tree.md) | Figures from when state was on the heap | Its figures, by [measuring-the-state-tree](measuring-the-state-tree.md) |
+| [measuring-the-state-tree](measuring-the-state-tree.md) | The state tree's first runs on separate machines | Its figures, by [performance](../docs/performance.md) |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What fixes of correctness cost in throughput | |
+| [tuning-the-peer](tuning-the-peer.md) | Tuning Flink for a fair comparison | |
+| [hour-six-benchmark](hour-six-benchmark.md) | A benchmark of the steady state under retention | |
+| [a-writer-for-each-node](a-writer-for-each-node.md) | A benchmark in which every node takes input | |
+
+## Testing
+
+| entry | subject | replaced |
+|---|---|---|
+| [simulator](simulator.md) | The seeded simulator, and what it has caught | Its fixed seeds, by [past-failures-as-scripts](past-failures-as-scripts.md) |
+| [past-failures-as-scripts](past-failures-as-scripts.md) | Scripts in place of the seeds that once failed | |
+| [a-long-run-of-all-faults](a-long-run-of-all-faults.md) | 20,000 seeds with all kinds of fault | |
+| [random-histories](random-histories.md) | Comparing random views and revisions with PostgreSQL | |
+| [comparisons-after-the-fixes](comparisons-after-the-fixes.md) | A later run of those comparisons | |
+| [chaos-checker](chaos-checker.md) | Checking real processes under faults | |
+| [shared-lists-in-chaos](shared-lists-in-chaos.md) | Checking writers that race for one key | |
+| [careless-cases](careless-cases.md) | Costly statements on small heaps | |
+| [checks-made-strict-again](checks-made-strict-again.md) | Checks that had been loosened, and what they ask now | |
+| [last-checks](last-checks.md) | The checks of the promises after a release's last fix | |
+| [changed-tests-for-format-7](changed-tests-for-format-7.md) | Whether the tests that changed with format 7 are as strict as before | |
+| [test-tiers](test-tiers.md) | The quick tier, and suites that run side by side | |
