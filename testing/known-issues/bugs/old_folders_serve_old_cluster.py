@@ -1,7 +1,7 @@
 """Three nodes grow to seven. The three get their old volumes back while the rest are down, and must not answer."""
 
 from rig import expect
-from rig.disks import back_up, put_back
+from rig.disks import back_up, roll_back_volumes
 
 FOUNDERS = (0, 1, 2)
 
@@ -15,10 +15,7 @@ def test(cluster):
     cluster.await_whole()
     cluster.must("INSERT INTO t VALUES (2)")
     cluster.kill(*range(7))
-    put_back(cluster, *FOUNDERS)
-    for node in FOUNDERS:
-        # A snapshot of a volume keeps inode numbers, so its folder does not count as a copy. Nor does one with no mark.
-        (cluster.data(node) / "original").unlink()
+    roll_back_volumes(cluster, *FOUNDERS)
     cluster.start(*FOUNDERS)
     answer = cluster.insist("SELECT count(*) FROM t", seconds=60)
     expect(answer.error or answer.rows == [(2,)], f"of two saved rows, a read counts {answer}")
