@@ -99,10 +99,17 @@ class BackupRestoreTest {
     BACKUPS_ARE_ONE_VERSION.require(
         isBank
             ? all.size() == 16 && all.stream().mapToLong(row -> (Long) row.get(1)).sum() == 0
-            : all.size() == 40
-                && all.stream().map(row -> row.subList(1, 3)).distinct().count() == 1,
+            : all.size() == 80
+                && saved.catalog().tables().stream()
+                    .map(saved::rowsOf)
+                    .allMatch(this::areOfOneWrite),
         all::toString);
     restore(saved, new Console(Layout.draw(random.nextInt(3, 6), random), random.split()));
+  }
+
+  /** Each staged write changes all 40 rows of its table alike. */
+  private boolean areOfOneWrite(List<List<Object>> rows) {
+    return rows.size() == 40 && rows.stream().map(row -> row.subList(1, 3)).distinct().count() == 1;
   }
 
   private Saved backUp(Stage stage) {
