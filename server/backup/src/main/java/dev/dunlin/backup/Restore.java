@@ -1,5 +1,6 @@
 package dev.dunlin.backup;
 
+import java.util.concurrent.atomic.AtomicReference;
 import dev.dunlin.client.Login;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.message.BackupBlock;
@@ -99,17 +100,16 @@ public final class Restore {
   }
 
   private void awaitViews() throws InterruptedException {
-    AtomicLong left = new AtomicLong();
+    AtomicReference<BackupCall.ViewsLeft> left = new AtomicReference<>(members.call(BackupCall.viewsToBuild()));
     Workers.run(
         1,
         () -> {
-          left.set(members.call(BackupCall.viewsToBuild()));
-          while (left.get() > 0) {
+          while (left.get().count() > 0) {
             Thread.sleep(VIEW_POLL);
             left.set(members.call(BackupCall.viewsToBuild()));
           }
         },
-        () -> "building views: %,d left. That goes on without this command".formatted(left.get()),
+        () -> "building %,d views: %d%%. That goes on without this command".formatted(left.get().count(), left.get().percent()),
         report);
   }
 }

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.direct;
 
+import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.ShardId;
@@ -40,6 +41,18 @@ public record BackupCall<T>(Consumer<WireWriter> request, Function<WireReader, T
           in.readInt(),
           in.readLong(),
           Optional.of(in.readString()).filter(cause -> !cause.isEmpty()));
+    }
+  }
+
+  /** The views that are yet to be built again, and how much of their input they have on average. */
+  public record ViewsLeft(int count, int percent) {
+    private static ViewsLeft of(Database database) {
+      int count = database.backups().viewsToBuild();
+      double progress =
+          database.viewStates().stream()
+              .mapToDouble(state -> state instanceof ViewState.Building view ? view.progress() : 0)
+              .sum();
+      return new ViewsLeft(count, (int) Math.min(100, 100 * progress / Math.max(1, count)));
     }
   }
 
@@ -90,8 +103,8 @@ public record BackupCall<T>(Consumer<WireWriter> request, Function<WireReader, T
         out -> catalog.write(out.writeByte('F').writeLong(backup)), WireReader::readLong);
   }
 
-  public static BackupCall<Integer> viewsToBuild() {
-    return new BackupCall<>(out -> out.writeByte('V'), WireReader::readInt);
+  public static BackupCall<ViewsLeft> viewsToBuild() {
+    return new BackupCall<>(out -> out.writeByte('V'), in -> new ViewsLeft(in.readInt(), in.readInt()));
   }
 
   public static BackupCall<List<PartReport>> connectorReports() {
@@ -131,8 +144,8 @@ public record BackupCall<T>(Consumer<WireWriter> request, Function<WireReader, T
               BackupCall::writeVersion);
       case 'V' ->
           answering(
-              CompletableFuture.completedFuture(backups.viewsToBuild()),
-              (count, out) -> out.writeInt(count));
+              CompletableFuture.completedFuture(ViewsLeft.of(database)),
+              (left, out) -> out.writeInt(left.count()).writeInt(left.percent()));
       case 'S' ->
           answering(
               Progress.readAll(database), (rows, out) -> out.writeList(rows, PartReport::write));
