@@ -55,6 +55,23 @@ A shard knows a repeat by the places of its pieces, and a source's record by one
 
 A write that the backup has only in part, which takes a batch that is not atomic, is refused where one new shard has both saved and unsaved rows of it.
 
+## How many reads at once
+
+The reads run on the merging threads, which have the lowest priority, so the first version sent two for each node at once. That priority was not enough.
+These are of three nodes of one core, with the generator and the command on four cores in all: 11 million rows, 30 views and 10,000 events/s. Each row is four backups in one run, whose p99 between backups was 83 ms.
+
+| threads, each of which reads and then writes | million rows/s | live p99 |
+|---|---|---|
+| 6 | 2.0 to 2.5 | 160 ms |
+| 3 | 1.9 to 2.5 | 144 ms |
+| 1 | 1.3 to 1.5 | 84 ms |
+
+So a backup now has one read under way for each 8 cores of the cluster, and more threads that only write. On those four cores, that one read gave 1.4 to 1.6 million rows/s, and a p99 of 104 ms against 61.
+On 32 cores it is three reads, and [the figures](../docs/performance.md#backup-and-restore) pass the goal of a million rows a second each way. The goal of a p99 within 1.5 times the usual was met in two runs of three.
+The miss was not looked into. Its backup was also the slowest, and the p99 between backups varied from 185 to 538 ms among the runs. The next thing to try is to rest between reads while the node's epochs are late.
+
+Loading 72 million rows took 17 s, but the 3,000 views over them were not built 233 s later. Over 175,000 rows, on four cores, they took 25 s. They go through the ordinary rebuild, in steps that are paced for a cluster with live work. That is now the limit of a restore.
+
 ## A wrong guess
 
 The simulator's first check required that all replicas give the same rows for every store, and 4 of 24 seeds failed. Those stores belonged to dropped stages, which one replica had merged away and another had not. A backup never reads them, and the check now uses the same filter as the command.

@@ -1,6 +1,5 @@
 package dev.dunlin.backup;
 
-import java.util.concurrent.atomic.AtomicReference;
 import dev.dunlin.client.Login;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.message.BackupBlock;
@@ -14,6 +13,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
 /** Fills a new cluster from a backup. If it is cut off, it can be run again from the start. */
@@ -100,7 +100,8 @@ public final class Restore {
   }
 
   private void awaitViews() throws InterruptedException {
-    AtomicReference<BackupCall.ViewsLeft> left = new AtomicReference<>(members.call(BackupCall.viewsToBuild()));
+    AtomicReference<BackupCall.ViewsLeft> left =
+        new AtomicReference<>(members.call(BackupCall.viewsToBuild()));
     Workers.run(
         1,
         () -> {
@@ -109,7 +110,9 @@ public final class Restore {
             left.set(members.call(BackupCall.viewsToBuild()));
           }
         },
-        () -> "building %,d views: %d%%. That goes on without this command".formatted(left.get().count(), left.get().percent()),
+        () ->
+            "building %,d views: %d%%. That goes on without this command"
+                .formatted(left.get().count(), left.get().percent()),
         report);
   }
 }

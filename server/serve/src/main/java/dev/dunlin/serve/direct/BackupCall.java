@@ -1,6 +1,5 @@
 package dev.dunlin.serve.direct;
 
-import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.ShardId;
@@ -8,6 +7,7 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.api.Backups;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.engine.message.BackupBlock;
 import dev.dunlin.plan.SavedCatalog;
 import dev.dunlin.serve.kafka.Progress;
@@ -104,7 +104,8 @@ public record BackupCall<T>(Consumer<WireWriter> request, Function<WireReader, T
   }
 
   public static BackupCall<ViewsLeft> viewsToBuild() {
-    return new BackupCall<>(out -> out.writeByte('V'), in -> new ViewsLeft(in.readInt(), in.readInt()));
+    return new BackupCall<>(
+        out -> out.writeByte('V'), in -> new ViewsLeft(in.readInt(), in.readInt()));
   }
 
   public static BackupCall<List<PartReport>> connectorReports() {
