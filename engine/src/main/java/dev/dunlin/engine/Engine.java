@@ -118,7 +118,7 @@ public final class Engine {
     workerTimes =
         new WorkerTimes(
             environment.workers(), environment.hub(), environment.cpuMillisPerCore(), straggling);
-    logDisk = health.watching(environment.disks().log());
+    logDisk = health.watching(environment.disks().log(), this::synced);
     log =
         new InputLog(
             logDisk,
@@ -205,6 +205,12 @@ public final class Engine {
       take(from, message);
     } catch (MalformedException malformed) {
       hangUp(from, malformed);
+    }
+  }
+
+  private void synced(long millis) {
+    if (run != null) {
+      run.synced(millis);
     }
   }
 
@@ -372,6 +378,8 @@ public final class Engine {
               headroom,
               straggling,
               rollCall,
+              health::awakeMillis,
+              gateway.versionWaits(),
               gateway.events(),
               this::hangUp);
     }

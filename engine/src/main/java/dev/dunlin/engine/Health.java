@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * Watches the disks, the keeper and the workers, which can hold up the whole cluster while the hub
@@ -77,8 +78,8 @@ final class Health {
     tickedMillis = hub.nowMillis();
   }
 
-  /** The same disk, with its syncs timed. */
-  Disk watching(Disk disk) {
+  /** The same disk, with its syncs timed. {@code synced} hears how long each took. */
+  Disk watching(Disk disk, LongConsumer synced) {
     return new ForwardingDisk(disk) {
       @Override
       public void append(String file, byte[] bytes) {
@@ -95,6 +96,7 @@ final class Health {
           boolean isSlow = millis > SYNC_SLOW_MILLIS;
           slowSyncsInARow = isSlow ? slowSyncsInARow + 1 : 0;
           quickSyncsInARow = isSlow ? 0 : Math.min(QUICK_SYNCS_MIN, quickSyncsInARow + 1);
+          synced.accept(millis);
           done.run();
         });
       }
@@ -191,7 +193,7 @@ final class Health {
   }
 
   /** A clock that stands still while a tick is overdue. */
-  private long awakeMillis() {
+  long awakeMillis() {
     return awakeAtTickMillis + Math.clamp(hub.nowMillis() - tickedMillis, 0, Engine.TICK_MILLIS);
   }
 }

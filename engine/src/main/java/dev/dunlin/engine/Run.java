@@ -3,6 +3,7 @@ package dev.dunlin.engine;
 import static dev.dunlin.core.MalformedException.require;
 
 import dev.dunlin.core.Bytes;
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
@@ -15,6 +16,7 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.dataflow.Overflow;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Memory;
+import dev.dunlin.engine.api.VersionWaits;
 import dev.dunlin.engine.build.Foreman;
 import dev.dunlin.engine.epoch.Epochs;
 import dev.dunlin.engine.epoch.Pace;
@@ -33,6 +35,9 @@ import dev.dunlin.engine.resident.Residents;
 import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.shard.ShardWorker;
+import dev.dunlin.engine.waits.StepTimer;
+import dev.dunlin.engine.waits.WaitCollector;
+import dev.dunlin.engine.waits.WaitReport;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.overlay.Grid;
 import dev.dunlin.overlay.Roster;
@@ -43,6 +48,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * An owner's work in one {@linkplain Roster#routing routing term} in which every shard is active,
@@ -66,6 +72,9 @@ final class Run implements Cluster, Residents.Listener {
   private final Headroom headroom;
   private final BiConsumer<String, MalformedException> hangUp;
   private final RollCall rollCall;
+  private final LongSupplier awakeMillis;
+  private final WaitCollector waitCollector;
+  private final StepTimer steps;
   private final Trees trees;
   private final Epochs epochs;
   private final Requests requests;
@@ -87,6 +96,8 @@ final class Run implements Cluster, Residents.Listener {
       Headroom headroom,
       Straggling straggling,
       RollCall rollCall,
+      LongSupplier awakeMillis,
+      VersionWaits waits,
       Gateway.Events gateway,
       BiConsumer<String, MalformedException> hangUp) {
     this.hangUp = hangUp;
@@ -102,6 +113,14 @@ final class Run implements Cluster, Residents.Listener {
     hub = environment.hub();
     observer = environment.observer();
     grid = new Grid(seat.roster);
+    this.awakeMillis = awakeMillis;
+    waitCollector =
+        new WaitCollector(
+            seat.self,
+            environment.calendar(),
+            epoch -> residents.ledger().rules().catalog().numbering().versionOf(epoch),
+            waits);
+    steps = new StepTimer(seat.self, hub, awakeMillis, residents, log, waitCollector);
     trees =
         new Trees(
             seat.self, seat.ring, grid, unlessAbandoned(environment.offload()), new FromTrees());
@@ -136,6 +155,11 @@ final class Run implements Cluster, Residents.Listener {
 
   Epochs epochs() {
     return epochs;
+  }
+
+  /** A sync of this node's log took so long. */
+  void synced(long millis) {
+    steps.synced(millis);
   }
 
   void abandon() {
@@ -325,6 +349,16 @@ final class Run implements Cluster, Residents.Listener {
     if (abandoned) {
       return;
     }
+    if (route == Routes.BARRIER) {
+      boolean isFirst = shard.equals(residents.owned().getFirst().id());
+      trees.send(
+          shard,
+          route,
+          epoch,
+          isFirst ? Lists.concat(sections, List.of(waitCollector.takeReport())) : sections);
+      return;
+    }
+    steps.gaveOutput(route, epoch);
     // A node's wish for a feed is logged, so it outlasts the node.
     trees.send(
         shard,
@@ -395,6 +429,9 @@ final class Run implements Cluster, Residents.Listener {
       return;
     }
     long due = epochs.advance();
+    if (epochs.hasCaughtUp()) {
+      steps.advance(finished(), epochs.versionWithAllSaved());
+    }
     requests.advance();
     if (epochs.isLive() && settleLevel() && settleNumbering()) {
       if (foreman.areViewsValid()) {
@@ -450,6 +487,24 @@ final class Run implements Cluster, Residents.Listener {
     }
 
     @Override
+    public Section reduce(int route, Section section) {
+      return route == Routes.BARRIER ? WaitReport.merge(section) : section;
+    }
+
+    @Override
+    public long nowMillis() {
+      return awakeMillis.getAsLong();
+    }
+
+    @Override
+    public void cameLast(NodeId sender, int route, long epoch, long millis) {
+      // Nodes close an epoch each at its own time, and time that themselves.
+      if (route != Routes.BARRIER) {
+        steps.cameLast(sender, route, epoch, millis);
+      }
+    }
+
+    @Override
     public void send(NodeId to, byte[] message) {
       seat.send(to, message);
     }
@@ -463,6 +518,7 @@ final class Run implements Cluster, Residents.Listener {
     public void heard(int route, long epoch) {
       if (route == Routes.BARRIER) {
         epochs.heardOf(epoch);
+        steps.heardOf(epoch);
         queueTurn();
       }
     }
@@ -470,12 +526,14 @@ final class Run implements Cluster, Residents.Listener {
     @Override
     public void deliver(int route, long epoch, Trees.Delivery delivery) {
       if (route >= 0 || Routes.isOfSwitch(route)) {
+        steps.tookInput(epoch);
         int index = 0;
         for (Resident resident : residents.owned()) {
           resident.deliver(route, epoch, delivery.byShard().get(index++));
         }
       } else if (route == Routes.BARRIER) {
         epochs.allClosed(epoch, delivery.forNode());
+        waitCollector.heard(delivery.forNode());
         queueTurn();
       } else if (route == Routes.HANDSHAKE) {
         for (ShardId shard : epochs.resume(delivery.forNode())) {

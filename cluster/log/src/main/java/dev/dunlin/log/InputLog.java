@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -150,6 +151,14 @@ public final class InputLog {
   public boolean isLevel(ShardId shard) {
     Role role = roles.get(shard.number());
     return role != null && role.isLevel();
+  }
+
+  /** A follower that has synced only up to this index, though both other replicas have more. */
+  public record Laggard(NodeId node, long synced) {}
+
+  /** The one follower for which an owned shard's next commit waits, if it waits for just one. */
+  public Optional<Laggard> laggard(ShardId shard) {
+    return roles.get(shard.number()) instanceof Owner owner ? owner.laggard() : Optional.empty();
   }
 
   /** The highest epoch that the owner, or any copy that it heard, was trimmed through. */

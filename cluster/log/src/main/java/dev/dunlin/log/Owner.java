@@ -8,6 +8,7 @@ import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,6 +119,21 @@ final class Owner implements Role, Reading {
   @Override
   public long trimmedThrough() {
     return history.base().epoch();
+  }
+
+  Optional<InputLog.Laggard> laggard() {
+    Follower last = null;
+    for (Follower follower : followers) {
+      if (follower.synced <= committed) {
+        if (last != null) {
+          return Optional.empty();
+        }
+        last = follower;
+      }
+    }
+    return last == null || synced <= committed
+        ? Optional.empty()
+        : Optional.of(new InputLog.Laggard(last.node, last.synced));
   }
 
   void append(Kind kind, byte[] payload) {

@@ -37,6 +37,10 @@ final class Cover {
     return true;
   }
 
+  boolean lacksOne() {
+    return missing == 1;
+  }
+
   boolean isExact() {
     return missing == 0;
   }

@@ -9,6 +9,9 @@ final class Round {
   private final @Nullable Cover[] covers;
   private boolean heard;
 
+  /** Since when the first hop has lacked only one parcel. */
+  long lacksOneSinceMillis;
+
   Round(int route, long epoch, int coverCount) {
     this.route = route;
     this.epoch = epoch;

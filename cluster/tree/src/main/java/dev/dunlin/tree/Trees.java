@@ -50,6 +50,22 @@ public final class Trees {
       return Optional.empty();
     }
 
+    /** Shrinks a section before a hop, in a way that folding sums cannot. Any thread may call. */
+    default Section reduce(int route, Section section) {
+      return section;
+    }
+
+    /** The clock by which {@link #cameLast} is timed. */
+    default long nowMillis() {
+      return 0;
+    }
+
+    /**
+     * Another node's parcel came this long after all others of the first hop. Later hops are not
+     * timed, since a relay may be late only because it waited.
+     */
+    default void cameLast(NodeId sender, int route, long epoch, long millis) {}
+
     void send(NodeId to, byte[] message);
 
     /** A parcel that was taken cannot be read, so its round will never end. */
@@ -190,7 +206,13 @@ public final class Trees {
     int index = Arrays.binarySearch(hosted, place);
     int[] digits = sourceDigits[index][hop];
     Cover cover = round.cover(1 + index * grid.hops() + hop, digits.length);
-    if (!cover.add(Arrays.binarySearch(digits, digit), part) || !cover.isExact()) {
+    if (!cover.add(Arrays.binarySearch(digits, digit), part)) {
+      return;
+    }
+    if (hop == 0 && place == ownPlace && digits.length > 1) {
+      timeFirstHop(round, cover, digit);
+    }
+    if (!cover.isExact()) {
       return;
     }
     if (hop + 1 < grid.hops()) {
@@ -204,6 +226,18 @@ public final class Trees {
             Delivery delivery = delivery(sections);
             return () -> out.deliver(round.route(), round.epoch(), delivery);
           });
+    }
+  }
+
+  private void timeFirstHop(Round round, Cover cover, int digit) {
+    if (cover.lacksOne()) {
+      round.lacksOneSinceMillis = out.nowMillis();
+    } else if (cover.isExact() && digit != grid.digit(ownPlace, 0)) {
+      out.cameLast(
+          grid.host(grid.withDigit(ownPlace, 0, digit)),
+          round.route(),
+          round.epoch(),
+          out.nowMillis() - round.lacksOneSinceMillis);
     }
   }
 
@@ -284,7 +318,7 @@ public final class Trees {
   private Split splitByNextPlace(int route, int hop, List<Section> sections) {
     Split split = new Split(grid.radix(hop));
     for (Section merged : sections) {
-      Section section = folder.fold(route, hop, merged);
+      Section section = folder.fold(route, hop, out.reduce(route, merged));
       if (section.rows().isEmpty()) {
         continue;
       }

@@ -208,6 +208,9 @@ public interface Database {
 
   NodeStatus status();
 
+  /** Whom recent versions waited for. It is there in an outage too. */
+  VersionWaits versionWaits();
+
   /** How versions have skipped, as far as this node knows. It is there in an outage too. */
   default Numbering knownNumbering() {
     return Numbering.PLAIN;

@@ -192,6 +192,11 @@ public abstract class ForwardingDatabase implements Database {
   }
 
   @Override
+  public VersionWaits versionWaits() {
+    return inner.versionWaits();
+  }
+
+  @Override
   public NodeStatus status() {
     return inner.status();
   }

@@ -8,6 +8,7 @@ import dev.dunlin.core.Bytes;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.Type;
+import dev.dunlin.engine.waits.WaitReport;
 import dev.dunlin.expr.value.Timestamps;
 import java.time.Instant;
 import java.util.Comparator;
@@ -81,6 +82,9 @@ record Barrier(
     long storedCut = Long.MAX_VALUE;
     long shortages = 0;
     for (Section section : sections) {
+      if (section.lane() == WaitReport.LANE) {
+        continue;
+      }
       Batch rows = section.rows();
       long[] first = ((LongColumn) rows.column(0)).values();
       if (section.lane() == CLOCKS || section.lane() == COSTS) {

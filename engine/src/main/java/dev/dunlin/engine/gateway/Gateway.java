@@ -23,6 +23,7 @@ import dev.dunlin.engine.api.Spool;
 import dev.dunlin.engine.api.StagedNames;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.engine.api.Ticket;
+import dev.dunlin.engine.api.VersionWaits;
 import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.engine.api.Workings;
 import dev.dunlin.engine.message.Command;
@@ -99,6 +100,7 @@ public final class Gateway implements Database {
   private final AtomicLong gapCount = new AtomicLong();
 
   private volatile NodeStatus standing = NO_MEMBER;
+  private final VersionWaits versionWaits = new VersionWaits();
   private volatile LongColumn note = new LongColumn(new long[0]);
   private volatile boolean live;
   private volatile boolean isShortOfRoom;
@@ -421,6 +423,11 @@ public final class Gateway implements Database {
         .plan()
         .explain(
             current.catalog().require(view).id(), table -> current.catalog().require(table).name());
+  }
+
+  @Override
+  public VersionWaits versionWaits() {
+    return versionWaits;
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.dunlin.serve.monitor;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.NodeStatus;
+import dev.dunlin.engine.api.VersionWaits;
 import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.overlay.Holdings;
 import dev.dunlin.overlay.Roster;
@@ -50,6 +51,7 @@ public final class Monitor {
     last = totals();
     addClusterGauges();
     addViewGauges();
+    addWaitCounters();
     gauge("dunlin.cores", "The cores that this node was told to use", () -> cores);
     gauge("dunlin.heap.used.bytes", "The heap in use, with its garbage", this::heapBytes);
     gauge("dunlin.heap.max.bytes", "The most that the heap may take", runtime::maxMemory);
@@ -168,6 +170,18 @@ public final class Monitor {
         },
         "role",
         role);
+  }
+
+  private void addWaitCounters() {
+    for (VersionWaits.Step step : VersionWaits.Step.values()) {
+      FunctionCounter.builder(
+              "dunlin.version.wait.seconds",
+              this,
+              _ -> (double) database.versionWaits().ownMillis(step) / 1e3)
+          .description("How long versions waited for this node, where it had their longest step")
+          .tag("step", step.label())
+          .register(registry);
+    }
   }
 
   private void addViewGauges() {

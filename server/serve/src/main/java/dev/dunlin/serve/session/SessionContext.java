@@ -230,6 +230,7 @@ final class SessionContext implements BindContext, Catalog {
                 mayRead.test("error_rows")
                     ? Waiter.outcome(session.database().errorCounts())
                     : Map.of(),
+            session.database()::versionWaits,
             session.database().status())
         .find(schema, name)
         .or(() ->

@@ -6,6 +6,7 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.engine.api.HotKey;
 import dev.dunlin.engine.api.NodeStatus;
+import dev.dunlin.engine.api.VersionWaits;
 import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.expr.value.Zones;
 import dev.dunlin.overlay.Awaited;
@@ -21,6 +22,8 @@ import dev.dunlin.plan.access.Permissions;
 import dev.dunlin.serve.login.Principal;
 import dev.dunlin.serve.monitor.Costs;
 import dev.dunlin.sql.BindContext;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,6 +43,7 @@ public record SystemTables(
     Supplier<List<HotKey>> hotKeys,
     Supplier<Map<String, Costs.Cost>> costs,
     Supplier<Map<RelationId, Long>> errorCounts,
+    Supplier<VersionWaits> waits,
     NodeStatus status) {
   /** These show each user only its part. Any other is for administrators. */
   private static final Set<String> FOR_ALL_USERS =
@@ -55,6 +59,7 @@ public record SystemTables(
           case "dunlin.shards" -> shards();
           case "dunlin.queries" -> queries();
           case "dunlin.hot_keys" -> listHotKeys();
+          case "dunlin.version_waits" -> versionWaits();
           case "dunlin.query_versions" -> queryVersions();
           case "dunlin.users" -> new AccessTables(principal.user(), catalog.get()).users();
           case "dunlin.grants" -> new AccessTables(principal.user(), catalog.get()).grants();
@@ -183,6 +188,25 @@ public record SystemTables(
           hot.operator(),
           hot.handling().name().toLowerCase(Locale.ROOT),
           hot.root().map(NodeId::number).orElse(null));
+    }
+    return rows;
+  }
+
+  private Listing versionWaits() {
+    Listing rows =
+        new Listing(
+            "version:BIGINT, finished_at:TIMESTAMPTZ, version_millis:BIGINT, node_id:INTEGER, step,"
+                + " route:INTEGER, step_millis:BIGINT");
+    for (VersionWaits.Version version : waits.get().recent()) {
+      VersionWaits.Wait wait = version.longest();
+      rows.add(
+          version.number(),
+          ChronoUnit.MICROS.between(Instant.EPOCH, version.finishedAt()),
+          version.millis(),
+          wait.node().number(),
+          wait.step().label(),
+          wait.route().isPresent() ? wait.route().getAsInt() : null,
+          wait.millis());
     }
     return rows;
   }

@@ -23,6 +23,7 @@ import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.engine.api.Spool;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.engine.api.Ticket;
+import dev.dunlin.engine.api.VersionWaits;
 import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.engine.api.Workings;
 import dev.dunlin.expr.Expr;
@@ -363,6 +364,11 @@ class TroubledClusterTest {
 
     @Override
     public void remove(NodeId node, boolean force) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public VersionWaits versionWaits() {
       throw new UnsupportedOperationException();
     }
 
