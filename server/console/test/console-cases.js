@@ -133,6 +133,22 @@ visit("one node that is down stands out among 800", "sql", async (page) => {
   assert.match(await page.locator("tbody tr").first().innerText(), /^613.*down/s);
 });
 
+visit("the node that versions wait for comes first, with its step", "sql", async (page) => {
+  const real = await (await fetch(`${node}/console/cluster`)).json();
+  assert.ok("holdup" in real.nodes[0]);
+  const nodes = [0.05, 0.05, 0.9].map((share, id) => ({
+    ...real.nodes[0],
+    id,
+    owned: 0,
+    load: null,
+    holdup: { share, versions: 40, meanMillis: 180, step: "log_sync" },
+  }));
+  await page.route("**/console/cluster", (route) => route.fulfill({ json: { ...real, nodes } }));
+  await page.getByRole("link", { name: "Overview" }).click();
+  await badge(page, "holds others up").waitFor();
+  assert.match(await page.locator("tbody tr").first().innerText(), /^2.*holds others up.*90%.*log sync, 180 ms/s);
+});
+
 visit("queries can be sorted, searched and opened", "queries", async (page) => {
   await page.getByText("2 live").waitFor();
   await page.getByRole("button", { name: "Name" }).click();

@@ -60,6 +60,19 @@ const FIELDS = [
   },
   { title: "Health", value: (node) => health(node).rank, cell: (node) => badge(health(node).word, health(node).tone) },
   {
+    title: "Waited for",
+    help: "Its part of the longest steps of the last 30 s of versions, its main step, and their mean time",
+    value: ({ holdup }) => holdup?.share ?? -1,
+    cell: ({ holdup }) =>
+      holdup &&
+      html(
+        "span",
+        {},
+        `${Math.round(100 * holdup.share)}%`,
+        html("span", "aside", `${holdup.step.replace("_", " ")}, ${millis(holdup.meanMillis)}`),
+      ),
+  },
+  {
     title: "CPU",
     value: ({ load }) => load?.cpuPercent ?? -1,
     cell: ({ load }) => load && meter(load.cpuPercent / 100, `${load.cpuPercent}%`),
@@ -152,7 +165,7 @@ export function overview(signal) {
   function onStale() {
     if (!last) return;
     outage.hidden = true;
-    const silent = last.nodes.map((node) => ({ ...node, load: null }));
+    const silent = last.nodes.map((node) => ({ ...node, load: null, holdup: null }));
     draw({ ...last, ready: false, nodes: silent }, badge("stale", "bad"));
   }
 

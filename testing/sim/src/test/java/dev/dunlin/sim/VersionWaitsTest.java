@@ -93,7 +93,8 @@ class VersionWaitsTest {
     Map<Cause, Long> causes =
         late.stream()
             .collect(
-                groupingBy(one -> new Cause(one.longest().node(), one.longest().step()), counting()));
+                groupingBy(
+                    one -> new Cause(one.longest().node(), one.longest().step()), counting()));
     assertThat(causes).as("%s", late).containsOnlyKeys(new Cause(slow, step));
     assertThat(late).hasSizeGreaterThanOrEqualTo(ROUNDS);
     for (NodeProcess process : console.cluster.processes()) {

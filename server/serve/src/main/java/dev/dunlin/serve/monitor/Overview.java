@@ -9,6 +9,7 @@ import dev.dunlin.overlay.Holdings;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -39,7 +40,7 @@ public final class Overview {
       long stepMillis,
       List<Point> history) {}
 
-  /** It has no load if it did not answer. */
+  /** It has no load if it did not answer, and no holdup if no recent version waited for it. */
   public record Node(
       int id,
       String address,
@@ -50,7 +51,8 @@ public final class Overview {
       int owned,
       int kept,
       int copying,
-      @Nullable Load load) {}
+      @Nullable Load load,
+      @Nullable Holdup holdup) {}
 
   public record Load(
       long version,
@@ -92,6 +94,7 @@ public final class Overview {
     Roster roster = status.roster();
     monitor.vitals().ifPresent(own -> vitals.put(status.node(), own));
     Map<NodeId, Holdings> holdings = Holdings.of(roster);
+    Map<NodeId, Holdup> holdups = Holdup.byNode(database.versionWaits(), Instant.now());
     return new Cluster(
         status.node().number(),
         status.ready(),
@@ -103,7 +106,8 @@ public final class Overview {
                 node(
                     member,
                     Objects.requireNonNull(holdings.get(member.id())),
-                    vitals.get(member.id())))
+                    vitals.get(member.id()),
+                    holdups.get(member.id())))
             .toList(),
         roster.shards().stream()
             .map(shard ->
@@ -125,7 +129,8 @@ public final class Overview {
         .toList();
   }
 
-  private static Node node(Member member, Holdings held, @Nullable Vitals vitals) {
+  private static Node node(
+      Member member, Holdings held, @Nullable Vitals vitals, @Nullable Holdup holdup) {
     Load load =
         vitals == null
             ? null
@@ -147,7 +152,8 @@ public final class Overview {
         held.owned(),
         held.kept(),
         held.copying(),
-        load);
+        load,
+        holdup);
   }
 
   private static List<Point> history(Collection<Vitals> all) {
