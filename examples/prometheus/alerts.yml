@@ -25,6 +25,15 @@ groups:
         labels: { severity: page }
         annotations:
           summary: Results take over 2 s. Add nodes, or drop the costliest views, which the console lists.
+      - alert: DunlinNodeHoldsOthersUp
+        expr: >-
+          sum by (job, instance) (rate(dunlin_version_wait_seconds_total[5m])) > 0.2
+          and sum by (job, instance) (rate(dunlin_version_wait_seconds_total[5m]))
+          > on (job) group_left 0.6 * sum by (job) (rate(dunlin_version_wait_seconds_total[5m]))
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Versions mostly wait for {{ $labels.instance }}. dunlin.version_waits says for which step."
       - alert: DunlinMemberIsDown
         expr: max by (job) (dunlin_members{state="down"}) > 0
         for: 5m

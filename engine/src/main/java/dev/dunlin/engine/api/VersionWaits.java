@@ -4,8 +4,10 @@ import dev.dunlin.core.NodeId;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.OptionalInt;
 
 /** The longest step of each recent version, on whichever node that was. Any thread may call. */
@@ -49,7 +51,7 @@ public final class VersionWaits {
   public record Version(long number, Instant finishedAt, long millis, Wait longest) {}
 
   private final Deque<Version> recent = new ArrayDeque<>();
-  private final long[] ownMillis = new long[Step.values().length];
+  private final Map<Step, Long> ownMillis = new EnumMap<>(Step.class);
 
   public synchronized void add(Version version, NodeId self) {
     if (recent.size() == VERSIONS_MAX) {
@@ -57,7 +59,7 @@ public final class VersionWaits {
     }
     recent.addLast(version);
     if (version.longest().node().equals(self)) {
-      ownMillis[version.longest().step().ordinal()] += version.longest().millis();
+      ownMillis.merge(version.longest().step(), version.longest().millis(), Long::sum);
     }
   }
 
@@ -68,6 +70,6 @@ public final class VersionWaits {
 
   /** The sum of this node's steps of one kind that were the longest of their versions. */
   public synchronized long ownMillis(Step step) {
-    return ownMillis[step.ordinal()];
+    return ownMillis.getOrDefault(step, 0L);
   }
 }

@@ -39,3 +39,15 @@ tests:
           - { labels: '{alertname="DunlinSinkIsNotRunning"}', value: 1 }
           - { labels: '{alertname="DunlinSinkIsBehind"}', value: 1 }
           - { labels: '{alertname="DunlinConnectorKeepsFailing"}', value: 2 }
+  - interval: 1m
+    input_series:
+      - { series: 'dunlin_version_wait_seconds_total{job="dunlin",instance="a",step="workers"}', values: 0+15x40 }
+      - { series: 'dunlin_version_wait_seconds_total{job="dunlin",instance="b",step="log_sync"}', values: 0+15x15 270+45x24 }
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 15m
+        exp_samples: []
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples:
+          - { labels: '{alertname="DunlinNodeHoldsOthersUp",instance="b"}', value: 1 }
