@@ -43,3 +43,37 @@ one shard, so they are placed by all their columns.
 A test sits in its index's stage. In the next stage it could use an ordinary exchange, but a shadow is given its parcels by the owner, perhaps before its own index has got that far.
 
 That a bound rises is checked by trying it at nine times. No answer rests on that check: it only keeps out bounds for which each move would read much.
+
+## What the tests found
+
+- A step of a build takes whole buckets of an index that it shares, and for a `DATE` a bucket is a day. Such a build flooded at every size of step, and so did the rebuild after a flood at midnight. Its second try now gets an index of its own, as it does a join.
+- A first test of floods and faults left views suspended for good. The first guess, that builds still went by buckets, was wrong. A node that the test had added started after the tiny limits were set, and sized the steps by its own.
+  Nodes with very unequal heaps could meet that with any view.
+- With a bound that falls read as if it had risen, only the comparison with PostgreSQL on the night that New York's clocks go back failed. With writes let into the time's epochs, 3 of 4 seeds broke `CHANGES_NAME_THEIR_CAUSE`.
+
+166 seeds of `--timed` passed: 16 from 0 on, and 150 from 100,000,000 on, where all kinds of fault are drawn.
+
+## What it costs
+
+Three node processes on four cores of a busy machine, which also compiled meanwhile. These are few runs, and only show the order of size.
+
+| | |
+|---|---|
+| idle, with no such view | 0.05 cores in all |
+| idle, with four such views over 1.5 million rows, of which none crosses | 0.11 cores. The clock takes eight epochs a second |
+| 1.5 million rows that cross in one version, under three views | The read that waited for it took 0.22 s. No view was built again |
+| 400,000 inserts in 20 s, under ten velocity rules of 1 to 10 s, until all rows have left | 19.0 and 16.7 CPU-seconds |
+| the same inserts under ten rules with fixed windows, from which nothing leaves | 12.2 and 8.0 CPU-seconds |
+
+## What is left
+
+| | how to go on |
+|---|---|
+| The benchmark's 300 rules, and the full load | Not run. Each row reaches a rule three times: as it comes, and as a pair when it crosses, of which the filter drops half. Rules of one interval share their test, and so the index of conditions |
+| Rules whose other conditions differ do not share an index | Those conditions come first, which keeps a selective rule small. Lift them above the test when several rules read one table, as `JoinSharing` does for joins |
+| A row stays in the index after its last crossing | Its retraction must find nothing to cancel, so drop it by the logged time alone, with `RowSet.discardBefore`. A later view with a longer interval then needs its own index |
+| `FILTER` over a `WHERE` on the same value stores the rows twice | Merge the two steps in `TimeTests` |
+| A test that floods has its view built again, though the rows could cross over several versions | That needs partial versions, as a large write has |
+| A time that most clocks once put far ahead stays | A restore is the only way back. An order could reset the clock while no view reads it |
+| `at > now() - ttl`, `IN` with bounds, and `now()` that reaches a comparison through a subquery's column | They are refused. The first needs a fixed length, which a column of intervals with months or days lacks |
+| Expiry by slices | `Rules.clock()` is the time of each version, from which a table's horizon follows. `ClockTicks.isWanted` and `VersionClock.isReadBy` must then count a table with a retention too. `TimeBuckets` is the layout and the read by time |

@@ -8,10 +8,31 @@ import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Machine;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class WrongClocksTest {
   private static final long SECOND = 1_000_000;
+
+  @Test
+  void aViewThatReadsTheTimeWaitsUntilMostClocksAgree() {
+    Console console = Console.quick(4, Settings.DEFAULT, 1L << 30);
+    List<Machine> machines = console.cluster.machines();
+    Database database = machines.getFirst().process().orElseThrow().database();
+    machines.subList(0, 2).forEach(machine -> machine.setCalendarError(Duration.ofDays(-365)));
+    console.define(database, "CREATE TABLE t (k INT PRIMARY KEY, at TIMESTAMPTZ)");
+    console.write(database, 1, "INSERT INTO t VALUES (1, '" + console.cluster.calendar() + "')");
+
+    CompletableFuture<?> creation =
+        console.startDefine(
+            database, "CREATE MATERIALIZED VIEW past AS SELECT k FROM t WHERE at < now()");
+    console.scheduler.runFor(5 * SECOND);
+    assertThat(creation).isNotDone();
+
+    machines.getFirst().setCalendarError(Duration.ZERO);
+    console.await(creation);
+    assertThat(console.countRows(database, "TABLE past")).isOne();
+  }
 
   @Test
   void twoOfFiveMoveNoTimeWhileTwoOthersAreDown() {

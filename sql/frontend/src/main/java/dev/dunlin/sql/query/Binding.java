@@ -258,7 +258,9 @@ public final class Binding {
       throw SqlException.notSupported("_version in place of a constant");
     }
     if (TimeBounds.readsTime(constant)) {
-      throw TimeTests.refusal();
+      throw isStanding
+          ? TimeTests.refusal()
+          : SqlException.notSupported("version_time() in place of a constant");
     }
     if (parameters.areUnknown()) {
       return Optional.empty();
