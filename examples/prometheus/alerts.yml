@@ -62,6 +62,18 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "Records are missing from a table. {{ $labels.source }}_rejects has them, each with its reason."
+      - alert: DunlinSubscriptionIsNotRunning
+        expr: max by (job, subscription) (dunlin_subscription_state{state="running"}) == 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "The subscription {{ $labels.subscription }} does not feed its tables, and PostgreSQL keeps its WAL. dunlin.subscriptions has the cause."
+      - alert: DunlinSubscriptionIsBehind
+        expr: max by (job, subscription) (dunlin_subscription_lag_bytes) > 1e9
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The subscription {{ $labels.subscription }} is over 1 GB of WAL behind its database."
       - alert: DunlinSinkIsNotRunning
         expr: max by (job, sink) (dunlin_sink_state{state="running"}) == 0
         for: 2m

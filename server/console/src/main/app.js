@@ -1,3 +1,4 @@
+import { connectors } from "./connectors.js";
 import { hotKeys } from "./hot-keys.js";
 import { overview } from "./overview.js";
 import { queries } from "./queries.js";
@@ -5,7 +6,13 @@ import { sql } from "./sql.js";
 
 /** @type {Map<string, (signal: AbortSignal) => HTMLElement>} */
 const PAGES = new Map(
-  Object.entries({ "#overview": overview, "#queries": queries, "#hot-keys": hotKeys, "#sql": sql }),
+  Object.entries({
+    "#overview": overview,
+    "#queries": queries,
+    "#hot-keys": hotKeys,
+    "#connectors": connectors,
+    "#sql": sql,
+  }),
 );
 const root = document.documentElement;
 let visit = new AbortController();

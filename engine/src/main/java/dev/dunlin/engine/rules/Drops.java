@@ -9,6 +9,7 @@ import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.Violations;
+import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Connectors;
 import java.util.List;
 import java.util.NavigableMap;
@@ -66,6 +67,13 @@ public final class Drops {
         .without(connector -> {
           Optional<Relation> needed =
               dropped.stream().filter(relation -> connector.uses(relation.name())).findFirst();
+          if (needed.isPresent() && connector.kind() == Connector.Kind.SUBSCRIPTION) {
+            throw new SqlException(
+                    SqlState.DEPENDENTS_EXIST,
+                    "cannot drop table %s because %s fills it"
+                        .formatted(needed.get().name(), connector))
+                .withDetail("Drop the subscription first, which drops its replication slot too.");
+          }
           if (needed.isPresent() && !cascade) {
             throw inUse(
                 needed.get().kind().words(),

@@ -106,17 +106,21 @@ public final class Restores {
         .without(catalog.relations())
         .withNew(saved.relations(), epoch)
         .with(saved.access())
-        .with(withSinksPaused(saved.connectors()));
+        .with(paused(saved.connectors()));
   }
 
-  /** The cluster that was backed up may still write to their topics. */
-  private static Connectors withSinksPaused(Connectors saved) {
+  /** The cluster that was backed up may still write to their topics, or read their slots. */
+  private static Connectors paused(Connectors saved) {
     return new Connectors(
         saved.all().stream()
             .map(each ->
-                each.kind() == Connector.Kind.SINK
-                    ? each.with(Map.of(Option.PAUSED, "true"))
-                    : each)
+                switch (each.kind()) {
+                  case SOURCE -> each;
+                  case SINK -> each.with(Map.of(Option.PAUSED, "true"));
+                  case SUBSCRIPTION ->
+                      each.with(
+                          Map.of(Option.PAUSED, "true", Option.KEEP_SLOT, Connector.RESTORED));
+                })
             .toList(),
         saved.lastId());
   }

@@ -68,6 +68,10 @@ final class RestoredConnectors {
   }
 
   private static String stateOf(Connector connector, List<PartReport> reports) {
+    if (connector.kind() == Connector.Kind.SUBSCRIPTION) {
+      return "is disabled. If the cluster that was backed up still runs, first give it a slot of its own with REFRESH PUBLICATION. Then run: ALTER SUBSCRIPTION \"%s\" ENABLE"
+          .formatted(connector.name().replace("\"", "\"\""));
+    }
     if (connector.kind() == Connector.Kind.SINK) {
       return "is paused. Once no other cluster writes to its topic, run: ALTER SINK \"%s\" SET (paused = 'false')"
           .formatted(connector.name().replace("\"", "\"\""));

@@ -243,7 +243,7 @@ public final class RunningNode implements AutoCloseable {
             own.end()::getEpochSecond));
     doorway.dateConnectionsBy(database()::tenure);
     doorway.serve(links, new ClientServer(monitor, memory, scratch, admin, options.hosts())::serve);
-    keep(new ConnectorHost(monitor.database(), monitor::countRejects));
+    keep(new ConnectorHost(monitor.database(), scratch, monitor::countRejects));
     keep(doorway::stopListening);
   }
 

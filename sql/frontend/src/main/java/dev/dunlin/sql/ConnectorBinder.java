@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.TerminalNode;
 
 /** Binds the statements on sources and sinks. */
@@ -27,21 +28,27 @@ final class ConnectorBinder {
   private ConnectorBinder() {}
 
   static ConnectorChange bind(ConnectorContext node, Catalog catalog) {
-    Connector.Kind kind = node.SOURCE() != null ? Connector.Kind.SOURCE : Connector.Kind.SINK;
+    Connector.Kind kind =
+        node.SUBSCRIPTION() != null
+            ? Connector.Kind.SUBSCRIPTION
+            : node.SOURCE() != null ? Connector.Kind.SOURCE : Connector.Kind.SINK;
     String name = Names.inPublicSchema(node.name(0));
     if (node.DROP() != null) {
       return new ConnectorChange.Drop(kind, name, node.EXISTS() != null);
-    }
-    Map<Option, String> options =
-        options(node.connectorOptions(), Option.offered(kind, node.CREATE() != null));
-    if (node.ALTER() != null) {
-      return new ConnectorChange.Alter(
-          kind, name, catalog.connectors().require(kind, name).id(), options);
     }
     if (name.getBytes(UTF_8).length > NAME_BYTES_MAX) {
       throw new SqlException(
           Errors.NAME_TOO_LONG,
           "the name of a %s may have at most %d bytes".formatted(kind.word(), NAME_BYTES_MAX));
+    }
+    if (kind == Connector.Kind.SUBSCRIPTION) {
+      return SubscriptionBinder.bind(node, name, catalog);
+    }
+    Map<Option, String> options =
+        options(children(node.connectorOptions()), Option.offered(kind, node.CREATE() != null));
+    if (node.ALTER() != null) {
+      return new ConnectorChange.Alter(
+          kind, name, catalog.connectors().require(kind, name).id(), options);
     }
     Connector connector = new Connector(0, kind, name, Names.inPublicSchema(node.name(1)), options);
     for (Option needed : List.of(Option.BROKERS, Option.TOPIC)) {
@@ -52,19 +59,23 @@ final class ConnectorBinder {
     return new ConnectorChange.Create(connector, node.ifNotExists() != null);
   }
 
+  static List<ParseTree> children(ConnectorOptionsContext node) {
+    return node.children == null ? List.of() : node.children;
+  }
+
   /** Its errors have no position, since a client would then print a line with a secret. */
-  private static Map<Option, String> options(ConnectorOptionsContext node, List<Option> offered) {
+  static Map<Option, String> options(List<ParseTree> tokens, List<Option> offered) {
     // A parenthesis, and then for each option its name, =, its value, and a comma or parenthesis.
-    int count = node.getChildCount();
-    if (count < 5 || count % 4 != 1 || !node.getChild(0).getText().equals("(")) {
+    int count = tokens.size();
+    if (count < 5 || count % 4 != 1 || !tokens.get(0).getText().equals("(")) {
       throw malformed();
     }
     Map<Option, String> options = new TreeMap<>();
     for (int at = 1; at < count; at += 4) {
-      if (!(node.getChild(at) instanceof TerminalNode name
-          && node.getChild(at + 1).getText().equals("=")
-          && node.getChild(at + 2) instanceof StringContext value
-          && node.getChild(at + 3).getText().equals(at + 4 == count ? ")" : ","))) {
+      if (!(tokens.get(at) instanceof TerminalNode name
+          && tokens.get(at + 1).getText().equals("=")
+          && tokens.get(at + 2) instanceof StringContext value
+          && tokens.get(at + 3).getText().equals(at + 4 == count ? ")" : ","))) {
         throw malformed();
       }
       Option option = find(Names.of(name.getSymbol()), offered);

@@ -55,16 +55,37 @@ public final class PostgresServer {
   /** Fails, and never skips, if PostgreSQL is not installed. */
   public static synchronized PostgresServer shared() {
     if (shared == null) {
-      try {
-        PostgresServer server = new PostgresServer();
-        Runtime.getRuntime().addShutdownHook(new Thread(server::stop));
-        server.start();
-        shared = server;
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+      shared = separate();
     }
     return shared;
+  }
+
+  /** One more server, for tests that crash it or change its settings. */
+  public static PostgresServer separate() {
+    try {
+      PostgresServer server = new PostgresServer();
+      Runtime.getRuntime().addShutdownHook(new Thread(server::stop));
+      server.start();
+      return server;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Ends it with no checkpoint, and starts it on the same port. */
+  public void crash() throws IOException {
+    if (!run("pg_ctl", "restart", "-D", "data", "-l", "log", "--wait", "--mode=immediate")) {
+      throw failure("PostgreSQL did not start again", "log");
+    }
+  }
+
+  /** Starts it again as a standby, and promotes that, which begins a new timeline. */
+  public void failOver() throws IOException {
+    Files.createFile(folder.resolve("data/standby.signal"));
+    crash();
+    if (!run("pg_ctl", "promote", "-D", "data", "--wait")) {
+      throw failure("PostgreSQL was not promoted", "log");
+    }
   }
 
   /** A connection to a new, empty database, in the C collation and in UTC. */
@@ -104,7 +125,8 @@ public final class PostgresServer {
         password);
   }
 
-  private Connection open(String database) throws SQLException {
+  /** A connection to a database that exists. */
+  public Connection open(String database) throws SQLException {
     return DriverManager.getConnection(
         "jdbc:postgresql://127.0.0.1:" + port + "/" + database, USER, password);
   }

@@ -50,9 +50,10 @@ class MonitoringTest {
         String metrics = node.get("/metrics").body();
         assertThat(metrics.lines()).hasSize((int) lines);
         promtool(metrics, "check", "metrics");
-        // The one that is missing exists only with credentials. ConnectorMetricsTest has Kafka's.
+        // The one that is missing exists only with credentials. The connectors' tests have their
+        // own.
         assertThat(
-                Pattern.compile("dunlin_(?!source_|sink_)\\w+")
+                Pattern.compile("dunlin_(?!source_|sink_|subscription_)\\w+")
                     .matcher(Files.readString(EXAMPLES.resolve("alerts.yml")))
                     .results()
                     .map(name -> name.group())

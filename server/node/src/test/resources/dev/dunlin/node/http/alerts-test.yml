@@ -23,6 +23,8 @@ tests:
       - { series: 'dunlin_source_lag_offsets{job="dunlin",source="s"}', values: 5x9 2000000x40 }
       - { series: 'dunlin_source_rejects_total{job="dunlin",source="s"}', values: 3x9 4+1x40 }
       - { series: 'dunlin_source_last_error_timestamp_seconds{job="dunlin",source="s"}', values: 0x9 600+60x40 }
+      - { series: 'dunlin_subscription_state{job="dunlin",subscription="p",state="running"}', values: 1x9 0x40 }
+      - { series: 'dunlin_subscription_lag_bytes{job="dunlin",subscription="p"}', values: 5x9 2000000000x40 }
       - { series: 'dunlin_sink_state{job="dunlin",sink="k",state="running"}', values: 1x9 0x40 }
       - { series: 'dunlin_sink_lag_versions{job="dunlin",sink="k"}', values: 5x9 2000x40 }
       - { series: 'dunlin_sink_last_error_timestamp_seconds{job="dunlin",sink="k"}', values: 0x9 600+60x40 }
@@ -36,6 +38,8 @@ tests:
           - { labels: '{alertname="DunlinSourceIsNotRunning"}', value: 1 }
           - { labels: '{alertname="DunlinSourceIsBehind"}', value: 1 }
           - { labels: '{alertname="DunlinSourceRejectsRecords"}', value: 1 }
+          - { labels: '{alertname="DunlinSubscriptionIsNotRunning"}', value: 1 }
+          - { labels: '{alertname="DunlinSubscriptionIsBehind"}', value: 1 }
           - { labels: '{alertname="DunlinSinkIsNotRunning"}', value: 1 }
           - { labels: '{alertname="DunlinSinkIsBehind"}', value: 1 }
           - { labels: '{alertname="DunlinConnectorKeepsFailing"}', value: 2 }

@@ -3,11 +3,13 @@ package dev.dunlin.serve.kafka;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.disk.Scratch;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Connectors;
+import dev.dunlin.serve.room.ClientMemory;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -35,12 +37,15 @@ public final class ConnectorHost implements AutoCloseable {
   private final Map<Duty, Shift> shifts = new HashMap<>();
   private final SourceBudget budget;
   private final SinkBudget sinkBudget;
+  private final ClientMemory memory;
   private final RejectCounter rejects;
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
   private Connectors placed = Connectors.NONE;
   private long placedRoster;
 
-  public ConnectorHost(Database database, RejectCounter rejects) {
+  public ConnectorHost(Database database, Scratch scratch, RejectCounter rejects) {
+    memory =
+        new ClientMemory(database.memory().clientBytesMax(), scratch, database.memory().requests());
     this.rejects = rejects;
     this.database = database;
     budget = new SourceBudget(database.memory().requests());
@@ -112,7 +117,13 @@ public final class ConnectorHost implements AutoCloseable {
             duty,
             _ ->
                 Shift.start(
-                    database, duty.connector(), duty.parts(), budget, sinkBudget, rejects)));
+                    database,
+                    duty.connector(),
+                    duty.parts(),
+                    budget,
+                    sinkBudget,
+                    memory,
+                    rejects)));
     placed = connectors;
     placedRoster = status.roster().number();
   }

@@ -12,6 +12,9 @@ import dev.dunlin.plan.Query;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorChange;
 import dev.dunlin.plan.connect.Option;
+import dev.dunlin.serve.room.ClientMemory;
+import dev.dunlin.serve.subscription.ReaderHost;
+import dev.dunlin.serve.subscription.SubscriptionReader;
 import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * One thread's work on some parts of a connector. After any failure it says why, waits, and starts
  * again from what is saved.
  */
-final class Shift {
+final class Shift implements ReaderHost {
   private static final System.Logger LOG = System.getLogger(Shift.class.getName());
 
   private static final long PAUSE_MILLIS_MIN = 250;
@@ -51,6 +54,7 @@ final class Shift {
   /** For {@link SourceReader}, whose tries share its answers. */
   final UpstreamWatch upstream;
 
+  private final ClientMemory memory;
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
   private final Map<Integer, Progress> progress = new TreeMap<>();
   private Map<Integer, Progress> reported = Map.of();
@@ -68,6 +72,7 @@ final class Shift {
       List<Integer> parts,
       SourceBudget budget,
       SinkBudget sinkBudget,
+      ClientMemory memory,
       ConnectorHost.RejectCounter rejects) {
     this.rejects = rejects;
     this.database = database;
@@ -75,6 +80,7 @@ final class Shift {
     this.parts = parts;
     this.budget = budget;
     this.sinkBudget = sinkBudget;
+    this.memory = memory;
     upstream = new UpstreamWatch(this, connector);
   }
 
@@ -84,13 +90,36 @@ final class Shift {
       List<Integer> parts,
       SourceBudget budget,
       SinkBudget sinkBudget,
+      ClientMemory memory,
       ConnectorHost.RejectCounter rejects) {
-    Shift shift = new Shift(database, connector, parts, budget, sinkBudget, rejects);
+    Shift shift = new Shift(database, connector, parts, budget, sinkBudget, memory, rejects);
     Thread.ofPlatform()
         .daemon()
         .name(connector.kind().word() + "-" + connector.id())
         .start(shift::run);
     return shift;
+  }
+
+  @Override
+  public Database database() {
+    return database;
+  }
+
+  @Override
+  public Connector connector() {
+    return connector;
+  }
+
+  @Override
+  public ClientMemory memory() {
+    return memory;
+  }
+
+  /** Its position is in its own table. */
+  @Override
+  public void reportRunning(long lagBytes) {
+    reached(0, Position.of(0), lagBytes);
+    report();
   }
 
   static long nowMillis() {
@@ -102,7 +131,8 @@ final class Shift {
     stopped.complete(true);
   }
 
-  void checkRunning() {
+  @Override
+  public void checkRunning() {
     if (stopped.isDone()) {
       throw new CancellationException();
     }
@@ -114,7 +144,8 @@ final class Shift {
   }
 
   /** A node that is closed answers nothing, so no wait may outlast the shift. */
-  <T> T await(Future<T> future) {
+  @Override
+  public <T> T await(Future<T> future) {
     while (!Outcomes.await(future, REPORT_MILLIS)) {
       checkRunning();
     }
@@ -122,7 +153,8 @@ final class Shift {
   }
 
   /** The rows of a query, with every write that has been saved. */
-  Batch read(Query query) {
+  @Override
+  public Batch read(Query query) {
     return answer(query).rows();
   }
 
@@ -171,7 +203,8 @@ final class Shift {
   }
 
   /** Logs what a reader has found out. The host then replaces the source's readers. */
-  void alter(Map<Option, String> learned) {
+  @Override
+  public void alter(Map<Option, String> learned) {
     await(
         database.define(
             new Definition.ChangeConnector(
@@ -303,6 +336,7 @@ final class Shift {
     switch (connector.kind()) {
       case SOURCE -> SourceReader.run(this);
       case SINK -> SinkWriter.run(this);
+      case SUBSCRIPTION -> SubscriptionReader.run(this);
     }
   }
 

@@ -80,7 +80,13 @@ final class ConnectorMetrics {
           .tags(name.and("state", state.word()))
           .register(registry);
     }
-    Gauge.builder(prefix + (isSource ? "lag.offsets" : "lag.versions"), () -> lag(parts))
+    String unit =
+        switch (connector.kind()) {
+          case SOURCE -> "offsets";
+          case SINK -> "versions";
+          case SUBSCRIPTION -> "bytes";
+        };
+    Gauge.builder(prefix + "lag." + unit, () -> lag(parts))
         .description("How far it is behind, or NaN if that is not known")
         .tags(name)
         .register(registry);

@@ -13,7 +13,8 @@ final class SessionActivity implements LocalSessions.Member {
   private static final int QUERY_LENGTH_MAX = 1024;
 
   /** All that follows such a word is left out. */
-  private static final Pattern SECRET = Pattern.compile("(?i)password|secret|jaas|ssl_key");
+  private static final Pattern SECRET =
+      Pattern.compile("(?i)password|secret|jaas|ssl_key|postgres(ql)?://");
 
   private final long processId;
   private final Runnable cancel;

@@ -23,9 +23,11 @@ import dev.dunlin.plan.TextGrowth;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.plan.access.Privilege;
+import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorChange;
 import dev.dunlin.serve.kafka.Preflight;
 import dev.dunlin.serve.login.Principal;
+import dev.dunlin.serve.subscription.SubscriptionStatements;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -100,6 +102,17 @@ record Writes(Session session, Reads reads) {
   private Definition tried(ConnectorChange change) {
     Catalog catalog = session.deferred().visible(Catalogs.confirmed(session.database()));
     session.principal().checkAdministers("to change a source or sink");
+    if (change.kind() == Connector.Kind.SUBSCRIPTION) {
+      if (session.deferred().isDeferring()) {
+        throw new SqlException("25001", change.tag() + " cannot run inside a transaction block")
+            .withDetail(
+                "Send it alone. No rollback could undo what it does to a replication slot.");
+      }
+      return new Definition.ChangeConnector(
+          new SubscriptionStatements(
+                  session.database(), catalog, session.principal().id(), Waiter::outcome)
+              .prepare(change));
+    }
     return new Definition.ChangeConnector(Preflight.check(change, catalog));
   }
 

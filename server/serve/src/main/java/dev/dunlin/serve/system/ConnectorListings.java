@@ -26,16 +26,44 @@ public record ConnectorListings(Supplier<Catalog> catalog, Supplier<List<Progres
               "name, relation, next_offset:BIGINT, " + STATE + ", kafka_partition:INTEGER, format");
       case "dunlin.sinks" ->
           list(Connector.Kind.SINK, "name, relation, last_version:BIGINT, " + STATE);
+      case "dunlin.subscriptions" -> Optional.of(subscriptions());
       default -> Optional.empty();
     };
   }
 
+  private BindContext.VirtualRelation subscriptions() {
+    Listing rows =
+        new Listing(
+            "name, state, node_id:INTEGER, lag_bytes:BIGINT, last_error, last_error_at:TIMESTAMPTZ, reported_at:TIMESTAMPTZ, database, publication, slot_name, tables");
+    for (PartStatus part : parts(Connector.Kind.SUBSCRIPTION)) {
+      Connector connector = part.connector();
+      Progress row = part.progress();
+      rows.add(
+          connector.name(),
+          part.state().word(),
+          row.node(),
+          part.lag(),
+          row.error(),
+          row.errorAtMicros(),
+          row.reportedAtMicros(),
+          connector.option(Option.DATABASE).orElse(null),
+          connector.option(Option.PUBLICATION).orElse(null),
+          connector.option(Option.SLOT).orElse(null),
+          String.join(", ", connector.tables()));
+    }
+    return rows.toRelation();
+  }
+
+  private List<PartStatus> parts(Connector.Kind kind) {
+    List<Progress> saved = progress.get();
+    return PartStatus.of(
+        catalog.get().connectors().all().stream().filter(each -> each.kind() == kind).toList(),
+        saved);
+  }
+
   private Optional<BindContext.VirtualRelation> list(Connector.Kind kind, String columns) {
     Listing rows = new Listing(columns);
-    List<Progress> saved = progress.get();
-    List<Connector> connectors =
-        catalog.get().connectors().all().stream().filter(each -> each.kind() == kind).toList();
-    for (PartStatus part : PartStatus.of(connectors, saved)) {
+    for (PartStatus part : parts(kind)) {
       Connector connector = part.connector();
       Progress row = part.progress();
       rows.add(

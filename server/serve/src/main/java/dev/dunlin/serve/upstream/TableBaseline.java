@@ -65,9 +65,11 @@ public record TableBaseline(
   }
 
   public static Optional<TableBaseline> of(Connector source) {
-    return source
-        .option(Option.TABLE_BASELINE)
-        .map(text -> JsonMapper.shared().readValue(text, TableBaseline.class));
+    return source.option(Option.TABLE_BASELINE).map(TableBaseline::parse);
+  }
+
+  public static TableBaseline parse(String text) {
+    return JsonMapper.shared().readValue(text, TableBaseline.class);
   }
 
   public String text() {
@@ -103,7 +105,9 @@ public record TableBaseline(
     List<Finding> findings = new ArrayList<>();
     List<UpstreamTable.Member> rewritten =
         now.members().stream()
-            .filter(member -> files.getOrDefault(member.oid(), member.file()) != member.file())
+            // A partition's first file has the number of its oid.
+            .filter(member -> member.file() != 0)
+            .filter(member -> files.getOrDefault(member.oid(), member.oid()) != member.file())
             .toList();
     for (UpstreamTable.Column column : now.columnsFollowedBy(local)) {
       whyValuesDiffer(column, !rewritten.isEmpty(), local)

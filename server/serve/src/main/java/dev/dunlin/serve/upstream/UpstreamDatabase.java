@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.postgresql.ds.PGSimpleDataSource;
+import org.postgresql.jdbc.PreferQueryMode;
 import org.postgresql.ssl.NonValidatingFactory;
 
 /**
@@ -51,8 +52,17 @@ public final class UpstreamDatabase {
             .orElse(authorities.isEmpty() ? "prefer" : "verify-full");
     source.setSslMode(mode);
     source.setSslfactory(
-        (mode.equals("prefer") ? NonValidatingFactory.class : TrustedCertificates.class).getName());
+        (mode.equals("verify-full") ? TrustedCertificates.class : NonValidatingFactory.class)
+            .getName());
     source.setSslFactoryArg(authorities);
+  }
+
+  /** For the commands of logical replication. Later connections of this object are such too. */
+  public Connection connectForReplication() throws SQLException {
+    source.setReplication("database");
+    source.setAssumeMinServerVersion("10");
+    source.setPreferQueryMode(PreferQueryMode.SIMPLE);
+    return connect();
   }
 
   public Connection connect() throws SQLException {

@@ -53,6 +53,8 @@ public record UpstreamTable(
       int number,
       long changedBy,
       String type,
+      long typeOid,
+      int typeModifier,
       boolean isArray,
       boolean isGenerated,
       @Nullable String fill,
@@ -99,8 +101,10 @@ public record UpstreamTable(
   /** Empty if there is no such table. It leaves the connection in a transaction. */
   public static Optional<UpstreamTable> read(Connection connection, String schema, String table)
       throws SQLException {
-    connection.setAutoCommit(false);
-    connection.setReadOnly(true);
+    if (connection.getAutoCommit()) {
+      connection.setAutoCommit(false);
+      connection.setReadOnly(true);
+    }
     try (Statement settings = connection.createStatement();
         PreparedStatement query = connection.prepareStatement(QUERY)) {
       // It must not wait long behind a migration, nor run a function of the database's users.
@@ -114,6 +118,23 @@ public record UpstreamTable(
             : Optional.empty();
       }
     }
+  }
+
+  /** As if no other publication had it. */
+  public UpstreamTable onlyIn(String publication) {
+    List<Publication> own =
+        publications.stream().filter(each -> each.name().equals(publication)).toList();
+    return new UpstreamTable(
+        oid,
+        name,
+        isPartitioned,
+        hasChildTables,
+        namedBy,
+        columns,
+        key,
+        isKeyDeferrable,
+        members,
+        own);
   }
 
   /** Whether a column of the database goes to the one with the local name. */

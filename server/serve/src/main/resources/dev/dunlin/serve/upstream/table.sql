@@ -13,7 +13,7 @@ WITH RECURSIVE target AS (
   JOIN pg_class c ON c.oid = i.inhrelid AND c.relispartition
 ), attribute AS (
   SELECT a.attname, a.attnum, a.xmin::text::bigint AS changed_by, a.attgenerated <> '' AS is_generated,
-    a.attmissingval::text AS fills, a.atttypid
+    a.attmissingval::text AS fills, a.atttypid, a.atttypmod
   FROM target JOIN pg_attribute a ON a.attrelid = target.oid AND a.attnum > 0 AND NOT a.attisdropped
 )
 SELECT json_build_object(
@@ -29,6 +29,8 @@ SELECT json_build_object(
       'number', a.attnum,
       'changedBy', a.changed_by,
       'type', t.typname,
+      'typeOid', t.oid::bigint,
+      'typeModifier', a.atttypmod,
       'isArray', t.typcategory = 'A',
       'isGenerated', a.is_generated,
       'fill', (a.fills::text[])[1],

@@ -105,12 +105,13 @@ user : identifier | CURRENT_USER | CURRENT_ROLE | SESSION_USER ;
 
 privilege : (ALL PRIVILEGES? | SELECT | CREATE | REFERENCES | identifier) names? ;
 
-// Sources and sinks
+// Sources, sinks and subscriptions
 
 connector
   : CREATE (SOURCE ifNotExists? name INTO | SINK ifNotExists? name FROM) name WITH connectorOptions
   | ALTER (SOURCE | SINK) name SET connectorOptions
-  | DROP (SOURCE | SINK) (IF EXISTS)? name
+  | (CREATE SUBSCRIPTION ifNotExists? | ALTER SUBSCRIPTION) name connectorOptions
+  | DROP (SOURCE | SINK | SUBSCRIPTION) (IF EXISTS)? name
   ;
 
 // Any token is taken, so that a misplaced secret is not repeated in a syntax error.
@@ -377,7 +378,7 @@ identifier
   | PARTITION | POSITION | PRECISION | PREPARE | PROGRAM | QUOTE | RANGE | READ | RECURSIVE
   | RELEASE | REPEATABLE | REPLACE | RESET | RESTRICT | ROLLBACK | ROW | ROWS | SAVEPOINT | SCHEMA | SECOND
   | SERIALIZABLE | SESSION | SET | SETS | SHOW | SINK | SNAPSHOT | SOURCE | START | STDIN | STDOUT | SUBSCRIBE
-  | SUBSTRING | TABLESPACE | TIES | TIME | TIMESTAMP | TRANSACTION | TRIM | TRUNCATE | UNCOMMITTED
+  | SUBSCRIPTION | SUBSTRING | TABLESPACE | TIES | TIME | TIMESTAMP | TRANSACTION | TRIM | TRUNCATE | UNCOMMITTED
   | UNKNOWN | UNLISTEN | UPDATE | VARYING | VERBOSE | VIEW | WITHIN | WITHOUT | WORK | WRITE | YEAR | ZONE
   | DATABASE | GRANT | OWNED | PASSWORD | PRIVILEGES | REASSIGN | REVOKE | ROLE
   | CURRENT | FOLLOWING | OTHERS | PRECEDING | UNBOUNDED
@@ -448,7 +449,7 @@ SAVEPOINT : 'savepoint' ;  SCHEMA : 'schema' ;  SECOND : 'second' ;  SELECT : 's
 SERIALIZABLE : 'serializable' ;  SESSION : 'session' ;  SESSION_USER : 'session_user' ;
 SET : 'set' ;  SETS : 'sets' ;  SHOW : 'show' ;  SIMILAR : 'similar' ;  SNAPSHOT : 'snapshot' ;
 SINK : 'sink' ;  SOME : 'some' ;  SOURCE : 'source' ;  START : 'start' ;  STDIN : 'stdin' ;  STDOUT : 'stdout' ;
-SUBSCRIBE : 'subscribe' ;  SUBSTRING : 'substring' ;  SYMMETRIC : 'symmetric' ;
+SUBSCRIBE : 'subscribe' ;  SUBSCRIPTION : 'subscription' ;  SUBSTRING : 'substring' ;  SYMMETRIC : 'symmetric' ;
 TABLE : 'table' ;  TABLESAMPLE : 'tablesample' ;  TABLESPACE : 'tablespace' ;  THEN : 'then' ;
 TIES : 'ties' ;  TIME : 'time' ;  TIMESTAMP : 'timestamp' ;  TO : 'to' ;  TRAILING : 'trailing' ;
 TRANSACTION : 'transaction' ;  TRIM : 'trim' ;  TRUNCATE : 'truncate' ;  TRUE : 'true' ;

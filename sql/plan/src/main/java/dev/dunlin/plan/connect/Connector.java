@@ -12,17 +12,25 @@ import java.util.TreeMap;
 
 /**
  * A source, which feeds a table from a Kafka topic, or a sink, which writes a relation's changes to
- * one.
+ * one, or a subscription, which feeds tables from a PostgreSQL publication.
  *
  * @param id never used again. It is 0 until the connector is in the catalog
- * @param relation by name, which a view keeps when it is replaced
+ * @param relation by name, which a view keeps when it is replaced. A subscription has {@link
+ *     #tables} instead
  */
 public record Connector(
     int id, Kind kind, String name, String relation, Map<Option, String> options) {
+  /** Between the names in {@link Option#TABLES}. No name can hold it. */
+  public static final String TABLE_SEPARATOR = "\0";
+
+  /** As {@link Option#KEEP_SLOT}: the cluster that was backed up may still read the slot. */
+  public static final String RESTORED = "restored";
+
   /** As SQL names them. */
   public enum Kind {
     SOURCE,
-    SINK;
+    SINK,
+    SUBSCRIPTION;
 
     public String word() {
       return name().toLowerCase(Locale.ROOT);
@@ -46,7 +54,7 @@ public record Connector(
     return option(Option.FORMAT).orElse("json");
   }
 
-  /** No node runs a paused sink. */
+  /** No node runs a paused sink or subscription. */
   public boolean isPaused() {
     return option(Option.PAUSED).equals(Optional.of("true"));
   }
@@ -73,7 +81,22 @@ public record Connector(
     return name + "_rejects";
   }
 
+  /** Those that a subscription fills. */
+  public List<String> tables() {
+    return option(Option.TABLES)
+        .map(names -> List.of(names.split(TABLE_SEPARATOR, -1)))
+        .orElse(List.of());
+  }
+
+  /** The name of the table with a subscription's position. */
+  public String stateTable() {
+    return name + "_state";
+  }
+
   public boolean uses(String other) {
+    if (kind == Kind.SUBSCRIPTION) {
+      return tables().contains(other) || stateTable().equals(other);
+    }
     return relation.equals(other) || (kind == Kind.SOURCE && rejects().equals(other));
   }
 

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -68,8 +69,40 @@ public final class ConnectorTables {
         new Field("value", Type.TEXT, true));
   }
 
+  /** A subscription's position, and what it knows of the database there. */
+  public static Relation.Table state(Connector subscription) {
+    return table(
+        subscription.stateTable(),
+        1,
+        new Field("subscription_item", Type.TEXT, false),
+        new Field("value", Type.TEXT, true));
+  }
+
+  /** A subscription's tables must have no other source of rows. */
+  public static void checkHasNoFeeder(String table, Catalog catalog) {
+    checkNotUsed(table, catalog, kind -> kind != Connector.Kind.SINK);
+  }
+
+  private static void checkNotUsed(String table, Catalog catalog, Predicate<Connector.Kind> by) {
+    for (Connector other : catalog.connectors().all()) {
+      if (by.test(other.kind()) && other.uses(table)) {
+        throw new SqlException(
+            SqlState.DEPENDENTS_EXIST, "%s fills the table \"%s\"".formatted(other, table));
+      }
+    }
+  }
+
   /** Throws an error for the client unless the connector can work with this catalog's relations. */
   public static void check(Connector connector, Catalog catalog) {
+    if (connector.kind() == Connector.Kind.SUBSCRIPTION) {
+      for (String name : connector.tables()) {
+        if (!(catalog.find(name).orElse(null) instanceof Relation.Table)) {
+          throw Violations.dropped();
+        }
+        checkHasNoFeeder(name, catalog);
+      }
+      return;
+    }
     Relation relation =
         catalog
             .find(connector.relation())
@@ -90,6 +123,7 @@ public final class ConnectorTables {
             SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a table".formatted(relation.name()));
       }
       checkTarget(connector, table);
+      checkNotUsed(table.name(), catalog, kind -> kind == Connector.Kind.SUBSCRIPTION);
       catalog.find(connector.rejects()).ifPresent(found -> checkRejects(connector, found));
     }
   }

@@ -49,6 +49,11 @@ public enum Option {
   PAST_FAULT(Use.LEARNED),
   REWIND(Use.ALTERED_SOURCE),
   PAUSED(Use.SINK, "true", "false"),
+  KEEP_SLOT(Use.STATEMENT, "true", "false"),
+  PUBLICATION(Use.STATEMENT),
+  REFRESH(Use.STATEMENT),
+  SLOT(Use.LEARNED),
+  TABLES(Use.LEARNED),
   REWINDS(Use.LEARNED),
   KEYS_MOVED(Use.LEARNED),
   TOPIC_ID(Use.LEARNED),
@@ -62,6 +67,8 @@ public enum Option {
     FIXED_SOURCE,
     ALTERED_SOURCE,
     SINK,
+    /** A clause of a statement on a subscription gives it. */
+    STATEMENT,
     /** The nodes find it out, and no user gives it. */
     LEARNED
   }
@@ -80,6 +87,9 @@ public enum Option {
 
   /** Those that a CREATE may give, or an ALTER. */
   public static List<Option> offered(Connector.Kind kind, boolean creates) {
+    if (kind == Connector.Kind.SUBSCRIPTION) {
+      return creates ? List.of(DATABASE_SSL_CA) : List.of(DATABASE_SSL_CA, KEEP_SLOT);
+    }
     return Stream.of(values())
         .filter(option ->
             switch (option.use) {
@@ -89,7 +99,7 @@ public enum Option {
               case FIXED_SOURCE -> creates && kind == Connector.Kind.SOURCE;
               case ALTERED_SOURCE -> !creates && kind == Connector.Kind.SOURCE;
               case SINK -> kind == Connector.Kind.SINK;
-              case LEARNED -> false;
+              case STATEMENT, LEARNED -> false;
             })
         .toList();
   }

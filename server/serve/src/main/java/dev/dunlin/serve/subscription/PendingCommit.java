@@ -1,0 +1,246 @@
+package dev.dunlin.serve.subscription;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.Lists;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
+import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Spool;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
+import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Query;
+import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.serve.transaction.Commit;
+import dev.dunlin.serve.transaction.PendingColumns;
+import dev.dunlin.serve.transaction.SavedRows;
+import dev.dunlin.serve.transaction.Workspace;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects changes, and commits them with the position that they lead to. Each commit compares the
+ * saved position with the one that its changes follow. So every transaction counts once, and of two
+ * readers one fails.
+ *
+ * <p>Changes wait in memory, and are sent with no read while the next ones are collected. If they
+ * grow too large or depend on stored rows, they go through a {@link Workspace}, as those of a SQL
+ * transaction do.
+ */
+final class PendingCommit implements AutoCloseable, SavedRows.Reader {
+  private static final int HEAP_BYTES_PER_ROW = 128;
+  private static final int HEAP_BYTES_PER_CELL = 24;
+  private static final Expr ALWAYS = new Expr.Literal(Type.BOOLEAN, 1L);
+
+  /** Only a table with no key makes use of it. */
+  private static final WriteId NO_ID = new WriteId("subscription", 0);
+
+  private final ReaderHost host;
+  private final Database database;
+  private final Map<String, TableChanges> tables = new LinkedHashMap<>();
+  private final TableChanges state;
+  private final long rowsMax;
+  private final long bytesMax;
+  private long rowCount;
+  private long bytes;
+  private @Nullable Workspace workspace;
+  private Optional<String> positionText;
+  private Future<?> inFlight = CompletableFuture.completedFuture(true);
+
+  PendingCommit(
+      ReaderHost host, List<Relation.Table> targets, Relation.Table stateTable, SavedState saved) {
+    this.host = host;
+    database = host.database();
+    targets.forEach(table -> tables.put(table.name(), new TableChanges(table)));
+    state = new TableChanges(stateTable);
+    positionText = saved.positionText();
+    long readers =
+        database.catalog().connectors().all().stream()
+            .filter(each -> each.kind() == Connector.Kind.SUBSCRIPTION)
+            .count();
+    rowsMax = database.memory().wholeWriteRowsMax() / 4;
+    bytesMax = database.memory().wholeWriteBytesMax() / 2 / Math.max(1, readers);
+  }
+
+  TableChanges table(String name) {
+    return Objects.requireNonNull(tables.get(name));
+  }
+
+  /** Call after each change of a table, with the length of its text. */
+  void count(TableChanges changed, int textBytes) {
+    rowCount++;
+    bytes +=
+        HEAP_BYTES_PER_ROW + (long) HEAP_BYTES_PER_CELL * changed.table.fields().size() + textBytes;
+    if (rowCount > rowsMax || bytes > bytesMax) {
+      spill();
+    }
+  }
+
+  boolean isEmpty() {
+    return rowCount == 0 && workspace == null && state.isEmpty();
+  }
+
+  /** Whether it is better to wait for the last commit than to collect another transaction. */
+  boolean isFull() {
+    return rowCount > rowsMax / 2 || bytes > bytesMax / 2 || workspace != null;
+  }
+
+  boolean isSending() {
+    return !inFlight.isDone();
+  }
+
+  /** Throws if the last commit has failed, or its outcome is not known. */
+  void awaitSent() {
+    var _ = host.await(inFlight);
+  }
+
+  void setState(String item, String value) {
+    state.put(new Object[] {item, value});
+  }
+
+  void truncate(TableChanges changes) {
+    changes.clear();
+    Relation.Table table = changes.table;
+    List<Expr> keyOnly = new ArrayList<>(Ops.identity(table.types()));
+    for (int c = 0; c < keyOnly.size(); c++) {
+      if (!table.primaryKey().contains(c)) {
+        keyOnly.set(c, new Expr.Literal(table.types().get(c), null));
+      }
+    }
+    Rel keys = new Rel.Project(table.scan(), keyOnly);
+    Query all =
+        workspace()
+            .overlaid(
+                new Query(keys, table.fields(), List.of(), 0, Long.MAX_VALUE),
+                new PendingColumns(database.catalog(), Map.of()));
+    Database.Answer answer = host.await(database.readAnySize(all, 0, false));
+    try (Spool more = answer.more().orElseGet(database::newSpool)) {
+      if (answer.stale()) {
+        throw new SqlException(SqlState.UNAVAILABLE, "the cluster is behind its writes");
+      }
+      put(table, answer.rows().negate());
+      while (more.hasNext()) {
+        put(table, more.next().negate());
+      }
+    }
+  }
+
+  /** Starts the commit. It is saved once {@link #awaitSent} has returned. */
+  void send(String newPositionText) {
+    awaitSent();
+    if (workspace != null
+        || !state.isEmpty()
+        || tables.values().stream().anyMatch(TableChanges::needsStoredRows)) {
+      commitWorkspace(newPositionText);
+    } else {
+      List<Database.Write> writes = new ArrayList<>();
+      for (TableChanges changes : tables.values()) {
+        if (!changes.isEmpty()) {
+          writes.add(write(changes.table, new Mutation.Put(changes.take(keys -> keys))));
+        }
+      }
+      writes.add(
+          write(
+              state.table,
+              Mutation.CompareAndSet.of(
+                  positionRow(newPositionText),
+                  new LongColumn(new long[] {Mutation.CompareAndSet.THE_ROW_READ}),
+                  positionRow(positionText.orElseThrow()))));
+      inFlight =
+          database.commit(new Database.Commit(writes, Optional.empty(), false), database.caller());
+    }
+    positionText = Optional.of(newPositionText);
+    rowCount = 0;
+    bytes = 0;
+  }
+
+  private void commitWorkspace(String newPositionText) {
+    // The workspace's commit expects the row that it reads here.
+    Batch found = remove(state.table, positionRow(""));
+    if (!positionText.equals(
+        found.isEmpty() ? Optional.empty() : Optional.ofNullable(found.column(1).cell(0)))) {
+      throw new SqlException(SqlState.OUTDATED_PLAN, "another node has moved the position on");
+    }
+    setState(SavedState.POSITION, newPositionText);
+    spill();
+    Commit.Waiting waiting = host::await;
+    new Commit(database, waiting, _ -> {})
+        .run(workspace(), host.memory(), Optional.empty(), Optional.empty());
+    close();
+  }
+
+  private void spill() {
+    host.checkRunning();
+    for (TableChanges changes : Lists.concat(List.copyOf(tables.values()), List.of(state))) {
+      put(changes.table, changes.take(keys -> remove(changes.table, keys)));
+    }
+    rowCount = 0;
+    bytes = 0;
+  }
+
+  private void put(Relation.Table table, Batch rows) {
+    if (!rows.isEmpty()) {
+      var _ = workspace().write(table, new Mutation.Put(rows), NO_ID, savedRows(), false);
+    }
+  }
+
+  /** Returns the rows that the keys had. */
+  private Batch remove(Relation.Table table, Batch keys) {
+    return workspace()
+        .write(table, new Mutation.Delete(keys, ALWAYS), NO_ID, savedRows(), true)
+        .rows();
+  }
+
+  private Workspace workspace() {
+    if (workspace == null) {
+      // It reads the tables, which must have the last commit by then.
+      awaitSent();
+      workspace = new Workspace(database, host.memory());
+    }
+    return workspace;
+  }
+
+  private SavedRows savedRows() {
+    return new SavedRows(this, false);
+  }
+
+  private Batch positionRow(String text) {
+    return new BatchBuilder(state.table.types(), 1).add(1, SavedState.POSITION, text).build();
+  }
+
+  private static Database.Write write(Relation.Table table, Mutation change) {
+    return new Database.Write(Optional.empty(), table, change, false, Optional.empty(), true);
+  }
+
+  @Override
+  public Batch read(Query query, Relation.Table table, Batch keys, boolean fresh) {
+    return host.read(query);
+  }
+
+  @Override
+  public List<Batch> tombstones(RelationId table, Batch keys) {
+    return host.await(database.tombstones(table, keys));
+  }
+
+  @Override
+  public void close() {
+    if (workspace != null) {
+      workspace.close();
+      workspace = null;
+    }
+  }
+}

@@ -1,0 +1,157 @@
+package dev.dunlin.serve.subscription;
+
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.serve.upstream.Check;
+import dev.dunlin.serve.upstream.Finding;
+import dev.dunlin.serve.upstream.TableBaseline;
+import dev.dunlin.serve.upstream.UpstreamTable;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares the database's catalog with what the tables were known to follow, since PostgreSQL sends
+ * nothing for a change of schema. It looks every 2 s, and before any commit that has changes from
+ * after a table was altered. Nothing is committed while there is a doubt.
+ */
+final class SchemaWatch {
+  private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final ReaderHost host;
+  private final Connector subscription;
+  private final PendingCommit commit;
+  private final List<String> marks;
+  private final Map<String, TableBaseline> baselines = new HashMap<>();
+
+  /** The partitions that changes have come from since the last look, with their tables. */
+  private final Map<Long, String> partitions = new HashMap<>();
+
+  private @Nullable Future<Publication> asking;
+  private @Nullable Publication unjudged;
+  private long askedAtNanos;
+  private boolean mustAskAfresh = true;
+  private long walPosition;
+
+  SchemaWatch(ReaderHost host, SavedState saved, PendingCommit commit) {
+    this.host = host;
+    this.commit = commit;
+    subscription = host.connector();
+    marks = List.of(saved.require(subscription, SavedState.MARKS).split(",", -1));
+    for (String name : subscription.tables()) {
+      baselines.put(
+          name, TableBaseline.parse(saved.require(subscription, SavedState.baselineItem(name))));
+    }
+  }
+
+  /** How far the database had come at the last look. */
+  long walPosition() {
+    return walPosition;
+  }
+
+  /** The followed table with this oid. One that was published later has none until a refresh. */
+  Optional<String> tableWith(long oid) {
+    return baselines.entrySet().stream()
+        .filter(entry -> entry.getValue().oid() == oid)
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
+
+  /** PostgreSQL describes a table again before its first change after any ALTER. */
+  void noteDescription() {
+    mustAskAfresh = true;
+  }
+
+  boolean isPartitioned(String table) {
+    return baseline(table).isPartitioned();
+  }
+
+  /** It may have been made, filled and dropped between two looks. */
+  void notePartition(String table, long oid) {
+    partitions.put(oid, table);
+  }
+
+  void noteTruncate(String table, long transaction) {
+    mustAskAfresh = true;
+    move(table, baseline(table).afterTruncate(transaction));
+  }
+
+  /** Whether the transactions before a position may be committed. Throws if they never may. */
+  boolean allowsCommit(long position) {
+    if (mustAskAfresh
+        || (asking == null && unjudged == null && System.nanoTime() - askedAtNanos > PAUSE_NANOS)) {
+      asking = CompletableFuture.supplyAsync(this::ask, Thread::startVirtualThread);
+    }
+    if (asking != null && (mustAskAfresh || asking.isDone())) {
+      unjudged = host.await(asking);
+      walPosition = unjudged.walPosition();
+      asking = null;
+      askedAtNanos = System.nanoTime();
+      mustAskAfresh = false;
+    } else if (unjudged != null && position < walPosition) {
+      return false;
+    }
+    if (unjudged != null && judge(unjudged, position)) {
+      unjudged = null;
+    }
+    return unjudged == null;
+  }
+
+  private Publication ask() {
+    try (Connection connection = new Publisher(subscription).connect()) {
+      return Publication.read(connection, subscription, subscription.tables()::contains);
+    } catch (SQLException failure) {
+      throw Stalls.of(failure);
+    }
+  }
+
+  /** False if a truncate that has not been read yet may explain what has changed. */
+  private boolean judge(Publication now, long position) {
+    Map<String, TableBaseline> next = new HashMap<>();
+    for (String name : subscription.tables()) {
+      PublishedTable table = now.table(subscription, name);
+      Relation.Table local = commit.table(name).table;
+      List<Finding> unsent = baseline(name).unsentChanges(table.upstream(), local);
+      if (!unsent.isEmpty()) {
+        if (position < now.walPosition()
+            && unsent.stream().allMatch(each -> each.check().equals(Check.PARTITIONS.word()))) {
+          return false;
+        }
+        throw Stalls.needsRefresh(subscription, unsent.getFirst().problem());
+      }
+      table.checkFits(local);
+      baseline(name).next(table.upstream(), local).ifPresent(moved -> next.put(name, moved));
+    }
+    partitions.forEach((oid, name) -> {
+      UpstreamTable table = now.table(subscription, name).upstream();
+      if (table.members().stream().noneMatch(member -> member.oid() == oid)) {
+        throw Stalls.needsRefresh(
+            subscription, "a partition of %s was dropped or detached".formatted(table.name()));
+      }
+    });
+    partitions.clear();
+    if (!now.marks().containsAll(marks)) {
+      throw Stalls.needsRefresh(
+          subscription, "the publication was altered, and may have left out changes");
+    }
+    next.forEach(this::move);
+    return true;
+  }
+
+  private TableBaseline baseline(String table) {
+    return Objects.requireNonNull(baselines.get(table));
+  }
+
+  private void move(String table, TableBaseline baseline) {
+    baselines.put(table, baseline);
+    commit.setState(SavedState.baselineItem(table), baseline.text());
+  }
+}

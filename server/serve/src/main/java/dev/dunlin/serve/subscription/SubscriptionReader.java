@@ -1,0 +1,231 @@
+package dev.dunlin.serve.subscription;
+
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Violations;
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.Option;
+import java.nio.ByteBuffer;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.postgresql.PGConnection;
+import org.postgresql.replication.LogSequenceNumber;
+import org.postgresql.replication.PGReplicationStream;
+
+/**
+ * One try at following a publication, from the saved position. It commits only between the
+ * database's transactions, and confirms to the database only what is saved.
+ */
+public final class SubscriptionReader {
+  private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /** How often the position is saved while only other tables change, to release their WAL. */
+  private static final long IDLE_SAVE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long REPORT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private static final long KEEP_ALIVE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final Object streamLock = new Object();
+  private final ReaderHost host;
+  private final Connector subscription;
+  private final Publisher publisher;
+  private final List<Relation.Table> tables;
+  private final PendingCommit commit;
+  private final SchemaWatch schema;
+
+  /** The positions that have been read, sent in a commit, and saved. */
+  private long received;
+
+  private long sent;
+  private long saved;
+  private long sentAtNanos = System.nanoTime();
+  private long reportedAtNanos = System.nanoTime();
+
+  /** A try that fails at its first commit must not show as running in between. */
+  private boolean isWorking;
+
+  private SubscriptionReader(
+      ReaderHost host,
+      List<Relation.Table> tables,
+      PendingCommit commit,
+      SavedState state,
+      long position) {
+    this.host = host;
+    this.tables = tables;
+    this.commit = commit;
+    subscription = host.connector();
+    publisher = new Publisher(subscription);
+    schema = new SchemaWatch(host, state, commit);
+    received = position;
+    sent = position;
+    saved = position;
+  }
+
+  /** Returns when it is to be called again: after a snapshot, or when a table here was altered. */
+  public static void run(ReaderHost host) {
+    Connector subscription = host.connector();
+    subscription
+        .option(Option.PAST_FAULT)
+        .ifPresent(fault -> {
+          throw Stalls.needsRefresh(subscription, fault);
+        });
+    Relation.Table stateTable = table(host.database().catalog(), subscription.stateTable());
+    SavedState state = SavedState.read(host, stateTable);
+    // A reader that was left behind must not take its successor's position for a missing one.
+    Catalog catalog = host.await(host.database().confirmCatalog());
+    if (!catalog.connectors().all().contains(subscription)) {
+      return;
+    }
+    List<Relation.Table> tables = tablesOf(subscription, catalog);
+    try (PendingCommit commit = new PendingCommit(host, tables, stateTable, state)) {
+      Optional<Long> position = state.positionIn(new Publisher(subscription).slot());
+      if (position.isEmpty()) {
+        Snapshot.save(host, commit);
+      } else {
+        new SubscriptionReader(host, tables, commit, state, position.get())
+            .follow(state.require(subscription, SavedState.HISTORY));
+      }
+    } catch (SQLException failure) {
+      throw Stalls.of(failure);
+    }
+  }
+
+  private static List<Relation.Table> tablesOf(Connector subscription, Catalog catalog) {
+    return subscription.tables().stream().map(name -> table(catalog, name)).toList();
+  }
+
+  private static Relation.Table table(Catalog catalog, String name) {
+    return (Relation.Table) catalog.find(name).orElseThrow(Violations::dropped);
+  }
+
+  private void follow(String history) throws SQLException {
+    try (Connection connection = publisher.connectForReplication()) {
+      checkHistory(Publisher.identify(connection), history);
+      publisher.checkSlotHas(saved);
+      boolean isRestored =
+          subscription.option(Option.KEEP_SLOT).equals(Optional.of(Connector.RESTORED));
+      if (!isRestored) {
+        host.checkRunning();
+        publisher.evictReader(connection);
+      }
+      PGReplicationStream stream =
+          connection
+              .unwrap(PGConnection.class)
+              .getReplicationAPI()
+              .replicationStream()
+              .logical()
+              .withSlotName(publisher.slot())
+              .withStartPosition(LogSequenceNumber.valueOf(saved))
+              .withAutomaticFlush(false)
+              .withStatusInterval(1, TimeUnit.SECONDS)
+              .withSlotOption("proto_version", 1)
+              // The driver puts this between single quotes as it is.
+              .withSlotOption(
+                  "publication_names",
+                  PublishedTable.quoted(subscription.option(Option.PUBLICATION).orElseThrow())
+                      .replace("'", "''"))
+              .start();
+      // Only now can nobody else move the slot.
+      publisher.checkSlotHas(saved);
+      if (isRestored) {
+        host.alter(Map.of(Option.KEEP_SLOT, ""));
+        return;
+      }
+      Thread.startVirtualThread(() -> keepAlive(stream));
+      read(stream);
+    }
+  }
+
+  /**
+   * The driver answers the database only inside a read, and a large commit may outlast {@code
+   * wal_sender_timeout}. This ends with the connection.
+   */
+  private void keepAlive(PGReplicationStream stream) {
+    try {
+      while (true) {
+        LockSupport.parkNanos(KEEP_ALIVE_NANOS);
+        synchronized (streamLock) {
+          stream.forceUpdateStatus();
+        }
+      }
+    } catch (SQLException _) {
+      // The reader has closed the connection, or meets the same failure at its next read.
+    }
+  }
+
+  private void checkHistory(Publisher.Identity now, String history) {
+    if (!now.history().equals(history)) {
+      throw Stalls.needsRefresh(
+          subscription,
+          "the tables follow %s, and the database is now %s".formatted(history, now.history()));
+    }
+    if (now.walPosition() < saved) {
+      // Its WAL will pass this position again, with other transactions.
+      String fault = "the database has lost transactions that the tables have";
+      host.alter(Map.of(Option.PAST_FAULT, fault));
+      throw Stalls.needsRefresh(subscription, fault);
+    }
+  }
+
+  private void read(PGReplicationStream stream) throws SQLException {
+    PgoutputDecoder decoder = new PgoutputDecoder(subscription, commit, schema);
+    while (true) {
+      host.checkRunning();
+      ByteBuffer message;
+      synchronized (streamLock) {
+        message = stream.readPending();
+      }
+      if (message != null) {
+        decoder.accept(message);
+      }
+      if (!decoder.isInTransaction()) {
+        // With no message, the last position received is a commit's end or a keep-alive's.
+        received =
+            Math.max(
+                received,
+                message == null ? stream.getLastReceiveLSN().asLong() : decoder.commitEnd());
+        if (commit.isFull() || !commit.isSending()) {
+          confirm(stream);
+          if (!tablesOf(subscription, host.database().catalog()).equals(tables)) {
+            return;
+          }
+          sendIfDue();
+        }
+      }
+      if (isWorking && System.nanoTime() - reportedAtNanos > REPORT_NANOS) {
+        reportedAtNanos = System.nanoTime();
+        host.reportRunning(Math.max(0, schema.walPosition() - saved));
+      }
+      if (message == null) {
+        LockSupport.parkNanos(IDLE_NANOS);
+      }
+    }
+  }
+
+  private void confirm(PGReplicationStream stream) {
+    commit.awaitSent();
+    isWorking |= sent > saved;
+    saved = sent;
+    stream.setFlushedLSN(LogSequenceNumber.valueOf(saved));
+    stream.setAppliedLSN(LogSequenceNumber.valueOf(saved));
+  }
+
+  private void sendIfDue() {
+    if (!schema.allowsCommit(received)) {
+      return;
+    }
+    isWorking |= saved >= schema.walPosition();
+    if (!commit.isEmpty()
+        || (received > sent && System.nanoTime() - sentAtNanos > IDLE_SAVE_NANOS)) {
+      commit.send(SavedState.positionText(publisher.slot(), received));
+      sent = received;
+      sentAtNanos = System.nanoTime();
+    }
+  }
+}
