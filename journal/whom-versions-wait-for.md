@@ -17,7 +17,8 @@ Only the last was built. The others were turned down on paper.
 
 ## The design
 
-`StepTimer` runs on the hub. The workers' own time is the sum of the gaps that end in an output: no input came in such a gap, so none was awaited. All steps use `Health`'s clock, which stops while the hub is paused.
+`StepTimer` runs on the hub. The workers' own time is the sum of the gaps that end in an output: no input came in such a gap, so none was awaited. All steps use `AwakeClock`, which stops while a tick is overdue or the collector pauses the process.
+The tick alone would miss most collections, which take 20 to 50 ms.
 When a node finishes an epoch, its next barrier takes that epoch's longest step. Each hop merges the reports to one row, by a total order. The row also has the least epoch that all senders have finished, so a version is published once, and alike everywhere.
 
 Three steps may be effects: a late replica, a late parcel and a late close. The first two are timed as the gap between the last arrival and the one before it, so a node that gets everything late accuses nobody.
@@ -30,7 +31,7 @@ Now the gap also counts for the later epochs that have input.
 
 ## What was seen
 
-`VersionWaitsTest` slows a disk, the workers, or pauses a node, on grids of one, two and three hops. Every version with a step of 40 ms or more names that node and that step, on all nodes.
+`VersionWaitsTest` slows a disk or the workers, pauses a node or collects its garbage, on grids of one, two and three hops. Every version with a step of 40 ms or more names that node and that step, on all nodes.
 
 Four processes shared four cores of a busy machine, with 100 rows in each write, for 12 s. Node 2 was then stopped for 66 ms in every 100.
 
@@ -42,9 +43,12 @@ Four processes shared four cores of a busy machine, with 100 rows in each write,
 The node was right, but only 6% of its time was called `pause`: stops that short mostly fall between two ticks, and count as `workers`, `log_sync` or `replication`.
 Node 3's share is nearly all `replication`, probably from stops of node 2 between reading two acknowledgments.
 
+In a second run, of 25 s, node 2 had 84% of the time in the ten largest groups, and 11% went wrongly to the `exchange` and `replication` of nodes 0 and 1.
+The console put node 2 first, as `holds others up`, while its CPU was the lowest, at 20%.
+
 ## Left
 
-- Short pauses need a finer timer while epochs are in flight, which would change the simulator's runs.
+- Short pauses that are not the collector's need a finer timer while epochs are in flight, which would change the simulator's runs.
 - No test makes `close`, `replication` or `exchange` the cause.
 - Failovers, the way to a subscriber, a slow link on a later hop, and the own steps of a node with no shard are not timed.
 - It has run on 12 simulated nodes with assertions, and never on hundreds.

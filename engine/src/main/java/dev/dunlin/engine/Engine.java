@@ -20,6 +20,7 @@ import dev.dunlin.engine.resident.Residents;
 import dev.dunlin.engine.rules.Ledger;
 import dev.dunlin.engine.shadow.Shadows;
 import dev.dunlin.engine.shard.WorkerThread;
+import dev.dunlin.engine.waits.AwakeClock;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.membership.Membership;
 import dev.dunlin.membership.Sentry;
@@ -65,6 +66,7 @@ public final class Engine {
   private final long process;
   private final Gateway gateway;
   private final Health health;
+  private final AwakeClock awake;
   private final Straggling straggling;
   private final WorkerTimes workerTimes;
   private final Disk logDisk;
@@ -118,7 +120,8 @@ public final class Engine {
     workerTimes =
         new WorkerTimes(
             environment.workers(), environment.hub(), environment.cpuMillisPerCore(), straggling);
-    logDisk = health.watching(environment.disks().log(), this::synced);
+    awake = new AwakeClock(environment.hub(), health::awakeMillis, environment.collectorMillis());
+    logDisk = awake.timing(health.watching(environment.disks().log()), this::synced);
     log =
         new InputLog(
             logDisk,
@@ -378,7 +381,7 @@ public final class Engine {
               headroom,
               straggling,
               rollCall,
-              health::awakeMillis,
+              awake,
               gateway.versionWaits(),
               gateway.events(),
               this::hangUp);

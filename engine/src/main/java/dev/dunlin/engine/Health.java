@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 
 /**
  * Watches the disks, the keeper and the workers, which can hold up the whole cluster while the hub
@@ -78,8 +77,8 @@ final class Health {
     tickedMillis = hub.nowMillis();
   }
 
-  /** The same disk, with its syncs timed. {@code synced} hears how long each took. */
-  Disk watching(Disk disk, LongConsumer synced) {
+  /** The same disk, with its syncs timed. */
+  Disk watching(Disk disk) {
     return new ForwardingDisk(disk) {
       @Override
       public void append(String file, byte[] bytes) {
@@ -96,7 +95,6 @@ final class Health {
           boolean isSlow = millis > SYNC_SLOW_MILLIS;
           slowSyncsInARow = isSlow ? slowSyncsInARow + 1 : 0;
           quickSyncsInARow = isSlow ? 0 : Math.min(QUICK_SYNCS_MIN, quickSyncsInARow + 1);
-          synced.accept(millis);
           done.run();
         });
       }

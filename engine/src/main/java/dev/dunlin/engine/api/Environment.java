@@ -27,6 +27,7 @@ import java.util.random.RandomGenerator;
  * @param offload takes the hub's work on rows
  * @param calendar the time of day, for retention, and for the versions after a cold start
  * @param cpuMillisPerCore the CPU time of the process so far, over the number of its cores
+ * @param collectorMillis how long the garbage collector has paused the process so far
  */
 public record Environment(
     Loop hub,
@@ -43,6 +44,7 @@ public record Environment(
     RandomGenerator random,
     InstantSource calendar,
     LongSupplier cpuMillisPerCore,
+    LongSupplier collectorMillis,
     Observer observer) {
   /** The sentry's thread, and the links of the control lane, which are used on it. */
   public record Control(Loop loop, Network network) {}

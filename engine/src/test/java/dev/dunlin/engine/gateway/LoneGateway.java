@@ -85,6 +85,7 @@ final class LoneGateway implements Cluster, Loop {
                 new Random(1),
                 null,
                 () -> 0,
+                () -> 0,
                 null));
     List<Member> members =
         IntStream.rangeClosed(1, 3)

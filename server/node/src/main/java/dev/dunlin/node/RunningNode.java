@@ -313,6 +313,7 @@ public final class RunningNode implements AutoCloseable {
             new SecureRandom(),
             InstantSource.system(),
             () -> system.getProcessCpuTime() / 1_000_000 / options.cores(),
+            CollectorPauses::totalMillis,
             new ToOperator(folder, hub, commentary));
     hub.execute(() -> {
       Engine made = new Engine(origin, environment, options.settings());

@@ -80,6 +80,11 @@ class VersionWaitsTest {
   }
 
   @Test
+  void aCollectionBetweenTwoTicksIsNamedToo() {
+    assertNamed(Step.PAUSE, () -> victim.collectGarbage(70));
+  }
+
+  @Test
   void aHealthyClusterHasEveryVersionAndNoLongStep() {
     assertThat(lateVersions(() -> {})).isEmpty();
     List<Version> all = database.versionWaits().recent();

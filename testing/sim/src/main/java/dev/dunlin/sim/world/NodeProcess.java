@@ -115,6 +115,7 @@ public final class NodeProcess {
   private final Set<Runnable> connections = new LinkedHashSet<>();
 
   private long clockOffsetMillis;
+  private long collectorMillis;
   private long rosterNumber;
   private long linkBacklogBytes;
   private long workerLagMicros;
@@ -164,6 +165,7 @@ public final class NodeProcess {
             random.split(),
             () -> cluster.calendar().plus(machine.calendarError()),
             () -> 0,
+            () -> collectorMillis,
             new Observer());
     engine = new Engine(origin, environment, layout.settings());
     hub.execute(engine::start);
@@ -221,6 +223,17 @@ public final class NodeProcess {
   /** Stops all its threads, as a long garbage collection does. Its links stay up. */
   public void pause() {
     threads.shut();
+  }
+
+  /** A pause that its garbage collector counts. */
+  public void collectGarbage(long millis) {
+    pause();
+    scheduler.after(
+        millis * 1000,
+        () -> {
+          collectorMillis += millis;
+          resume();
+        });
   }
 
   public void resume() {
