@@ -49,6 +49,7 @@ That a bound rises is checked by trying it at nine times. No answer rests on tha
 - A step of a build takes whole buckets of an index that it shares, and for a `DATE` a bucket is a day. Such a build flooded at every size of step, and so did the rebuild after a flood at midnight. Its second try now gets an index of its own, as it does a join.
 - A first test of floods and faults left views suspended for good. The first guess, that builds still went by buckets, was wrong. A node that the test had added started after the tiny limits were set, and sized the steps by its own.
   Nodes with very unequal heaps could meet that with any view.
+- A view that waits for `COMMIT` is computed from its query. With no other view that read the time, it met a clock that had never run, and gave no rows. It now takes the time of its transaction.
 - With a bound that falls read as if it had risen, only the comparison with PostgreSQL on the night that New York's clocks go back failed. With writes let into the time's epochs, 3 of 4 seeds broke `CHANGES_NAME_THEIR_CAUSE`.
 
 166 seeds of `--timed` passed: 16 from 0 on, and 150 from 100,000,000 on, where all kinds of fault are drawn.

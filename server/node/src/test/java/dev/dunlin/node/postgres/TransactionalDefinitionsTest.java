@@ -151,6 +151,23 @@ class TransactionalDefinitionsTest {
   }
 
   @Test
+  void aViewThatWaitsForTheCommitReadsTheTimeOfItsTransaction() throws SQLException {
+    run(db, "CREATE TABLE c (id INT PRIMARY KEY, at TIMESTAMPTZ)");
+    run(db, "CREATE MATERIALIZED VIEW total AS SELECT id FROM c");
+    run(db, "INSERT INTO c VALUES (1, now()), (2, now() + INTERVAL '1 hour')");
+
+    run(db, "BEGIN; CREATE OR REPLACE MATERIALIZED VIEW total AS SELECT id FROM c WHERE at <= now()");
+    assertThat(rows(db, "TABLE total")).containsExactly("1");
+    run(db, "ROLLBACK");
+
+    run(db, "BEGIN; CREATE MATERIALIZED VIEW later AS SELECT id FROM c WHERE at > now() + INTERVAL '1 minute'");
+    run(db, "INSERT INTO c VALUES (3, now() + INTERVAL '1 hour'), (4, now())");
+    assertThat(rows(db, "TABLE later ORDER BY id")).containsExactly("2", "3");
+    run(db, "COMMIT");
+    assertThat(rows(other, "TABLE later ORDER BY id")).containsExactly("2", "3");
+  }
+
+  @Test
   void aViewIsReplacedAfterItsTableIsDropped() throws SQLException {
     run(db, "SET statement_timeout = '30s'");
     run(db, "CREATE MATERIALIZED VIEW total AS SELECT sum(id) FROM a");

@@ -1,5 +1,8 @@
 package dev.dunlin.serve.transaction;
 
+import dev.dunlin.core.Type;
+import java.time.temporal.ChronoUnit;
+import java.time.Instant;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
@@ -26,11 +29,13 @@ final class OverlayPlanner {
   private final Map<RelationId, Draft> drafts;
   private final Catalog catalog;
   private final PendingColumns columns;
+  private final Expr start;
 
   /** For each changed table that is read, the only keys that matter, if the query pins them. */
   private final Map<RelationId, Optional<Batch>> pinned = new HashMap<>();
 
-  OverlayPlanner(Map<RelationId, Draft> drafts, PendingColumns columns) {
+  OverlayPlanner(Map<RelationId, Draft> drafts, PendingColumns columns, Instant start) {
+    this.start = new Expr.Literal(Type.TIMESTAMPTZ, ChronoUnit.MICROS.between(Instant.EPOCH, start));
     this.drafts = drafts;
     this.columns = columns;
     catalog = columns.catalog();
@@ -59,7 +64,7 @@ final class OverlayPlanner {
   private Rel withViewsInlined(Rel rel) {
     if (rel instanceof Rel.Scan scan
         && catalog.find(scan.relation()).orElse(null) instanceof Relation.View view) {
-      Rel query = withViewsInlined(view.query());
+      Rel query = withViewsInlined(DraftCatalog.isDraft(view.id()) ? atStart(view) : view.query());
       return DraftCatalog.isDraft(view.id())
               || Rels.relations(query).stream().anyMatch(drafts::containsKey)
           ? Rels.firstColumns(query, scan.types().size())
@@ -73,6 +78,11 @@ final class OverlayPlanner {
       return new Rel.Values(scan.types(), List.of());
     }
     return Rels.map(rel, this::withViewsInlined, expr -> expr);
+  }
+
+  /** The time of versions stands still until some view that reads it has been built. */
+  private Rel atStart(Relation.View view) {
+    return Rels.mapExpressions(view.query(), expr -> expr.mapLeaves(leaf -> leaf instanceof Expr.VersionTime ? start : leaf));
   }
 
   /** Without this, each lookup in a long transaction would pass over all its changes. */

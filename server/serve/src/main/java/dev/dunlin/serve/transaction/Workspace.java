@@ -1,5 +1,6 @@
 package dev.dunlin.serve.transaction;
 
+import java.time.Instant;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.RowBytes;
@@ -216,8 +217,8 @@ public final class Workspace implements AutoCloseable {
     heldBytes = bytes + undoLog.bytes();
   }
 
-  /** The query as the transaction sees it. */
-  public Query overlaid(Query query, PendingColumns columns) {
+  /** The query as the transaction, which began at {@code start}, sees it. */
+  public Query overlaid(Query query, PendingColumns columns, Instant start) {
     Catalog catalog = columns.catalog();
     Map<RelationId, Draft> changed = new HashMap<>();
     for (Draft draft : drafts.values()) {
@@ -227,7 +228,7 @@ public final class Workspace implements AutoCloseable {
         changed.put(table.id(), draft);
       }
     }
-    return new OverlayPlanner(changed, columns).plan(query);
+    return new OverlayPlanner(changed, columns, start).plan(query);
   }
 
   /** Gives a point for {@link #rollBackTo}, which lasts until {@link #forgetSavepoints}. */
