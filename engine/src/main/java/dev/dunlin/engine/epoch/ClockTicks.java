@@ -9,7 +9,6 @@ import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.VersionClock;
 import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.expr.value.Timestamps;
-import dev.dunlin.plan.Definition;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -115,11 +114,7 @@ final class ClockTicks {
       return clock.isRead() && clock.micros() == 0;
     }
     return notice[0] == Command.DEFINE
-        && switch (((Command.Define) Command.decode(notice)).definition()) {
-          case Definition.Create create -> VersionClock.isReadBy(create.relation());
-          case Definition.Replace replace ->
-              replace.views().stream().anyMatch(VersionClock::isReadBy);
-          default -> false;
-        };
+        && ((Command.Define) Command.decode(notice))
+            .definition().viewsToBuild().stream().anyMatch(VersionClock::isReadBy);
   }
 }

@@ -156,11 +156,15 @@ class TransactionalDefinitionsTest {
     run(db, "CREATE MATERIALIZED VIEW total AS SELECT id FROM c");
     run(db, "INSERT INTO c VALUES (1, now()), (2, now() + INTERVAL '1 hour')");
 
-    run(db, "BEGIN; CREATE OR REPLACE MATERIALIZED VIEW total AS SELECT id FROM c WHERE at <= now()");
+    run(
+        db,
+        "BEGIN; CREATE OR REPLACE MATERIALIZED VIEW total AS SELECT id FROM c WHERE at <= now()");
     assertThat(rows(db, "TABLE total")).containsExactly("1");
     run(db, "ROLLBACK");
 
-    run(db, "BEGIN; CREATE MATERIALIZED VIEW later AS SELECT id FROM c WHERE at > now() + INTERVAL '1 minute'");
+    run(
+        db,
+        "BEGIN; CREATE MATERIALIZED VIEW later AS SELECT id FROM c WHERE at > now() + INTERVAL '1 minute'");
     run(db, "INSERT INTO c VALUES (3, now() + INTERVAL '1 hour'), (4, now())");
     assertThat(rows(db, "TABLE later ORDER BY id")).containsExactly("2", "3");
     run(db, "COMMIT");

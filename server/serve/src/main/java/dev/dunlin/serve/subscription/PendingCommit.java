@@ -22,6 +22,7 @@ import dev.dunlin.serve.transaction.Commit;
 import dev.dunlin.serve.transaction.PendingColumns;
 import dev.dunlin.serve.transaction.SavedRows;
 import dev.dunlin.serve.transaction.Workspace;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -126,7 +127,8 @@ final class PendingCommit implements AutoCloseable, SavedRows.Reader {
         workspace()
             .overlaid(
                 new Query(keys, table.fields(), List.of(), 0, Long.MAX_VALUE),
-                new PendingColumns(database.catalog(), Map.of()));
+                new PendingColumns(database.catalog(), Map.of()),
+                Instant.now());
     Database.Answer answer = host.await(database.readAnySize(all, 0, false));
     try (Spool more = answer.more().orElseGet(database::newSpool)) {
       if (answer.stale()) {

@@ -1,14 +1,12 @@
 package dev.dunlin.serve.transaction;
 
-import dev.dunlin.core.Type;
-import java.time.temporal.ChronoUnit;
-import java.time.Instant;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
 import dev.dunlin.engine.rules.DraftCatalog;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
@@ -19,6 +17,8 @@ import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +35,8 @@ final class OverlayPlanner {
   private final Map<RelationId, Optional<Batch>> pinned = new HashMap<>();
 
   OverlayPlanner(Map<RelationId, Draft> drafts, PendingColumns columns, Instant start) {
-    this.start = new Expr.Literal(Type.TIMESTAMPTZ, ChronoUnit.MICROS.between(Instant.EPOCH, start));
+    this.start =
+        new Expr.Literal(Type.TIMESTAMPTZ, ChronoUnit.MICROS.between(Instant.EPOCH, start));
     this.drafts = drafts;
     this.columns = columns;
     catalog = columns.catalog();
@@ -82,7 +83,9 @@ final class OverlayPlanner {
 
   /** The time of versions stands still until some view that reads it has been built. */
   private Rel atStart(Relation.View view) {
-    return Rels.mapExpressions(view.query(), expr -> expr.mapLeaves(leaf -> leaf instanceof Expr.VersionTime ? start : leaf));
+    return Rels.mapExpressions(
+        view.query(),
+        expr -> expr.mapLeaves(leaf -> leaf instanceof Expr.VersionTime ? start : leaf));
   }
 
   /** Without this, each lookup in a long transaction would pass over all its changes. */

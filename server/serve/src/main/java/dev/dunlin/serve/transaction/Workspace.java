@@ -1,6 +1,5 @@
 package dev.dunlin.serve.transaction;
 
-import java.time.Instant;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.RowBytes;
@@ -19,6 +18,7 @@ import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
 import dev.dunlin.serve.room.ClientMemory;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
