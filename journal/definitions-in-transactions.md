@@ -37,6 +37,9 @@ I first made the steps in the order of their statements, let a replace pass gran
 
 That last check is the session's, so a namesake that is made within the commit's own few milliseconds still passes it. Tables that are dropped or altered go by number, and have no such gap.
 
+Its next try found two more. A grant that a later drop kept from going last came before the `UPDATE` that hid a secret, in 8 of 60 orders. So a grant now needs the writes as a drop of a table does.
+And a drop was moved ahead of a view over what it dropped, so a valid block was committed in part. It no longer passes one, and any new order is now tried on the draft before its first step.
+
 ## What is left
 
 A decision cannot hold a build, or rows that are wider than their table. A commit with either goes in steps, and one that fails after its first step says so with `40003`.

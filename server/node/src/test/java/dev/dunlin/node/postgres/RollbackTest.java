@@ -242,6 +242,29 @@ class RollbackTest {
   }
 
   @Test
+  void aGrantCountsOnlyWithTheWritesThatMayHaveHiddenSomething() throws SQLException {
+    run(db, "BEGIN; UPDATE t SET n = 0; GRANT SELECT ON total TO feed; DROP VIEW plain");
+    run(db, "CREATE OR REPLACE MATERIALIZED VIEW twice AS SELECT n FROM total");
+    run(other, "UPDATE t SET n = 77");
+    assertThat(stateOf(db, "COMMIT")).isEqualTo("40001");
+    assertThat(rows(other, "TABLE dunlin.grants")).noneMatch(grant -> grant.contains("total"));
+  }
+
+  @Test
+  void noDropPassesTheCreationOfAViewOverWhatItDrops() throws SQLException {
+    run(db, "CREATE TABLE u (id INT); CREATE MATERIALIZED VIEW m AS TABLE u");
+    run(
+        db,
+        """
+        BEGIN; DROP MATERIALIZED VIEW m; CREATE MATERIALIZED VIEW m AS SELECT id FROM t;
+        DROP TABLE u; CREATE MATERIALIZED VIEW over_m AS TABLE m;
+        DROP MATERIALIZED VIEW m CASCADE; DELETE FROM t; COMMIT\
+        """);
+    assertThat(stateOf(other, "TABLE over_m")).isEqualTo("42P01");
+    assertThat(rows(other, "TABLE t")).isEmpty();
+  }
+
+  @Test
   void nobodyElseChangesAnUncommittedRelation() throws SQLException {
     run(db, "BEGIN; CREATE TABLE fresh (id INT)");
     assertThat(stateOf(other, "ALTER TABLE fresh ADD COLUMN n INT")).isEqualTo("42P01");

@@ -30,7 +30,7 @@ import java.util.stream.Stream;
  *   <li>rows with a column that it adds. That column is added first.
  * </ul>
  *
- * <p>The rows are saved last, or with the first step that {@link CommitOrder#removesRows}.
+ * <p>The rows are saved last, or with the first step that {@link CommitOrder#needsWrites}.
  */
 final class DefinitionCommit {
   private final Session session;
@@ -67,7 +67,7 @@ final class DefinitionCommit {
         if (!written.isEmpty()
             && !hasSavedRows
             && (count == steps.size()
-                || steps.stream().limit(count).anyMatch(CommitOrder::removesRows))) {
+                || steps.stream().limit(count).anyMatch(CommitOrder::needsWrites))) {
           saveWith(count, written, saveRows);
         } else if (count < steps.size()) {
           build(steps.get(count), count);

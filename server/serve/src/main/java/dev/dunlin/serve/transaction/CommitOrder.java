@@ -28,7 +28,7 @@ public final class CommitOrder {
     if (steps.stream().noneMatch(CommitOrder::builds)) {
       return steps;
     }
-    List<Step> ordered = withRevokesFirst(withGrantsLast(steps), saved);
+    List<Step> ordered = withRevokesFirst(withGrantsLast(steps), hasRows, saved);
     return hasRows ? withTablesTogether(ordered) : ordered;
   }
 
@@ -36,8 +36,11 @@ public final class CommitOrder {
     return !step.definition().viewsToBuild().isEmpty();
   }
 
-  /** Such a step counts only together with the transaction's rows, which may be copies of those. */
-  public static boolean removesRows(Step step) {
+  /**
+   * Such a step counts only together with the transaction's writes. Those may be copies of rows
+   * that it removes, or may hide values that it would show.
+   */
+  public static boolean needsWrites(Step step) {
     return switch (step.definition()) {
       case Definition.ChangeTables change ->
           !change.drops().isEmpty()
@@ -45,7 +48,7 @@ public final class CommitOrder {
                   .flatMap(alter -> alter.actions().stream())
                   .anyMatch(Alteration.SetRetention.class::isInstance);
       case Definition.Drop drop -> drop.kind() == Relation.Kind.TABLE;
-      default -> false;
+      default -> grants(step.definition());
     };
   }
 
@@ -79,11 +82,15 @@ public final class CommitOrder {
     };
   }
 
-  /** A revoke must hide a view's new query. It keeps its own place too, which decides the end. */
-  private static List<Step> withRevokesFirst(List<Step> steps, Catalog saved) {
+  /**
+   * A revoke must hide a view's new query, and rows that are saved before a build. It keeps its own
+   * place too, which decides the end.
+   */
+  private static List<Step> withRevokesFirst(List<Step> steps, boolean hasRows, Catalog saved) {
     List<Step> early =
         steps.stream()
-            .dropWhile(step -> !(step.definition() instanceof Definition.Replace))
+            .dropWhile(
+                step -> !(hasRows ? builds(step) : step.definition() instanceof Definition.Replace))
             .flatMap(step ->
                 step.definition() instanceof Definition.ChangeAccess(AccessChange change)
                     ? revokeOfSaved(change, saved)
@@ -119,19 +126,19 @@ public final class CommitOrder {
         .toList();
   }
 
-  /** Once a table goes, all that is done to tables must count with it: rows may have moved. */
+  /** Once the writes are saved, all that is done to tables must count: rows may have moved. */
   private static List<Step> withTablesTogether(List<Step> steps) {
     List<Step> first = new ArrayList<>();
     List<Step> later = new ArrayList<>();
-    boolean hasRemovedRows = false;
+    boolean areWritesDue = false;
     for (Step step : steps) {
-      hasRemovedRows |= removesRows(step);
-      boolean isBeforeRows = later.isEmpty() && !(hasRemovedRows && builds(step));
+      areWritesDue |= needsWrites(step);
+      boolean isBeforeRows = later.isEmpty() && !(areWritesDue && builds(step));
       if (isBeforeRows || mayPass(step, later)) {
         first.add(step);
       } else if (step.definition() instanceof Definition.ChangeTables) {
         throw SqlException.notSupported(
-                "changing a table after a view over it, in a transaction that drops a table and writes")
+                "changing a table after a view over it, in a transaction that writes, and drops a table or grants")
             .withDetail(
                 "Nothing was saved. Send the view's statement last, or in another transaction.");
       } else {
@@ -141,10 +148,22 @@ public final class CommitOrder {
     return Lists.concat(first, later);
   }
 
+  private static Stream<String> namesRead(Definition definition) {
+    Stream<Relation.PlainView.Input> inputs =
+        switch (definition) {
+          case Definition.Create(Relation.PlainView view, boolean _) -> view.inputs().stream();
+          case Definition.ReplacePlain(Relation.PlainView view) -> view.inputs().stream();
+          default ->
+              definition.viewsToBuild().stream().flatMap(view -> view.text().inputs().stream());
+        };
+    return inputs.map(Relation.PlainView.Input::name);
+  }
+
   private static boolean mayPass(Step step, List<Step> others) {
     if (step.definition() instanceof Definition.Drop drop) {
       return others.stream()
-          .flatMap(other -> other.definition().definedName().stream())
+          .map(Step::definition)
+          .flatMap(other -> Stream.concat(other.definedName().stream(), namesRead(other)))
           .noneMatch(drop.names()::contains);
     }
     Set<RelationId> read =

@@ -220,9 +220,21 @@ public final class PendingDefinitions {
   /** Puts the steps in the {@link CommitOrder}. */
   public void orderForCommit(boolean hasRows, Catalog whole) {
     List<Step> ordered = CommitOrder.of(steps(), hasRows, beforeSteps(whole));
+    if (ordered.equals(steps())) {
+      return;
+    }
     steps.clear();
     steps.addAll(ordered);
     draftedFrom = null;
+    try {
+      var _ = visible(whole);
+    } catch (SqlException unfit) {
+      // Otherwise the commit would find that out after its first steps.
+      throw SqlException.notSupported("this order of definitions around a materialized view")
+          .withDetail(
+              "Nothing was saved. Send the view's statement in another transaction. The step that does not fit says: "
+                  + unfit.getMessage());
+    }
   }
 
   /** Takes the columns that some tables are to gain out of the first steps. */
