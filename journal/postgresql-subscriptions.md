@@ -33,6 +33,22 @@ The checks are those of Debezium's sources, but a finding stops all commits, and
   So the reader goes on with no commit up to the WAL position of that look, and stalls only if no truncate has explained the files.
 - The stream describes each partition before its first change. That shows one that was made, filled and dropped between two looks, or whose replica identity was changed and put back. Debezium's events cannot.
 
+## Speed
+
+The goal was 200,000 rows/s at a p99 of 500 ms. One run of `SubscriptionSpeed`, with no tuning. The database, three nodes and the client shared 4 cores, on a machine whose load average was 44 to 93.
+The rows are narrow inserts, 100 to a transaction, and a client that polls the view every 5 ms times each transaction from when it was due.
+
+| case | result |
+|---|---|
+| 50,000 rows/s for 10 s | p50 52 ms, p99 117 ms |
+| 100,000 | p50 47 ms, p99 120 ms |
+| 200,000 | p50 103 ms, p99 262 ms |
+| a backlog of a million rows | 237,000, 202,000 and 149,000 rows/s, each with the reader's start |
+| the copy of a million rows | 62,000 rows/s, on cold nodes |
+
+The backlog's rates say that 200,000 is at the edge on these cores, and 10 s do not show that it lasts. Updates, TOASTed values and transactions of one row are not measured.
+The copy reads each key, spills, stages and moves, though a new table needs none of that.
+
 ## Left to do
 
 - A refresh of one table, and taking in a new table with no copy of the others. A copy in parallel, or one that resumes.
@@ -41,4 +57,4 @@ The checks are those of Debezium's sources, but a finding stops all commits, and
 - Adding a column by itself, row filters, several publications, tables with no key or with a retention, and types that Dunlin lacks.
 - Refusing users' writes to a subscribed table.
 - A single value is read whole, so one near the heap's size can end its node.
-- The driver's TLS modes are those of Debezium's checks, and have no test with a subscription. The simulator has no subscriptions.
+- The driver's TLS modes are those of Debezium's checks, and have no test with a subscription. The simulator has no subscriptions, and the console's page has no case in the browser's tests.

@@ -78,7 +78,8 @@ final class SubscriptionBinder {
 
   private Map<Option, String> connection() {
     if (next() instanceof StringContext text) {
-      return ConnectionString.options(Literals.string(text));
+      return Map.of(
+          Option.CONNECTION_STRING, Option.CONNECTION_STRING.checked(Literals.string(text)));
     }
     throw malformed();
   }

@@ -81,11 +81,14 @@ final class Subscribed {
     return hereAs("admin", sql);
   }
 
+  Connection connectHere(String user) throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://%s/dunlin?socketTimeout=90&user=%s"
+            .formatted(cluster.addresses().get(gateway), named(user)));
+  }
+
   List<String> hereAs(String user, String sql) throws SQLException {
-    try (Connection connection =
-        DriverManager.getConnection(
-            "jdbc:postgresql://%s/dunlin?socketTimeout=90&user=%s"
-                .formatted(cluster.addresses().get(gateway), named(user)))) {
+    try (Connection connection = connectHere(user)) {
       return Rig.rows(connection, named(sql));
     }
   }

@@ -45,7 +45,8 @@ public final class SubscriptionStatements {
   }
 
   /** Blocks. Gives the change with what it has found out. */
-  public ConnectorChange prepare(ConnectorChange change) {
+  public ConnectorChange prepare(ConnectorChange given) {
+    ConnectorChange change = withConnectionParts(given);
     Connectors after = catalog.connectors().after(change, catalog);
     Optional<Connector> before = catalog.connectors().find(change.name());
     try {
@@ -64,6 +65,26 @@ public final class SubscriptionStatements {
     } catch (SQLException failure) {
       throw Stalls.of(failure);
     }
+  }
+
+  private static ConnectorChange withConnectionParts(ConnectorChange change) {
+    return switch (change) {
+      case ConnectorChange.Create create ->
+          new ConnectorChange.Create(
+              create.connector().with(withConnectionParts(create.connector().options())),
+              create.ifNotExists());
+      case ConnectorChange.Alter alter ->
+          new ConnectorChange.Alter(
+              alter.kind(), alter.name(), alter.id(), withConnectionParts(alter.options()));
+      case ConnectorChange.Drop _ -> change;
+    };
+  }
+
+  private static Map<Option, String> withConnectionParts(Map<Option, String> options) {
+    Map<Option, String> all = new TreeMap<>(options);
+    Optional.ofNullable(options.get(Option.CONNECTION_STRING))
+        .ifPresent(text -> all.putAll(ConnectionString.options(text)));
+    return all;
   }
 
   private ConnectorChange alter(ConnectorChange.Alter alter, Connector altered)

@@ -50,6 +50,8 @@ public enum Option {
   REWIND(Use.ALTERED_SOURCE),
   PAUSED(Use.SINK, "true", "false"),
   KEEP_SLOT(Use.STATEMENT, "true", "false"),
+  /** It is logged empty, and its parts as the options of a database. */
+  CONNECTION_STRING(Use.STATEMENT),
   PUBLICATION(Use.STATEMENT),
   REFRESH(Use.STATEMENT),
   SLOT(Use.LEARNED),

@@ -1,4 +1,4 @@
-package dev.dunlin.sql;
+package dev.dunlin.serve.subscription;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -29,9 +29,8 @@ final class ConnectionString {
   private ConnectionString() {}
 
   static Map<Option, String> options(String text) {
-    String checked = Option.DATABASE.checked(text);
     Map<String, String> given =
-        checked.matches("(?s)postgres(ql)?://.*") ? ofUri(checked) : ofPairs(checked);
+        text.matches("(?s)postgres(ql)?://.*") ? ofUri(text) : ofPairs(text);
     String host = given.getOrDefault("host", "");
     String user = given.getOrDefault("user", "");
     String mode = given.getOrDefault("sslmode", "");
@@ -48,6 +47,7 @@ final class ConnectionString {
                 given.getOrDefault("port", "5432"),
                 given.getOrDefault("dbname", user));
     return Map.of(
+        Option.CONNECTION_STRING, "",
         Option.DATABASE, address,
         Option.DATABASE_USERNAME, user,
         Option.DATABASE_PASSWORD, given.getOrDefault("password", ""),
