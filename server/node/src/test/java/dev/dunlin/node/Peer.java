@@ -98,6 +98,9 @@ final class Peer implements Links.Receiver, AutoCloseable {
   @Override
   public void close() {
     guard.stop();
+    // First, as a node does. A call that came after the hub's end would be neither answered nor
+    // cut.
+    doorway.stopListening();
     hub.close();
     doorway.close();
     assertThat(failure).isNotDone();
