@@ -102,14 +102,11 @@ final class Subscribed {
 
   void subscribe(String tables) throws SQLException {
     there("CREATE PUBLICATION p FOR TABLE %s WITH (publish_via_partition_root)".formatted(tables));
+    // It has only the rights that the manual asks for.
+    there("CREATE USER @ REPLICATION PASSWORD 'a b'; GRANT SELECT ON %s TO @".formatted(tables));
     here(
-        "CREATE SUBSCRIPTION @_s CONNECTION 'host=%s port=%s dbname=%s user=%s password=''%s''' PUBLICATION p"
-            .formatted(
-                login("PGHOST"),
-                login("PGPORT"),
-                login("PGDATABASE"),
-                login("PGUSER"),
-                login("PGPASSWORD")));
+        "CREATE SUBSCRIPTION @_s CONNECTION 'host=%s port=%s dbname=%s user=@ password=''a b''' PUBLICATION p"
+            .formatted(login("PGHOST"), login("PGPORT"), login("PGDATABASE")));
   }
 
   /** A failure shows the subscription's last error too. */
