@@ -472,6 +472,7 @@ visit("a write's outcome is told though the editor was left", "sql", async (page
     await run(page, `INSERT INTO left_behind VALUES (${id})`);
     await page.getByRole("link", { name: "Overview" }).click();
     await badge(page, "your statement is running").waitFor();
+    while (held.length === 0) await page.waitForTimeout(10);
     await held.pop()?.continue();
     await badge(page, notice).click();
   }
