@@ -162,7 +162,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [credentials-and-tls](credentials-and-tls.md) | Credentials, and the choice of TLS engine | |
 | [users-and-grants](users-and-grants.md) | Users, owners and grants | |
 
-## Kafka and Debezium
+## Sources and sinks
 
 | entry | subject | replaced |
 |---|---|---|
@@ -171,6 +171,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [sources-that-read-their-table](sources-that-read-their-table.md) | Records that depend on a stored row | |
 | [rejected-corrections](rejected-corrections.md) | When a source may skip a bad record | |
 | [debezium-checks](debezium-checks.md) | What a source checks of its connector and database | |
+| [postgresql-subscriptions](postgresql-subscriptions.md) | Following PostgreSQL by logical replication, with its transactions whole | |
 
 ## Speed
 
@@ -180,6 +181,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [cost-of-groups](cost-of-groups.md) | Where aggregates and ranks spent their time | |
 | [unlike-queries](unlike-queries.md) | What queries cost that share nothing | |
 | [waiting-in-an-epoch](waiting-in-an-epoch.md) | What a result waits for | |
+| [whom-versions-wait-for](whom-versions-wait-for.md) | Showing the node and the step that each version waited for | |
 | [single-statements](single-statements.md) | Where one statement's time goes | |
 | [slowest-requests](slowest-requests.md) | Tail latency under 3,000 views | |
 | [lookups](lookups.md) | Reads by key | |

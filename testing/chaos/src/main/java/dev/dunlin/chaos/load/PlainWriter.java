@@ -31,8 +31,7 @@ final class PlainWriter extends SqlWriter {
     }
     while (outcome == Outcome.UNKNOWN && !stage.isStopping()) {
       session.close();
-      // A second INSERT could be refused, and then nothing would oblige the cluster to keep the
-      // row.
+      // A second INSERT could be refused, and then no saved write would have this row.
       outcome = send(overwrite(row.getFirst()), row, "").outcome();
     }
   }
