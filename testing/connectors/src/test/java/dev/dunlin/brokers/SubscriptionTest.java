@@ -218,9 +218,11 @@ class SubscriptionTest {
     pair.awaitSame("SELECT * FROM @ ORDER BY 1");
   }
 
-  @Test
-  void anAddedColumnStallsItUntilItIsAddedHere() throws Exception {
-    pair.there("CREATE TABLE @ (id int PRIMARY KEY); INSERT INTO @ VALUES (1)");
+  @ParameterizedTest
+  @CsvSource({"''", "PARTITION BY RANGE (id); CREATE TABLE part PARTITION OF @ DEFAULT"})
+  void anAddedColumnStallsItUntilItIsAddedHere(String layout) throws Exception {
+    pair.there(
+        "CREATE TABLE @ (id int PRIMARY KEY) %s; INSERT INTO @ VALUES (1)".formatted(layout));
     pair.subscribe("@");
     pair.awaitSame("SELECT * FROM @");
     pair.there("ALTER TABLE @ ADD late int DEFAULT 7; INSERT INTO @ VALUES (2, 8)");

@@ -13,7 +13,9 @@ WITH RECURSIVE target AS (
   JOIN pg_class c ON c.oid = i.inhrelid AND c.relispartition
 ), attribute AS (
   SELECT a.attname, a.attnum, a.xmin::text::bigint AS changed_by, a.attgenerated <> '' AS is_generated,
-    a.attmissingval::text AS fills, a.atttypid, a.atttypmod
+    -- A partitioned table has no rows of its own, so only its partitions have this.
+    (SELECT max(m.attmissingval::text) FROM member JOIN pg_attribute m ON m.attrelid = member.oid AND m.attname = a.attname) AS fills,
+    a.atttypid, a.atttypmod
   FROM target JOIN pg_attribute a ON a.attrelid = target.oid AND a.attnum > 0 AND NOT a.attisdropped
 )
 SELECT json_build_object(
