@@ -195,6 +195,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [figures-before-the-state-tree](figures-before-the-state-tree.md) | Figures from when state was on the heap | Its figures, by [measuring-the-state-tree](measuring-the-state-tree.md) |
 | [measuring-the-state-tree](measuring-the-state-tree.md) | The state tree's first runs on separate machines | Its figures, by [performance](../docs/performance.md) |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What fixes of correctness cost in throughput | |
+| [cost-of-the-wrong-answer-fixes](cost-of-the-wrong-answer-fixes.md) | What the fixes of wrong answers up to format 7 cost the main job | |
 | [tuning-the-peer](tuning-the-peer.md) | Tuning Flink for a fair comparison | |
 | [hour-six-benchmark](hour-six-benchmark.md) | A benchmark of the steady state under retention | |
 | [a-writer-for-each-node](a-writer-for-each-node.md) | A benchmark in which every node takes input | |
