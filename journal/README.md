@@ -194,8 +194,8 @@ The last column says what of an entry has been replaced, and where to read on.
 | [baseline](baseline.md) | The first version that ran the whole benchmark | Its figures, by [figures-before-the-state-tree](figures-before-the-state-tree.md) |
 | [figures-before-the-state-tree](figures-before-the-state-tree.md) | Figures from when state was on the heap | Its figures, by [measuring-the-state-tree](measuring-the-state-tree.md) |
 | [measuring-the-state-tree](measuring-the-state-tree.md) | The state tree's first runs on separate machines | Its figures, by [performance](../docs/performance.md) |
-| [cost-of-the-fixes](cost-of-the-fixes.md) | What fixes of correctness cost in throughput | |
-| [cost-of-the-wrong-answer-fixes](cost-of-the-wrong-answer-fixes.md) | What the fixes of wrong answers up to format 7 cost the main job | |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes of format 6 cost in throughput | |
+| [cost-of-the-wrong-answer-fixes](cost-of-the-wrong-answer-fixes.md) | The same for the fixes of format 7 | |
 | [tuning-the-peer](tuning-the-peer.md) | Tuning Flink for a fair comparison | |
 | [hour-six-benchmark](hour-six-benchmark.md) | A benchmark of the steady state under retention | |
 | [a-writer-for-each-node](a-writer-for-each-node.md) | A benchmark in which every node takes input | |
