@@ -33,6 +33,10 @@ The checks are those of Debezium's sources, but a finding stops all commits, and
   So the reader goes on with no commit up to the WAL position of that look, and stalls only if no truncate has explained the files.
 - The stream describes each partition before its first change. That shows one that was made, filled and dropped between two looks, or whose replica identity was changed and put back. Debezium's events cannot.
 
+An independent tester (a model) then found tables that differed while the subscription ran. One case was ordinary: a partitioned table keeps an added column's default only in its partitions, and we read its own.
+Most others were undone between two looks. Now the columns that the stream has described must be the first ones of the table, the oids of keys and types must stay, and a table that could have been unlogged must keep its file.
+Two are open: a partition's `TRUNCATE` in the transaction that made it or truncated its table, and an enum's label that is added, used and renamed between two looks.
+
 ## Speed
 
 The goal was 200,000 rows/s at a p99 of 500 ms. One run of `SubscriptionSpeed`, with no tuning. The database, three nodes and the client shared 4 cores, on a machine whose load average was 44 to 93.

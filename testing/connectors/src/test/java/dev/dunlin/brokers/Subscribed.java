@@ -102,6 +102,11 @@ final class Subscribed {
 
   void subscribe(String tables) throws SQLException {
     there("CREATE PUBLICATION p FOR TABLE %s WITH (publish_via_partition_root)".formatted(tables));
+    subscribeToExisting(tables);
+  }
+
+  /** To the publication {@code p}, which has these tables. */
+  void subscribeToExisting(String tables) throws SQLException {
     // It has only the rights that the manual asks for.
     there("CREATE USER @ REPLICATION PASSWORD 'a b'; GRANT SELECT ON %s TO @".formatted(tables));
     here(

@@ -7,6 +7,7 @@ import dev.dunlin.cli.LocalCluster;
 import dev.dunlin.cli.NodeProcess;
 import dev.dunlin.testkit.PostgresServer;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -197,6 +198,42 @@ class SubscriptionTest {
         CREATE TABLE high PARTITION OF @ FOR VALUES FROM (10) TO (20); INSERT INTO @ VALUES (1, 1), (11, 1)\
         """);
     pair.subscribe("@");
+    checkStall(error, statements);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          may have been unlogged | ALTER TABLE @ SET UNLOGGED; UPDATE @ SET n = 5; ALTER TABLE @ SET LOGGED
+          was dropped or renamed | ALTER TABLE @ ADD x int; UPDATE @ SET x = 5; ALTER TABLE @ DROP x
+          was dropped or renamed | ALTER TABLE @ ADD x int; UPDATE @ SET x = 5; ALTER TABLE @ DROP x; ALTER TABLE @ ADD x int
+          was dropped or renamed | ALTER TABLE @ RENAME n TO t; ALTER TABLE @ RENAME m TO n; ALTER TABLE @ RENAME t TO m; UPDATE @ SET n = 5; ALTER TABLE @ RENAME n TO t; ALTER TABLE @ RENAME m TO n; ALTER TABLE @ RENAME t TO m
+          a key or a type | ALTER TYPE pair DROP ATTRIBUTE b
+          a key or a type | SET timezone = 'UTC'; ALTER TABLE @ ALTER at TYPE timestamptz
+          a key or a type | ALTER TABLE @ REPLICA IDENTITY FULL; ALTER TABLE @ DROP CONSTRAINT @_pkey; INSERT INTO @ VALUES (1, 9); DELETE FROM @ WHERE n = 9; ALTER TABLE @ ADD PRIMARY KEY (id)
+          """)
+  void aChangeOfSchemaThatLeavesLittleTraceStallsIt(String error, String statements)
+      throws Exception {
+    pair.there(
+        """
+        CREATE TYPE pair AS (a int, b int);
+        CREATE TABLE @ (id int PRIMARY KEY, n int, m int, p pair, at timestamp);
+        INSERT INTO @ VALUES (1, 1), (11, 1); CREATE PUBLICATION p FOR ALL TABLES\
+        """);
+    pair.here("CREATE TABLE @ (id int PRIMARY KEY, n int, m int, p text, at text, x int)");
+    pair.subscribeToExisting("@");
+    pair.awaitState("running", "");
+    pair.there(
+        "TRUNCATE @; INSERT INTO @ VALUES (1, 1, 0, NULL, NULL), (11, 1, 0, (1, 2), '2027-01-01')");
+    pair.awaitSame("SELECT m FROM @");
+    checkStall(error, statements);
+  }
+
+  private void checkStall(String error, String statements) throws Exception {
+    String rows = "SELECT id, n FROM @ ORDER BY 1";
     pair.awaitState("running", "");
     pair.here("ALTER SUBSCRIPTION @_s DISABLE");
     Rig.await(
@@ -204,18 +241,20 @@ class SubscriptionTest {
             pair.there(
                 "SELECT active FROM pg_replication_slots WHERE database = current_database()"),
         List.of("f"));
-    for (String statement : statements.split(";", -1)) {
-      pair.there(statement);
+    try (Connection connection = pair.connectThere()) {
+      for (String statement : statements.split(";", -1)) {
+        Rig.rows(connection, pair.named(statement));
+      }
     }
     pair.there("INSERT INTO @ VALUES (12, 2)");
     pair.here("ALTER SUBSCRIPTION @_s ENABLE");
     pair.awaitState("stalled", error + "%REFRESH PUBLICATION");
-    assertThat(pair.here("SELECT * FROM @ ORDER BY 1")).containsExactly("1|1", "11|1");
+    assertThat(pair.here(rows)).containsExactly("1|1", "11|1");
 
     pair.here("ALTER SUBSCRIPTION @_s REFRESH PUBLICATION");
-    pair.awaitSame("SELECT * FROM @ ORDER BY 1");
+    pair.awaitSame(rows);
     pair.there("INSERT INTO @ VALUES (13, 3)");
-    pair.awaitSame("SELECT * FROM @ ORDER BY 1");
+    pair.awaitSame(rows);
   }
 
   @ParameterizedTest

@@ -78,6 +78,13 @@ final class PgoutputDecoder {
     int oid = message.getInt();
     Optional<String> table = schema.tableWith(Integer.toUnsignedLong(oid));
     targets.put(oid, table.map(name -> targetOf(name, message)));
+    target(oid)
+        .ifPresent(target -> {
+          Relation.Table local = target.changes().table;
+          schema.noteColumns(
+              local.name(),
+              target.places().stream().map(c -> local.fields().get(c).name()).toList());
+        });
     if (table.isEmpty() && justDescribed.filter(schema::isPartitioned).isPresent()) {
       // Its changes come under its table's oid, but with its own replica identity.
       var _ = targetOf(justDescribed.get(), message);

@@ -12,12 +12,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * What the database's catalog says of a publication at one moment.
  *
- * @param marks its oid, and those of its links to whole schemas. A schema that leaves the
- *     publication and comes back looks the same, but for these
+ * @param marks facts that hold until something is altered with no event: the oids of the
+ *     publication, of its links to schemas, and of its tables' keys and types
  * @param walPosition how far the WAL was flushed afterwards
  */
 record Publication(List<PublishedTable> tables, Set<String> marks, long walPosition) {
@@ -34,6 +35,23 @@ record Publication(List<PublishedTable> tables, Set<String> marks, long walPosit
       WITH p AS (SELECT oid FROM pg_publication WHERE pubname = ?)
       SELECT 'publication ' || oid FROM p
       UNION ALL SELECT 'schema ' || n.oid FROM p JOIN pg_publication_namespace n ON n.pnpubid = p.oid\
+      """;
+
+  /** A value's text depends on its type, and on the attributes of a composite one. */
+  private static final String TABLE_MARKS =
+      """
+      WITH RECURSIVE given AS (SELECT ?::oid AS relid, ?::int[] AS numbers), used (number, type) AS (
+        SELECT attnum, atttypid FROM given JOIN pg_attribute ON attrelid = relid AND attnum = ANY (numbers)
+        UNION
+        SELECT number, part.type FROM used JOIN pg_type t ON t.oid = used.type, LATERAL (
+          SELECT t.typelem UNION SELECT t.typbasetype
+          UNION SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0) part (type)
+        WHERE part.type <> 0)
+      SELECT concat_ws(' ', 'type', relid, number, type, (
+        SELECT string_agg(attnum::text, ' ' ORDER BY attnum) FROM pg_type t JOIN pg_attribute ON attrelid = typrelid
+        WHERE t.oid = used.type AND attnum > 0 AND NOT attisdropped))
+      FROM given, used WHERE type NOT IN ('text'::regtype, 'varchar'::regtype)
+      UNION ALL SELECT 'key ' || c.oid FROM given JOIN pg_constraint c ON conrelid = relid AND contype = 'p'\
       """;
 
   /** Reads the tables whose names are wanted. It leaves the connection in a transaction. */
@@ -63,6 +81,12 @@ record Publication(List<PublishedTable> tables, Set<String> marks, long walPosit
               .orElseThrow(() -> Stalls.of(row.get(1) + " has just been dropped", "Try again."));
       PublishedTable table =
           new PublishedTable(row.get(0), row.get(1), name, upstream.onlyIn(name));
+      String numbers =
+          table.columns().stream()
+              .map(column -> Integer.toString(column.number()))
+              .collect(Collectors.joining(",", "{", "}"));
+      Publisher.query(connection, TABLE_MARKS, Long.toString(upstream.oid()), numbers)
+          .forEach(mark -> marks.add(mark.getFirst()));
       if (tables.put(table.name(), table) != null) {
         throw Stalls.of(
             "the publication has two tables named \"%s\"".formatted(table.name()),

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.subscription;
 
+import dev.dunlin.core.Lists;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.serve.upstream.Check;
@@ -8,11 +9,14 @@ import dev.dunlin.serve.upstream.TableBaseline;
 import dev.dunlin.serve.upstream.UpstreamTable;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -29,12 +33,15 @@ final class SchemaWatch {
   private final ReaderHost host;
   private final Connector subscription;
   private final PendingCommit commit;
-  private final List<String> marks;
   private final Map<String, TableBaseline> baselines = new HashMap<>();
 
   /** The partitions that changes have come from since the last look, with their tables. */
   private final Map<Long, String> partitions = new HashMap<>();
 
+  /** The columns that changes have had since the last look, by table. */
+  private final Map<String, Set<List<String>>> described = new HashMap<>();
+
+  private Set<String> marks;
   private @Nullable Future<Publication> asking;
   private @Nullable Publication unjudged;
   private long askedAtNanos;
@@ -45,7 +52,7 @@ final class SchemaWatch {
     this.host = host;
     this.commit = commit;
     subscription = host.connector();
-    marks = List.of(saved.require(subscription, SavedState.MARKS).split(",", -1));
+    marks = Set.of(saved.require(subscription, SavedState.MARKS).split(",", -1));
     for (String name : subscription.tables()) {
       baselines.put(
           name, TableBaseline.parse(saved.require(subscription, SavedState.baselineItem(name))));
@@ -68,6 +75,11 @@ final class SchemaWatch {
   /** PostgreSQL describes a table again before its first change after any ALTER. */
   void noteDescription() {
     mustAskAfresh = true;
+  }
+
+  /** A column may have been added and dropped, or renamed and back, between two looks. */
+  void noteColumns(String table, List<String> names) {
+    described.computeIfAbsent(table, _ -> new HashSet<>()).add(names);
   }
 
   boolean isPartitioned(String table) {
@@ -119,7 +131,8 @@ final class SchemaWatch {
     for (String name : subscription.tables()) {
       PublishedTable table = now.table(subscription, name);
       Relation.Table local = commit.table(name).table;
-      List<Finding> unsent = baseline(name).unsentChanges(table.upstream(), local);
+      List<Finding> unsent =
+          Lists.concat(baseline(name).unsentChanges(table.upstream(), local), doubts(table));
       if (!unsent.isEmpty()) {
         if (position < now.walPosition()
             && unsent.stream().allMatch(each -> each.check().equals(Check.PARTITIONS.word()))) {
@@ -140,10 +153,44 @@ final class SchemaWatch {
     partitions.clear();
     if (!now.marks().containsAll(marks)) {
       throw Stalls.needsRefresh(
-          subscription, "the publication was altered, and may have left out changes");
+          subscription, "the publication, or a key or a type in one of its tables, was altered");
     }
+    if (!now.marks().equals(marks)) {
+      marks = now.marks();
+      commit.setState(SavedState.MARKS, String.join(",", marks));
+    }
+    described.clear();
     next.forEach(this::move);
     return true;
+  }
+
+  /** What a comparison of two looks does not show by itself. */
+  private List<Finding> doubts(PublishedTable table) {
+    UpstreamTable now = table.upstream();
+    TableBaseline old = baseline(table.name());
+    List<String> names = table.columns().stream().map(UpstreamTable.Column::name).toList();
+    List<Integer> numbers = now.columns().stream().map(UpstreamTable.Column::number).toList();
+    if (described.getOrDefault(table.name(), Set.of()).stream()
+            .anyMatch(sent -> Collections.indexOfSubList(names, sent) != 0)
+        || table.columns().stream()
+            .anyMatch(
+                column -> old.lacks(column.name()) && !numbers.contains(column.number() - 1))) {
+      return List.of(
+          Check.COLUMNS.found("a column of %s was dropped or renamed".formatted(now.name()), ""));
+    }
+    // PostgreSQL refuses SET UNLOGGED only if a publication names the table. A stamp ends with that
+    // link.
+    UpstreamTable.Member only = now.members().getFirst();
+    if (!now.isPartitioned()
+        && now.publications().stream().anyMatch(each -> each.stamp().endsWith("/"))
+        && !old.files().containsValue(only.file())
+        && only.changedBy() != old.truncatedBy()) {
+      return List.of(
+          Check.PARTITIONS.found(
+              "%s was rewritten, and may have been unlogged for a while".formatted(now.name()),
+              ""));
+    }
+    return List.of();
   }
 
   private TableBaseline baseline(String table) {
