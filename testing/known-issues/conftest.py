@@ -9,6 +9,7 @@ from rig import BugShows
 from rig.cluster import Cluster
 from rig.debezium import Debezium
 from rig.kafka import Kafka
+from rig.postgres import Postgres
 
 HERE = Path(__file__).parent
 PORTS_PER_TEST = 20
@@ -56,3 +57,8 @@ def kafka(cluster):
 @pytest.fixture
 def debezium(kafka):
     return Debezium(kafka)
+
+
+@pytest.fixture
+def postgres(cluster):
+    return Postgres(cluster)

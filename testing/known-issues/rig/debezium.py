@@ -1,39 +1,17 @@
 """A PostgreSQL server, and Debezium with the example's settings. They take the ports + 12 and + 13."""
 
 import os
-import shutil
-import signal
-import subprocess
-from pathlib import Path
 
 from rig import until
 from rig.jvm import BUILT, ROOT, java
-from rig.sql import Session
+from rig.postgres import Postgres
 
 
 class Debezium:
     def __init__(self, kafka):
         self.kafka, self.cluster = kafka, kafka.cluster
-        self.port = self.cluster.port + 12
-        tools = Path(shutil.which("initdb") or max(Path("/usr/lib/postgresql").glob("*/bin/initdb"))).parent
-        data, how = self.cluster.folder / "postgres", {"cwd": "/"}
-        data.mkdir()
-        if os.geteuid() == 0:
-            self.cluster.folder.chmod(0o755)
-            shutil.chown(data, "nobody")
-            how["user"] = "nobody"
-        make = [tools / "initdb", "-D", data, "-U", "postgres", "-A", "trust", "-E", "UTF8", "--locale=C", "-N"]
-        subprocess.run(make, check=True, stdout=subprocess.DEVNULL, **how)
-        run = [tools / "postgres", "-D", data, "-p", str(self.port), "-h", "127.0.0.1", "-k", ""]
-        server = self.cluster.launch([*run, "-c", "wal_level=logical", "-c", "fsync=off"], **how)
-        # A kill would leave its children and its shared memory behind.
-        self.cluster.callback(server.wait)
-        self.cluster.callback(server.send_signal, signal.SIGQUIT)
-        assert until(lambda: not self._session().refusal, 60), "PostgreSQL did not start"
-        self.postgres = self._session()
-
-    def _session(self):
-        return Session(port=self.port, user="postgres", dbname="postgres")
+        server = Postgres(self.cluster)
+        self.port, self.postgres = server.port, server.session
 
     def start(self, *tables, settings=""):
         """Starts Connect, and waits until these tables have topics. `settings` override the example's."""
