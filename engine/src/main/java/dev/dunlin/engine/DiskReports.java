@@ -44,7 +44,9 @@ final class DiskReports {
   }
 
   /** The bits of all that the nodes which report here are short of. */
-  long shortages() {
+  long shortages(Seat seat) {
+    // An owner speaks for itself, and its last report may be from before it was given room.
+    reports.keySet().removeIf(node -> !seat.ring.ownedBy(node).isEmpty());
     reports.values().removeIf(report -> clock.nowMillis() - report.atMillis() > KEPT_MILLIS);
     return reports.values().stream().mapToLong(Report::shortages).reduce(0, (a, b) -> a | b);
   }

@@ -432,8 +432,8 @@ public final class Engine {
     if (seat != null) {
       diskReports.sendIfFollower(seat);
     }
-    if (run != null) {
-      run.epochs().setFollowersShortages(diskReports.shortages());
+    if (run != null && seat != null) {
+      run.epochs().setFollowersShortages(diskReports.shortages(seat));
       run.queueTurn();
       run.epochs()
           .commonEpoch()
