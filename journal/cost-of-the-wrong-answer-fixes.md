@@ -31,3 +31,19 @@ The new commit also had the worst waits, in run 4. The cause is not known. The m
 Three runs cannot tell whether such runs have become more frequent.
 
 The runs had no retention, faults or query changes, so they say nothing of the cost of the fixes to those.
+
+## Kills in the sixth hour: a possible regression
+
+These are single runs of `0e681c1e`, on the same kind of machine, and all had right answers. The release's `hour-six` figures are its earlier run with other seeds, so this is no comparison in turns.
+
+| `hour-six`, 150,000 events/s, five kills | `0e681c1e`, seeds 94811 and 94812 | `8a6c6b5f` |
+|---|---|---|
+| inputs that were refused and sent again | 76% | none |
+| p99: second minute, last three | 218, 11,288 ms | 186, 851 ms |
+| latest result | 22.1 s | 1.8 s |
+| peak of disk for a kept payment | 1,738 B | 1,215 B |
+
+The worst acknowledgment took 21.7 s after a return, and 2.5 s after a kill. The cause is not known.
+The first suspect is that [a start now drops its files from the page cache](bugs/restart-trusts-the-page-cache.md), so a returning node reads gigabytes from the disk that all five share.
+Others are the changes to expiry, the seeds, and the host: the run waited 128 s for its CPUs, where 5 to 50 is usual.
+On that machine a `steady` run with seeds 94813 and 94814 was slow for both: a p99 of 1,406 ms and 53 µs an event for the release, and 966 ms and 40 µs for `0e681c1e`.
