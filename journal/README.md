@@ -216,3 +216,4 @@ The last column says what of an entry has been replaced, and where to read on.
 | [last-checks](last-checks.md) | The checks of the promises after a release's last fix | |
 | [changed-tests-for-format-7](changed-tests-for-format-7.md) | Whether the tests that changed with format 7 are as strict as before | |
 | [test-tiers](test-tiers.md) | The quick tier, and suites that run side by side | |
+| [renames](renames.md) | The old names, which earlier entries use, and the new ones | |

@@ -1,10 +1,10 @@
 package dev.dunlin.engine;
 
 import dev.dunlin.core.ShardId;
-import dev.dunlin.engine.resident.Residents;
-import dev.dunlin.engine.shadow.Shadows;
+import dev.dunlin.engine.resident.LocalShards;
+import dev.dunlin.engine.shadow.MigrationReplicas;
 import dev.dunlin.log.InputLog;
-import dev.dunlin.membership.Sentry;
+import dev.dunlin.membership.MembershipThread;
 import dev.dunlin.overlay.Shard;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -21,27 +21,32 @@ final class Custody {
 
   private final Seat seat;
   private final InputLog log;
-  private final Residents residents;
-  private final Shadows shadows;
-  private final Sentry membership;
+  private final LocalShards localShards;
+  private final MigrationReplicas migrationReplicas;
+  private final MembershipThread membership;
 
   private final Set<ShardId> chainsHeld = new HashSet<>();
   private int gatheringTicks;
   private List<ShardId> complete = List.of();
   private List<ShardId> warm = List.of();
 
-  Custody(Seat seat, InputLog log, Residents residents, Shadows shadows, Sentry membership) {
-    this.shadows = shadows;
+  Custody(
+      Seat seat,
+      InputLog log,
+      LocalShards localShards,
+      MigrationReplicas migrationReplicas,
+      MembershipThread membership) {
+    this.migrationReplicas = migrationReplicas;
     this.seat = seat;
     this.log = log;
-    this.residents = residents;
+    this.localShards = localShards;
     this.membership = membership;
   }
 
   void holdsChain(ShardId shard, long safeCut) {
     chainsHeld.add(shard);
-    Shadows.partsOf(seat.ring.shard(shard), seat.self)
-        .forEach(part -> residents.follow(part, safeCut));
+    MigrationReplicas.partsOf(seat.ring.shard(shard), seat.self)
+        .forEach(part -> localShards.follow(part, safeCut));
   }
 
   void tick() {
@@ -56,9 +61,9 @@ final class Custody {
           moreToCome = true;
         }
       }
-      List<ShardId> parts = Shadows.partsOf(shard, seat.self);
+      List<ShardId> parts = MigrationReplicas.partsOf(shard, seat.self);
       if (shard.active() && !parts.isEmpty()) {
-        if (isHeld(shard) && parts.stream().allMatch(shadows::isReady)) {
+        if (isHeld(shard) && parts.stream().allMatch(migrationReplicas::isReady)) {
           nowWarm.add(shard.id());
         } else {
           moreToCome = true;

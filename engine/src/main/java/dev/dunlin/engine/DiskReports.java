@@ -4,7 +4,7 @@ import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.engine.message.Shortage;
-import dev.dunlin.engine.resident.Headroom;
+import dev.dunlin.engine.resident.ResourcePressure;
 import dev.dunlin.overlay.Shard;
 import java.util.List;
 import java.util.Map;
@@ -20,20 +20,20 @@ final class DiskReports {
 
   private record Report(long shortages, long atMillis) {}
 
-  private final Headroom headroom;
+  private final ResourcePressure resourcePressure;
   private final Loop clock;
   private final Map<NodeId, Report> reports = new TreeMap<>();
 
-  DiskReports(Headroom headroom, Loop clock) {
-    this.headroom = headroom;
+  DiskReports(ResourcePressure resourcePressure, Loop clock) {
+    this.resourcePressure = resourcePressure;
     this.clock = clock;
   }
 
   void sendIfFollower(Seat seat) {
     List<Shard> kept = seat.ring.keptBy(seat.self);
     if (seat.isActive && !kept.isEmpty() && seat.ring.ownedBy(seat.self).isEmpty()) {
-      headroom.review();
-      long shortages = Shortage.ofDisksIn(headroom.shortages());
+      resourcePressure.review();
+      long shortages = Shortage.ofDisksIn(resourcePressure.shortages());
       seat.send(
           kept.getFirst().owner(), seat.seal(Envelope.DISK_ROOM, out -> out.writeLong(shortages)));
     }

@@ -14,16 +14,16 @@ import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.epoch.Sizing;
 import dev.dunlin.engine.epoch.Straggling;
 import dev.dunlin.engine.gateway.Gateway;
-import dev.dunlin.engine.resident.Headroom;
-import dev.dunlin.engine.resident.Resident;
-import dev.dunlin.engine.resident.Residents;
-import dev.dunlin.engine.rules.Ledger;
-import dev.dunlin.engine.shadow.Shadows;
+import dev.dunlin.engine.resident.LocalShard;
+import dev.dunlin.engine.resident.LocalShards;
+import dev.dunlin.engine.resident.ResourcePressure;
+import dev.dunlin.engine.rules.CatalogHistory;
+import dev.dunlin.engine.shadow.MigrationReplicas;
 import dev.dunlin.engine.shard.WorkerThread;
 import dev.dunlin.engine.waits.AwakeClock;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.membership.Membership;
-import dev.dunlin.membership.Sentry;
+import dev.dunlin.membership.MembershipThread;
 import dev.dunlin.overlay.Awaited;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Origin;
@@ -40,7 +40,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One node, with no I/O of its own. It is called on the hub, except where it says otherwise.
+ * One node, with no I/O of its own. It is called on the event loop, except where it says otherwise.
  *
  * <p>The node acts only while the newest roster that it knows names its process. A roster ends only
  * the work to which it gives new {@link Terms}, and fences the messages of the old ones.
@@ -72,13 +72,13 @@ public final class Engine {
   private final Disk logDisk;
   private final InputLog log;
   private final SyncPace syncPace;
-  private final Keeper keeper;
-  private final Residents residents;
-  private final Headroom headroom;
+  private final CheckpointThread checkpointThread;
+  private final LocalShards localShards;
+  private final ResourcePressure resourcePressure;
   private final DiskReports diskReports;
   private final RollCall rollCall;
-  private final Shadows shadows;
-  private final Sentry membership;
+  private final MigrationReplicas migrationReplicas;
+  private final MembershipThread membership;
   private final List<Early> early = new ArrayList<>();
   private long earlyBytes;
 
@@ -94,7 +94,7 @@ public final class Engine {
   private int outOfTouchTicks;
   private @Nullable Seat seat;
   private @Nullable Custody custody;
-  private @Nullable Run run;
+  private @Nullable TermRuntime run;
 
   public Engine(Origin origin, Environment environment, Settings settings) {
     this.environment = environment;
@@ -102,47 +102,51 @@ public final class Engine {
     address = origin.address();
     process = environment.random().nextLong() | 1;
     membership =
-        new Sentry(
+        new MembershipThread(
             origin,
             process,
             environment.disks().roster(),
             environment.control().loop(),
             environment.random(),
             new FromMembership());
-    keeper =
-        new Keeper(
+    checkpointThread =
+        new CheckpointThread(
             environment,
             settings.checkpoints().within(environment.memory().heapBytes()),
-            new FromKeeper());
-    gateway = new Gateway(environment, settings.lifetimes(), membership, keeper, process);
+            new FromCheckpointThread());
+    gateway = new Gateway(environment, settings.lifetimes(), membership, checkpointThread, process);
     health = new Health(environment, membership::setFitness);
     straggling = new Straggling(membership::setSlow);
     workerTimes =
         new WorkerTimes(
-            environment.workers(), environment.hub(), environment.cpuMillisPerCore(), straggling);
-    awake = new AwakeClock(environment.hub(), health::awakeMillis, environment.collectorMillis());
+            environment.workers(),
+            environment.eventLoop(),
+            environment.cpuMillisPerCore(),
+            straggling);
+    awake =
+        new AwakeClock(environment.eventLoop(), health::awakeMillis, environment.collectorMillis());
     logDisk = awake.timing(health.watching(environment.disks().log()), this::synced);
     log =
         new InputLog(
             logDisk,
             new FromLog(),
             settings.log().withSegmentsUpTo(environment.disks().room().logSegmentBytesMax()));
-    syncPace = new SyncPace(environment.hub(), log::flush);
-    residents =
-        new Residents(
-            new Ledger(gateway.events(), settings.recapBytesMin()),
+    syncPace = new SyncPace(environment.eventLoop(), log::flush);
+    localShards =
+        new LocalShards(
+            new CatalogHistory(gateway.events(), settings.catalogSnapshotBytesMin()),
             settings.lifetimes(),
-            keeper,
-            environment.hub(),
+            checkpointThread,
+            environment.eventLoop(),
             workerTimes.workers().stream()
                 .map(thread -> new WorkerThread(thread, environment.helpers()))
                 .toList(),
             environment.memory(),
             environment.observer());
-    shadows = new Shadows(environment, residents, new FromShadows());
-    headroom = new Headroom(environment, residents);
-    diskReports = new DiskReports(headroom, environment.hub());
-    rollCall = new RollCall(environment.hub(), process, () -> seat);
+    migrationReplicas = new MigrationReplicas(environment, localShards, new FromShadows());
+    resourcePressure = new ResourcePressure(environment, localShards);
+    diskReports = new DiskReports(resourcePressure, environment.eventLoop());
+    rollCall = new RollCall(environment.eventLoop(), process, () -> seat);
   }
 
   /** How a node's log line starts when a running shard has met a damaged block. */
@@ -162,15 +166,15 @@ public final class Engine {
   /** The last epoch that each shard which it owns has finished. */
   public Map<ShardId, Long> progress() {
     Map<ShardId, Long> finished = new TreeMap<>();
-    residents.owned().forEach(resident -> finished.put(resident.id(), resident.finished()));
+    localShards.owned().forEach(localShard -> finished.put(localShard.id(), localShard.finished()));
     return finished;
   }
 
   public Underway underway() {
     Map<ShardId, Object> states = new TreeMap<>();
-    for (Resident resident : residents.owned()) {
-      if (run != null && run.epochs().canAnswer(resident.id())) {
-        states.put(resident.id(), resident);
+    for (LocalShard localShard : localShards.owned()) {
+      if (run != null && run.epochs().canAnswer(localShard.id())) {
+        states.put(localShard.id(), localShard);
       }
     }
     return new Underway(log.roles(), states, Optional.ofNullable(run));
@@ -183,10 +187,10 @@ public final class Engine {
 
   /** Lets others take over its shards, and runs {@code done} when the process may as well end. */
   public void handOver(Runnable done) {
-    membership.handOver(() -> environment.hub().execute(done));
+    membership.handOver(() -> environment.eventLoop().execute(done));
   }
 
-  /** Takes a message of the control lane, on the sentry's thread. */
+  /** Takes a message of the control lane, on the membership thread's thread. */
   public void receiveControl(String from, byte[] message) {
     try {
       WireReader in = Envelope.open(message);
@@ -203,7 +207,7 @@ public final class Engine {
 
   /** Takes a message of another lane. One that cannot be read counts as lost. */
   public void receive(String from, byte[] message) {
-    membership.hubMoved();
+    membership.eventLoopMoved();
     try {
       take(from, message);
     } catch (MalformedException malformed) {
@@ -268,9 +272,9 @@ public final class Engine {
       return;
     }
     if (envelope == Envelope.CHECKPOINT) {
-      keeper.receive(sender, from, in);
+      checkpointThread.receive(sender, from, in);
     } else if (envelope == Envelope.SHADOW) {
-      shadows.receive(from, in, why -> hangUp(sender, why));
+      migrationReplicas.receive(from, in, why -> hangUp(sender, why));
     } else if (envelope == Envelope.DISK_ROOM) {
       diskReports.receive(from, in);
     } else if (envelope == Envelope.ROLL_CALL) {
@@ -338,10 +342,10 @@ public final class Engine {
     endRun();
     seat = null;
     custody = null;
-    residents.suspend();
-    shadows.suspend();
+    localShards.suspend();
+    migrationReplicas.suspend();
     log.suspend();
-    keeper.suspend();
+    checkpointThread.suspend();
     stoodDownUnder = rosterNumber;
   }
 
@@ -364,21 +368,21 @@ public final class Engine {
 
   private void takeSeat(Seat next) {
     seat = next;
-    custody = new Custody(next, log, residents, shadows, membership);
-    residents.adopt(next.ring, next.self);
-    shadows.adopt(next.ring, next.self);
-    headroom.review();
+    custody = new Custody(next, log, localShards, migrationReplicas, membership);
+    localShards.adopt(next.ring, next.self);
+    migrationReplicas.adopt(next.ring, next.self);
+    resourcePressure.review();
     if (run != null) {
       run.epochs().adopt(next.roster);
     } else if (next.roster.isReadable() && !next.ring.ownedBy(next.self).isEmpty()) {
       run =
-          new Run(
+          new TermRuntime(
               next,
               environment,
               settings,
               log,
-              residents,
-              headroom,
+              localShards,
+              resourcePressure,
               straggling,
               rollCall,
               awake,
@@ -387,11 +391,11 @@ public final class Engine {
               this::hangUp);
     }
     if (run != null) {
-      residents.reportTo(run);
+      localShards.reportTo(run);
       run.queueTurn();
     }
     pauseForCatchUp();
-    keeper.adopt(next);
+    checkpointThread.adopt(next);
     log.adopt(next.roster, next.self);
     // The log is short, so an old copy would save nothing, and it would keep segments from going.
     for (ShardId shard : log.held()) {
@@ -403,25 +407,26 @@ public final class Engine {
   }
 
   /**
-   * A failure starts copies to new replicas, just when the heirs need all cores for their replay.
+   * A failure starts copies to new replicas, just when the standbys need all cores for their
+   * replay.
    */
   private void pauseForCatchUp() {
     if (run != null && run.epochs().isInHurry()) {
-      keeper.pause(2 * TICK_MILLIS);
+      checkpointThread.pause(2 * TICK_MILLIS);
     }
   }
 
   private void tick() {
-    membership.hubMoved();
+    membership.eventLoopMoved();
     health.probe(logDisk);
     workerTimes.tick(seat == null ? List.of() : seat.ring.ownedBy(seat.self));
     gateway.events().tick();
     standDownIfCutOff();
     pauseForCatchUp();
-    shadows.tick();
+    migrationReplicas.tick();
     rollCall.tick();
-    if (health.takeLateSync() || !residents.haveSlack()) {
-      keeper.giveWay();
+    if (health.takeLateSync() || !localShards.haveSlack()) {
+      checkpointThread.giveWay();
     }
     if (custody != null) {
       custody.tick();
@@ -440,12 +445,12 @@ public final class Engine {
           .ifPresent(epoch -> membership.reportCommonEpoch(rosterNumber, epoch));
     }
     if (++ticks % TICKS_PER_REVIEW == 0) {
-      keeper.review();
+      checkpointThread.review();
     }
     if (ticks % TICKS_PER_SWEEP == 0) {
-      keeper.sweep();
+      checkpointThread.sweep();
     }
-    environment.hub().schedule(TICK_MILLIS, this::tick);
+    environment.eventLoop().schedule(TICK_MILLIS, this::tick);
   }
 
   private final class FromMembership implements Membership.Outbox {
@@ -456,12 +461,12 @@ public final class Engine {
 
     @Override
     public void adopted(Roster roster) {
-      environment.hub().execute(() -> adopt(roster));
+      environment.eventLoop().execute(() -> adopt(roster));
     }
 
     @Override
     public void removed() {
-      environment.hub().execute(environment.observer()::removed);
+      environment.eventLoop().execute(environment.observer()::removed);
     }
 
     @Override
@@ -495,7 +500,7 @@ public final class Engine {
     }
   }
 
-  private final class FromShadows implements Shadows.Outbox {
+  private final class FromShadows implements MigrationReplicas.Outbox {
     @Override
     public byte[] seal(Consumer<WireWriter> body) {
       return Envelope.SHADOW.seal(0, body);
@@ -509,7 +514,7 @@ public final class Engine {
     }
   }
 
-  private final class FromKeeper implements Keeper.Listener {
+  private final class FromCheckpointThread implements CheckpointThread.Listener {
     @Override
     public void damaged() {
       standDown();

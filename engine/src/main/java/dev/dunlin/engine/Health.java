@@ -13,9 +13,9 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
- * Watches the disks, the keeper and the workers, which can hold up the whole cluster while the hub
- * still answers. Their answers come by way of the hub, so time counts only while the hub keeps up:
- * a busy hub, or a pause, is not held against them.
+ * Watches the disks, the checkpoint thread and the workers, which can hold up the whole cluster
+ * while the event loop still answers. Their answers come by way of the event loop, so time counts
+ * only while the event loop keeps up: a busy event loop, or a pause, is not held against them.
  */
 final class Health {
   private static final long SYNC_STUCK_MILLIS = 2_000;
@@ -43,18 +43,18 @@ final class Health {
   private static final long PROBE_MILLIS = 1_000;
   private static final String PROBE_FILE = "probe";
 
-  private final Loop hub;
+  private final Loop eventLoop;
   private final List<Executor> workers;
   private final Deque<Long> syncsAskedAtMillis = new ArrayDeque<>();
   private final Environment.Observer observer;
   private final Consumer<Fitness> setFitness;
-  private final Loop keeper;
+  private final Loop checkpointThread;
   private final Disk checkpoints;
   private long tickedMillis;
   private long awakeAtTickMillis;
   private Fitness fitness = Fitness.WELL;
-  private boolean isKeeperProbeOut;
-  private long keeperProbedAtMillis;
+  private boolean isCheckpointThreadProbeOut;
+  private long checkpointThreadProbedAtMillis;
   private int slowSyncsInARow;
   private int quickSyncsInARow;
   private boolean isDiskOnTrial;
@@ -68,13 +68,13 @@ final class Health {
   private int probesOut;
 
   Health(Environment environment, Consumer<Fitness> setFitness) {
-    keeper = environment.keeper();
+    checkpointThread = environment.checkpointThread();
     checkpoints = environment.disks().checkpoints();
-    hub = environment.hub();
+    eventLoop = environment.eventLoop();
     workers = environment.workers();
     observer = environment.observer();
     this.setFitness = setFitness;
-    tickedMillis = hub.nowMillis();
+    tickedMillis = eventLoop.nowMillis();
   }
 
   /** The same disk, with its syncs timed. */
@@ -108,21 +108,22 @@ final class Health {
   void probe(Disk watched) {
     long now = awakeMillis();
     awakeAtTickMillis = now;
-    tickedMillis = hub.nowMillis();
+    tickedMillis = eventLoop.nowMillis();
     if (probesOut == 0 && now - probedAtMillis >= PROBE_MILLIS) {
       probedAtMillis = now;
       probesOut = workers.size();
-      workers.forEach(worker -> worker.execute(() -> hub.execute(() -> probesOut--)));
+      workers.forEach(worker -> worker.execute(() -> eventLoop.execute(() -> probesOut--)));
       if (!isDiskOnTrial) {
         loggedBytesPerSecond =
             Math.max(loggedBytes, loggedBytesPerSecond - loggedBytesPerSecond / 16);
       }
       loggedBytes = 0;
     }
-    if (!isKeeperProbeOut && now - keeperProbedAtMillis >= PROBE_MILLIS) {
-      isKeeperProbeOut = true;
-      keeperProbedAtMillis = now;
-      keeper.execute(() -> checkpoints.sync(() -> hub.execute(() -> isKeeperProbeOut = false)));
+    if (!isCheckpointThreadProbeOut && now - checkpointThreadProbedAtMillis >= PROBE_MILLIS) {
+      isCheckpointThreadProbeOut = true;
+      checkpointThreadProbedAtMillis = now;
+      checkpointThread.execute(() ->
+          checkpoints.sync(() -> eventLoop.execute(() -> isCheckpointThreadProbeOut = false)));
     }
     isDiskOnTrial &= quickSyncsInARow < QUICK_SYNCS_MIN;
     if (isDiskOnTrial && syncsAskedAtMillis.isEmpty()) {
@@ -153,7 +154,7 @@ final class Health {
 
   private boolean isStuck(long now) {
     return isWorkerStuck(now)
-        || isKeeperStuck(now)
+        || isCheckpointThreadStuck(now)
         || (!syncsAskedAtMillis.isEmpty() && now - syncsAskedAtMillis.getFirst() >= HUNG_MILLIS);
   }
 
@@ -161,12 +162,12 @@ final class Health {
     return probesOut > 0 && now - probedAtMillis >= WORKER_STUCK_MILLIS;
   }
 
-  private boolean isKeeperStuck(long now) {
-    return isKeeperProbeOut && now - keeperProbedAtMillis >= HUNG_MILLIS;
+  private boolean isCheckpointThreadStuck(long now) {
+    return isCheckpointThreadProbeOut && now - checkpointThreadProbedAtMillis >= HUNG_MILLIS;
   }
 
   private Optional<String> ailment(long now) {
-    if (isKeeperStuck(now)) {
+    if (isCheckpointThreadStuck(now)) {
       return Optional.of(
           "a read or sync of its checkpoints has taken over "
               + HUNG_MILLIS
@@ -192,6 +193,7 @@ final class Health {
 
   /** A clock that stands still while a tick is overdue. */
   long awakeMillis() {
-    return awakeAtTickMillis + Math.clamp(hub.nowMillis() - tickedMillis, 0, Engine.TICK_MILLIS);
+    return awakeAtTickMillis
+        + Math.clamp(eventLoop.nowMillis() - tickedMillis, 0, Engine.TICK_MILLIS);
   }
 }

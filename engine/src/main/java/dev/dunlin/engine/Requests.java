@@ -16,9 +16,9 @@ import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Tagged;
-import dev.dunlin.engine.resident.Resident;
-import dev.dunlin.engine.resident.Residents;
-import dev.dunlin.engine.rules.Ledger;
+import dev.dunlin.engine.resident.LocalShard;
+import dev.dunlin.engine.resident.LocalShards;
+import dev.dunlin.engine.rules.CatalogHistory;
 import dev.dunlin.overlay.Grid;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,13 +39,13 @@ final class Requests {
 
   private final NodeId self;
   private final Grid grid;
-  private final Loop hub;
+  private final Loop eventLoop;
   private final Memory memory;
   private final Environment.Network network;
-  private final Residents residents;
+  private final LocalShards localShards;
   private final Epochs epochs;
   private final Gateway.Events gateway;
-  private final Residents.Listener run;
+  private final LocalShards.Listener run;
 
   /** Gateways bound what they have under way, and so this. */
   private final List<Held> held = new ArrayList<>();
@@ -56,17 +56,17 @@ final class Requests {
       NodeId self,
       Grid grid,
       Environment environment,
-      Residents residents,
+      LocalShards localShards,
       Epochs epochs,
       Gateway.Events gateway,
-      Residents.Listener run) {
+      LocalShards.Listener run) {
     this.self = self;
     this.grid = grid;
-    this.residents = residents;
+    this.localShards = localShards;
     this.epochs = epochs;
     this.gateway = gateway;
     this.run = run;
-    hub = environment.hub();
+    eventLoop = environment.eventLoop();
     memory = environment.memory();
     network = environment.network();
   }
@@ -96,7 +96,7 @@ final class Requests {
         byte[] command = append.command().array();
         require(command.length > 0 && Command.isOfPiece(command), "it holds no piece of a write");
         require(
-            append.epoch() <= residents.ledger().current() + RESERVED_LEAD_MAX,
+            append.epoch() <= localShards.catalogHistory().current() + RESERVED_LEAD_MAX,
             "nobody has reserved its epoch");
       }
       case Message.Release release -> requireOwned(release.shard());
@@ -118,7 +118,7 @@ final class Requests {
   }
 
   private void requireOwned(ShardId id) {
-    require(residents.owns(id), "it is for a shard that this node does not own");
+    require(localShards.owns(id), "it is for a shard that this node does not own");
   }
 
   void handle(Message message) {
@@ -155,25 +155,25 @@ final class Requests {
       case Message.Ask ask
           when ask.question() instanceof Question.Notes
               || ask.question() instanceof Question.Sessions ->
-          hub.execute(() -> sendNote(ask));
+          eventLoop.execute(() -> sendNote(ask));
       case Message.Ask ask -> {
         Allowance allowance = newAllowance();
-        for (Resident resident : residents.owned()) {
-          ShardId shard = resident.id();
-          when(() -> epochs.canAnswer(shard), () -> residents.worker(shard).ask(ask, allowance));
+        for (LocalShard localShard : localShards.owned()) {
+          ShardId shard = localShard.id();
+          when(() -> epochs.canAnswer(shard), () -> localShards.worker(shard).ask(ask, allowance));
         }
       }
       case Message.AskOne one ->
           when(
               () -> epochs.canAnswer(one.shard()),
-              () -> residents.worker(one.shard()).lookUp(one.ask(), newAllowance()));
+              () -> localShards.worker(one.shard()).lookUp(one.ask(), newAllowance()));
       case Message.Reply reply -> gateway.reply(reply);
     }
   }
 
   /** Hands on what has been kept for shards that can take it now. */
   void advance() {
-    gateway.decided(residents.ledger());
+    gateway.decided(localShards.catalogHistory());
     List<Held> waiting = List.copyOf(held);
     held.clear();
     waiting.forEach(each -> when(each.isDue(), each.task()));
@@ -188,9 +188,10 @@ final class Requests {
   }
 
   private void takeOrPostpone(Message.Offer offer) {
-    if (residents
+    if (localShards
         .worker(offer.append().shard())
-        .takesUntried(offer.table(), offer.rowBytesMax(), residents.ledger().rules())) {
+        .takesUntried(
+            offer.table(), offer.rowBytesMax(), localShards.catalogHistory().epochCatalog())) {
       handle(offer.append());
     } else {
       run.reply(offer.gateway(), new Message.Written(offer.ticket(), new Outcome.Postponed()));
@@ -198,14 +199,16 @@ final class Requests {
   }
 
   private void tryOut(Message.Try trial) {
-    Resident resident = residents.resident(trial.shard());
-    Ledger ledger = residents.ledger();
-    resident
+    LocalShard localShard = localShards.localShard(trial.shard());
+    CatalogHistory catalogHistory = localShards.catalogHistory();
+    localShard
         .worker()
         .tryOut(
             trial,
             epochs.clockMicros() + TRIAL_LEAD_MICROS,
-            ledger.rulesAt(Math.min(resident.closed() + 1, ledger.current())).orElseThrow());
+            catalogHistory
+                .rulesAt(Math.min(localShard.closed() + 1, catalogHistory.current()))
+                .orElseThrow());
   }
 
   private void sendNote(Message.Ask ask) {
@@ -213,8 +216,8 @@ final class Requests {
       return;
     }
     List<Tagged> note = List.of(Tagged.of(self.number(), gateway.note(ask.question())));
-    for (var resident : residents.owned()) {
-      run.reply(ask.gateway(), new Message.Answered(ask.ticket(), resident.id(), note));
+    for (var localShard : localShards.owned()) {
+      run.reply(ask.gateway(), new Message.Answered(ask.ticket(), localShard.id(), note));
       note = List.of();
     }
   }

@@ -23,7 +23,7 @@ final class RollCall {
   /** A round costs a message on every link, so a larger cluster pauses between them. */
   private static final int PAUSES_IN_SLACK = 10;
 
-  private final Loop hub;
+  private final Loop eventLoop;
   private final Supplier<@Nullable Seat> seats;
   private final Set<NodeId> present = new HashSet<>();
 
@@ -33,8 +33,8 @@ final class RollCall {
   private long calledAtMillis = Long.MIN_VALUE / 2;
   private boolean isQueued;
 
-  RollCall(Loop hub, long process, Supplier<@Nullable Seat> seats) {
-    this.hub = hub;
+  RollCall(Loop eventLoop, long process, Supplier<@Nullable Seat> seats) {
+    this.eventLoop = eventLoop;
     this.seats = seats;
     // That is a random number, so an answer to an earlier process matches no round.
     begun = process >>> 2;
@@ -73,7 +73,9 @@ final class RollCall {
 
   void tick() {
     Seat seat = seats.get();
-    if (seat != null && answered < begun && hub.nowMillis() - calledAtMillis >= REPEAT_MILLIS) {
+    if (seat != null
+        && answered < begun
+        && eventLoop.nowMillis() - calledAtMillis >= REPEAT_MILLIS) {
       callAbsent(seat);
     }
     queueRound();
@@ -86,11 +88,11 @@ final class RollCall {
     }
     isQueued = true;
     long pauseMillis = Sizing.slackMillis(seat.roster) / PAUSES_IN_SLACK;
-    long waitMillis = Math.min(pauseMillis, calledAtMillis + pauseMillis - hub.nowMillis());
+    long waitMillis = Math.min(pauseMillis, calledAtMillis + pauseMillis - eventLoop.nowMillis());
     if (waitMillis > 0) {
-      hub.schedule(waitMillis, this::beginRound);
+      eventLoop.schedule(waitMillis, this::beginRound);
     } else {
-      hub.execute(this::beginRound);
+      eventLoop.execute(this::beginRound);
     }
   }
 
@@ -106,7 +108,7 @@ final class RollCall {
   }
 
   private void callAbsent(Seat seat) {
-    calledAtMillis = hub.nowMillis();
+    calledAtMillis = eventLoop.nowMillis();
     byte[] call = message(seat, false, begun);
     for (Member voter : seat.roster.voters()) {
       if (voter.isUp() && !present.contains(voter.id())) {

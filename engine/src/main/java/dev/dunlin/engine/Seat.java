@@ -46,7 +46,7 @@ final class Seat {
     return envelope.seal(roster.number(), body);
   }
 
-  /** Call on the hub. */
+  /** Call on the event loop. */
   void send(NodeId to, byte[] sealed) {
     network.send(addressOf(to), sealed);
   }

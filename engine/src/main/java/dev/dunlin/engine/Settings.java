@@ -10,8 +10,8 @@ import dev.dunlin.log.Limits;
  *
  * @param epochMillis the least time for which an epoch with inputs stays open, or {@link #BY_SIZE}
  * @param checkpointMillis the least time between checkpoints while inputs flow
- * @param recapBytesMin the least size of the definitions and build steps that checkpoints keep,
- *     before they keep the outcome instead
+ * @param catalogSnapshotBytesMin the least size of the definitions and build steps that checkpoints
+ *     keep, before they keep the outcome instead
  */
 public record Settings(
     long epochMillis,
@@ -19,7 +19,7 @@ public record Settings(
     Limits log,
     CheckpointSettings checkpoints,
     BuildSettings builds,
-    long recapBytesMin,
+    long catalogSnapshotBytesMin,
     Lifetimes lifetimes) {
   /** The length of an epoch follows the number of members. */
   public static final long BY_SIZE = 0;
@@ -36,20 +36,27 @@ public record Settings(
 
   public Settings withEpochMillis(long millis) {
     return new Settings(
-        millis, checkpointMillis, log, checkpoints, builds, recapBytesMin, lifetimes);
+        millis, checkpointMillis, log, checkpoints, builds, catalogSnapshotBytesMin, lifetimes);
   }
 
   public Settings withCheckpointMillis(long millis) {
-    return new Settings(epochMillis, millis, log, checkpoints, builds, recapBytesMin, lifetimes);
+    return new Settings(
+        epochMillis, millis, log, checkpoints, builds, catalogSnapshotBytesMin, lifetimes);
   }
 
   public Settings withBuilds(BuildSettings others) {
     return new Settings(
-        epochMillis, checkpointMillis, log, checkpoints, others, recapBytesMin, lifetimes);
+        epochMillis,
+        checkpointMillis,
+        log,
+        checkpoints,
+        others,
+        catalogSnapshotBytesMin,
+        lifetimes);
   }
 
   public Settings withLifetimes(Lifetimes others) {
     return new Settings(
-        epochMillis, checkpointMillis, log, checkpoints, builds, recapBytesMin, others);
+        epochMillis, checkpointMillis, log, checkpoints, builds, catalogSnapshotBytesMin, others);
   }
 }

@@ -16,7 +16,7 @@ final class SyncPace {
   /** In a large cluster the waves never end, so syncs are this part of its slack apart. */
   private static final int GAPS_IN_SLACK = 16;
 
-  private final Loop hub;
+  private final Loop eventLoop;
   private final Runnable flush;
   private long gapMillis;
   private long startedAtMillis;
@@ -24,8 +24,8 @@ final class SyncPace {
   private boolean isDue;
 
   /** {@code flush} makes the log ask again. */
-  SyncPace(Loop hub, Runnable flush) {
-    this.hub = hub;
+  SyncPace(Loop eventLoop, Runnable flush) {
+    this.eventLoop = eventLoop;
     this.flush = flush;
   }
 
@@ -38,7 +38,7 @@ final class SyncPace {
     if (isWaiting) {
       return false;
     }
-    long now = hub.nowMillis();
+    long now = eventLoop.nowMillis();
     long waitMillis =
         Math.max(
             shardCount < WAVE_SHARDS_MIN ? 0 : WAVE_MILLIS,
@@ -48,7 +48,7 @@ final class SyncPace {
       return true;
     }
     isWaiting = true;
-    hub.schedule(waitMillis, this::endWait);
+    eventLoop.schedule(waitMillis, this::endWait);
     return false;
   }
 

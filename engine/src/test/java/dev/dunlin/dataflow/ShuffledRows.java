@@ -13,7 +13,7 @@ public final class ShuffledRows {
     for (Section section : sections) {
       if (Shuffle.hasLane(section.lane())) {
         Shuffle shuffle = Shuffle.of(section.lane(), ((SharedPlan) plan).nodes());
-        Feed.fanout(shuffle.feeds()).send(shuffle.widen(section.rows()), all::add);
+        Edge.fanout(shuffle.edges()).send(shuffle.widen(section.rows()), all::add);
       } else {
         all.add(section);
       }

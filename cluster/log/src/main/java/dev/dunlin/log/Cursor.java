@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class Cursor {
   private final Storage storage;
   private final int shard;
-  private final History history;
+  private final RecordIndex recordIndex;
   private final boolean releases;
   private long passed;
   private @Nullable Entry next;
@@ -27,8 +27,8 @@ final class Cursor {
     this.releases = releases;
     this.storage = storage;
     this.shard = shard;
-    history = storage.history(shard);
-    Base close = history.closeUpTo(afterEpoch, committed);
+    recordIndex = storage.recordIndex(shard);
+    Base close = recordIndex.closeUpTo(afterEpoch, committed);
     check(
         close.epoch() == afterEpoch,
         "the log of shard %d has no close of epoch %d",
@@ -37,7 +37,7 @@ final class Cursor {
     passed = close.index();
     for (int i = 0; i < inputsSkipped; i++) {
       check(
-          hasEntry(committed) && history.slot(passed + 1).kind == Kind.INPUT,
+          hasEntry(committed) && recordIndex.slot(passed + 1).kind == Kind.INPUT,
           "the log of shard %d has too few inputs after epoch %d",
           shard,
           afterEpoch);
@@ -71,7 +71,7 @@ final class Cursor {
   }
 
   private boolean hasEntry(long committed) {
-    while (passed < committed && history.slot(passed + 1).kind == Kind.OPEN) {
+    while (passed < committed && recordIndex.slot(passed + 1).kind == Kind.OPEN) {
       passed++;
     }
     return passed < committed;
@@ -79,7 +79,7 @@ final class Cursor {
 
   private void release() {
     if (releases) {
-      history.release(passed);
+      recordIndex.release(passed);
     }
   }
 }

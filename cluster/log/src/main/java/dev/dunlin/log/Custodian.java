@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
 final class Custodian implements Role, Reading {
   private final int shard;
   private final Storage storage;
-  private final History history;
+  private final RecordIndex recordIndex;
   private @Nullable Cursor cursor;
 
   Custodian(int shard, Storage storage) {
     this.shard = shard;
     this.storage = storage;
-    history = storage.history(shard);
+    recordIndex = storage.recordIndex(shard);
   }
 
   @Override
@@ -33,36 +33,36 @@ final class Custodian implements Role, Reading {
 
   @Override
   public long openEpoch() {
-    return history.openEpoch();
+    return recordIndex.openEpoch();
   }
 
   @Override
   public long lastInputEpoch() {
-    return history.lastInputEpoch();
+    return recordIndex.lastInputEpoch();
   }
 
   @Override
   public long trimmedThrough() {
-    return history.base().epoch();
+    return recordIndex.base().epoch();
   }
 
   @Override
   public long readable() {
-    return history.last();
+    return recordIndex.last();
   }
 
   @Override
   public void seek(long afterEpoch, int inputsSkipped) {
-    cursor = new Cursor(storage, shard, afterEpoch, inputsSkipped, history.last(), true);
+    cursor = new Cursor(storage, shard, afterEpoch, inputsSkipped, recordIndex.last(), true);
   }
 
   @Override
   public @Nullable Entry peek() {
-    return requireNonNull(cursor).peek(history.last());
+    return requireNonNull(cursor).peek(recordIndex.last());
   }
 
   @Override
   public void pop() {
-    requireNonNull(cursor).pop(history.last());
+    requireNonNull(cursor).pop(recordIndex.last());
   }
 }

@@ -124,7 +124,7 @@ public final class InputLog {
       }
       roles.put(number, owner);
     } else if (shard.active()) {
-      roles.put(number, new Replica(shard, storage, current, advanced));
+      roles.put(number, new LogFollower(shard, storage, current, advanced));
     } else if (shard.owner().equals(self) && shard.complete().contains(self)) {
       roles.put(number, new Custodian(number, storage));
     }

@@ -11,14 +11,14 @@ import java.util.Map;
 final class Intake {
   private final Storage storage;
   private final int shard;
-  private final History history;
+  private final RecordIndex recordIndex;
   private final Map<Long, LogRecord> early = new HashMap<>();
   private long matched;
 
   Intake(Storage storage, int shard) {
     this.storage = storage;
     this.shard = shard;
-    history = storage.history(shard);
+    recordIndex = storage.recordIndex(shard);
   }
 
   /** The index up to which this copy is known to equal the other log. */
@@ -47,12 +47,12 @@ final class Intake {
   }
 
   private boolean place(LogRecord record) {
-    History.Fit fit = history.fit(record.header());
+    RecordIndex.Fit fit = recordIndex.fit(record.header());
     switch (fit) {
       case NEXT -> storage.add(record);
       case DETACHED -> early.put(record.index(), record);
       case KNOWN -> {}
     }
-    return fit != History.Fit.DETACHED;
+    return fit != RecordIndex.Fit.DETACHED;
   }
 }

@@ -11,7 +11,7 @@ enum Kind {
   CLOSE(2),
   /** A shard's first record with a new stamp. */
   OPEN(3),
-  /** What the node has of every shard: a {@link Manifest}. */
+  /** What the node has of every shard: a {@link LogManifest}. */
   MANIFEST(4),
   /** Every byte before this record was synced before this record was written. */
   SEAL(5),

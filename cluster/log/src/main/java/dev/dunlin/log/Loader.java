@@ -26,14 +26,14 @@ final class Loader implements SegmentScan.Visitor {
   /** Those that the manifest needs, and then those that came after it. */
   private final List<Found> found = new ArrayList<>();
 
-  private Manifest manifest = new Manifest(Map.of());
+  private LogManifest manifest = new LogManifest(Map.of());
   private int neededCount;
   private Optional<String> blindDamage = Optional.empty();
 
   @Override
   public void record(LogRecord record, Place place) {
     if (record.header().kind() == Kind.MANIFEST) {
-      manifest = Manifest.decode(record.payload());
+      manifest = LogManifest.decode(record.payload());
       Predicate<Header> needs = manifest.needs();
       found.removeIf(earlier -> !needs.test(earlier.header()));
       neededCount = found.size();
@@ -62,7 +62,7 @@ final class Loader implements SegmentScan.Visitor {
     return blindDamage;
   }
 
-  Map<Integer, History> histories() {
+  Map<Integer, RecordIndex> recordIndexs() {
     Map<Name, Found> needed = new HashMap<>();
     for (Found earlier : found.subList(0, neededCount)) {
       Header header = earlier.header();
@@ -71,23 +71,25 @@ final class Loader implements SegmentScan.Visitor {
           earlier,
           Found::orBetter);
     }
-    Map<Integer, History> histories = new TreeMap<>();
+    Map<Integer, RecordIndex> recordIndexs = new TreeMap<>();
     manifest
         .shards()
-        .forEach(
-            (shard, summary) -> histories.put(shard, restore(new ShardId(shard), summary, needed)));
+        .forEach((shard, summary) ->
+            recordIndexs.put(shard, restore(new ShardId(shard), summary, needed)));
     for (Found later : found.subList(neededCount, found.size())) {
-      replay(later, histories.computeIfAbsent(later.header().shard(), _ -> new History()));
+      replay(later, recordIndexs.computeIfAbsent(later.header().shard(), _ -> new RecordIndex()));
     }
-    blindDamage.ifPresent(how -> histories.values().forEach(history -> history.noteDamage(how)));
-    return histories;
+    blindDamage.ifPresent(
+        how -> recordIndexs.values().forEach(recordIndex -> recordIndex.noteDamage(how)));
+    return recordIndexs;
   }
 
-  private static History restore(ShardId shard, Summary summary, Map<Name, Found> records) {
+  private static RecordIndex restore(ShardId shard, Summary summary, Map<Name, Found> records) {
     List<ShardId> writers = shard.lineage();
-    History history = History.startOf(summary);
-    while (history.last() < summary.lineage().last()) {
-      Mark mark = new Mark(summary.lineage().stampAt(history.last() + 1), history.last() + 1);
+    RecordIndex recordIndex = RecordIndex.startOf(summary);
+    while (recordIndex.last() < summary.lineage().last()) {
+      Mark mark =
+          new Mark(summary.lineage().stampAt(recordIndex.last() + 1), recordIndex.last() + 1);
       Found next =
           writers.stream()
               .map(writer -> records.get(new Name(writer.number(), mark)))
@@ -95,24 +97,24 @@ final class Loader implements SegmentScan.Visitor {
               .reduce(Found::orBetter)
               .orElse(null);
       if (next == null || !next.isWhole()) {
-        history.noteDamage(
-            next == null ? "has lost record " + (history.last() + 1) : damageAt(next.place()));
+        recordIndex.noteDamage(
+            next == null ? "has lost record " + (recordIndex.last() + 1) : damageAt(next.place()));
         break;
       }
-      history.add(next.header(), next.place(), null);
+      recordIndex.add(next.header(), next.place(), null);
     }
-    return history;
+    return recordIndex;
   }
 
-  private static void replay(Found record, History history) {
-    History.Fit fit = history.fit(record.header());
+  private static void replay(Found record, RecordIndex recordIndex) {
+    RecordIndex.Fit fit = recordIndex.fit(record.header());
     if (record.header().kind() == Kind.JOIN) {
-      history.noteJoined(record.header().stamp());
-    } else if (!record.isWhole() || fit == History.Fit.DETACHED) {
-      history.noteCommitted(record.header());
-      history.noteDamage(damageAt(record.place()));
-    } else if (fit == History.Fit.NEXT) {
-      history.add(record.header(), record.place(), null);
+      recordIndex.noteJoined(record.header().stamp());
+    } else if (!record.isWhole() || fit == RecordIndex.Fit.DETACHED) {
+      recordIndex.noteCommitted(record.header());
+      recordIndex.noteDamage(damageAt(record.place()));
+    } else if (fit == RecordIndex.Fit.NEXT) {
+      recordIndex.add(record.header(), record.place(), null);
     }
   }
 

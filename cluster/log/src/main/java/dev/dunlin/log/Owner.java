@@ -44,7 +44,7 @@ final class Owner implements Role, Reading {
 
   private final int shard;
   private final Storage storage;
-  private final History history;
+  private final RecordIndex recordIndex;
   private final Post post;
   private final Runnable advanced;
   private final Survey survey;
@@ -70,7 +70,7 @@ final class Owner implements Role, Reading {
 
     this.shard = shard.id().number();
     this.storage = storage;
-    history = storage.history(this.shard);
+    recordIndex = storage.recordIndex(this.shard);
     this.post = post;
     this.advanced = advanced;
     survey = new Survey(shard, roster);
@@ -108,17 +108,17 @@ final class Owner implements Role, Reading {
 
   @Override
   public long openEpoch() {
-    return history.openEpoch() + deferredCloses;
+    return recordIndex.openEpoch() + deferredCloses;
   }
 
   @Override
   public long lastInputEpoch() {
-    return history.lastInputEpoch();
+    return recordIndex.lastInputEpoch();
   }
 
   @Override
   public long trimmedThrough() {
-    return history.base().epoch();
+    return recordIndex.base().epoch();
   }
 
   Optional<InputLog.Laggard> laggard() {
@@ -166,7 +166,7 @@ final class Owner implements Role, Reading {
       trimWanted = Math.max(trimWanted, throughEpoch);
       return;
     }
-    Base base = history.closeUpTo(throughEpoch, cursor == null ? committed : cursor.passed());
+    Base base = recordIndex.closeUpTo(throughEpoch, cursor == null ? committed : cursor.passed());
     if (base.epoch() > trimmedThrough()) {
       storage.moveBase(shard, base);
       announceBase();
@@ -210,7 +210,7 @@ final class Owner implements Role, Reading {
     awaitSync();
     announceBase();
     for (Follower follower : followers) {
-      follower.sent = survey.sharedBy(follower.node, history.base());
+      follower.sent = survey.sharedBy(follower.node, recordIndex.base());
       refill(follower);
     }
   }
@@ -218,7 +218,7 @@ final class Owner implements Role, Reading {
   /** Formers are told too, so that their stale records go as soon as the group's do. */
   private void announceBase() {
     for (NodeId holder : mates) {
-      post.send(holder, new Note.Trim(shard, history.base()));
+      post.send(holder, new Note.Trim(shard, recordIndex.base()));
     }
   }
 
@@ -242,15 +242,15 @@ final class Owner implements Role, Reading {
   }
 
   private LogRecord add(Kind kind, byte[] payload) {
-    long last = history.last();
+    long last = recordIndex.last();
     Header header =
         new Header(
             kind,
             shard,
             storage.term(shard),
-            history.stampAt(last),
+            recordIndex.stampAt(last),
             last + 1,
-            history.openEpoch(),
+            recordIndex.openEpoch(),
             committed,
             payload.length,
             Header.checksumOf(payload));
@@ -260,7 +260,7 @@ final class Owner implements Role, Reading {
   }
 
   private void awaitSync() {
-    long index = history.last();
+    long index = recordIndex.last();
     storage.whenSynced(
         shard,
         () -> {
@@ -276,7 +276,7 @@ final class Owner implements Role, Reading {
     }
     if (everywhere > committed && everywhere >= opening) {
       committed = everywhere;
-      history.noteCommitted(new Mark(storage.term(shard), committed));
+      recordIndex.noteCommitted(new Mark(storage.term(shard), committed));
       doDeferred();
       advanced.run();
     }

@@ -31,7 +31,7 @@ final class Recovery {
     this.post = post;
     this.done = done;
     intake = new Intake(storage, this.shard);
-    survey.hear(self, storage.history(this.shard).summary());
+    survey.hear(self, storage.recordIndex(this.shard).summary());
   }
 
   /** A holder that returns may have trimmed records which a cursor here has yet to give. */
@@ -52,7 +52,7 @@ final class Recovery {
       storage.moveBase(shard, survey.base());
     }
     isFetching = true;
-    fetchAfter(survey.sharedBy(self, storage.history(shard).base()));
+    fetchAfter(survey.sharedBy(self, storage.recordIndex(shard).base()));
   }
 
   void take(List<LogRecord> fetched) {
@@ -67,7 +67,7 @@ final class Recovery {
       storage.whenSynced(
           shard,
           () -> {
-            storage.history(shard).release(matched);
+            storage.recordIndex(shard).release(matched);
             if (matched == intake.matched()) {
               fetchAfter(matched);
             }

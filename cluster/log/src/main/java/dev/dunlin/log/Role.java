@@ -3,7 +3,7 @@ package dev.dunlin.log;
 import dev.dunlin.core.NodeId;
 
 /** What a node does for one shard in one term. */
-sealed interface Role permits Owner, Custodian, Replica {
+sealed interface Role permits Owner, Custodian, LogFollower {
   void receive(NodeId from, Note note);
 
   /** Whether this copy has, synced, every committed record, and will have all later ones. */

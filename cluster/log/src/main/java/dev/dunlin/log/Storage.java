@@ -16,7 +16,7 @@ import java.util.function.IntPredicate;
 final class Storage {
   private final Disk disk;
   private final Limits limits;
-  private final Map<Integer, History> histories;
+  private final Map<Integer, RecordIndex> recordIndexs;
   private final SegmentWriter writer;
   private final Optional<String> blindDamage;
   private final Map<Integer, Long> terms = new HashMap<>();
@@ -29,7 +29,7 @@ final class Storage {
     this.limits = limits;
     Loader loader = new Loader();
     Place end = SegmentScan.run(disk, limits.pieceBytes(), loader);
-    histories = loader.histories();
+    recordIndexs = loader.recordIndexs();
     blindDamage = loader.blindDamage();
     writer =
         new SegmentWriter(
@@ -54,10 +54,10 @@ final class Storage {
     fork(shards.stream().map(ShardId::new).toList());
     if (!hasAdopted) {
       hasAdopted = true;
-      if (histories.isEmpty()) {
-        shards.forEach(shard -> history(shard).noteEmptyDisk());
+      if (recordIndexs.isEmpty()) {
+        shards.forEach(shard -> recordIndex(shard).noteEmptyDisk());
       }
-      blindDamage.ifPresent(how -> shards.forEach(shard -> history(shard).noteDamage(how)));
+      blindDamage.ifPresent(how -> shards.forEach(shard -> recordIndex(shard).noteDamage(how)));
       // What start-up made of the files is now the truth, whatever happens to them later.
       writeManifest();
     }
@@ -73,30 +73,30 @@ final class Storage {
     for (ShardId shard : shards) {
       shard.lineage().stream()
           .map(ShardId::number)
-          .filter(histories::containsKey)
+          .filter(recordIndexs::containsKey)
           .findFirst()
           .filter(source -> source != shard.number())
           .ifPresent(source -> {
-            histories.put(shard.number(), history(source).fork());
+            recordIndexs.put(shard.number(), recordIndex(source).fork());
             split.add(source);
           });
     }
-    if (histories.keySet().removeAll(split)) {
+    if (recordIndexs.keySet().removeAll(split)) {
       writeManifest();
     }
   }
 
   List<ShardId> held() {
-    return histories.keySet().stream().map(ShardId::new).toList();
+    return recordIndexs.keySet().stream().map(ShardId::new).toList();
   }
 
   /** An empty one is made for a shard that is not held. */
-  History history(int shard) {
-    return histories.computeIfAbsent(shard, _ -> new History());
+  RecordIndex recordIndex(int shard) {
+    return recordIndexs.computeIfAbsent(shard, _ -> new RecordIndex());
   }
 
   void discard(int shard) {
-    if (histories.remove(shard) != null) {
+    if (recordIndexs.remove(shard) != null) {
       writeManifest();
     }
   }
@@ -106,8 +106,10 @@ final class Storage {
    * records that were committed and then given up, and the whole group has a later copy anyway.
    */
   void discardIfBefore(int shard, long firstRoster) {
-    History history = histories.get(shard);
-    if (history != null && history.last() > 0 && history.summary().joined() < firstRoster) {
+    RecordIndex recordIndex = recordIndexs.get(shard);
+    if (recordIndex != null
+        && recordIndex.last() > 0
+        && recordIndex.summary().joined() < firstRoster) {
       discard(shard);
     }
   }
@@ -115,23 +117,23 @@ final class Storage {
   /** Adds a record that fits next. */
   void add(LogRecord record) {
     Header header = record.header();
-    History history = history(header.shard());
-    history.add(header, writer.add(record), record);
+    RecordIndex recordIndex = recordIndex(header.shard());
+    recordIndex.add(header, writer.add(record), record);
     // An owner opens only on the whole log. A copy of an older opening is part of a refill.
     if (header.kind() == Kind.OPEN && header.stamp() == term(header.shard())) {
       writer.add(LogRecord.joinOf(header));
-      history.noteJoined(header.stamp());
+      recordIndex.noteJoined(header.stamp());
       // Only a manifest can tell start-up that earlier damage has been made good.
-      isManifestDue |= history.forgetDamage();
+      isManifestDue |= recordIndex.forgetDamage();
     }
   }
 
   /** Drops a shard's records through {@code base}, unless that has been done. */
   void moveBase(int shard, Base base) {
-    History history = history(shard);
-    if (base.index() > history.base().index()) {
+    RecordIndex recordIndex = recordIndex(shard);
+    if (base.index() > recordIndex.base().index()) {
       isManifestDue = true;
-      if (history.moveBase(base)) {
+      if (recordIndex.moveBase(base)) {
         // The records that follow fit nothing that is in the files.
         writeManifest();
       }
@@ -159,7 +161,7 @@ final class Storage {
   }
 
   LogRecord read(int shard, long index) {
-    History.Slot slot = history(shard).slot(index);
+    RecordIndex.Slot slot = recordIndex(shard).slot(index);
     if (slot.inMemory != null) {
       return slot.inMemory.of(shard);
     }
@@ -186,7 +188,7 @@ final class Storage {
       LogRecord record = read(shard, index);
       piece.add(record);
       // What is in memory costs nothing more to hold, so an owner's tail goes in one step.
-      if (history(shard).slot(index).inMemory == null) {
+      if (recordIndex(shard).slot(index).inMemory == null) {
         bytes += record.storedBytes();
       }
     }
@@ -197,11 +199,11 @@ final class Storage {
   private void writeManifest() {
     isManifestDue = false;
     Map<Integer, Summary> summaries = new TreeMap<>();
-    histories.forEach((shard, history) -> summaries.put(shard, history.summary()));
-    Place place = writer.add(LogRecord.ofNode(Kind.MANIFEST, new Manifest(summaries).encode()));
+    recordIndexs.forEach((shard, recordIndex) -> summaries.put(shard, recordIndex.summary()));
+    Place place = writer.add(LogRecord.ofNode(Kind.MANIFEST, new LogManifest(summaries).encode()));
     Set<Integer> unused = new TreeSet<>(Place.segmentsOn(disk)).headSet(place.segment());
     if (!unused.isEmpty()) {
-      histories.values().forEach(history -> history.removeSegmentsInUse(unused));
+      recordIndexs.values().forEach(recordIndex -> recordIndex.removeSegmentsInUse(unused));
     }
     writer.whenSynced(() -> delete(unused));
   }

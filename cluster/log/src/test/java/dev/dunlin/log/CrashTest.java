@@ -190,7 +190,7 @@ class CrashTest {
     private void requireNoDamage(TestGroup.Node node) {
       Storage storage = new Storage(node.disk, Limits.DEFAULT, () -> {}, _ -> true);
       for (ShardId shard : storage.held()) {
-        assertThat(storage.history(shard.number()).summary().damage()).isEmpty();
+        assertThat(storage.recordIndex(shard.number()).summary().damage()).isEmpty();
       }
     }
 

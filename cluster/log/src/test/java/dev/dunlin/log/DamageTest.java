@@ -196,7 +196,10 @@ class DamageTest {
       torn.restore(disk.backUp());
       torn.flipBit(file, offset, 0);
       assertThat(
-              new Storage(torn, Limits.DEFAULT, () -> {}, _ -> true).history(0).summary().damage())
+              new Storage(torn, Limits.DEFAULT, () -> {}, _ -> true)
+                  .recordIndex(0)
+                  .summary()
+                  .damage())
           .isEmpty();
     }
   }

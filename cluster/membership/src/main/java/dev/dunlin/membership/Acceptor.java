@@ -17,22 +17,27 @@ final class Acceptor {
     this.view = view;
     this.file = file;
     this.memory = memory;
-    votedMillis = file.pledge().vote().isPresent() ? view.adoptedMillis : Self.NEVER;
+    votedMillis = file.acceptorState().vote().isPresent() ? view.adoptedMillis : Self.NEVER;
   }
 
-  /** The promise takes this node's petition along, so that a proposer works from fresh facts. */
-  void prepare(String proposer, Ballot ballot, Supplier<Petition> petition) {
+  /**
+   * The promise takes this node's change request along, so that a proposer works from fresh facts.
+   */
+  void prepare(String proposer, Ballot ballot, Supplier<ChangeRequest> changeRequest) {
     if (admits(proposer, ballot)) {
-      Pledge pledge = new Pledge(ballot, file.pledge().vote());
-      saveAndAnswer(pledge, proposer, () -> new Message.Promise(pledge, memory, petition.get()));
+      AcceptorState acceptorState = new AcceptorState(ballot, file.acceptorState().vote());
+      saveAndAnswer(
+          acceptorState,
+          proposer,
+          () -> new Message.Promise(acceptorState, memory, changeRequest.get()));
     }
   }
 
-  void accept(String proposer, Pledge.Vote vote) {
+  void accept(String proposer, AcceptorState.Vote vote) {
     if (admits(proposer, vote.ballot())) {
       votedMillis = Math.min(votedMillis, view.self.now());
       saveAndAnswer(
-          new Pledge(vote.ballot(), Optional.of(vote)),
+          new AcceptorState(vote.ballot(), Optional.of(vote)),
           proposer,
           () -> new Message.Accepted(vote.ballot(), memory));
     }
@@ -43,7 +48,7 @@ final class Acceptor {
   }
 
   private boolean admits(String proposer, Ballot ballot) {
-    Ballot promised = file.pledge().promised();
+    Ballot promised = file.acceptorState().promised();
     if (promised.isAbove(ballot)) {
       view.send(proposer, new Message.Outbid(promised));
       return false;
@@ -51,11 +56,12 @@ final class Acceptor {
     return true;
   }
 
-  private void saveAndAnswer(Pledge pledge, String proposer, Supplier<Message.OfRoster> answer) {
+  private void saveAndAnswer(
+      AcceptorState acceptorState, String proposer, Supplier<Message.OfRoster> answer) {
     file.save(
-        pledge,
+        acceptorState,
         () -> {
-          // Once the roster is decided, the petition would be of the next one.
+          // Once the roster is decided, the change request would be of the next one.
           if (file.contents().orElseThrow().roster().number() == view.roster.number()) {
             view.send(proposer, answer.get());
           }

@@ -19,7 +19,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** What the petitions at a desk come to, at one moment. */
+/** What the change requests at a desk come to, at one moment. */
 final class Evidence {
   /** When more than one member in this many is unhealthy, the cause is load and not the nodes. */
   private static final int FEW = 4;
@@ -30,7 +30,7 @@ final class Evidence {
 
   private final View view;
 
-  private final Map<NodeId, Petition> seated = new TreeMap<>();
+  private final Map<NodeId, ChangeRequest> seated = new TreeMap<>();
   private final List<Facts.Started> started = new ArrayList<>();
   private final Set<NodeId> restarted = new TreeSet<>();
   private final Set<NodeId> returned = new TreeSet<>();
@@ -43,41 +43,43 @@ final class Evidence {
   private boolean renew;
 
   /**
-   * Only petitions made under this roster come here. A process that knows the roster and is not the
-   * one named in it must be the later one, so a late message displaces nobody.
+   * Only change requests made under this roster come here. A process that knows the roster and is
+   * not the one named in it must be the later one, so a late message displaces nobody.
    */
-  Evidence(View view, Map<String, Petition> petitions) {
+  Evidence(View view, Map<String, ChangeRequest> changeRequests) {
     this.view = view;
 
-    petitions.forEach(this::add);
+    changeRequests.forEach(this::add);
     verdict = Verdict.of(view, seated, restarted);
   }
 
-  private void add(String address, Petition petition) {
+  private void add(String address, ChangeRequest changeRequest) {
     Optional<Member> member = view.memberAt(address);
-    if (view.names(address, petition.process())) {
-      seated.put(member.orElseThrow().id(), petition);
-      petition.lost().forEach(peer -> losses.add(new Terms.Loss(member.get().id(), peer)));
-      if (petition.changesSlow()) {
+    if (view.names(address, changeRequest.process())) {
+      seated.put(member.orElseThrow().id(), changeRequest);
+      changeRequest.lost().forEach(peer -> losses.add(new Terms.Loss(member.get().id(), peer)));
+      if (changeRequest.changesSlow()) {
         slow.put(member.get().id(), !member.get().slow());
       }
-      if (petition.stopping()) {
+      if (changeRequest.stopping()) {
         stop.add(member.get().id());
       }
-    } else if (petition.seat().isPresent()) {
-      Petition.Seat seat = petition.seat().get();
-      started.add(new Facts.Started(address, seat.machine(), seat.zone(), petition.process()));
+    } else if (changeRequest.seat().isPresent()) {
+      ChangeRequest.Seat seat = changeRequest.seat().get();
+      started.add(new Facts.Started(address, seat.machine(), seat.zone(), changeRequest.process()));
       member
           .filter(_ -> view.isVoter(address))
           .ifPresent(known -> (known.isUp() ? restarted : returned).add(known.id()));
     }
     if (member.isPresent()) {
-      renew |= petition.renew();
-      if (petition.fitness() != Fitness.WELL) {
+      renew |= changeRequest.renew();
+      if (changeRequest.fitness() != Fitness.WELL) {
         unhealthy.add(member.get().id());
       }
-      petition.drain().stream().filter(node -> view.member(node).isPresent()).forEach(drain::add);
-      petition.remove().stream()
+      changeRequest.drain().stream()
+          .filter(node -> view.member(node).isPresent())
+          .forEach(drain::add);
+      changeRequest.remove().stream()
           .filter(removal -> view.member(removal.node()).isPresent())
           .forEach(removal -> remove.merge(removal.node(), removal.force(), Boolean::logicalOr));
     }
@@ -153,14 +155,16 @@ final class Evidence {
             .collect(Collectors.toCollection(TreeSet::new));
     Set<Facts.Replica> complete = new LinkedHashSet<>();
     Set<Facts.Replica> warm = new LinkedHashSet<>();
-    seated.forEach((node, petition) -> {
+    seated.forEach((node, changeRequest) -> {
       if (!down.contains(node)) {
-        petition.complete().forEach(shard -> complete.add(new Facts.Replica(shard, node)));
-        petition.warm().forEach(shard -> warm.add(new Facts.Replica(shard, node)));
+        changeRequest.complete().forEach(shard -> complete.add(new Facts.Replica(shard, node)));
+        changeRequest.warm().forEach(shard -> warm.add(new Facts.Replica(shard, node)));
       }
     });
     OptionalLong commonEpoch =
-        seated.values().stream().flatMapToLong(petition -> petition.commonEpoch().stream()).min();
+        seated.values().stream()
+            .flatMapToLong(changeRequest -> changeRequest.commonEpoch().stream())
+            .min();
     return new Facts(started, down, drain, stop, remove, slow, complete, warm, commonEpoch, renew);
   }
 }

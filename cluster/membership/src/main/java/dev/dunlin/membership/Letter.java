@@ -68,7 +68,7 @@ record Letter(long cluster, long rosterNumber, long branch, Message message) {
         RosterCodec.write(newest.roster(), out.writeEnum(Kind.NEWEST));
         out.writeBoolean(newest.isInterim());
       }
-      case Message.Plea plea -> plea.petition().write(out.writeEnum(Kind.PLEA));
+      case Message.Plea plea -> plea.changeRequest().write(out.writeEnum(Kind.PLEA));
       case Message.Noted _ -> out.writeEnum(Kind.NOTED);
       case Message.Prepare prepare -> {
         prepare.ballot().write(out.writeEnum(Kind.PREPARE));
@@ -76,8 +76,8 @@ record Letter(long cluster, long rosterNumber, long branch, Message message) {
             .writeInts(prepare.awaited().stream().map(NodeId::number).toList());
       }
       case Message.Promise promise -> {
-        promise.pledge().write(out.writeEnum(Kind.PROMISE));
-        promise.petition().write(out.writeEnum(promise.memory()));
+        promise.acceptorState().write(out.writeEnum(Kind.PROMISE));
+        promise.changeRequest().write(out.writeEnum(promise.memory()));
       }
       case Message.Accept accept -> accept.vote().write(out.writeEnum(Kind.ACCEPT));
       case Message.Accepted accepted -> {
@@ -126,14 +126,15 @@ record Letter(long cluster, long rosterNumber, long branch, Message message) {
           new Message.Pong(in.readLong(), in.readLong(), in.readBytes(), in.readBytes().length > 0);
       case COMPARE -> new Message.Compare();
       case NEWEST -> new Message.Newest(RosterCodec.read(in), in.readBoolean());
-      case PLEA -> new Message.Plea(Petition.read(in));
+      case PLEA -> new Message.Plea(ChangeRequest.read(in));
       case NOTED -> new Message.Noted();
       case PREPARE ->
           new Message.Prepare(
               Ballot.read(in), in.readBoolean(), in.readInts().stream().map(NodeId::new).toList());
       case PROMISE ->
-          new Message.Promise(Pledge.read(in), in.readEnum(Memory.class), Petition.read(in));
-      case ACCEPT -> new Message.Accept(Pledge.Vote.read(in));
+          new Message.Promise(
+              AcceptorState.read(in), in.readEnum(Memory.class), ChangeRequest.read(in));
+      case ACCEPT -> new Message.Accept(AcceptorState.Vote.read(in));
       case ACCEPTED -> new Message.Accepted(Ballot.read(in), in.readEnum(Memory.class));
       case OUTBID -> new Message.Outbid(Ballot.read(in));
       case CHOSEN -> new Message.Chosen(Amendment.read(in), in.readList(WireReader::readString));

@@ -104,16 +104,16 @@ final class Link {
     return hasAnswered && trouble(awake).isEmpty();
   }
 
-  Optional<Petition.Trouble> trouble(long awake) {
+  Optional<ChangeRequest.Trouble> trouble(long awake) {
     long silence = awake - Math.min(unansweredAwake, brokenAwake);
     if (silence >= LASTING_MILLIS || debtUntilAwake - awake > DEBT_MILLIS_MAX) {
-      return Optional.of(Petition.Trouble.LASTING);
+      return Optional.of(ChangeRequest.Trouble.LASTING);
     }
     if (silence >= FAILED_MILLIS || refusals >= REFUSALS_MAX) {
-      return Optional.of(Petition.Trouble.FAILED);
+      return Optional.of(ChangeRequest.Trouble.FAILED);
     }
     return silence >= LATE_MILLIS || isBroken()
-        ? Optional.of(Petition.Trouble.LATE)
+        ? Optional.of(ChangeRequest.Trouble.LATE)
         : Optional.empty();
   }
 }

@@ -29,9 +29,10 @@ import org.jspecify.annotations.Nullable;
  * One node's part in noticing failures and deciding rosters. One thread calls it.
  *
  * <p>The {@link Watch} finds faults. The {@link Petitioner} tells them, and all else that this node
- * wants, to a few candidates. A candidate's {@link Desk} weighs the petitions, and its {@link
- * Proposer} has the next roster decided by single-decree Paxos, in which every member of the last
- * is an {@link Acceptor}. This class learns the rosters, and passes them on to anyone behind.
+ * wants, to a few candidates. A candidate's {@link ProposalQueue} weighs the change requests, and
+ * its {@link Proposer} has the next roster decided by single-decree Paxos, in which every member of
+ * the last is an {@link Acceptor}. This class learns the rosters, and passes them on to anyone
+ * behind.
  */
 public final class Membership {
   /**
@@ -68,7 +69,7 @@ public final class Membership {
     void log(String line);
   }
 
-  private final Tempo tempo;
+  private final TimeoutScale timeoutScale;
   private final Self self;
   private final Outbox out;
   private final RosterFile file;
@@ -78,7 +79,7 @@ public final class Membership {
   private final Watch watch;
   private final Petitioner petitioner;
 
-  private @Nullable Sitting sitting;
+  private @Nullable PaxosInstance sitting;
   private @Nullable Contact contact;
   private @Nullable Runnable onHandedOver;
 
@@ -114,8 +115,8 @@ public final class Membership {
       long restMillis) {
     check(process != Member.DOWN, "a process needs a number");
     this.out = out;
-    tempo = new Tempo(loop);
-    self = new Self(origin, process, tempo, random, this::post);
+    timeoutScale = new TimeoutScale(loop);
+    self = new Self(origin, process, timeoutScale, random, this::post);
     file = new RosterFile(disk, out::log);
     rival = new Rival(disk, out::log);
     absences = new Absences(self, restMillis);
@@ -141,7 +142,7 @@ public final class Membership {
     RosterFile file = new RosterFile(disk, _ -> {});
     Optional<NodeId> member = file.contents().flatMap(RosterFile.Contents::member);
     new Rival(disk, _ -> {}).forget();
-    file.replace(new RosterFile.Contents(salvaged, false, member, Pledge.NONE));
+    file.replace(new RosterFile.Contents(salvaged, false, member, AcceptorState.NONE));
     return salvaged;
   }
 
@@ -175,8 +176,11 @@ public final class Membership {
             .isPresent();
     file.contents()
         .ifPresentOrElse(
-            stored -> adopt(stored.roster(), stored.isInterim(), stored.pledge()),
-            () -> self.origin().founding().ifPresent(first -> adopt(first, false, Pledge.NONE)));
+            stored -> adopt(stored.roster(), stored.isInterim(), stored.acceptorState()),
+            () ->
+                self.origin()
+                    .founding()
+                    .ifPresent(first -> adopt(first, false, AcceptorState.NONE)));
     rival.known().ifPresent(this::standAside);
     tick();
   }
@@ -276,7 +280,7 @@ public final class Membership {
 
   /** The longest that it stays in touch with no more news. */
   long touchMillisMax() {
-    return tempo.toRealMillis(Contact.IN_TOUCH_MILLIS);
+    return timeoutScale.toRealMillis(Contact.IN_TOUCH_MILLIS);
   }
 
   /** Asks for {@link #REMOVAL_MILLIS}, or until a roster shows it. */
@@ -466,15 +470,15 @@ public final class Membership {
 
   private void learn(Message.Newest news) {
     if (news.roster().number() > newestNumber() && !isRemoved) {
-      adopt(news.roster(), news.isInterim(), Pledge.NONE);
+      adopt(news.roster(), news.isInterim(), AcceptorState.NONE);
     }
   }
 
   /**
    * A failover does not wait for the sync: until then the disk keeps the vote, as a majority's do.
    */
-  private void adopt(Roster roster, boolean isInterim, Pledge pledge) {
-    tempo.fitTo(roster.members().size());
+  private void adopt(Roster roster, boolean isInterim, AcceptorState acceptorState) {
+    timeoutScale.fitTo(roster.members().size());
     View view = new View(self, roster, isInterim, watch::hasFailed);
     // If the address has left and joined again since, this folder is an old copy of that member's.
     Optional<NodeId> before =
@@ -491,7 +495,7 @@ public final class Membership {
                 .or(() -> before)
                 .or(() ->
                     roster.memberAt(self.address()).filter(_ -> startedAsNewcomer).map(Member::id));
-    file.replace(new RosterFile.Contents(roster, isInterim, member, pledge));
+    file.replace(new RosterFile.Contents(roster, isInterim, member, acceptorState));
     wasNamed |= view.seat.isPresent();
     Memory ofDisk = self.origin().isCopy() ? Memory.COPIED : Memory.UNVERIFIED;
     // At the founding every disk is blank, with nothing to have forgotten.
@@ -508,7 +512,14 @@ public final class Membership {
 
     contact = new Contact(view, contact);
     sitting =
-        new Sitting(view, file, memory, petitioner, new Desk(view, drafter), this::learn, out::log);
+        new PaxosInstance(
+            view,
+            file,
+            memory,
+            petitioner,
+            new ProposalQueue(view, drafter),
+            this::learn,
+            out::log);
     if (isDropped) {
       sitting.end();
     } else {
@@ -517,7 +528,7 @@ public final class Membership {
     if (grows && !isInterim && !isRemoved) {
       // Whoever is told of a new member counts on it for a majority, after a power cut too.
       file.save(
-          pledge,
+          acceptorState,
           () -> {
             if (roster.number() == newestNumber()) {
               out.adopted(roster);
@@ -534,7 +545,7 @@ public final class Membership {
   }
 
   private long requestEndMillis() {
-    return self.now() + REMOVAL_MILLIS / tempo.toRealMillis(1);
+    return self.now() + REMOVAL_MILLIS / timeoutScale.toRealMillis(1);
   }
 
   private long newestNumber() {

@@ -37,9 +37,9 @@ sealed interface Message {
   /** A message on its way through the grid, from one member to some others. */
   record Relay(NodeId origin, List<NodeId> to, OfRoster message) implements Message {}
 
-  record Plea(Petition petition) implements OfRoster {}
+  record Plea(ChangeRequest changeRequest) implements OfRoster {}
 
-  /** The candidate has a petition, and sees nothing to change. */
+  /** The candidate has a change request, and sees nothing to change. */
   record Noted() implements OfRoster {}
 
   /**
@@ -50,9 +50,10 @@ sealed interface Message {
    */
   record Prepare(Ballot ballot, boolean hasQuorum, List<NodeId> awaited) implements OfRoster {}
 
-  record Promise(Pledge pledge, Memory memory, Petition petition) implements OfRoster {}
+  record Promise(AcceptorState acceptorState, Memory memory, ChangeRequest changeRequest)
+      implements OfRoster {}
 
-  record Accept(Pledge.Vote vote) implements OfRoster {}
+  record Accept(AcceptorState.Vote vote) implements OfRoster {}
 
   record Accepted(Ballot ballot, Memory memory) implements OfRoster {}
 

@@ -44,7 +44,7 @@ final class Petitioner {
   private boolean stopping;
   private boolean slow;
   private long sequence;
-  private @Nullable Petition sent;
+  private @Nullable ChangeRequest sent;
   private long sentMillis;
   private long heardMillis;
 
@@ -93,26 +93,26 @@ final class Petitioner {
     heardMillis = self.now();
   }
 
-  Petition next(View view, boolean needsSuccessor) {
+  ChangeRequest next(View view, boolean needsSuccessor) {
     return current(view, needsSuccessor).numbered(++sequence);
   }
 
   void advance(View view, boolean needsSuccessor) {
-    Petition petition = current(view, needsSuccessor);
+    ChangeRequest changeRequest = current(view, needsSuccessor);
     long now = self.now();
     if (sent == null) {
-      if (petition.isEmpty()) {
+      if (changeRequest.isEmpty()) {
         return;
       }
       heardMillis = now;
-    } else if (petition.equals(sent) && now - sentMillis < REPEAT_MILLIS) {
+    } else if (changeRequest.equals(sent) && now - sentMillis < REPEAT_MILLIS) {
       return;
     }
-    // An empty petition goes once, to withdraw the last.
-    sent = petition.isEmpty() ? null : petition;
+    // An empty change request goes once, to withdraw the last.
+    sent = changeRequest.isEmpty() ? null : changeRequest;
     sentMillis = now;
-    view.courier.send(
-        audience(view, now - heardMillis), new Message.Plea(petition.numbered(++sequence)));
+    view.voteRouter.send(
+        audience(view, now - heardMillis), new Message.Plea(changeRequest.numbered(++sequence)));
   }
 
   private Set<String> audience(View view, long unheardMillis) {
@@ -132,7 +132,7 @@ final class Petitioner {
     return audience;
   }
 
-  private Petition current(View view, boolean needsSuccessor) {
+  private ChangeRequest current(View view, boolean needsSuccessor) {
     drain.keySet().removeIf(node -> view.member(node).map(Member::draining).orElse(true));
     drain.values().removeIf(untilMillis -> self.now() >= untilMillis);
     remove
@@ -149,11 +149,11 @@ final class Petitioner {
             && (fitness == Fitness.WELL || isNeeded)
             && comeback.isDue(self.now(), watch.reachesAll(), isNeeded);
     List<NodeId> lost = watch.lost();
-    return new Petition(
+    return new ChangeRequest(
         self.process(),
         0,
         wantsSeat
-            ? Optional.of(new Petition.Seat(self.origin().machine(), self.origin().zone()))
+            ? Optional.of(new ChangeRequest.Seat(self.origin().machine(), self.origin().zone()))
             : Optional.empty(),
         fitness,
         stopping && view.seat.filter(seat -> !seat.stopping()).isPresent(),
@@ -166,7 +166,7 @@ final class Petitioner {
         commonEpoch,
         List.copyOf(drain.keySet()),
         remove.entrySet().stream()
-            .map(asked -> new Petition.Removal(asked.getKey(), asked.getValue().force()))
+            .map(asked -> new ChangeRequest.Removal(asked.getKey(), asked.getValue().force()))
             .toList());
   }
 }

@@ -42,7 +42,7 @@ final class Proposer {
   private static final class Preparing implements Phase {
     final Ballot ballot;
     final Quorum promises;
-    Optional<Pledge.Vote> highest = Optional.empty();
+    Optional<AcceptorState.Vote> highest = Optional.empty();
     long lastNewMillis;
     long enoughMillis = Self.NEVER;
 
@@ -53,26 +53,28 @@ final class Proposer {
   }
 
   private record Accepting(
-      Pledge.Vote vote, Quorum votes, Set<NodeId> givenUp, List<String> grounds) implements Phase {}
+      AcceptorState.Vote vote, Quorum votes, Set<NodeId> givenUp, List<String> grounds)
+      implements Phase {}
 
   private final View view;
-  private final Desk desk;
+  private final ProposalQueue proposalQueue;
   private final Consumer<Message.Chosen> chosen;
   private Phase phase = new Idle();
   private Ballot highestSeen;
   private long deferUntilMillis = Self.LONG_AGO;
   private long sentMillis;
 
-  Proposer(View view, Desk desk, Ballot promised, Consumer<Message.Chosen> chosen) {
+  Proposer(
+      View view, ProposalQueue proposalQueue, Ballot promised, Consumer<Message.Chosen> chosen) {
     this.view = view;
-    this.desk = desk;
+    this.proposalQueue = proposalQueue;
     this.chosen = chosen;
     highestSeen = promised;
   }
 
   void advance() {
     long now = view.self.now();
-    boolean isDue = desk.review();
+    boolean isDue = proposalQueue.review();
     if (phase instanceof Idle && isDue && now >= deferUntilMillis) {
       highestSeen = new Ballot(highestSeen.round() + 1, view.self.process());
       enter(new Preparing(highestSeen, new Quorum(view)));
@@ -101,14 +103,14 @@ final class Proposer {
 
   void promised(String from, Message.Promise promise) {
     if (!(phase instanceof Preparing preparing)
-        || !preparing.ballot.equals(promise.pledge().promised())) {
+        || !preparing.ballot.equals(promise.acceptorState().promised())) {
       return;
     }
-    desk.file(from, promise.petition());
+    proposalQueue.file(from, promise.changeRequest());
     if (preparing.promises.add(from, promise.memory())) {
       preparing.lastNewMillis = view.self.now();
-      Optional<Pledge.Vote> vote = promise.pledge().vote();
-      Ballot highest = preparing.highest.map(Pledge.Vote::ballot).orElse(Ballot.NONE);
+      Optional<AcceptorState.Vote> vote = promise.acceptorState().vote();
+      Ballot highest = preparing.highest.map(AcceptorState.Vote::ballot).orElse(Ballot.NONE);
       if (vote.isPresent() && vote.get().ballot().isAbove(highest)) {
         preparing.highest = vote;
       }
@@ -119,7 +121,11 @@ final class Proposer {
   void accepted(String from, Message.Accepted accepted) {
     if (phase
             instanceof
-            Accepting(Pledge.Vote vote, Quorum votes, Set<NodeId> givenUp, List<String> grounds)
+            Accepting(
+                AcceptorState.Vote vote,
+                Quorum votes,
+                Set<NodeId> givenUp,
+                List<String> grounds)
         && vote.ballot().equals(accepted.ballot())
         && votes.add(from, accepted.memory())
         && carries(votes, Optional.of(vote), givenUp)) {
@@ -130,7 +136,7 @@ final class Proposer {
 
   private void proposeIfReady(Preparing preparing) {
     Quorum promises = preparing.promises;
-    Set<NodeId> givenUp = desk.givenUp();
+    Set<NodeId> givenUp = proposalQueue.givenUp();
     if (!carries(promises, preparing.highest, givenUp)) {
       return;
     }
@@ -141,40 +147,44 @@ final class Proposer {
     boolean mayGrow = promises.witnesses(givenUp);
     // If these members have old folders, the present ones will call them.
     boolean listens = !promises.isBeyondDoubt() && view.roster.number() > 1;
-    if (now < preparing.enoughMillis + desk.secondThoughtsMillis()
+    if (now < preparing.enoughMillis + proposalQueue.secondThoughtsMillis()
         || (hasWaited && now < preparing.lastNewMillis + stragglerMillis)
         || (listens && now < view.adoptedMillis + Membership.LISTEN_MILLIS)
-        || (!mayGrow && desk.hasNewcomers() && now < preparing.lastNewMillis + WITNESS_MILLIS)) {
+        || (!mayGrow
+            && proposalQueue.hasNewcomers()
+            && now < preparing.lastNewMillis + WITNESS_MILLIS)) {
       return;
     }
     // A founder that is not named counts as wiped from then on, and a majority of those could never
-    // vote again. Their petitions may have lapsed since they promised.
-    if (view.roster.number() == 1 && preparing.highest.isEmpty() && !desk.seatsMajority()) {
+    // vote again. Their change requests may have lapsed since they promised.
+    if (view.roster.number() == 1
+        && preparing.highest.isEmpty()
+        && !proposalQueue.seatsMajority()) {
       return;
     }
     Optional<Amendment> amendment =
         preparing
             .highest
-            .map(Pledge.Vote::amendment)
+            .map(AcceptorState.Vote::amendment)
             .or(() ->
-                desk.draft(
+                proposalQueue.draft(
                     address -> hasWaited && !promises.has(address),
                     mayGrow,
                     descentAfter(promises)));
     if (amendment.isPresent()) {
       enter(
           new Accepting(
-              new Pledge.Vote(preparing.ballot, amendment.get()),
+              new AcceptorState.Vote(preparing.ballot, amendment.get()),
               new Quorum(view),
               givenUp,
-              desk.grounds(amendment.get())));
+              proposalQueue.grounds(amendment.get())));
     } else {
       phase = new Idle();
       defer();
     }
   }
 
-  private boolean carries(Quorum answers, Optional<Pledge.Vote> vote, Set<NodeId> givenUp) {
+  private boolean carries(Quorum answers, Optional<AcceptorState.Vote> vote, Set<NodeId> givenUp) {
     boolean grows = vote.filter(it -> it.amendment().addsVoters(view.roster)).isPresent();
     return answers.isEnough(givenUp) && (!grows || answers.witnesses(givenUp));
   }
@@ -204,7 +214,7 @@ final class Proposer {
     sentMillis = view.self.now();
     switch (phase) {
       case Idle _ -> {}
-      // Those who have promised are asked again too, which keeps their petitions fresh.
+      // Those who have promised are asked again too, which keeps their change requests fresh.
       case Preparing preparing -> ask(prepareOf(preparing), preparing.promises, directCalls);
       case Accepting accepting ->
           ask(new Message.Accept(accepting.vote()), accepting.votes(), directCalls);
@@ -212,7 +222,7 @@ final class Proposer {
   }
 
   private Message.Prepare prepareOf(Preparing preparing) {
-    boolean hasQuorum = carries(preparing.promises, preparing.highest, desk.givenUp());
+    boolean hasQuorum = carries(preparing.promises, preparing.highest, proposalQueue.givenUp());
     boolean isHeldUp = !hasQuorum && view.self.now() >= preparing.lastNewMillis + STRAGGLER_MILLIS;
     return new Message.Prepare(
         preparing.ballot, hasQuorum, isHeldUp ? preparing.promises.awaited() : List.of());
@@ -220,7 +230,7 @@ final class Proposer {
 
   private void ask(Message.OfRoster question, Quorum answers, int directCalls) {
     view.sendToAll(question);
-    if (view.courier.usesGrid()) {
+    if (view.voteRouter.usesGrid()) {
       List<String> silent = new ArrayList<>(view.candidates.stream().map(Member::address).toList());
       silent.removeIf(answers::has);
       Collections.shuffle(silent, view.self.random());

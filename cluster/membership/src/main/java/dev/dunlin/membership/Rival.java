@@ -27,7 +27,8 @@ final class Rival {
 
   void keep(Message.Newest news) {
     file.replace(
-        new RosterFile.Contents(news.roster(), news.isInterim(), Optional.empty(), Pledge.NONE));
+        new RosterFile.Contents(
+            news.roster(), news.isInterim(), Optional.empty(), AcceptorState.NONE));
   }
 
   void forget() {

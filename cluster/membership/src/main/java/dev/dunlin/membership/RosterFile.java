@@ -33,8 +33,9 @@ final class RosterFile {
   /**
    * @param member who this disk was when a roster last named its process. Empty for a blank disk
    */
-  record Contents(Roster roster, boolean isInterim, Optional<NodeId> member, Pledge pledge) {
-    Contents with(Pledge next) {
+  record Contents(
+      Roster roster, boolean isInterim, Optional<NodeId> member, AcceptorState acceptorState) {
+    Contents with(AcceptorState next) {
       return new Contents(roster, isInterim, member, next);
     }
   }
@@ -76,7 +77,7 @@ final class RosterFile {
     RosterCodec.write(next.roster(), out);
     out.writeBoolean(next.isInterim())
         .writeInts(next.member().stream().map(NodeId::number).toList());
-    next.pledge().write(out);
+    next.acceptorState().write(out);
     append(out);
     disk.sync(() -> files().stream().filter(old -> old.compareTo(file) < 0).forEach(disk::delete));
   }
@@ -86,20 +87,20 @@ final class RosterFile {
     files().forEach(disk::delete);
   }
 
-  Pledge pledge() {
-    return requireNonNull(contents).pledge();
+  AcceptorState acceptorState() {
+    return requireNonNull(contents).acceptorState();
   }
 
   /** Runs {@code durable} once the pledge, new or not, would survive a power cut. */
-  void save(Pledge pledge, Runnable durable) {
+  void save(AcceptorState acceptorState, Runnable durable) {
     Contents before = requireNonNull(contents);
-    if (!pledge.equals(before.pledge())) {
-      contents = before.with(pledge);
+    if (!acceptorState.equals(before.acceptorState())) {
+      contents = before.with(acceptorState);
       if (++pledgeCount > PLEDGES_MAX) {
         replace(contents);
       } else {
         WireWriter out = new WireWriter();
-        pledge.write(out);
+        acceptorState.write(out);
         append(out);
       }
     }
@@ -125,7 +126,7 @@ final class RosterFile {
                 .formatted(file, offset));
         break;
       }
-      found = found == null ? readFirst(file, in) : found.with(Pledge.read(in));
+      found = found == null ? readFirst(file, in) : found.with(AcceptorState.read(in));
     }
     return found;
   }
@@ -139,7 +140,7 @@ final class RosterFile {
         RosterCodec.read(in),
         in.readBoolean(),
         in.readInts().stream().map(NodeId::new).findFirst(),
-        Pledge.read(in));
+        AcceptorState.read(in));
   }
 
   private static @Nullable WireReader nextRecord(ByteBuffer bytes) {

@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Whom a set of petitions finds to have failed.
+ * Whom a set of change requests finds to have failed.
  *
  * @param down the clearest case first
  * @param isUnsettled whether there are complaints about others too, which may soon be verdicts
@@ -18,20 +18,20 @@ import java.util.TreeMap;
 record Verdict(List<NodeId> down, boolean isUnsettled, boolean isContested) {
   private static final int ACCUSERS_MIN = 2;
 
-  private record Charge(NodeId by, NodeId about, Petition.Trouble trouble) {
+  private record Charge(NodeId by, NodeId about, ChangeRequest.Trouble trouble) {
     boolean involves(NodeId node) {
       return by.equals(node) || about.equals(node);
     }
   }
 
   /**
-   * @param petitions those of the processes that the roster names
+   * @param changeRequests those of the processes that the roster names
    * @param restarted members whose named process is known to be gone
    */
-  static Verdict of(View view, Map<NodeId, Petition> petitions, Set<NodeId> restarted) {
+  static Verdict of(View view, Map<NodeId, ChangeRequest> changeRequests, Set<NodeId> restarted) {
     List<Charge> charges = new ArrayList<>();
-    petitions.forEach((by, petition) -> {
-      for (Petition.Complaint complaint : petition.complaints()) {
+    changeRequests.forEach((by, changeRequest) -> {
+      for (ChangeRequest.Complaint complaint : changeRequest.complaints()) {
         if (view.isUp(complaint.about()) && !restarted.contains(complaint.about())) {
           charges.add(new Charge(by, complaint.about(), complaint.trouble()));
         }
@@ -41,7 +41,7 @@ record Verdict(List<NodeId> down, boolean isUnsettled, boolean isContested) {
     boolean isContested = false;
     while (true) {
       Optional<NodeId> accused = mostAccused(charges);
-      Optional<NodeId> found = accused.or(() -> worstEnd(charges, petitions.keySet()));
+      Optional<NodeId> found = accused.or(() -> worstEnd(charges, changeRequests.keySet()));
       if (found.isEmpty()) {
         return new Verdict(down, !charges.isEmpty(), isContested);
       }
@@ -55,7 +55,7 @@ record Verdict(List<NodeId> down, boolean isUnsettled, boolean isContested) {
   private static Optional<NodeId> mostAccused(List<Charge> charges) {
     Map<NodeId, Integer> accusers = new TreeMap<>();
     for (Charge charge : charges) {
-      if (charge.trouble() != Petition.Trouble.LATE) {
+      if (charge.trouble() != ChangeRequest.Trouble.LATE) {
         accusers.merge(charge.about(), 1, Integer::sum);
       }
     }
@@ -66,7 +66,7 @@ record Verdict(List<NodeId> down, boolean isUnsettled, boolean isContested) {
   private static Optional<NodeId> worstEnd(List<Charge> charges, Set<NodeId> heard) {
     Map<NodeId, Integer> blame = new TreeMap<>();
     for (Charge charge : charges) {
-      if (charge.trouble() == Petition.Trouble.LASTING) {
+      if (charge.trouble() == ChangeRequest.Trouble.LASTING) {
         if (!heard.contains(charge.about())) {
           return Optional.of(charge.about());
         }

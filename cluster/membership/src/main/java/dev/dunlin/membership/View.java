@@ -14,7 +14,7 @@ import java.util.function.Predicate;
 
 /** One roster as this process sees it. */
 final class View {
-  /** This many candidates hear each petition, so that one failure among them costs little. */
+  /** This many candidates hear each change request, so that one failure among them costs little. */
   static final int CANDIDATES_ASKED = 3;
 
   final Self self;
@@ -41,7 +41,7 @@ final class View {
   /** This node, if the roster names its process. */
   final Optional<Member> seat;
 
-  final Courier courier;
+  final VoteRouter voteRouter;
   final List<Member> voters;
 
   private final Map<String, Member> byAddress = new HashMap<>();
@@ -67,7 +67,7 @@ final class View {
             .toList();
     up = candidates.stream().filter(Member::isUp).toList();
     seat = memberAt(self.address()).filter(member -> member.process() == self.process());
-    courier = new Courier(this, hasFailed);
+    voteRouter = new VoteRouter(this, hasFailed);
   }
 
   Optional<Member> memberAt(String address) {
@@ -101,7 +101,7 @@ final class View {
   }
 
   void send(String address, Message.OfRoster message) {
-    courier.send(List.of(address), message);
+    voteRouter.send(List.of(address), message);
   }
 
   void sendDirectly(String address, Message message) {
@@ -109,6 +109,6 @@ final class View {
   }
 
   void sendToAll(Message.OfRoster message) {
-    courier.send(roster.members().stream().map(Member::address).toList(), message);
+    voteRouter.send(roster.members().stream().map(Member::address).toList(), message);
   }
 }

@@ -135,16 +135,17 @@ final class Watch {
     return lossy.keySet().stream().filter(peer -> !probed.contains(peer)).toList();
   }
 
-  List<Petition.Complaint> complaints() {
-    List<Petition.Complaint> complaints = new ArrayList<>();
+  List<ChangeRequest.Complaint> complaints() {
+    List<ChangeRequest.Complaint> complaints = new ArrayList<>();
     if (isSeated) {
       List<NodeId> stalling = stalls.lasting(self.now());
       stalling.forEach(
-          peer -> complaints.add(new Petition.Complaint(peer, Petition.Trouble.LASTING)));
+          peer -> complaints.add(new ChangeRequest.Complaint(peer, ChangeRequest.Trouble.LASTING)));
       for (Link link : links.values()) {
         link.trouble(awake)
             .filter(_ -> !stalling.contains(link.peer.id()))
-            .ifPresent(trouble -> complaints.add(new Petition.Complaint(link.peer.id(), trouble)));
+            .ifPresent(
+                trouble -> complaints.add(new ChangeRequest.Complaint(link.peer.id(), trouble)));
       }
     }
     return complaints;
@@ -153,7 +154,7 @@ final class Watch {
   boolean hasFailed(String address) {
     Link link = links.get(address);
     return link != null
-        && link.trouble(awake).filter(trouble -> trouble != Petition.Trouble.LATE).isPresent();
+        && link.trouble(awake).filter(trouble -> trouble != ChangeRequest.Trouble.LATE).isPresent();
   }
 
   boolean reachesAll() {

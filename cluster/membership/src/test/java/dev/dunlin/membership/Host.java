@@ -68,7 +68,7 @@ final class Host {
             origin,
             process,
             disk,
-            new Hub(),
+            new EventLoop(),
             world.random,
             new Out(),
             world.placement,
@@ -134,7 +134,7 @@ final class Host {
     after(syncedMillis - world.now, done);
   }
 
-  private final class Hub implements Loop {
+  private final class EventLoop implements Loop {
     private final long skew = world.random.nextLong(-1_000_000, 1_000_000);
 
     @Override

@@ -29,7 +29,7 @@ class RestartTest {
     assertThat(world.newest().number()).isEqualTo(2);
   }
 
-  /** The last promise may come when most of the others' petitions have lapsed. */
+  /** The last promise may come when most of the others' change requests have lapsed. */
   @Test
   void foundersThatStandStillByTurnsAllGetTheirSeats() {
     for (int seed = 0; seed < 200; seed++) {

@@ -26,7 +26,7 @@ final class Balance {
   private final int totalWeight;
 
   /** The takers that are not slow. */
-  private final List<NodeId> heirs;
+  private final List<NodeId> standbys;
 
   /** What each node will own once the moves under way are done. */
   private final Map<NodeId, Integer> willOwn;
@@ -44,19 +44,19 @@ final class Balance {
     takers = draft.takers();
     totalWeight = draft.totalWeight();
     willOwn = draft.owned();
-    heirs = takers.stream().filter(node -> !draft.isSlow(node)).toList();
+    standbys = takers.stream().filter(node -> !draft.isSlow(node)).toList();
   }
 
   /** Returns the groups whose owner is to change. */
   Set<Draft.Group> run() {
-    if (takers.size() < Founding.GROUP_SIZE || heirs.isEmpty()) {
+    if (takers.size() < Founding.GROUP_SIZE || standbys.isEmpty()) {
       return moving;
     }
     List<Draft.Group> free = draft.groups.stream().filter(group -> !group.splitting).toList();
     free.forEach(this::bringBackFormer);
     free.forEach(this::goOnWithMove);
     switchOwners(free.stream().filter(moving::contains).toList());
-    free.forEach(this::moveOwnerToWarmHeir);
+    free.forEach(this::moveOwnerToWarmStandby);
     free.forEach(this::moveOwnerWithinGroup);
     free.forEach(this::moveOwnerElsewhere);
     free.forEach(this::moveOwnerRoundAbout);
@@ -64,24 +64,24 @@ final class Balance {
     return moving;
   }
 
-  private boolean gains(Draft.Group group, NodeId heir) {
+  private boolean gains(Draft.Group group, NodeId standby) {
     NodeId owner = group.owner();
-    if (draft.isLeaving(heir) || draft.isLeaving(owner)) {
-      return !draft.isLeaving(heir) && !(draft.isSlow(heir) && hasBetterFollower(group));
+    if (draft.isLeaving(standby) || draft.isLeaving(owner)) {
+      return !draft.isLeaving(standby) && !(draft.isSlow(standby) && hasBetterFollower(group));
     }
-    if (draft.isSlow(heir) || draft.isSlow(owner)) {
+    if (draft.isSlow(standby) || draft.isSlow(owner)) {
       // A shard runs on one thread, so even a single one would hold every version up.
-      return !draft.isSlow(heir);
+      return !draft.isSlow(standby);
     }
-    if (group.weight > 1 && willOwn(heir) == 0) {
+    if (group.weight > 1 && willOwn(standby) == 0) {
       // A shard runs twice while it splits, which an idle node can afford and a busy one cannot.
-      return willOwn(owner) > group.weight && (long) willOwn(owner) * heirs.size() > totalWeight;
+      return willOwn(owner) > group.weight && (long) willOwn(owner) * standbys.size() > totalWeight;
     }
-    return evensOut(group, willOwn(owner), willOwn(heir), totalWeight, heirs.size());
+    return evensOut(group, willOwn(owner), willOwn(standby), totalWeight, standbys.size());
   }
 
   private boolean hasBetterFollower(Draft.Group group) {
-    return group.followers().stream().anyMatch(heirs::contains);
+    return group.followers().stream().anyMatch(standbys::contains);
   }
 
   /** A step from under the mean, or to over it, would only have to be undone. */
@@ -108,12 +108,12 @@ final class Balance {
   }
 
   private void goOnWithMove(Draft.Group group) {
-    NodeId heir = group.successor;
-    if (heir == null) {
+    NodeId standby = group.successor;
+    if (standby == null) {
       return;
     }
-    if (gains(group, heir) || passesOn(group, heir)) {
-      plan(group, heir);
+    if (gains(group, standby) || passesOn(group, standby)) {
+      plan(group, standby);
     } else {
       group.successor = null;
     }
@@ -141,19 +141,21 @@ final class Balance {
   }
 
   private boolean isReady(Draft.Group group) {
-    NodeId heir = requireNonNull(group.successor);
-    return group.complete.contains(heir)
-        && !interrupted.contains(heir)
-        && warm.contains(new Facts.Replica(group.id(), heir));
+    NodeId standby = requireNonNull(group.successor);
+    return group.complete.contains(standby)
+        && !interrupted.contains(standby)
+        && warm.contains(new Facts.Replica(group.id(), standby));
   }
 
-  /** A node that is to lose all its shards has heirs that share them evenly, and keep them warm. */
-  private void moveOwnerToWarmHeir(Draft.Group group) {
+  /**
+   * A node that is to lose all its shards has standbys that share them evenly, and keep them warm.
+   */
+  private void moveOwnerToWarmStandby(Draft.Group group) {
     NodeId owner = group.owner();
     if (!moving.contains(group) && (draft.isLeaving(owner) || draft.isSlow(owner))) {
-      NodeId heir = group.heir();
-      if (group.complete.contains(heir) && gains(group, heir)) {
-        plan(group, heir);
+      NodeId standby = group.standby();
+      if (group.complete.contains(standby) && gains(group, standby)) {
+        plan(group, standby);
       }
     }
   }
@@ -161,9 +163,9 @@ final class Balance {
   private void moveOwnerWithinGroup(Draft.Group group) {
     if (!moving.contains(group)) {
       group.followers().stream()
-          .filter(heir -> gains(group, heir))
+          .filter(standby -> gains(group, standby))
           .min(Comparator.comparingInt(this::willOwn))
-          .ifPresent(heir -> plan(group, heir));
+          .ifPresent(standby -> plan(group, standby));
     }
   }
 
@@ -171,29 +173,29 @@ final class Balance {
     if (moving.contains(group) || !group.isSettled()) {
       return;
     }
-    NodeId heir = owningLeast();
-    if (!gains(group, heir) || group.nodes.contains(heir)) {
+    NodeId standby = owningLeast();
+    if (!gains(group, standby) || group.nodes.contains(standby)) {
       return;
     }
     group.followers().stream()
-        .filter(leaving -> keepsMachinesApart(group, leaving, heir))
-        // If the owner is in the heir's zone, it is moved out once it is a follower.
+        .filter(leaving -> keepsMachinesApart(group, leaving, standby))
+        // If the owner is in the standby's zone, it is moved out once it is a follower.
         .max(
             Comparator.comparing(draft::isDraining)
-                .thenComparingInt(leaving -> -draft.crowding(group, leaving, heir))
+                .thenComparingInt(leaving -> -draft.crowding(group, leaving, standby))
                 .thenComparingInt(draft::kept))
         .ifPresent(leaving -> {
-          draft.replace(group, leaving, heir);
-          plan(group, heir);
+          draft.replace(group, leaving, standby);
+          plan(group, standby);
         });
   }
 
   private void moveOwnerRoundAbout(Draft.Group group) {
     if (!moving.contains(group)) {
       group.followers().stream()
-          .filter(heir -> passesOn(group, heir))
+          .filter(standby -> passesOn(group, standby))
           .min(Comparator.comparingInt(this::willOwn))
-          .ifPresent(heir -> plan(group, heir));
+          .ifPresent(standby -> plan(group, standby));
     }
   }
 
@@ -205,10 +207,10 @@ final class Balance {
     NodeId least = owningLeast();
     int swollen = willOwn(follower) + group.weight;
     return swollen <= willOwn(group.owner())
-        && evensOut(group, swollen, willOwn(least), totalWeight, heirs.size())
+        && evensOut(group, swollen, willOwn(least), totalWeight, standbys.size())
         && !group.nodes.contains(least)
         && group.followers().stream().noneMatch(other -> keepsMachinesApart(group, other, least))
-        && heirs.contains(follower);
+        && standbys.contains(follower);
   }
 
   private void moveReplica(Draft.Group group) {
@@ -263,7 +265,7 @@ final class Balance {
 
   private NodeId owningLeast() {
     if (owningLeast == null) {
-      owningLeast = Collections.min(heirs, Comparator.comparingInt(this::willOwn));
+      owningLeast = Collections.min(standbys, Comparator.comparingInt(this::willOwn));
     }
     return owningLeast;
   }
@@ -287,12 +289,12 @@ final class Balance {
         <= draft.machineClash(group, leaving, leaving);
   }
 
-  private void plan(Draft.Group group, NodeId heir) {
+  private void plan(Draft.Group group, NodeId standby) {
     moving.add(group);
     owningLeast = null;
-    group.successor = heir;
+    group.successor = standby;
     willOwn.merge(group.owner(), -group.weight, Integer::sum);
-    willOwn.merge(heir, group.weight, Integer::sum);
+    willOwn.merge(standby, group.weight, Integer::sum);
   }
 
   private int willOwn(NodeId node) {

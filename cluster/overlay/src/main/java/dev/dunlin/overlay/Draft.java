@@ -66,11 +66,11 @@ final class Draft {
     }
 
     /** The owner itself, if it has no follower. */
-    NodeId heir() {
+    NodeId standby() {
       return nodes.get(Math.min(1, nodes.size() - 1));
     }
 
-    void makeHeir(NodeId follower) {
+    void makeStandby(NodeId follower) {
       Collections.swap(nodes, 1, nodes.indexOf(follower));
     }
 

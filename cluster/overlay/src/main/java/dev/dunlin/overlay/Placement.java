@@ -40,7 +40,7 @@ public final class Placement {
     if (draft.isActive()) {
       Splits.finish(draft, facts.warm(), interrupted);
       Splits.begin(draft, new Balance(draft, facts.warm(), interrupted).run());
-      Heirs.arrange(draft);
+      Standbys.arrange(draft);
     }
     for (Member member : List.copyOf(draft.members.values())) {
       if (member.draining()

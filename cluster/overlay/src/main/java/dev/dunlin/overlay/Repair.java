@@ -95,12 +95,12 @@ final class Repair {
                 .thenComparing(node -> !node.equals(group.successor))
                 .thenComparing(draft::isLeaving)
                 .thenComparing(draft::isSlow)
-                .thenComparing(node -> !node.equals(group.heir()))
+                .thenComparing(node -> !node.equals(group.standby()))
                 .thenComparingInt(node -> gained.getOrDefault(node, 0))
                 .thenComparingInt(node -> owned.getOrDefault(node, 0)))
-        .ifPresent(heir -> {
-          group.makeOwner(heir);
-          gained.merge(heir, group.weight, Integer::sum);
+        .ifPresent(standby -> {
+          group.makeOwner(standby);
+          gained.merge(standby, group.weight, Integer::sum);
         });
   }
 

@@ -14,7 +14,8 @@ import java.util.Optional;
  * @param members in the order of their ids
  * @param shards in ring order. Together they hold every hash once
  * @param gridWidth the most nodes that one hop chooses among
- * @param standby part of the cluster's identity, with no other effect: every shard has a warm heir
+ * @param standby part of the cluster's identity, with no other effect: every shard has a warm
+ *     standby
  * @param nextNodeNumber no id is used twice
  * @param shardsPerNode about how many shards each member is to own, as the cluster grows
  * @param routing the roster since which the shards have had the same owners. See {@link Terms}

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  *
  * @param first the first hash of the range, in signed order
  * @param last its last hash
- * @param group the owner, its heir, then any other replica. An active shard has three, all up
+ * @param group the owner, its standby, then any other replica. An active shard has three, all up
  * @param complete the replicas that hold all of its log and checkpoints, and have not restarted
  *     since
  * @param formers nodes that have left the group, and keep their data until three are complete
@@ -49,11 +49,11 @@ public record Shard(
   }
 
   /** The replica that is to take it if its owner fails, and so keeps its caches warm. */
-  public Optional<NodeId> heir() {
+  public Optional<NodeId> standby() {
     return group.stream().skip(1).findFirst();
   }
 
-  /** Whether it has the same owner and replicas as another, whichever is the heir. */
+  /** Whether it has the same owner and replicas as another, whichever is the standby. */
   public boolean hasGroupOf(Shard other) {
     return owner().equals(other.owner())
         && group.size() == other.group.size()

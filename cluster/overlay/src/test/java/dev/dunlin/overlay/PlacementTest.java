@@ -336,14 +336,14 @@ class PlacementTest {
       assertThat(roster.members())
           .allMatch(member ->
               ring.ownedBy(member.id()).size() <= Math.ceilDiv(nodes * shardsPerNode, nodes - 1));
-      // Only the expected heirs have warm caches.
+      // Only the expected standbys have warm caches.
       assertThat(new Ring(roster).ownedBy(failed.id()))
-          .allMatch(shard -> shard.heir().orElseThrow().equals(ring.shard(shard.id()).owner()));
+          .allMatch(shard -> shard.standby().orElseThrow().equals(ring.shard(shard.id()).owner()));
     }
   }
 
   @Test
-  void aFailureLeavesMostOtherShardsTheirHeirs() {
+  void aFailureLeavesMostOtherShardsTheirStandbys() {
     Roster roster = founded(5, 4, 5, false);
     for (Member failed : roster.members()) {
       Ring ring = new Ring(settle(next(roster, Set.of(failed.id()), List.of())));
@@ -352,7 +352,7 @@ class PlacementTest {
               .filter(shard -> !shard.group().subList(0, 2).contains(failed.id()))
               .toList();
       assertThat(untouched)
-          .filteredOn(shard -> !ring.shard(shard.id()).heir().equals(shard.heir()))
+          .filteredOn(shard -> !ring.shard(shard.id()).standby().equals(shard.standby()))
           .hasSizeLessThanOrEqualTo(untouched.size() / 4);
     }
   }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers the disjoint parts that make up a range of sources, each once. The parts are the shards
- * of one node, or the parcels of one hop.
+ * of one node, or the exchange messages of one hop.
  */
 final class Cover {
   private static final Comparator<Section> BY_LANE = Comparator.comparingInt(Section::lane);

@@ -20,7 +20,7 @@ sealed interface Part {
     return sections.isEmpty() ? EMPTY : new Decoded(List.copyOf(sections));
   }
 
-  /** Sections that were made on this node, or came in a small parcel. */
+  /** Sections that were made on this node, or came in a small exchange message. */
   record Decoded(List<Section> sections) implements Part {
     @Override
     public long bytes() {
@@ -37,7 +37,7 @@ sealed interface Part {
     }
   }
 
-  /** The body of a parcel, which stays as it came until its cover is exact. */
+  /** The body of an exchange message, which stays as it came until its cover is exact. */
   record Encoded(NodeId sender, WireReader body) implements Part {
     private static final int GROWTH_IN_DECODING = 4;
 
@@ -56,7 +56,7 @@ sealed interface Part {
     }
   }
 
-  /** Names the sender of a parcel that turned out to be malformed. */
+  /** Names the sender of an exchange message that turned out to be malformed. */
   final class Unreadable extends RuntimeException {
     private static final long serialVersionUID = 1;
 

@@ -9,7 +9,7 @@ final class Round {
   private final @Nullable Cover[] covers;
   private boolean heard;
 
-  /** Since when the first hop has lacked only one parcel. */
+  /** Since when the first hop has lacked only one exchange message. */
   long lacksOneSinceMillis;
 
   Round(int route, long epoch, int coverCount) {
@@ -35,7 +35,7 @@ final class Round {
     return cover;
   }
 
-  /** Notes a parcel from another node, and says whether it is the first. */
+  /** Notes an exchange message from another node, and says whether it is the first. */
   boolean hear() {
     boolean first = !heard;
     heard = true;

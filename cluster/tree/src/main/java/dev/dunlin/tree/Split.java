@@ -15,7 +15,7 @@ final class Split {
   private final int wayCount;
   private final List<Section> forAll = new ArrayList<>();
 
-  /** Stays empty until a section goes only one way, because most parcels are empty. */
+  /** Stays empty until a section goes only one way, because most exchange messages are empty. */
   private final List<List<Section>> byWay = new ArrayList<>();
 
   private byte @Nullable [] forAllEncoded;

@@ -30,10 +30,10 @@ import java.util.stream.IntStream;
  * outbox may call back. That thread keeps the covers, and offloads the work on their rows.
  *
  * <p>After {@code h} hops, place {@code p} holds all that the places which share its higher digits
- * sent for the places which share its {@code h} lowest digits. It gets that as one parcel for each
- * value of the digit that the last hop set. Those parcels are disjoint, and it goes on only once it
- * has each of them, so no row is lost or counted twice. After the last hop it holds all that anyone
- * sent for itself.
+ * sent for the places which share its {@code h} lowest digits. It gets that as one exchange message
+ * for each value of the digit that the last hop set. Those exchange messages are disjoint, and it
+ * goes on only once it has each of them, so no row is lost or counted twice. After the last hop it
+ * holds all that anyone sent for itself.
  */
 public final class Trees {
   /** What the trees ask of their node. */
@@ -43,10 +43,10 @@ public final class Trees {
 
     /**
      * What to send on a hop in place of some sections, if those are too much for a node that gets
-     * as many such parcels as this one sends. Any thread may call.
+     * as many such exchange messages as this one sends. Any thread may call.
      */
     default Optional<List<Section>> relieve(
-        int route, List<Section> sections, List<List<Section>> parcels) {
+        int route, List<Section> sections, List<List<Section>> exchangeMessages) {
       return Optional.empty();
     }
 
@@ -61,17 +61,17 @@ public final class Trees {
     }
 
     /**
-     * Another node's parcel came this long after all others of the first hop. Later hops are not
-     * timed, since a relay may be late only because it waited.
+     * Another node's exchange message came this long after all others of the first hop. Later hops
+     * are not timed, since a relay may be late only because it waited.
      */
     default void cameLast(NodeId sender, int route, long epoch, long millis) {}
 
     void send(NodeId to, byte[] message);
 
-    /** A parcel that was taken cannot be read, so its round will never end. */
+    /** An exchange message that was taken cannot be read, so its round will never end. */
     void malformed(NodeId from, MalformedException why);
 
-    /** The first parcel from another node has come for this route and epoch. */
+    /** The first exchange message from another node has come for this route and epoch. */
     void heard(int route, long epoch);
 
     /** Comes once, on an exact cover. Epochs may come in any order. */
@@ -87,7 +87,7 @@ public final class Trees {
    */
   public record Delivery(List<List<Section>> byShard, List<Section> forNode) {}
 
-  /** Most parcels are empty or nearly so, and not worth keeping as they came. */
+  /** Most exchange messages are empty or nearly so, and not worth keeping as they came. */
   private static final int DECODED_AT_ONCE_BYTES_MAX = 256;
 
   private final NodeId self;
@@ -106,7 +106,7 @@ public final class Trees {
   /** The places that this node hosts, in order. */
   private final int[] hosted;
 
-  /** For each of those and each hop, the digits from which parcels come, in order. */
+  /** For each of those and each hop, the digits from which exchange messages come, in order. */
   private final int[][][] sourceDigits;
 
   private final Delivery nothing;
@@ -164,12 +164,13 @@ public final class Trees {
   }
 
   /**
-   * Takes a parcel. One that is repeated, late, or of another routing term changes nothing.
+   * Takes an exchange message. One that is repeated, late, or of another routing term changes
+   * nothing.
    *
    * @throws MalformedException if it cannot be read, or is not for this node
    */
   public void receive(WireReader message) {
-    ParcelName name = ParcelName.read(message);
+    ExchangeMessageName name = ExchangeMessageName.read(message);
 
     if (name.routing() != ring.roster().routing()) {
       return;
@@ -196,12 +197,18 @@ public final class Trees {
     }
   }
 
-  /** No node can still need an epoch before this one. Their parcels are ignored from now on. */
+  /**
+   * No node can still need an epoch before this one. Their exchange messages are ignored from now
+   * on.
+   */
   public void forgetBefore(long epoch) {
     rounds.forgetBefore(epoch);
   }
 
-  /** Takes the parcel that has made hop {@code hop} to a place, from the one with {@code digit}. */
+  /**
+   * Takes the exchange message that has made hop {@code hop} to a place, from the one with {@code
+   * digit}.
+   */
   private void arrive(Round round, int hop, int place, int digit, Part part) {
     int index = Arrays.binarySearch(hosted, place);
     int[] digits = sourceDigits[index][hop];
@@ -262,7 +269,7 @@ public final class Trees {
     withRows(parts, sections -> pack(round, hop, place, sections));
   }
 
-  /** Makes a hop's parcels, and returns what sends them. */
+  /** Makes a hop's exchange messages, and returns what sends them. */
   private Runnable pack(Round round, int hop, int place, List<Section> sections) {
     List<Runnable> sends = new ArrayList<>();
     int ownDigit = grid.digit(place, hop);
@@ -281,20 +288,20 @@ public final class Trees {
         sends.add(() -> arrive(round, hop, next, ownDigit, own));
         continue;
       }
-      ParcelName name =
-          new ParcelName(
+      ExchangeMessageName name =
+          new ExchangeMessageName(
               round.route(),
               round.epoch(),
               ring.roster().routing(),
               hop,
               place / grid.stride(hop),
               next % grid.stride(hop + 1));
-      byte[] parcel =
+      byte[] exchangeMessage =
           out.seal(message -> {
             name.write(message);
             split.write(digit, message);
           });
-      sends.add(() -> out.send(host, parcel));
+      sends.add(() -> out.send(host, exchangeMessage));
     }
     return () -> sends.forEach(Runnable::run);
   }
@@ -305,12 +312,12 @@ public final class Trees {
       return split;
     }
     // What a node's shards send to its own is in its memory already.
-    List<List<Section>> parcels =
+    List<List<Section>> exchangeMessages =
         IntStream.range(0, grid.radix(hop))
             .filter(digit -> hop > 0 || digit != ownDigit)
             .mapToObj(split::sections)
             .toList();
-    return out.relieve(route, sections, parcels)
+    return out.relieve(route, sections, exchangeMessages)
         .map(fewer -> splitByNextPlace(route, hop, fewer))
         .orElse(split);
   }

@@ -1,2 +1,2 @@
-/** Reducer trees: parcels, relays and roots. */
+/** Reducer trees: exchange messages, relays and roots. */
 package dev.dunlin.tree;

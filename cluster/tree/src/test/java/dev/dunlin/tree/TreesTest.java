@@ -99,7 +99,7 @@ class TreesTest {
   }
 
   @Test
-  void aLargeParcelThatCannotBeReadIsBlamedOnItsSender() {
+  void aLargeExchangeMessageThatCannotBeReadIsBlamedOnItsSender() {
     Forest forest = new Forest(3, 1, 32, 1);
     Shard sender = forest.roster.shards().getFirst();
     Batch rows = Batch.inserts(List.of(new LongColumn(new Random(1).longs(900).toArray())), 900);
@@ -114,7 +114,7 @@ class TreesTest {
   }
 
   @Test
-  void anEmptyParcelIsAFewBytesEvenOn800Nodes() {
+  void anEmptyExchangeMessageIsAFewBytesEvenOn800Nodes() {
     Forest forest = new Forest(800, 1, 32, 1);
     forest.roster.shards().forEach(shard -> forest.send(shard, 20, 1_000_000, List.of()));
     forest.drain(new Random(1));
@@ -123,7 +123,7 @@ class TreesTest {
   }
 
   @Test
-  void parcelsOfAnotherTermOrAForgottenEpochAreIgnored() {
+  void exchangeMessagesOfAnotherTermOrAForgottenEpochAreIgnored() {
     Forest old = new Forest(5, 1, 32, 1);
     old.roster.shards().forEach(shard -> old.send(shard, 0, 70, List.of()));
     Forest nextRoster = new Forest(5, 1, 32, 2);

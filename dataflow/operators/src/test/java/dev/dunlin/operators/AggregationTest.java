@@ -27,8 +27,8 @@ import dev.dunlin.plan.AggregateCall.Kind;
 import dev.dunlin.plan.Reading;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.segment.Layout;
+import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.SegmentSettings;
-import dev.dunlin.segment.StateTree;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -227,7 +227,7 @@ class AggregationTest {
             TYPES, 0, List.of(countRows(), aggregate(Kind.SUM, COLUMNS.get(0), Type.BIGINT)));
     for (boolean holdsEmptyKey : List.of(true, false)) {
       OperatorState state = aggregation.newState(Layout.NO_TIME, holdsEmptyKey, true);
-      StateTree tree = new StateTree(_ -> true, SegmentSettings.TINY);
+      LsmTree tree = new LsmTree(_ -> true, SegmentSettings.TINY);
       Stores stores = new Stores.Live(part -> tree.open(part, Layout.keyed(List.of())), 1);
       state.begin();
       assertThat(Rows.from(out -> state.apply(List.of(), stores, out)).weights)

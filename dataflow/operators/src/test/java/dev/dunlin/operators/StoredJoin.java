@@ -14,17 +14,17 @@ import dev.dunlin.operators.join.JoinState;
 import dev.dunlin.operators.join.StoredRows;
 import dev.dunlin.plan.Rel.JoinKind;
 import dev.dunlin.segment.Layout;
+import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.RowSet;
 import dev.dunlin.segment.SegmentSettings;
-import dev.dunlin.segment.StateTree;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
-/** A join whose sides are in a state tree of its own. */
+/** A join whose sides are in an LSM tree of its own. */
 final class StoredJoin {
-  private final StateTree tree = new StateTree(_ -> true, SegmentSettings.DEFAULT);
+  private final LsmTree tree = new LsmTree(_ -> true, SegmentSettings.DEFAULT);
   private final Side left;
   private final Side right;
   private final JoinState state;

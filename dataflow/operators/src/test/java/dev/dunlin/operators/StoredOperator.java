@@ -12,10 +12,10 @@ import dev.dunlin.operators.state.Stores;
 import dev.dunlin.operators.state.Warmable;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.segment.Layout;
+import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.RowSet;
 import dev.dunlin.segment.SegmentSettings;
 import dev.dunlin.segment.Snapshot;
-import dev.dunlin.segment.StateTree;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -24,11 +24,11 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** An operator's state on a state tree of its own. */
+/** An operator's state on an LSM tree of its own. */
 final class StoredOperator {
   private static final int PARTS_MAX = 24;
 
-  private final StateTree tree;
+  private final LsmTree tree;
   private final IntFunction<RowSet> parts;
   private final Supplier<OperatorState> newState;
   private final IntFunction<Layout> layouts;
@@ -43,7 +43,7 @@ final class StoredOperator {
 
   private StoredOperator(
       SegmentSettings settings, IntFunction<Layout> layouts, Supplier<OperatorState> newState) {
-    tree = new StateTree(_ -> true, settings);
+    tree = new LsmTree(_ -> true, settings);
     parts = part -> tree.open(part, layouts.apply(part));
     this.newState = newState;
     this.layouts = layouts;

@@ -1,6 +1,6 @@
 package dev.dunlin.dataflow;
 
-import dev.dunlin.dataflow.normal.Arm;
+import dev.dunlin.dataflow.normal.FilterProject;
 import dev.dunlin.dataflow.normal.Measure;
 import dev.dunlin.dataflow.normal.Step;
 import java.util.ArrayList;
@@ -20,20 +20,21 @@ final class AggregateMoves {
   void move(ValueSplit split) {
     Family family = Family.of(split.aggregate());
     Operator aggregate =
-        placer.addInlet(
+        placer.addExchangeInput(
             split.aggregate(),
             family.as(split.hasHelpers() ? Family.Kind.COUNTS : Family.Kind.VALUES));
     int number = aggregate.number();
-    Inlet added = aggregate.inlets().getLast();
+    ExchangeInput added = aggregate.exchangeInputs().getLast();
     if (split.hasHelpers()) {
-      List<Feed> old = split.distinctFeeds(graph.nodes());
+      List<Edge> old = split.distinctFeeds(graph.nodes());
       graph.replaceFeeds(
-          aggregate, old, old.stream().map(feed -> placer.reroute(feed, added)).toList());
+          aggregate, old, old.stream().map(edge -> placer.reroute(edge, added)).toList());
       return;
     }
-    List<Feed> feeds =
+    List<Edge> edges =
         new ArrayList<>(
-            placer.taggedFeeds(family.input(split.rest()), number, aggregate.inlets().getFirst()));
+            placer.taggedFeeds(
+                family.input(split.rest()), number, aggregate.exchangeInputs().getFirst()));
     for (Measure measure : split.measures()) {
       Step.Aggregate step = split.helper(measure);
       Operator helper =
@@ -46,16 +47,17 @@ final class AggregateMoves {
                       graph.lineage(step),
                       graph.upstream(step))
                   .withPlanVersion(aggregate.planVersion()));
-      Arm rows = Arm.of(helper.number(), Family.of(helper).output(step, step.measures()));
-      feeds.addAll(
+      FilterProject rows =
+          FilterProject.of(helper.number(), Family.of(helper).output(step, step.measures()));
+      edges.addAll(
           placer.taggedFeeds(family.input(split.fromHelper(measure, rows)), number, added));
     }
-    graph.replaceFeeds(aggregate, aggregate.feeds(), feeds);
+    graph.replaceFeeds(aggregate, aggregate.edges(), edges);
   }
 
   /** Starts to move the aggregates of a shuffle behind a threshold, if they can have one. */
-  void addThreshold(int aggregate, ThresholdMove.Phase phase) {
-    ThresholdDesign.around(aggregate, graph.nodes(), graph.views(), graph.thresholds().excluded())
+  void addThreshold(int aggregate, PrefilterMove.Phase phase) {
+    PrefilterDesign.around(aggregate, graph.nodes(), graph.views(), graph.prefilters().excluded())
         .ifPresent(step -> {
           Operator threshold =
               graph.add(
@@ -67,45 +69,47 @@ final class AggregateMoves {
                           graph.lineage(step),
                           graph.upstream(step))
                       .withPlanVersion(graph.nodes().get(aggregate).operator().planVersion()));
-          graph.setThresholds(graph.thresholds().with(threshold.number()));
+          graph.setThresholds(graph.prefilters().with(threshold.number()));
           step.bounds()
               .forEach(bound ->
                   refeed(graph.nodes().get(bound.aggregate()).operator(), threshold, phase));
         });
   }
 
-  void move(ThresholdMove move, ThresholdOrder order) {
+  void move(PrefilterMove move, PrefilterOrder order) {
     Operator threshold = move.threshold();
-    ThresholdMove.Phase phase = move.phase();
-    if (order == ThresholdOrder.OUT) {
+    PrefilterMove.Phase phase = move.phase();
+    if (order == PrefilterOrder.OUT) {
       graph.setThresholds(
-          graph.thresholds().excluding(move.members().stream().map(Operator::number).toList()));
+          graph.prefilters().excluding(move.members().stream().map(Operator::number).toList()));
     }
-    if (order == ThresholdOrder.IN
-        && phase == ThresholdMove.Phase.ALL_ROWS
-        && !graph.thresholds().isLeft(move)) {
+    if (order == PrefilterOrder.IN
+        && phase == PrefilterMove.Phase.ALL_ROWS
+        && !graph.prefilters().isLeft(move)) {
       move.members()
-          .forEach(member -> refeed(member, threshold, ThresholdMove.Phase.BOUNDED_GROUPS));
-    } else if (order == ThresholdOrder.OUT && phase == ThresholdMove.Phase.BOUNDED_GROUPS) {
-      move.members().forEach(member -> refeed(member, threshold, ThresholdMove.Phase.ALL_ROWS));
-    } else if (order == ThresholdOrder.OUT && phase == ThresholdMove.Phase.ALL_ROWS) {
+          .forEach(member -> refeed(member, threshold, PrefilterMove.Phase.BOUNDED_GROUPS));
+    } else if (order == PrefilterOrder.OUT && phase == PrefilterMove.Phase.BOUNDED_GROUPS) {
+      move.members().forEach(member -> refeed(member, threshold, PrefilterMove.Phase.ALL_ROWS));
+    } else if (order == PrefilterOrder.OUT && phase == PrefilterMove.Phase.ALL_ROWS) {
       move.members()
           .forEach(member ->
               refeed(member, List.of(), Family.of(member).input((Step.Aggregate) member.step())));
-      refeed(threshold, threshold.feeds(), move.emptyInput());
-    } else if (order == ThresholdOrder.DROP && phase == ThresholdMove.Phase.DRAINED) {
-      List<Feed> feeds = move.node().allFeeds();
-      feeds.forEach(graph::forget);
-      graph.disconnect(feeds);
+      refeed(threshold, threshold.edges(), move.emptyInput());
+    } else if (order == PrefilterOrder.DROP && phase == PrefilterMove.Phase.DRAINED) {
+      List<Edge> edges = move.node().allFeeds();
+      edges.forEach(graph::forget);
+      graph.disconnect(edges);
     }
   }
 
-  private void refeed(Operator member, Operator threshold, ThresholdMove.Phase phase) {
-    refeed(member, member.feeds(), ThresholdMove.input(threshold, member, phase));
+  private void refeed(Operator member, Operator threshold, PrefilterMove.Phase phase) {
+    refeed(member, member.edges(), PrefilterMove.input(threshold, member, phase));
   }
 
-  private void refeed(Operator member, List<Feed> old, List<Arm> input) {
+  private void refeed(Operator member, List<Edge> old, List<FilterProject> input) {
     graph.replaceFeeds(
-        member, old, placer.taggedFeeds(input, member.number(), member.inlets().getFirst()));
+        member,
+        old,
+        placer.taggedFeeds(input, member.number(), member.exchangeInputs().getFirst()));
   }
 }

@@ -5,7 +5,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
-import dev.dunlin.dataflow.normal.Arm;
+import dev.dunlin.dataflow.normal.FilterProject;
 import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
@@ -21,12 +21,12 @@ import java.util.stream.Stream;
 
 /** One join's right rows, which are those of a shared arrangement after that join's own filter. */
 final class ArrangedRows implements StoredRows {
-  private final JoinHolder arrangement;
+  private final JoinInstance arrangement;
   private final List<Expr> columns;
   private final Evaluator filter;
   private final Projection projection;
 
-  ArrangedRows(JoinHolder arrangement, Arm rows) {
+  ArrangedRows(JoinInstance arrangement, FilterProject rows) {
     this.arrangement = arrangement;
     filter = Evaluator.compile(Ops.and(List.copyOf(rows.conditions())));
     columns = rows.columns();

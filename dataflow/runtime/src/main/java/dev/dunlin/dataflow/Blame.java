@@ -55,8 +55,8 @@ final class Blame {
           case Step.Table _,
               Step.Constants _,
               Step.Aggregate _,
-              Step.Keep _,
-              Step.Threshold _,
+              Step.Materialize _,
+              Step.HavingPrefilter _,
               Step.TimeIndex _,
               Step.TimeTest _ ->
               false;
@@ -68,17 +68,18 @@ final class Blame {
     return operator.step() instanceof Step.Join
         && operator.lineage().multiplies()
         && !readsDerivedRows(operator, plan)
-        && operator.feeds().stream()
-            .noneMatch(feed -> plan.nodes().get(feed.source()).operator().lineage().amplified());
+        && operator.edges().stream()
+            .noneMatch(edge -> plan.nodes().get(edge.source()).operator().lineage().amplified());
   }
 
-  /** Counts rows that wait to go through an inlet. */
-  void add(Inlet inlet, Batch rows) {
+  /** Counts rows that wait to go through an exchange input. */
+  void add(ExchangeInput exchangeInput, Batch rows) {
     long bytes = RowBytes.onHeap(rows);
-    if (inlet instanceof Inlet.JoinSide side) {
+    if (exchangeInput instanceof ExchangeInput.JoinSide side) {
       rowsByOperator.addTo(side.join(), rows.size());
       bytesByOperator.addTo(side.join(), bytes);
-    } else if (inlet instanceof Inlet.Rows || inlet instanceof Inlet.Partials) {
+    } else if (exchangeInput instanceof ExchangeInput.Rows
+        || exchangeInput instanceof ExchangeInput.Partials) {
       for (int operator : Family.operators(rows)) {
         rowsByOperator.addTo(operator, 1);
         bytesByOperator.addTo(operator, bytes / rows.size());
@@ -109,8 +110,8 @@ final class Blame {
   }
 
   private static boolean readsDerivedRows(Operator operator, SharedPlan plan) {
-    return operator.feeds().stream()
-        .map(feed -> plan.nodes().get(feed.source()).operator())
+    return operator.edges().stream()
+        .map(edge -> plan.nodes().get(edge.source()).operator())
         .anyMatch(source ->
             source.step() instanceof Step.Aggregate
                 || source.step() instanceof Step.Partitioned

@@ -43,7 +43,7 @@ final class Bundles {
       Batch rows = section.rows();
       if (rows.size() <= SECTION_ROWS_MAX
           && rows.width() <= WIDTH_MAX
-          && plan.inletsByLane().find(section.lane()) instanceof Inlet.JoinSide) {
+          && plan.exchangeInputsByLane().find(section.lane()) instanceof ExchangeInput.JoinSide) {
         byShape
             .computeIfAbsent(new Shape(laneFor(rows), section.target()), _ -> new ArrayList<>())
             .add(section);

@@ -16,17 +16,17 @@ final class BusyJoins {
 
   void add(List<Section> sections, SharedPlan plan) {
     for (Section section : sections) {
-      if (plan.inletsByLane().find(section.lane()) instanceof Inlet.JoinSide side) {
+      if (plan.exchangeInputsByLane().find(section.lane()) instanceof ExchangeInput.JoinSide side) {
         numbers.add(side.join());
       }
     }
   }
 
   /** Shows each to a visitor, which says whether it wants to see that join again in any case. */
-  void visit(IntObjectHashMap<Running> operators, BiPredicate<Running, JoinHolder> visitor) {
+  void visit(IntObjectHashMap<Running> operators, BiPredicate<Running, JoinInstance> visitor) {
     numbers.removeIf(number -> {
       Running operator = operators.get(number);
-      return operator == null || !visitor.test(operator, (JoinHolder) operator.holder);
+      return operator == null || !visitor.test(operator, (JoinInstance) operator.operatorInstance);
     });
   }
 }

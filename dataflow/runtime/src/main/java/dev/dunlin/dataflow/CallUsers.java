@@ -1,7 +1,7 @@
 package dev.dunlin.dataflow;
 
 import dev.dunlin.core.Lists;
-import dev.dunlin.dataflow.match.Term;
+import dev.dunlin.dataflow.match.CompiledExpression;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.OpenEnded;
 import dev.dunlin.expr.Ops;
@@ -43,23 +43,23 @@ final class CallUsers {
   CallUsers(Node source, Epoch epoch) {
     List<Expr> own = new ArrayList<>(Blame.ownExpressions(source.operator().step()));
     int number = source.operator().number();
-    List<Feed> feeds = new ArrayList<>(source.allFeeds());
+    List<Edge> edges = new ArrayList<>(source.allFeeds());
     // A feed that has just gone still takes its rows back.
     epoch.handouts(source.operator().stage()).stream()
         .filter(handout -> handout.operator() == number)
         .flatMap(handout -> handout.slices().stream())
-        .forEach(slice -> feeds.addAll(slice.losing()));
-    for (Feed feed : feeds) {
+        .forEach(slice -> edges.addAll(slice.losing()));
+    for (Edge edge : edges) {
       List<Expr> expressions =
-          Stream.concat(feed.conditions().stream(), feed.columns().stream())
-              .map(Term::expression)
+          Stream.concat(edge.conditions().stream(), edge.columns().stream())
+              .map(CompiledExpression::expression)
               .toList();
       // No order to halt passes between two joins of one stage, but the source's own halt does.
-      if (feed.inlet() instanceof Inlet.JoinSide side
+      if (edge.exchangeInput() instanceof ExchangeInput.JoinSide side
           && side.stage() == source.operator().stage()) {
         own.addAll(expressions);
       } else {
-        add(new Target(feed.target(), expressions));
+        add(new Target(edge.target(), expressions));
       }
     }
     for (ViewPlan view : epoch.watchers.of(number)) {

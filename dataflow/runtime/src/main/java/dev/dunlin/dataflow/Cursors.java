@@ -99,13 +99,13 @@ final class Cursors {
     tapsAll = false;
   }
 
-  Tap newTap(Feed feed, boolean retiring) {
-    return new Tap(feed, of(feed.source()), retiring);
+  Tap newTap(Edge edge, boolean retiring) {
+    return new Tap(edge, of(edge.source()), retiring);
   }
 
   /** A tap that carries nothing until those which begin now have carried all. */
-  Tap newTapAfterATurn(Feed feed) {
-    return new Tap(feed, of(feed.source()) + Arc.TURN, false);
+  Tap newTapAfterATurn(Edge edge) {
+    return new Tap(edge, of(edge.source()) + Arc.TURN, false);
   }
 
   /** Moves a source's cursor, but no further than its taps need. Gives those that are finished. */
@@ -140,7 +140,7 @@ final class Cursors {
     for (int source : tapped) {
       cursors.put(source, of(source));
       for (Tap tap : nodes.get(source).taps().values()) {
-        (tap.retiring() ? extended : targets).add(tap.feed().target());
+        (tap.retiring() ? extended : targets).add(tap.edge().target());
       }
     }
     Set<Integer> filling = Node.downstream(nodes, targets);
@@ -148,7 +148,7 @@ final class Cursors {
         extended.contains(target)
             || nodes.get(target).isHelper()
             || nodes.get(target).operator().isThreshold()
-            || ThresholdMove.thresholdOf(nodes.get(target).operator(), nodes).isPresent());
+            || PrefilterMove.thresholdOf(nodes.get(target).operator(), nodes).isPresent());
     return new Fills(
         new HashSet<>(largeTables),
         cursors,

@@ -2,7 +2,7 @@ package dev.dunlin.dataflow;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
 import com.carrotsearch.hppc.cursors.ObjectCursor;
-import dev.dunlin.dataflow.threshold.ThresholdState;
+import dev.dunlin.dataflow.threshold.PrefilterState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -38,7 +38,7 @@ public record Eviction(long freedBytes, Optional<Pinned> pinned) {
     Pinned most = new Pinned(0, 0);
     for (Running operator : holding) {
       if (freed < bytes) {
-        operator.holder.shrink();
+        operator.operatorInstance.shrink();
         long before = operator.bytes;
         operator.weigh();
         long left = operator.bytes;
@@ -52,7 +52,8 @@ public record Eviction(long freedBytes, Optional<Pinned> pinned) {
 
   private static double worthPerByte(Running operator) {
     boolean isThreshold =
-        operator.holder instanceof StateHolder holder && holder.state instanceof ThresholdState;
+        operator.operatorInstance instanceof StatefulInstance holder
+            && holder.state instanceof PrefilterState;
     return (double)
             ((1 + operator.rowCount - operator.rowCountBefore)
                 * (isThreshold ? THRESHOLD_WORTH : 1))

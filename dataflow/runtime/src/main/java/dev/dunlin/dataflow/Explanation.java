@@ -1,8 +1,8 @@
 package dev.dunlin.dataflow;
 
 import dev.dunlin.core.RelationId;
-import dev.dunlin.dataflow.normal.Arm;
 import dev.dunlin.dataflow.normal.CallShape;
+import dev.dunlin.dataflow.normal.FilterProject;
 import dev.dunlin.dataflow.normal.Measure;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Expr;
@@ -36,22 +36,22 @@ final class Explanation {
     return lines;
   }
 
-  private void add(Arm arm, String indent) {
-    Node node = nodes.get(arm.source());
+  private void add(FilterProject filterProject, String indent) {
+    Node node = nodes.get(filterProject.source());
     Operator operator = node.operator();
-    if (!arm.columns().equals(Ops.identity(operator.step().types()))) {
-      lines.add(indent + "Project " + describe(arm.columns(), ", "));
+    if (!filterProject.columns().equals(Ops.identity(operator.step().types()))) {
+      lines.add(indent + "Project " + describe(filterProject.columns(), ", "));
     }
-    if (!arm.conditions().isEmpty()) {
-      lines.add(indent + "Filter " + describe(arm.conditions(), " AND "));
+    if (!filterProject.conditions().isEmpty()) {
+      lines.add(indent + "Filter " + describe(filterProject.conditions(), " AND "));
     }
     if (!shown.add(operator.number())) {
       lines.add(indent + "Operator " + operator.number() + ", as above");
       return;
     }
     lines.add(indent + describe(operator.step()) + " [" + place(node) + "]");
-    List<List<Arm>> inputs = operator.step().inputs();
-    for (List<Arm> input : operator.isArrangement() ? inputs.subList(0, 1) : inputs) {
+    List<List<FilterProject>> inputs = operator.step().inputs();
+    for (List<FilterProject> input : operator.isArrangement() ? inputs.subList(0, 1) : inputs) {
       if (input.size() == 1) {
         add(input.getFirst(), indent + "  ");
       } else {
@@ -65,22 +65,22 @@ final class Explanation {
     Operator operator = node.operator();
     StringJoiner text = new StringJoiner(", ");
     text.add("operator " + operator.number()).add("stage " + operator.stage());
-    if (!operator.inlets().isEmpty()) {
+    if (!operator.exchangeInputs().isEmpty()) {
       text.add("route " + Stage.routeInto(operator.stage()));
-      text.add("lane " + operator.inlets().getFirst().firstLane());
+      text.add("lane " + operator.exchangeInputs().getFirst().firstLane());
     }
     if (operator.step() instanceof Step.Aggregate
-        && operator.inlets().getFirst() instanceof Inlet.Partials partials
+        && operator.exchangeInputs().getFirst() instanceof ExchangeInput.Partials partials
         && !partials.family().isScattered()) {
       text.add("placed by " + partials.family().placedBy());
     }
-    ThresholdMove.thresholdOf(operator, nodes)
+    PrefilterMove.thresholdOf(operator, nodes)
         .ifPresent(threshold -> text.add("behind threshold " + threshold.number()));
     if (operator.isSplit()) {
       text.add(
-          operator.feeds().stream()
-              .filter(feed -> feed.source() > operator.number())
-              .map(feed -> Integer.toString(feed.source()))
+          operator.edges().stream()
+              .filter(edge -> edge.source() > operator.number())
+              .map(edge -> Integer.toString(edge.source()))
               .distinct()
               .collect(Collectors.joining(" and ", "split by value over ", "")));
     } else if (operator.step() instanceof Step.Join
@@ -116,8 +116,8 @@ final class Explanation {
       case Step.Partitioned rows -> StepText.of(rows.rel());
       case Step.TimeIndex _ -> "Index by time";
       case Step.TimeTest test -> StepText.timeTests(test.tests());
-      case Step.Keep _ -> "Keep";
-      case Step.Threshold _ -> "Threshold";
+      case Step.Materialize _ -> "Keep";
+      case Step.HavingPrefilter _ -> "Threshold";
     };
   }
 

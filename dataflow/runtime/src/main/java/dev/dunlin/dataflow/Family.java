@@ -6,8 +6,8 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.Type;
-import dev.dunlin.dataflow.normal.Arm;
 import dev.dunlin.dataflow.normal.CallShape;
+import dev.dunlin.dataflow.normal.FilterProject;
 import dev.dunlin.dataflow.normal.Measure;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Expr;
@@ -142,7 +142,7 @@ record Family(
 
   /** That of an aggregate's partials. */
   static Family of(Operator aggregate) {
-    return ((Inlet.Partials) aggregate.inlets().getFirst()).family();
+    return ((ExchangeInput.Partials) aggregate.exchangeInputs().getFirst()).family();
   }
 
   Family placedBy(List<Integer> places) {
@@ -210,21 +210,22 @@ record Family(
   }
 
   /** A member's input in this family's columns: the calls that it lacks stay idle. */
-  List<Arm> input(Step.Aggregate member) {
+  List<FilterProject> input(Step.Aggregate member) {
     List<Integer> places = places(member.calls());
-    List<Arm> arms = new ArrayList<>();
-    for (Arm arm : member.input()) {
-      List<Expr> columns = new ArrayList<>(arm.columns());
+    List<FilterProject> filterProjects = new ArrayList<>();
+    for (FilterProject filterProject : member.input()) {
+      List<Expr> columns = new ArrayList<>(filterProject.columns());
       for (int place = 0; place < calls.size(); place++) {
         int measure = places.indexOf(place);
         columns.addAll(
             measure < 0
                 ? calls.get(place).idleOperands()
-                : member.measures().get(measure).operands().get(arms.size()));
+                : member.measures().get(measure).operands().get(filterProjects.size()));
       }
-      arms.add(new Arm(arm.source(), arm.conditions(), columns));
+      filterProjects.add(
+          new FilterProject(filterProject.source(), filterProject.conditions(), columns));
     }
-    return arms;
+    return filterProjects;
   }
 
   /** Where the state of a member has its keys, and these of its measures. */

@@ -59,11 +59,11 @@ final class Flow implements ShardFlow {
   private final IntObjectHashMap<Running> operators = new IntObjectHashMap<>();
   private final Map<RelationId, Running> tables = new TreeMap<>();
   private final Map<Integer, Running> timeTests = new TreeMap<>();
-  private final Backlog backlog;
+  private final DeferredInput deferredInput;
   private final Halts halts = new Halts();
   private final Overruns overruns = new Overruns(halts, open);
   private final HotValues hotValues = new HotValues();
-  private final ThresholdAdvisor advisor = new ThresholdAdvisor();
+  private final PrefilterAdvisor advisor = new PrefilterAdvisor();
   private final BusyJoins busyJoins = new BusyJoins();
   private SharedPlan plan = new Graph().plan();
   private SharedPlan lastOpenedPlan = plan;
@@ -109,7 +109,7 @@ final class Flow implements ShardFlow {
 
   Flow(Shard shard) {
     this.shard = shard;
-    backlog = new Backlog(operators, shard::state);
+    deferredInput = new DeferredInput(operators, shard::state);
   }
 
   @Override
@@ -122,7 +122,7 @@ final class Flow implements ShardFlow {
       long epoch, Plan epochPlan, Set<RelationId> watched, Map<RelationId, Batch> tableChanges) {
     check(epoch == lastOpened + 1, "epoch %d opened after %d", epoch, lastOpened);
     lastOpened = epoch;
-    backlog.countEpoch();
+    deferredInput.countEpoch();
     age(epoch);
     SharedPlan shared = (SharedPlan) epochPlan;
     open.add(
@@ -209,8 +209,8 @@ final class Flow implements ShardFlow {
     // Waiting input must not pile up behind a shard that is never idle.
     long budgetRows =
         TURN_ROWS
-            - (!isHurried && backlog.isOverdue()
-                ? backlog.advance(TURN_ROWS / 2, shard.offload())
+            - (!isHurried && deferredInput.isOverdue()
+                ? deferredInput.advance(TURN_ROWS / 2, shard.offload())
                 : 0);
     int idle = 0;
     while (!open.isEmpty() && budgetRows > 0) {
@@ -237,9 +237,9 @@ final class Flow implements ShardFlow {
     }
     overruns.publish(plan);
     publishProgress();
-    if (!isHurried && backlog.hasWorkThrough(finishedCut)) {
+    if (!isHurried && deferredInput.hasWorkThrough(finishedCut)) {
       // A checkpoint waits for these rows, so they cannot wait for a pause.
-      backlog.advance(budgetRows, shard.offload());
+      deferredInput.advance(budgetRows, shard.offload());
       return true;
     }
     return budgetRows <= 0;
@@ -282,12 +282,12 @@ final class Flow implements ShardFlow {
 
   @Override
   public boolean needsSweeping() {
-    return backlog.hasWork();
+    return deferredInput.hasWork();
   }
 
   @Override
   public void sweep() {
-    backlog.advance(TURN_ROWS, shard.offload());
+    deferredInput.advance(TURN_ROWS, shard.offload());
   }
 
   @Override
@@ -310,7 +310,7 @@ final class Flow implements ShardFlow {
   public SlicedScan scanInSlices(RelationId view, int width, long version) {
     ViewPlan viewPlan = plan.views().get(view.number()).forScanOf(width);
     // Otherwise rows that the scan takes for waiting could be stored under its version meanwhile.
-    backlog.closeIfEndsBy(operators.get(viewPlan.tail().source()), version);
+    deferredInput.closeIfEndsBy(operators.get(viewPlan.tail().source()), version);
     Steps steps = read(viewPlan, version, (all, _) -> all).inSteps();
     return new SlicedScan(rows -> {
       // A suspended view is read at no version, so nothing keeps its rows once its operator is
@@ -325,7 +325,8 @@ final class Flow implements ShardFlow {
   @Override
   public Optional<SlicedScan> lookUpInSlices(RelationId view, int width, long version, Probe keys) {
     ViewPlan viewPlan = plan.views().get(view.number()).forScanOf(width);
-    if (!StateHolder.readsWholePartitions(plan.nodes().get(viewPlan.tail().source()).operator())) {
+    if (!StatefulInstance.readsWholePartitions(
+        plan.nodes().get(viewPlan.tail().source()).operator())) {
       return Optional.empty();
     }
     List<Arc> arcs = new ArrayList<>();
@@ -383,7 +384,7 @@ final class Flow implements ShardFlow {
 
   @Override
   public void forgetBefore(long version) {
-    backlog.forgetBefore(version);
+    deferredInput.forgetBefore(version);
   }
 
   @Override
@@ -393,7 +394,7 @@ final class Flow implements ShardFlow {
 
   @Override
   public long recentBytes() {
-    return backlog.bytes();
+    return deferredInput.bytes();
   }
 
   @Override
@@ -404,8 +405,9 @@ final class Flow implements ShardFlow {
   /** By all its joins so far. */
   long pairsTried() {
     return plan.nodes().values().stream()
-        .map(node -> operators.get(node.operator().number()).holder)
-        .mapToLong(holder -> holder instanceof JoinHolder join ? join.pairsTried() : 0)
+        .map(node -> operators.get(node.operator().number()).operatorInstance)
+        .mapToLong(operatorInstance ->
+            operatorInstance instanceof JoinInstance join ? join.pairsTried() : 0)
         .sum();
   }
 
@@ -415,7 +417,7 @@ final class Flow implements ShardFlow {
     Running operator = operators.get(view.tail().source());
     // A suspended view's last version may be long past, but nothing has been added since.
     long stored = endsAt(view.id(), version) ? Long.MAX_VALUE : version;
-    return new ViewRead(view, operator, stored, backlog.unstoredAt(operator, stored), select);
+    return new ViewRead(view, operator, stored, deferredInput.unstoredAt(operator, stored), select);
   }
 
   private Watchers watchers(SharedPlan of, Set<RelationId> watched) {
@@ -431,11 +433,11 @@ final class Flow implements ShardFlow {
         number < plan.nextOperator();
         number += AGE_EPOCHS) {
       Running operator = operators.get(number);
-      if (operator != null && operator.holder instanceof StateHolder holder) {
+      if (operator != null && operator.operatorInstance instanceof StatefulInstance holder) {
         if ((epoch / AGE_EPOCHS + number / AGE_EPOCHS) % AGES_PER_CACHE_AGE == 0) {
           holder.state.age();
         }
-        backlog.age(operator);
+        deferredInput.age(operator);
       }
       // A join also fills the caches of the arrangements that it reads.
       if (operator != null) {
@@ -504,7 +506,8 @@ final class Flow implements ShardFlow {
       return null;
     }
     epoch.delivered[stage] = null;
-    StagePass pass = new StagePass(epoch, cursor.stage, overruns, operators, backlog, halts, shard);
+    StagePass pass =
+        new StagePass(epoch, cursor.stage, overruns, operators, deferredInput, halts, shard);
     boolean ticks = epoch.micros != epoch.microsBefore;
     bar(pass, !sections.isEmpty() || !epoch.tableChanges.isEmpty() || epoch.hasStep() || ticks);
     hotValues.add(sections, epoch.plan);
@@ -565,7 +568,7 @@ final class Flow implements ShardFlow {
     cursor.pass = null;
     cursor.epoch++;
     if (shard.state().isCut(epoch.number)) {
-      backlog.close(cursor.stage.number());
+      deferredInput.close(cursor.stage.number());
     }
     hasStageFinished = true;
     epoch.finish(cursor.stage, shard);
@@ -589,7 +592,7 @@ final class Flow implements ShardFlow {
   }
 
   private void switchTo(SharedPlan next, long epoch) {
-    backlog.closeAll();
+    deferredInput.closeAll();
     Map<Stage, Cursor> overtaken = new HashMap<>();
     cursors.stream()
         .filter(cursor -> cursor.epoch < epoch && !open.isEmpty())
@@ -602,7 +605,7 @@ final class Flow implements ShardFlow {
         .compareWith(
             plan.nodes(),
             (before, after) -> {
-              backlog.review(before, after);
+              deferredInput.review(before, after);
               if (after == null) {
                 remove(requireNonNull(before).operator());
               } else if (before == null) {
@@ -618,7 +621,7 @@ final class Flow implements ShardFlow {
               if (view != null) {
                 Running operator = operators.get(view.tail().source());
                 int keyCount = operator.node.operator().step().keyTypes().size();
-                operator.holder.want(Floors.of(view.tail().conditions(), keyCount));
+                operator.operatorInstance.want(Floors.of(view.tail().conditions(), keyCount));
               }
             });
     plan = next;
@@ -629,7 +632,7 @@ final class Flow implements ShardFlow {
     operator.node = node;
 
     if (node.hasFeeds()) {
-      operator.holder.want(Floors.NONE);
+      operator.operatorInstance.want(Floors.NONE);
     }
   }
 
@@ -638,8 +641,9 @@ final class Flow implements ShardFlow {
     operators.put(operator.number, operator);
     if (node.operator().step() instanceof Step.Join join
         && join.storage() == Step.Join.Storage.RIGHT_ARRANGED) {
-      ((JoinHolder) operator.holder)
-          .readRightFrom((JoinHolder) operators.get(join.right().getFirst().source()).holder);
+      ((JoinInstance) operator.operatorInstance)
+          .readRightFrom(
+              (JoinInstance) operators.get(join.right().getFirst().source()).operatorInstance);
     }
     update(operator, node);
     if (node.operator().step() instanceof Step.Table table) {
@@ -651,7 +655,7 @@ final class Flow implements ShardFlow {
 
   private void remove(Operator operator) {
     // A cut from before this plan may still lack the operator's rows.
-    backlog.catchUp(operators.get(operator.number()));
+    deferredInput.catchUp(operators.get(operator.number()));
     cacheBytes -= operators.remove(operator.number()).bytes;
     halts.remove(operator.number());
     timeTests.remove(operator.number());

@@ -6,7 +6,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
-import dev.dunlin.dataflow.normal.Arm;
+import dev.dunlin.dataflow.normal.FilterProject;
 import dev.dunlin.dataflow.normal.Measure;
 import dev.dunlin.dataflow.normal.Normaliser;
 import dev.dunlin.dataflow.normal.Step;
@@ -45,7 +45,7 @@ final class Graph implements Normaliser.Operators {
   private static final int TWIN_JOINS_FROM = 6;
 
   private final Map<Step, Integer> numbers = new HashMap<>();
-  private final Map<List<Arm>, List<Integer>> aggregatesByInput = new HashMap<>();
+  private final Map<List<FilterProject>, List<Integer>> aggregatesByInput = new HashMap<>();
   private final Map<RelationId, Step.Table> tables = new HashMap<>();
   private final Placer placer = new Placer();
   private final Map<RelationId, List<Integer>> primaryKeys = new HashMap<>();
@@ -61,7 +61,7 @@ final class Graph implements Normaliser.Operators {
   private IntTrie<Node> nodes = new IntTrie<>();
   private IntTrie<ViewPlan> views = new IntTrie<>();
   private int nextOperator;
-  private Thresholds thresholds = Thresholds.NONE;
+  private Prefilters prefilters = Prefilters.NONE;
 
   /** That of the view which is being added. */
   private int planVersion;
@@ -73,14 +73,14 @@ final class Graph implements Normaliser.Operators {
     return new SharedPlan(
         nodes,
         views,
-        placer.inletsByLane(),
+        placer.exchangeInputsByLane(),
         placer.stages(),
         nextOperator,
         cursors.plan(nodes, nextOperator, onTrial),
         new TreeSet<>(multiplying),
         new TreeSet<>(uncopyable),
         new TreeSet<>(coarse),
-        thresholds);
+        prefilters);
   }
 
   void write(WireWriter out) {
@@ -92,7 +92,7 @@ final class Graph implements Normaliser.Operators {
         .writeInts(List.copyOf(multiplying))
         .writeInt(HAS_UNCOPYABLE)
         .writeList(uncopyable, RelationId::write);
-    thresholds.write(out);
+    prefilters.write(out);
     if (!coarse.isEmpty()) {
       out.writeInt(HAS_COARSE).writeList(coarse, RelationId::write);
     }
@@ -110,7 +110,7 @@ final class Graph implements Normaliser.Operators {
     nextOperator = in.readInt();
     if (nextOperator == HAS_UNCOPYABLE) {
       uncopyable.addAll(in.readList(RelationId::read));
-      thresholds = Thresholds.read(in);
+      prefilters = Prefilters.read(in);
       nextOperator = in.readInt();
     }
     if (nextOperator == HAS_COARSE) {
@@ -145,12 +145,12 @@ final class Graph implements Normaliser.Operators {
     return aggregateMoves;
   }
 
-  Thresholds thresholds() {
-    return thresholds;
+  Prefilters prefilters() {
+    return prefilters;
   }
 
-  void setThresholds(Thresholds changed) {
-    thresholds = changed;
+  void setThresholds(Prefilters changed) {
+    prefilters = changed;
   }
 
   /** The number for a new operator. */
@@ -198,7 +198,7 @@ final class Graph implements Normaliser.Operators {
   void markCoarseJoins(int flooded) {
     for (Node source : nodes.values()) {
       List<Integer> targets =
-          source.taps().values().stream().map(tap -> tap.feed().target()).toList();
+          source.taps().values().stream().map(tap -> tap.edge().target()).toList();
       if (source.operator().step() instanceof Step.Join
           && Node.downstream(nodes, targets).contains(flooded)) {
         coarse.addAll(source.operator().lineage().tables());
@@ -211,7 +211,7 @@ final class Graph implements Normaliser.Operators {
   }
 
   @Override
-  public Arm share(Step step) {
+  public FilterProject share(Step step) {
     if (step instanceof Step.Aggregate aggregate) {
       return share(aggregate, UnaryOperator.identity());
     }
@@ -220,15 +220,15 @@ final class Graph implements Normaliser.Operators {
       number = create(step).number();
       numbers.put(step, number);
     }
-    return Arm.of(number, Ops.identity(step.types()));
+    return FilterProject.of(number, Ops.identity(step.types()));
   }
 
   @Override
-  public Arm share(Step.Aggregate step, UnaryOperator<Arm> reader) {
-    Function<Operator, Arm> read =
+  public FilterProject share(Step.Aggregate step, UnaryOperator<FilterProject> reader) {
+    Function<Operator, FilterProject> read =
         operator ->
             reader.apply(
-                Arm.of(
+                FilterProject.of(
                     operator.number(),
                     Family.of(operator).output((Step.Aggregate) operator.step(), step.measures())));
     return read.apply(
@@ -262,14 +262,17 @@ final class Graph implements Normaliser.Operators {
   }
 
   @Override
-  public List<Arm> read(Rel.Scan scan) {
+  public List<FilterProject> read(Rel.Scan scan) {
     ViewPlan view = views.find(scan.relation().number());
     if (view != null) {
-      List<Arm> arms =
-          view.arms().stream().allMatch(arm -> takesNewReaders(arm.source()))
-              ? view.arms()
+      List<FilterProject> filterProjects =
+          view.filterProjects().stream()
+                  .allMatch(filterProject -> takesNewReaders(filterProject.source()))
+              ? view.filterProjects()
               : List.of(view.tail());
-      return view.sortColumnCount() == 0 ? arms : Arm.project(arms, Ops.identity(scan.types()));
+      return view.sortColumnCount() == 0
+          ? filterProjects
+          : FilterProject.project(filterProjects, Ops.identity(scan.types()));
     }
     // A table may have gained columns. Its one operator gives all that it has by then.
     List<Type> ids =
@@ -277,7 +280,8 @@ final class Graph implements Normaliser.Operators {
     Rel.Scan stored = new Rel.Scan(scan.relation(), Step.concat(ids, scan.types()));
     Step.Table first = tables.computeIfAbsent(scan.relation(), _ -> new Step.Table(stored));
     List<Expr> columns = Ops.identity(stored.types());
-    return List.of(Arm.of(share(first).source(), columns.subList(ids.size(), columns.size())));
+    return List.of(
+        FilterProject.of(share(first).source(), columns.subList(ids.size(), columns.size())));
   }
 
   @Override
@@ -299,12 +303,12 @@ final class Graph implements Normaliser.Operators {
   }
 
   @Override
-  public boolean hasKeyIn(List<Arm> input, List<Integer> columns) {
+  public boolean hasKeyIn(List<FilterProject> input, List<Integer> columns) {
     return Lineage.hasKeyIn(input, source -> nodes.get(source).operator().lineage(), columns);
   }
 
   @Override
-  public List<Integer> rowKey(List<Arm> input) {
+  public List<Integer> rowKey(List<FilterProject> input) {
     return Lineage.rowKey(input, source -> nodes.get(source).operator().lineage());
   }
 
@@ -344,21 +348,21 @@ final class Graph implements Normaliser.Operators {
   void moveCursor(int source, long to) {
     Node node = nodes.find(source);
     for (Tap tap : node == null ? List.<Tap>of() : cursors.move(node, to)) {
-      joinMoves.mayWiden(tap.feed().target());
+      joinMoves.mayWiden(tap.edge().target());
       if (tap.retiring()) {
-        disconnect(List.of(tap.feed()));
-        forget(tap.feed());
+        disconnect(List.of(tap.edge()));
+        forget(tap.edge());
       } else {
-        update(nodes.get(source).with(tap.feed()));
+        update(nodes.get(source).with(tap.edge()));
       }
     }
   }
 
-  void forget(Feed retired) {
+  void forget(Edge retired) {
     Node target = nodes.get(retired.target());
-    List<Feed> rest =
-        target.operator().feeds().stream()
-            .filter(feed -> feed.number() != retired.number())
+    List<Edge> rest =
+        target.operator().edges().stream()
+            .filter(edge -> edge.number() != retired.number())
             .toList();
     update(target.withOperator(target.operator().withInput(target.operator().step(), rest)));
   }
@@ -377,14 +381,18 @@ final class Graph implements Normaliser.Operators {
                 instanceof Step.Table(Rel.Scan one)
             && !uncopyable.contains(one.relation())
             && step.inputs().get(inputs.manySide()).stream()
-                .anyMatch(arm -> cursors.isLarge(nodes.get(arm.source()).operator()));
+                .anyMatch(
+                    filterProject -> cursors.isLarge(nodes.get(filterProject.source()).operator()));
     Operator join = bare;
     for (int side = 0; side < JoinLayout.SIDES; side++) {
-      Inlet.JoinSide inlet = placer.inletFor(join, inputs.way(side, !copies));
-      List<Feed> feeds = placer.feeds(JoinInputs.arms(step, inlet), join.number(), inlet);
+      ExchangeInput.JoinSide exchangeInput =
+          placer.exchangeInputFor(join, inputs.way(side, !copies));
+      List<Edge> edges =
+          placer.edges(
+              JoinInputs.filterProjects(step, exchangeInput), join.number(), exchangeInput);
       join =
-          join.withInlets(Step.concat(join.inlets(), List.of(inlet)))
-              .withInput(step, Step.concat(join.feeds(), feeds));
+          join.withExchangeInputs(Step.concat(join.exchangeInputs(), List.of(exchangeInput)))
+              .withInput(step, Step.concat(join.edges(), edges));
     }
     return join;
   }
@@ -409,8 +417,8 @@ final class Graph implements Normaliser.Operators {
     for (int number : fitting) {
       Operator operator = nodes.get(number).operator();
       if (((Step.Aggregate) step(number)).measures().containsAll(wanted.measures())
-          && ThresholdMove.thresholdOf(operator, nodes)
-              .map(threshold -> ThresholdMove.serves(threshold, operator, floorsOf.apply(operator)))
+          && PrefilterMove.thresholdOf(operator, nodes)
+              .map(threshold -> PrefilterMove.serves(threshold, operator, floorsOf.apply(operator)))
               .orElse(true)) {
         return operator;
       }
@@ -421,7 +429,7 @@ final class Graph implements Normaliser.Operators {
       if (Family.of(operator).hasRoomFor(merged.calls())
           && !isTapped(operator)
           && !operator.isSplit()
-          && ThresholdMove.thresholdOf(operator, nodes).isEmpty()) {
+          && PrefilterMove.thresholdOf(operator, nodes).isEmpty()) {
         return extend(operator, merged);
       }
     }
@@ -449,51 +457,53 @@ final class Graph implements Normaliser.Operators {
    * the new measures. Each row goes over whole, so the old measures are right all along.
    */
   private Operator extend(Operator old, Step.Aggregate step) {
-    List<Feed> feeds =
-        placer.taggedFeeds(Family.of(old).input(step), old.number(), old.inlets().getFirst());
-    return replaceFeeds(old.withInput(step, old.feeds()), old.feeds(), feeds);
+    List<Edge> edges =
+        placer.taggedFeeds(
+            Family.of(old).input(step), old.number(), old.exchangeInputs().getFirst());
+    return replaceFeeds(old.withInput(step, old.edges()), old.edges(), edges);
   }
 
   /** Puts new feeds in place of some of an operator's. */
-  Operator replaceFeeds(Operator target, List<Feed> old, List<Feed> feeds) {
-    List<Feed> kept = target.feeds().stream().filter(feed -> !old.contains(feed)).toList();
+  Operator replaceFeeds(Operator target, List<Edge> old, List<Edge> edges) {
+    List<Edge> kept = target.edges().stream().filter(edge -> !old.contains(edge)).toList();
     Operator operator =
-        target.withInput(target.step(), Step.concat(kept, Step.concat(feeds, retire(old))));
+        target.withInput(target.step(), Step.concat(kept, Step.concat(edges, retire(old))));
     put(operator);
-    connect(feeds);
-    disconnect(old.stream().filter(feed -> !isTap(feed)).toList());
+    connect(edges);
+    disconnect(old.stream().filter(edge -> !isTap(edge)).toList());
     return operator;
   }
 
   /** Turns into taps, and gives, those of these feeds that cannot take their rows back at once. */
-  private List<Feed> retire(List<Feed> feeds) {
-    List<Feed> slow = feeds.stream().filter(this::needsTap).toList();
-    slow.forEach(feed -> update(nodes.get(feed.source()).with(cursors.newTap(feed, true))));
+  private List<Edge> retire(List<Edge> edges) {
+    List<Edge> slow = edges.stream().filter(this::needsTap).toList();
+    slow.forEach(edge -> update(nodes.get(edge.source()).with(cursors.newTap(edge, true))));
     return slow;
   }
 
   private boolean isTapped(Operator target) {
-    return target.feeds().stream().anyMatch(this::isTap);
+    return target.edges().stream().anyMatch(this::isTap);
   }
 
-  private boolean isTap(Feed feed) {
-    return nodes.get(feed.source()).taps().find(feed.number()) != null;
+  private boolean isTap(Edge edge) {
+    return nodes.get(edge.source()).taps().find(edge.number()) != null;
   }
 
-  private boolean needsTap(Feed feed) {
+  private boolean needsTap(Edge edge) {
     return cursors.needsTap(
-        nodes.get(feed.source()).operator(), nodes.get(feed.target()).operator());
+        nodes.get(edge.source()).operator(), nodes.get(edge.target()).operator());
   }
 
   private Operator create(Step step) {
     Lineage lineage = lineage(step);
-    if (step instanceof Step.Keep keep && planVersion > Relation.View.FIRST_PLAN_VERSION) {
+    if (step instanceof Step.Materialize materialize
+        && planVersion > Relation.View.FIRST_PLAN_VERSION) {
       // Its rows are stored by their key, so a reader gets them in that order.
       lineage =
           new Lineage(
               lineage.tables(),
               lineage.keys(),
-              Lineage.places(0, keep.keyCount()),
+              Lineage.places(0, materialize.keyCount()),
               lineage.multiplies(),
               lineage.amplified());
     }
@@ -521,13 +531,13 @@ final class Graph implements Normaliser.Operators {
     boolean isApart =
         join.isOfFirstPlanVersion()
             || Step.concat(join.left(), join.right()).stream()
-                .anyMatch(arm -> !step(arm.source()).canBeScanned());
+                .anyMatch(filterProject -> !step(filterProject.source()).canBeScanned());
     return placer.acquireStage(upstream(join), isApart ? number : Stages.NO_JOIN);
   }
 
   Operator add(Operator operator) {
     nodes = nodes.with(operator.number(), new Node(operator));
-    connect(operator.feeds());
+    connect(operator.edges());
     if (operator.lineage().multiplies()) {
       multiplying.add(operator.number());
     }
@@ -558,7 +568,7 @@ final class Graph implements Normaliser.Operators {
 
   private void release(Operator operator) {
     multiplying.remove(operator.number());
-    thresholds = thresholds.without(operator.number());
+    prefilters = prefilters.without(operator.number());
     if (operator.step() instanceof Step.Aggregate aggregate) {
       aggregatesByInput.computeIfPresent(
           aggregate.input(),
@@ -569,7 +579,8 @@ final class Graph implements Normaliser.Operators {
     } else if (numbers.remove(operator.step(), operator.number())
         && givesWholeKeys(operator.step())
         && operator.planVersion() >= TWIN_JOINS_FROM) {
-      // A graph that is read from a recap offers the newest of the equal joins, and so must this.
+      // A graph that is read from a catalog snapshot offers the newest of the equal joins, and so
+      // must this.
       nodes.values().stream()
           .map(Node::operator)
           .filter(other -> !other.isFrozen() && other.step().equals(operator.step()))
@@ -579,19 +590,19 @@ final class Graph implements Normaliser.Operators {
       tables.remove(table.scan().relation());
     }
     placer.release(operator, upstream(operator.step()));
-    disconnect(operator.feeds());
+    disconnect(operator.edges());
   }
 
-  void connect(List<Feed> feeds) {
-    for (Feed feed : feeds) {
-      joinMoves.mayWiden(feed.source());
-      Node source = nodes.get(feed.source());
-      if (!needsTap(feed)) {
-        update(source.with(feed));
-      } else if (isInSlices && needsOtherSideFirst(feed)) {
-        update(source.with(cursors.newTapAfterATurn(feed)));
+  void connect(List<Edge> edges) {
+    for (Edge edge : edges) {
+      joinMoves.mayWiden(edge.source());
+      Node source = nodes.get(edge.source());
+      if (!needsTap(edge)) {
+        update(source.with(edge));
+      } else if (isInSlices && needsOtherSideFirst(edge)) {
+        update(source.with(cursors.newTapAfterATurn(edge)));
       } else {
-        update(source.with(cursors.newTap(feed, false)));
+        update(source.with(cursors.newTap(edge, false)));
       }
     }
   }
@@ -600,30 +611,31 @@ final class Graph implements Normaliser.Operators {
    * Whether a feed brings a join's many side from a table that its other side comes from too. In
    * one scan, each step could revise all rows of the earlier ones.
    */
-  private boolean needsOtherSideFirst(Feed feed) {
-    Node target = nodes.get(feed.target());
+  private boolean needsOtherSideFirst(Edge edge) {
+    Node target = nodes.get(edge.target());
     if (!(target.operator().step() instanceof Step.Join join)
-        || !(feed.inlet() instanceof Inlet.JoinSide inlet)
-        || inlet.side() != new JoinInputs(target, nodes).manySide()) {
+        || !(edge.exchangeInput() instanceof ExchangeInput.JoinSide exchangeInput)
+        || exchangeInput.side() != new JoinInputs(target, nodes).manySide()) {
       return false;
     }
-    Set<RelationId> own = nodes.get(feed.source()).operator().lineage().tables();
-    return join.inputs().get(1 - inlet.side()).stream()
-        .flatMap(arm -> nodes.get(arm.source()).operator().lineage().tables().stream())
+    Set<RelationId> own = nodes.get(edge.source()).operator().lineage().tables();
+    return join.inputs().get(1 - exchangeInput.side()).stream()
+        .flatMap(filterProject ->
+            nodes.get(filterProject.source()).operator().lineage().tables().stream())
         .anyMatch(own::contains);
   }
 
-  void disconnect(List<Feed> feeds) {
-    for (Feed feed : feeds) {
-      placer.release(feed);
-      update(nodes.get(feed.source()).without(feed));
+  void disconnect(List<Edge> edges) {
+    for (Edge edge : edges) {
+      placer.release(edge);
+      update(nodes.get(edge.source()).without(edge));
     }
   }
 
   Set<Integer> upstream(Step step) {
     return step.inputs().stream()
         .flatMap(List::stream)
-        .map(arm -> nodes.get(arm.source()).operator())
+        .map(filterProject -> nodes.get(filterProject.source()).operator())
         .filter(source -> !source.isReadInPlace())
         .map(Operator::stage)
         .collect(Collectors.toCollection(TreeSet::new));

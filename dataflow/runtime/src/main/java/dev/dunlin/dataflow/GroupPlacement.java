@@ -1,8 +1,8 @@
 package dev.dunlin.dataflow;
 
 import dev.dunlin.core.Type;
-import dev.dunlin.dataflow.normal.Arm;
 import dev.dunlin.dataflow.normal.CallShape;
+import dev.dunlin.dataflow.normal.FilterProject;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.function.ZonedFunctions;
@@ -34,9 +34,10 @@ final class GroupPlacement {
 
   /** Some places in the aggregate's key, or {@link #SCATTERED}. */
   static List<Integer> choose(Step.Aggregate aggregate, Lineage lineage) {
-    Arm first = aggregate.input().getFirst();
+    FilterProject first = aggregate.input().getFirst();
     if (lineage.amplified()
-        || aggregate.input().stream().anyMatch(arm -> arm.source() != first.source())) {
+        || aggregate.input().stream()
+            .anyMatch(filterProject -> filterProject.source() != first.source())) {
       return SCATTERED;
     }
     List<Expr> key = first.columns();
@@ -44,7 +45,8 @@ final class GroupPlacement {
     IntPredicate isAlike =
         place ->
             aggregate.input().stream()
-                .allMatch(arm -> arm.columns().get(place).equals(key.get(place)));
+                .allMatch(
+                    filterProject -> filterProject.columns().get(place).equals(key.get(place)));
     List<Integer> places =
         IntStream.range(0, key.size())
             .filter(isAlike)

@@ -18,11 +18,11 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
- * One shard's halted operators. A join halts when its {@link Fuse} blows, and any operator when a
- * {@link PassMeter} says so. In that epoch and in each later one, a halted operator tells every
- * shard to halt the operators that it feeds, in the very parcel that lacks its rows. So whatever
- * has not halted has had all its input, and whatever has stays as it was before that epoch, until a
- * logged record suspends its views.
+ * One shard's halted operators. A join halts when its {@link FanOutLimit} blows, and any operator
+ * when a {@link PassMeter} says so. In that epoch and in each later one, a halted operator tells
+ * every shard to halt the operators that it feeds, in the very exchange message that lacks its
+ * rows. So whatever has not halted has had all its input, and whatever has stays as it was before
+ * that epoch, until a logged record suspends its views.
  */
 final class Halts {
   static final int LANE = Integer.MAX_VALUE;
@@ -106,17 +106,18 @@ final class Halts {
   }
 
   /** The part of a section that is for operators which have not halted. */
-  Batch wanted(Inlet inlet, Batch rows) {
-    return firstEpochs.isEmpty() ? rows : without(this::has, inlet, rows);
+  Batch wanted(ExchangeInput exchangeInput, Batch rows) {
+    return firstEpochs.isEmpty() ? rows : without(this::has, exchangeInput, rows);
   }
 
-  /** The rows for an inlet, less those that are for some operators alone. */
-  static Batch without(IntPredicate isHalted, Inlet inlet, Batch rows) {
+  /** The rows for an exchange input, less those that are for some operators alone. */
+  static Batch without(IntPredicate isHalted, ExchangeInput exchangeInput, Batch rows) {
     IntPredicate isWanted =
-        switch (inlet) {
-          case Inlet.JoinSide side -> _ -> !isHalted.test(side.join());
-          case Inlet.Rows _, Inlet.Partials _ -> row -> !isHalted.test((int) numbers(rows)[row]);
-          case Inlet.SourceRows _ -> _ -> true;
+        switch (exchangeInput) {
+          case ExchangeInput.JoinSide side -> _ -> !isHalted.test(side.join());
+          case ExchangeInput.Rows _, ExchangeInput.Partials _ ->
+              row -> !isHalted.test((int) numbers(rows)[row]);
+          case ExchangeInput.SourceRows _ -> _ -> true;
         };
     int[] kept = IntStream.range(0, rows.size()).filter(isWanted).toArray();
     return kept.length == rows.size() ? rows : rows.gather(kept, 0, kept.length);

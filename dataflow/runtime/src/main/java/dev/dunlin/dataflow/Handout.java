@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  * @param views those that are new on the operator
  */
 record Handout(int operator, List<Slice> slices, List<ViewPlan> views) {
-  record Slice(Arc arc, List<Feed> gaining, List<Feed> losing) {}
+  record Slice(Arc arc, List<Edge> gaining, List<Edge> losing) {}
 
   /** One for each operator that is new, has other readers, or whose cursor has moved. By stage. */
   static Map<Integer, List<Handout>> between(SharedPlan before, SharedPlan after) {
@@ -56,22 +56,22 @@ record Handout(int operator, List<Slice> slices, List<ViewPlan> views) {
       return List.of();
     }
     Node then = Objects.requireNonNullElse(before.nodes().find(operator), new Node(now.operator()));
-    Map<Integer, Feed> feeds = new TreeMap<>();
+    Map<Integer, Edge> edges = new TreeMap<>();
     Stream.of(
-            now.feeds().notIn(then.feeds()).stream(),
-            then.feeds().notIn(now.feeds()).stream(),
-            now.taps().values().stream().map(Tap::feed),
-            then.taps().values().stream().map(Tap::feed))
+            now.edges().notIn(then.edges()).stream(),
+            then.edges().notIn(now.edges()).stream(),
+            now.taps().values().stream().map(Tap::edge),
+            then.taps().values().stream().map(Tap::edge))
         .flatMap(Function.identity())
-        .filter(feed -> after.takesInput(feed.target()))
-        .forEach(feed -> feeds.put(feed.number(), feed));
+        .filter(edge -> after.takesInput(edge.target()))
+        .forEach(edge -> edges.put(edge.number(), edge));
     Map<Arc, Slice> slices = new LinkedHashMap<>();
     Function<Arc, Slice> empty = arc -> new Slice(arc, new ArrayList<>(), new ArrayList<>());
-    for (Feed feed : feeds.values()) {
-      Arc had = then.arcOf(feed, before.fills().cursorOf(operator));
-      Arc has = now.arcOf(feed, after.fills().cursorOf(operator));
-      slices.computeIfAbsent(has.without(had), empty).gaining.add(feed);
-      slices.computeIfAbsent(had.without(has), empty).losing.add(feed);
+    for (Edge edge : edges.values()) {
+      Arc had = then.arcOf(edge, before.fills().cursorOf(operator));
+      Arc has = now.arcOf(edge, after.fills().cursorOf(operator));
+      slices.computeIfAbsent(has.without(had), empty).gaining.add(edge);
+      slices.computeIfAbsent(had.without(has), empty).losing.add(edge);
     }
     return slices.values().stream().filter(slice -> !slice.arc.isEmpty()).toList();
   }

@@ -74,7 +74,9 @@ final class HeldRows {
 
   /** Input is in memory already, and to pass it on needs no more than that. */
   void allowFor(Running operator, Batch input) {
-    bytesMax += (operator.holder instanceof Holder.Table ? TABLE_COPIES : 1) * bytesOf(input);
+    bytesMax +=
+        (operator.operatorInstance instanceof OperatorInstance.Table ? TABLE_COPIES : 1)
+            * bytesOf(input);
   }
 
   void countSent(Batch rows) {
@@ -86,7 +88,7 @@ final class HeldRows {
    * and its packed changes mostly take far less.
    */
   void allowForPartitions(Running operator) {
-    long bytes = operator.holder.bytes();
+    long bytes = operator.operatorInstance.bytes();
     long before = partitionBytesByOperator.getOrDefault(operator.number, 0L);
     if (bytes > before) {
       partitionBytesByOperator.put(operator.number, bytes);
@@ -167,9 +169,10 @@ final class HeldRows {
         return rows;
       }
       if (Shuffle.hasLane(lane)) {
-        List<Feed> feeds = Shuffle.of(lane, epoch.plan.nodes()).feeds();
-        bytes.merge(feeds.stream().map(Feed::target).toList(), bytesOf(rows), Long::sum);
-      } else if (epoch.plan.inletsByLane().get(lane) instanceof Inlet.JoinSide side) {
+        List<Edge> edges = Shuffle.of(lane, epoch.plan.nodes()).edges();
+        bytes.merge(edges.stream().map(Edge::target).toList(), bytesOf(rows), Long::sum);
+      } else if (epoch.plan.exchangeInputsByLane().get(lane)
+          instanceof ExchangeInput.JoinSide side) {
         bytes.merge(List.of(side.join()), bytesOf(rows), Long::sum);
       } else {
         Family.forEachMember(

@@ -35,13 +35,14 @@ final class HotValues {
       if (Shuffle.hasLane(section.lane())) {
         otherRows += (long) OTHER_ROWS_PER_VALUE * section.rows().size();
       } else if (section.lane() != Halts.LANE
-          && plan.inletsByLane().get(section.lane()) instanceof Inlet.Partials inlet
-          && section.lane() > inlet.firstLane()
+          && plan.exchangeInputsByLane().get(section.lane())
+              instanceof ExchangeInput.Partials exchangeInput
+          && section.lane() > exchangeInput.firstLane()
           && section.target() instanceof Section.ByKey(List<Integer> key)) {
         values.add(section);
         valueRows += section.rows().size();
         // An operator's number is in a scattered key, so no other family can have that key.
-        int pool = key.contains(0) ? inlet.firstLane() : -1;
+        int pool = key.contains(0) ? exchangeInput.firstLane() : -1;
         keyRowsMax = Math.max(keyRowsMax, rowsByPool.addTo(pool, section.rows().size()));
       } else {
         otherRows += section.rows().size();

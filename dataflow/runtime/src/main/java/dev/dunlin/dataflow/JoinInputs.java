@@ -1,7 +1,7 @@
 package dev.dunlin.dataflow;
 
 import dev.dunlin.core.Section;
-import dev.dunlin.dataflow.normal.Arm;
+import dev.dunlin.dataflow.normal.FilterProject;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Rel;
@@ -13,7 +13,7 @@ import java.util.function.IntFunction;
 /**
  * What the two inputs of a join must carry, and where their rows go. Only the columns that
  * something reads travel and are stored. When a new reader wants more, or the {@link JoinLayout}
- * changes, a side's rows move to another inlet, which has a store of its own.
+ * changes, a side's rows move to another exchange input, which has a store of its own.
  */
 final class JoinInputs {
   private final Node node;
@@ -29,18 +29,18 @@ final class JoinInputs {
     sources = source -> nodes.get(source).operator().lineage();
   }
 
-  /** The inlet through which all of a side's rows come, or will once they have moved. */
-  static Inlet.JoinSide current(Operator join, int side) {
-    return (Inlet.JoinSide)
+  /** The exchange input through which all of a side's rows come, or will once they have moved. */
+  static ExchangeInput.JoinSide current(Operator join, int side) {
+    return (ExchangeInput.JoinSide)
         feedsOf(join, side).stream()
-            .max(Comparator.comparingInt(Feed::number))
+            .max(Comparator.comparingInt(Edge::number))
             .orElseThrow()
-            .inlet();
+            .exchangeInput();
   }
 
-  static List<Feed> feedsOf(Operator join, int side) {
-    return join.feeds().stream()
-        .filter(feed -> ((Inlet.JoinSide) feed.inlet()).side() == side)
+  static List<Edge> feedsOf(Operator join, int side) {
+    return join.edges().stream()
+        .filter(edge -> ((ExchangeInput.JoinSide) edge.exchangeInput()).side() == side)
         .toList();
   }
 
@@ -64,12 +64,12 @@ final class JoinInputs {
 
   /** The way for a side, with the columns that it has and those that are read. */
   Way way(int side, boolean isByKey) {
-    List<Arm> input = step.inputs().get(side);
+    List<FilterProject> input = step.inputs().get(side);
     List<Integer> placedBy =
         isByKey ? step.key(side) : side == manySide() ? Lineage.rowKey(input, sources) : List.of();
     BitSet omitted = new BitSet();
-    if (node.operator().feeds().isEmpty()) {
-      omitted.set(0, Arm.types(input).size());
+    if (node.operator().edges().isEmpty()) {
+      omitted.set(0, FilterProject.types(input).size());
     } else {
       omitted.or(current(node.operator(), side).omitted());
     }
@@ -80,19 +80,20 @@ final class JoinInputs {
         isByKey,
         omitted,
         isByKey || side == manySide()
-            ? new Section.ByKey(Inlet.JoinSide.placesOf(placedBy, omitted))
+            ? new Section.ByKey(ExchangeInput.JoinSide.placesOf(placedBy, omitted))
             : new Section.EveryShard());
   }
 
-  /** A side's rows as they travel through an inlet. */
-  static List<Arm> arms(Step.Join step, Inlet.JoinSide inlet) {
-    List<Arm> input = step.inputs().get(inlet.side());
-    return Arm.project(input, inlet.carried(Ops.identity(Arm.types(input))));
+  /** A side's rows as they travel through an exchange input. */
+  static List<FilterProject> filterProjects(Step.Join step, ExchangeInput.JoinSide exchangeInput) {
+    List<FilterProject> input = step.inputs().get(exchangeInput.side());
+    return FilterProject.project(
+        input, exchangeInput.carried(Ops.identity(FilterProject.types(input))));
   }
 
   /** The columns of a side that decide what matches, and those among some of the join's result. */
   static BitSet columnsOf(Step.Join step, int side, BitSet ofResult) {
-    int leftWidth = Arm.types(step.left()).size();
+    int leftWidth = FilterProject.types(step.left()).size();
     BitSet read = step.condition().inputs();
     read.or(ofResult);
     BitSet own =
@@ -106,9 +107,9 @@ final class JoinInputs {
   private BitSet needed(int side) {
     BitSet own = columnsOf(step, side, node.columnsRead());
     if (step.isOfFirstPlanVersion()) {
-      own.set(0, Arm.types(step.inputs().get(side)).size());
+      own.set(0, FilterProject.types(step.inputs().get(side)).size());
     } else if (node.operator().lineage().multiplies()
-        && (side == 0 || step.types().size() > Arm.types(step.left()).size())) {
+        && (side == 0 || step.types().size() > FilterProject.types(step.left()).size())) {
       // Rows that folded into one would have their weights multiplied, which could overflow.
       Lineage.rowKey(step.inputs().get(side), sources).forEach(own::set);
     }

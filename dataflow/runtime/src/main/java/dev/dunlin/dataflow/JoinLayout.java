@@ -18,10 +18,10 @@ public enum JoinLayout {
   /** Of a join that is moving, the later of its two layouts. */
   static JoinLayout of(Operator join) {
     long sidesMoved =
-        join.feeds().stream()
-            .map(feed -> (Inlet.JoinSide) feed.inlet())
-            .filter(inlet -> !inlet.isByKey())
-            .map(Inlet.JoinSide::side)
+        join.edges().stream()
+            .map(edge -> (ExchangeInput.JoinSide) edge.exchangeInput())
+            .filter(exchangeInput -> !exchangeInput.isByKey())
+            .map(ExchangeInput.JoinSide::side)
             .distinct()
             .count();
     return values()[(int) sidesMoved];

@@ -6,7 +6,10 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 
-/** Sends a side of a live join through another inlet: to spread it, or to give it more columns. */
+/**
+ * Sends a side of a live join through another exchange input: to spread it, or to give it more
+ * columns.
+ */
 final class JoinMoves {
   private final Graph graph;
   private final Placer placer;
@@ -26,7 +29,7 @@ final class JoinMoves {
     }
   }
 
-  /** Takes a join a step onwards or back, by sending one side through another inlet. */
+  /** Takes a join a step onwards or back, by sending one side through another exchange input. */
   void move(Spreading spreading, boolean onwards) {
     reroute(spreading.join().number(), spreading.movingSide(onwards), !onwards);
   }
@@ -51,26 +54,31 @@ final class JoinMoves {
   }
 
   /**
-   * Sends a side of a join through the inlet that is placed so, and has the columns that are read.
+   * Sends a side of a join through the exchange input that is placed so, and has the columns that
+   * are read.
    */
   private void reroute(int number, int side, boolean isByKey) {
     Operator join = graph.nodes().get(number).operator();
-    Inlet.JoinSide inlet =
-        placer.inletFor(
+    ExchangeInput.JoinSide exchangeInput =
+        placer.exchangeInputFor(
             join, new JoinInputs(graph.nodes().get(number), graph.nodes()).way(side, isByKey));
-    if (!join.inlets().contains(inlet)) {
-      join = join.withInlets(Step.concat(join.inlets(), List.of(inlet)));
+    if (!join.exchangeInputs().contains(exchangeInput)) {
+      join = join.withExchangeInputs(Step.concat(join.exchangeInputs(), List.of(exchangeInput)));
     }
-    List<Feed> old = JoinInputs.feedsOf(join, side);
-    List<Feed> feeds = placer.feeds(JoinInputs.arms((Step.Join) join.step(), inlet), number, inlet);
+    List<Edge> old = JoinInputs.feedsOf(join, side);
+    List<Edge> edges =
+        placer.edges(
+            JoinInputs.filterProjects((Step.Join) join.step(), exchangeInput),
+            number,
+            exchangeInput);
     if (!graph.cursors().isUnplanned(number)) {
-      graph.replaceFeeds(join, old, feeds);
+      graph.replaceFeeds(join, old, edges);
       return;
     }
     // The old feeds have carried nothing, so they have nothing to take back.
-    List<Feed> kept = JoinInputs.feedsOf(join, 1 - side);
-    graph.put(join.withInput(join.step(), Step.concat(kept, feeds)));
-    graph.connect(feeds);
+    List<Edge> kept = JoinInputs.feedsOf(join, 1 - side);
+    graph.put(join.withInput(join.step(), Step.concat(kept, edges)));
+    graph.connect(edges);
     graph.disconnect(old);
   }
 }

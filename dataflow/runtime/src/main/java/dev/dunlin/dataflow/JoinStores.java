@@ -5,15 +5,15 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.Type;
-import dev.dunlin.dataflow.normal.Arm;
+import dev.dunlin.dataflow.normal.FilterProject;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.operators.join.Iterators;
 import dev.dunlin.operators.join.StoredRows;
 import dev.dunlin.segment.Layout;
+import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.Placement;
 import dev.dunlin.segment.RowSet;
 import dev.dunlin.segment.Snapshot;
-import dev.dunlin.segment.StateTree;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -22,8 +22,9 @@ import java.util.List;
 import java.util.function.Function;
 
 /**
- * One side of a join in a shard's state tree. Each inlet that the side has had keeps a store, with
- * the columns that it carries. Rows are given with all columns that any of them carries.
+ * One side of a join in a shard's LSM tree. Each exchange input that the side has had keeps a
+ * store, with the columns that it carries. Rows are given with all columns that any of them
+ * carries.
  */
 final class JoinStores implements StoredRows {
   /** The columns of the side's input that no store has. */
@@ -37,41 +38,46 @@ final class JoinStores implements StoredRows {
   /** {@code places} says where each column of the store is among the side's. */
   private record Part(int number, RowSet rows, List<Integer> places) {}
 
-  JoinStores(Operator join, int side, StateTree tree) {
+  JoinStores(Operator join, int side, LsmTree tree) {
     Step.Join step = (Step.Join) join.step();
-    List<Type> all = Arm.types(step.inputs().get(side));
-    List<Inlet.JoinSide> inlets =
-        join.inlets().stream()
-            .map(Inlet.JoinSide.class::cast)
+    List<Type> all = FilterProject.types(step.inputs().get(side));
+    List<ExchangeInput.JoinSide> exchangeInputs =
+        join.exchangeInputs().stream()
+            .map(ExchangeInput.JoinSide.class::cast)
             .filter(it -> it.side() == side)
             .toList();
     omitted = new BitSet();
     omitted.set(0, all.size());
-    inlets.forEach(inlet -> omitted.and(inlet.omitted()));
-    types = Inlet.JoinSide.without(omitted, all);
-    for (Inlet.JoinSide inlet : inlets) {
+    exchangeInputs.forEach(exchangeInput -> omitted.and(exchangeInput.omitted()));
+    types = ExchangeInput.JoinSide.without(omitted, all);
+    for (ExchangeInput.JoinSide exchangeInput : exchangeInputs) {
       parts.add(
           new Part(
-              inlet.part(),
-              tree.open(StoreNumbers.inTree(join.number(), inlet.part()), layoutOf(step, inlet)),
-              placesOf(inlet.carried(Lineage.places(0, all.size())))));
+              exchangeInput.part(),
+              tree.open(
+                  StoreNumbers.inTree(join.number(), exchangeInput.part()),
+                  layoutOf(step, exchangeInput)),
+              placesOf(exchangeInput.carried(Lineage.places(0, all.size())))));
     }
   }
 
-  static Layout layoutOf(Step.Join join, Inlet.JoinSide inlet) {
-    Layout layout = Layout.keyed(Inlet.JoinSide.placesOf(join.key(inlet.side()), inlet.omitted()));
+  static Layout layoutOf(Step.Join join, ExchangeInput.JoinSide exchangeInput) {
+    Layout layout =
+        Layout.keyed(
+            ExchangeInput.JoinSide.placesOf(
+                join.key(exchangeInput.side()), exchangeInput.omitted()));
     return layout.withPlacement(
-        inlet.target() instanceof Section.ByKey(List<Integer> placedBy)
+        exchangeInput.target() instanceof Section.ByKey(List<Integer> placedBy)
             ? Placement.by(placedBy)
             : Placement.everywhere());
   }
 
   /** Where some columns of the side's input are in its rows. */
   List<Integer> placesOf(List<Integer> columns) {
-    return Inlet.JoinSide.placesOf(columns, omitted);
+    return ExchangeInput.JoinSide.placesOf(columns, omitted);
   }
 
-  /** Stores what came through an inlet, with no read, and gives it as the side's rows. */
+  /** Stores what came through an exchange input, with no read, and gives it as the side's rows. */
   Batch add(long epoch, int number, Batch rows) {
     for (Part part : parts) {
       if (part.number() == number) {

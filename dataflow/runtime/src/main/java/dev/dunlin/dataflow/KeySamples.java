@@ -7,7 +7,7 @@ import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.Type;
-import dev.dunlin.dataflow.normal.Arm;
+import dev.dunlin.dataflow.normal.FilterProject;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.TextFormat;
 import java.util.ArrayDeque;
@@ -33,20 +33,21 @@ public final class KeySamples {
   public record Sample(
       int route, long epoch, int lane, List<@Nullable Object> key, long point, long rowCount) {
     /** A family's rows start with their operator's number. Only a partial's first part counts. */
-    Optional<Shown> show(Inlet inlet, IntTrie<Node> nodes) {
+    Optional<Shown> show(ExchangeInput exchangeInput, IntTrie<Node> nodes) {
       int operator =
-          inlet instanceof Inlet.JoinSide side
+          exchangeInput instanceof ExchangeInput.JoinSide side
               ? side.join()
               : ((Long) requireNonNull(key.getFirst())).intValue();
       Node node = nodes.find(operator);
-      if (node == null || lane != inlet.firstLane()) {
+      if (node == null || lane != exchangeInput.firstLane()) {
         return Optional.empty();
       }
       Step step = node.operator().step();
       List<Type> types = step.keyTypes();
-      Handling handling = inlet instanceof Inlet.Partials ? Handling.FOLDED : Handling.ROWS;
-      if (inlet instanceof Inlet.JoinSide side && step instanceof Step.Join join) {
-        List<Type> all = Arm.types(join.inputs().get(side.side()));
+      Handling handling =
+          exchangeInput instanceof ExchangeInput.Partials ? Handling.FOLDED : Handling.ROWS;
+      if (exchangeInput instanceof ExchangeInput.JoinSide side && step instanceof Step.Join join) {
+        List<Type> all = FilterProject.types(join.inputs().get(side.side()));
         types = join.key(side.side()).stream().map(all::get).toList();
         handling = side.isByKey() ? Handling.ROWS : Handling.SPREAD;
       } else if (node.operator().isSplit()) {
@@ -63,7 +64,7 @@ public final class KeySamples {
           .map(Node::operator)
           .map(operator -> {
             List<Integer> placedBy =
-                ((Inlet.Partials) operator.inlets().getFirst()).family().placedBy();
+                ((ExchangeInput.Partials) operator.exchangeInputs().getFirst()).family().placedBy();
             return new Shown(
                 operator.number(),
                 text(placedBy.stream().map(operator.step().keyTypes()::get).toList()),
@@ -146,10 +147,10 @@ public final class KeySamples {
       keep(route, epoch, Bundles.unpack(List.of(own)).getFirst(), 0, rowCount, plan);
       return;
     }
-    Inlet inlet = plan.inletsByLane().find(section.lane());
+    ExchangeInput exchangeInput = plan.exchangeInputsByLane().find(section.lane());
     // A key stays hot when its join is spread, though it then routes nothing.
     List<Integer> columns =
-        inlet instanceof Inlet.JoinSide side
+        exchangeInput instanceof ExchangeInput.JoinSide side
             ? joinKey((Step.Join) plan.nodes().get(side.join()).operator().step(), side)
             : routing;
     long point = Hashing.hash(section.rows().slice(row, row + 1).columns(columns), 1)[0];
@@ -158,7 +159,8 @@ public final class KeySamples {
     }
     List<@Nullable Object> key = new ArrayList<>(columns.size());
     List<Integer> shown =
-        inlet instanceof Inlet.Partials || inlet instanceof Inlet.Rows
+        exchangeInput instanceof ExchangeInput.Partials
+                || exchangeInput instanceof ExchangeInput.Rows
             ? taggedKey(section.rows(), row, plan)
             : columns;
     shown.forEach(column -> key.add(section.rows().column(column).cell(row)));
@@ -177,8 +179,8 @@ public final class KeySamples {
     return Lineage.places(0, 1 + plan.nodes().get(operator).operator().step().keyTypes().size());
   }
 
-  private static List<Integer> joinKey(Step.Join join, Inlet.JoinSide side) {
-    return Inlet.JoinSide.placesOf(join.key(side.side()), side.omitted());
+  private static List<Integer> joinKey(Step.Join join, ExchangeInput.JoinSide side) {
+    return ExchangeInput.JoinSide.placesOf(join.key(side.side()), side.omitted());
   }
 
   /**

@@ -2,7 +2,7 @@ package dev.dunlin.dataflow;
 
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
-import dev.dunlin.dataflow.normal.Arm;
+import dev.dunlin.dataflow.normal.FilterProject;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
@@ -42,7 +42,7 @@ record Lineage(
     List<Lineage> beneath =
         step.inputs().stream()
             .flatMap(List::stream)
-            .map(arm -> sources.apply(arm.source()))
+            .map(filterProject -> sources.apply(filterProject.source()))
             .toList();
     Set<RelationId> tables = new TreeSet<>();
     beneath.forEach(source -> tables.addAll(source.tables));
@@ -74,14 +74,14 @@ record Lineage(
               case Rel.Rank _, Rel.Window _, Rel.Timed _ -> keysOf(rows.input(), sources, 0);
             };
       }
-      case Step.Threshold threshold -> columns = places(0, threshold.keyCount());
-      case Step.Keep keep -> keys = keysOf(keep.input(), sources, 0);
+      case Step.HavingPrefilter havingPrefilter -> columns = places(0, havingPrefilter.keyCount());
+      case Step.Materialize materialize -> keys = keysOf(materialize.input(), sources, 0);
       case Step.TimeIndex _, Step.TimeTest _ -> {
         columns = List.of(TimeBuckets.COLUMN);
         keys = keysOf(step.inputs().getFirst(), sources, 0);
       }
       case Step.Join join -> {
-        int leftWidth = Arm.types(join.left()).size();
+        int leftWidth = FilterProject.types(join.left()).size();
         boolean leftOnly = join.kind() == Rel.JoinKind.SEMI || join.kind() == Rel.JoinKind.ANTI;
         boolean inner = join.kind() == Rel.JoinKind.INNER;
         boolean oneLeft = hasKeyIn(join.left(), sources, join.leftKey());
@@ -114,7 +114,7 @@ record Lineage(
 
   /** Whether the left cells put the rows of a join that has this lineage on their arcs. */
   boolean arcsByLeft(Step.Join join) {
-    int leftWidth = Arm.types(join.left()).size();
+    int leftWidth = FilterProject.types(join.left()).size();
     return arcColumns.stream().allMatch(column -> column < leftWidth);
   }
 
@@ -125,28 +125,31 @@ record Lineage(
 
   /** One side's key among the columns of a join's result. */
   private static List<Integer> keyIn(Step.Join join, boolean isLeft) {
-    int leftWidth = Arm.types(join.left()).size();
+    int leftWidth = FilterProject.types(join.left()).size();
     return isLeft
         ? join.leftKey()
         : join.rightKey().stream().map(column -> leftWidth + column).toList();
   }
 
   /** Columns that tell an input's rows apart, or else all its columns. */
-  static List<Integer> rowKey(List<Arm> input, IntFunction<Lineage> sources) {
+  static List<Integer> rowKey(List<FilterProject> input, IntFunction<Lineage> sources) {
     return keysOf(input, sources, 0).stream()
         .findFirst()
         .map(key -> key.stream().sorted().toList())
-        .orElseGet(() -> places(0, Arm.types(input).size()));
+        .orElseGet(() -> places(0, FilterProject.types(input).size()));
   }
 
-  static boolean hasKeyIn(List<Arm> input, IntFunction<Lineage> sources, List<Integer> columns) {
+  static boolean hasKeyIn(
+      List<FilterProject> input, IntFunction<Lineage> sources, List<Integer> columns) {
     List<Expr> picked = columns.stream().map(input.getFirst().columns()::get).toList();
     return input.size() == 1
-        && !keysOf(List.of(Arm.of(input.getFirst().source(), picked)), sources, 0).isEmpty();
+        && !keysOf(List.of(FilterProject.of(input.getFirst().source(), picked)), sources, 0)
+            .isEmpty();
   }
 
   /** The keys that an input still has among its columns, which are numbered from {@code first}. */
-  static List<Set<Integer>> keysOf(List<Arm> input, IntFunction<Lineage> sources, int first) {
+  static List<Set<Integer>> keysOf(
+      List<FilterProject> input, IntFunction<Lineage> sources, int first) {
     if (input.size() > 1) {
       return List.of();
     }

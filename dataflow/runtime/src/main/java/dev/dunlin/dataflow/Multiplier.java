@@ -1,7 +1,7 @@
 package dev.dunlin.dataflow;
 
-/** State that can give far more rows than it takes, and so runs behind a {@link Fuse}. */
-interface Multiplier extends Holder {
+/** State that can give far more rows than it takes, and so runs behind a {@link FanOutLimit}. */
+interface Multiplier extends OperatorInstance {
   /** The rows that its bounds grow with, those of an epoch that has not begun among them. */
   long rowCount();
 

@@ -20,34 +20,34 @@ import org.jspecify.annotations.Nullable;
 /** An operator with what reads it, in one version of the plan. */
 final class Node {
   /** Taps that have the same arc as this one, wherever the cursor is. */
-  record Bundle(Tap like, Fanout<Inlet> fanout) {}
+  record Bundle(Tap like, Fanout<ExchangeInput> fanout) {}
 
   /** Shards seldom differ in the shuffles that they use. */
   private static final int FANOUTS_MAX = 8;
 
   private final Operator operator;
-  private final IntTrie<Feed> feeds;
+  private final IntTrie<Edge> edges;
   private final IntTrie<Tap> taps;
   private final int viewCount;
-  private final FeedIndexes indexes;
-  private @Nullable Map<BitSet, Fanout<Inlet>> fanouts;
+  private final EdgeIndexes indexes;
+  private @Nullable Map<BitSet, Fanout<ExchangeInput>> fanouts;
   private @Nullable List<Shuffle> shuffles;
   private @Nullable List<Bundle> bundles;
   private @Nullable BitSet columnsRead;
 
   Node(Operator operator) {
-    this(operator, new IntTrie<>(), new IntTrie<>(), 0, new FeedIndexes());
+    this(operator, new IntTrie<>(), new IntTrie<>(), 0, new EdgeIndexes());
   }
 
   private Node(
       Operator operator,
-      IntTrie<Feed> feeds,
+      IntTrie<Edge> edges,
       IntTrie<Tap> taps,
       int viewCount,
-      FeedIndexes indexes) {
+      EdgeIndexes indexes) {
     this.indexes = indexes;
     this.operator = operator;
-    this.feeds = feeds;
+    this.edges = edges;
     this.taps = taps;
     this.viewCount = viewCount;
   }
@@ -57,9 +57,9 @@ final class Node {
     NavigableSet<Integer> found = new TreeSet<>(operators);
     Deque<Integer> unvisited = new ArrayDeque<>(found);
     while (!unvisited.isEmpty()) {
-      for (Feed feed : nodes.get(unvisited.pop()).allFeeds()) {
-        if (found.add(feed.target())) {
-          unvisited.push(feed.target());
+      for (Edge edge : nodes.get(unvisited.pop()).allFeeds()) {
+        if (found.add(edge.target())) {
+          unvisited.push(edge.target());
         }
       }
     }
@@ -71,8 +71,8 @@ final class Node {
   }
 
   /** The feeds that carry all its rows. */
-  IntTrie<Feed> feeds() {
-    return feeds;
+  IntTrie<Edge> edges() {
+    return edges;
   }
 
   /** The other feeds that leave it, by their numbers. */
@@ -80,33 +80,33 @@ final class Node {
     return taps;
   }
 
-  List<Feed> allFeeds() {
-    return Step.concat(feeds.values(), taps.values().stream().map(Tap::feed).toList());
+  List<Edge> allFeeds() {
+    return Step.concat(edges.values(), taps.values().stream().map(Tap::edge).toList());
   }
 
   /** Of a {@link ValueSplit}. Every other operator is older than those that it feeds. */
   boolean isHelper() {
     return operator.step() instanceof Step.Aggregate
-        && allFeeds().stream().anyMatch(feed -> feed.target() < operator.number());
+        && allFeeds().stream().anyMatch(edge -> edge.target() < operator.number());
   }
 
   boolean hasFeeds() {
-    return !feeds.isEmpty() || !taps.isEmpty();
+    return !edges.isEmpty() || !taps.isEmpty();
   }
 
   boolean feedsAnyRowsAt(long cursor) {
-    return !feeds.isEmpty()
+    return !edges.isEmpty()
         || (!taps.isEmpty()
             && bundles().stream().anyMatch(bundle -> !bundle.like().arcAt(cursor).isEmpty()));
   }
 
   /** The rows that a feed carries when the cursor is here. */
-  Arc arcOf(Feed feed, long cursor) {
-    Tap tap = taps.find(feed.number());
+  Arc arcOf(Edge edge, long cursor) {
+    Tap tap = taps.find(edge.number());
     if (tap != null) {
       return tap.arcAt(cursor);
     }
-    return feeds.find(feed.number()) == null ? Arc.EMPTY : Arc.WHOLE;
+    return edges.find(edge.number()) == null ? Arc.EMPTY : Arc.WHOLE;
   }
 
   /** The views that are read from its state. */
@@ -114,40 +114,40 @@ final class Node {
     return viewCount;
   }
 
-  Node with(Feed feed) {
-    int number = feed.number();
-    return new Node(operator, feeds.with(number, feed), taps.without(number), viewCount, indexes);
+  Node with(Edge edge) {
+    int number = edge.number();
+    return new Node(operator, edges.with(number, edge), taps.without(number), viewCount, indexes);
   }
 
   Node with(Tap tap) {
-    int number = tap.feed().number();
-    return new Node(operator, feeds.without(number), taps.with(number, tap), viewCount, indexes);
+    int number = tap.edge().number();
+    return new Node(operator, edges.without(number), taps.with(number, tap), viewCount, indexes);
   }
 
-  Node without(Feed feed) {
-    int number = feed.number();
-    return new Node(operator, feeds.without(number), taps.without(number), viewCount, indexes);
+  Node without(Edge edge) {
+    int number = edge.number();
+    return new Node(operator, edges.without(number), taps.without(number), viewCount, indexes);
   }
 
   Node withOperator(Operator changed) {
-    return new Node(changed, feeds, taps, viewCount, indexes);
+    return new Node(changed, edges, taps, viewCount, indexes);
   }
 
   Node withMoreViews(int more) {
-    return new Node(operator, feeds, taps, viewCount + more, indexes);
+    return new Node(operator, edges, taps, viewCount + more, indexes);
   }
 
   /** Built by the first shard that has rows for it: many versions never see any. */
   synchronized List<Shuffle> shuffles() {
     if (shuffles == null) {
       // What a threshold gives is at its root already.
-      shuffles = operator.isThreshold() ? List.of() : indexes.shufflesAmong(feeds.values());
+      shuffles = operator.isThreshold() ? List.of() : indexes.shufflesAmong(edges.values());
     }
     return shuffles;
   }
 
   /** For its feeds, less those of the shuffles at these places in {@link #shuffles}. */
-  synchronized Fanout<Inlet> fanoutWithout(BitSet shuffled) {
+  synchronized Fanout<ExchangeInput> fanoutWithout(BitSet shuffled) {
     if (fanouts == null || (fanouts.size() == FANOUTS_MAX && !fanouts.containsKey(shuffled))) {
       fanouts = new HashMap<>();
     }
@@ -157,9 +157,9 @@ final class Node {
           IntHashSet taken = new IntHashSet();
           shuffled.stream()
               .forEach(
-                  place -> shuffles().get(place).feeds().forEach(feed -> taken.add(feed.number())));
+                  place -> shuffles().get(place).edges().forEach(edge -> taken.add(edge.number())));
           return indexes.fanoutOf(
-              feeds.values().stream().filter(feed -> !taken.contains(feed.number())).toList());
+              edges.values().stream().filter(edge -> !taken.contains(edge.number())).toList());
         });
   }
 
@@ -167,8 +167,8 @@ final class Node {
   synchronized BitSet columnsRead() {
     if (columnsRead == null) {
       columnsRead = new BitSet();
-      for (Feed feed : allFeeds()) {
-        feed.addInputsTo(columnsRead);
+      for (Edge edge : allFeeds()) {
+        edge.addInputsTo(columnsRead);
       }
     }
     return columnsRead;
@@ -181,8 +181,8 @@ final class Node {
     }
     BitSet read = new BitSet();
     allFeeds().stream()
-        .filter(feed -> !arcOf(feed, cursor).isEmpty())
-        .forEach(feed -> feed.addInputsTo(read));
+        .filter(edge -> !arcOf(edge, cursor).isEmpty())
+        .forEach(edge -> edge.addInputsTo(read));
     return read;
   }
 
@@ -198,7 +198,7 @@ final class Node {
               .values()
               .stream()
               .map(alike ->
-                  new Bundle(alike.getFirst(), Feed.fanout(alike.stream().map(Tap::feed).toList())))
+                  new Bundle(alike.getFirst(), Edge.fanout(alike.stream().map(Tap::edge).toList())))
               .toList();
     }
     return bundles;

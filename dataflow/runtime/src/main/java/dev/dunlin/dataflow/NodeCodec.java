@@ -8,8 +8,8 @@ import dev.dunlin.core.Section;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
-import dev.dunlin.dataflow.match.Term;
-import dev.dunlin.dataflow.match.Terms;
+import dev.dunlin.dataflow.match.CompiledExpression;
+import dev.dunlin.dataflow.match.CompiledExpressions;
 import dev.dunlin.dataflow.normal.StepCodec;
 import dev.dunlin.expr.ExprCodec;
 import dev.dunlin.plan.Relation;
@@ -21,8 +21,8 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * The saved form of a plan's nodes. Inlets and terms are told apart by identity, so a reader makes
- * each of them once.
+ * The saved form of a plan's nodes. Exchange inputs and terms are told apart by identity, so a
+ * reader makes each of them once.
  */
 final class NodeCodec {
   private static final byte WHOLE_JOIN_SIDE = 1;
@@ -32,13 +32,13 @@ final class NodeCodec {
   private static final byte THRESHOLD_ROWS = 32;
   private static final int PLACED_FAMILY = -1;
 
-  private final Terms terms;
-  private final Map<Integer, Inlet> inletsByLane = new HashMap<>();
-  private final Map<Integer, Feed> feedsByNumber = new HashMap<>();
+  private final CompiledExpressions compiledExpressions;
+  private final Map<Integer, ExchangeInput> exchangeInputsByLane = new HashMap<>();
+  private final Map<Integer, Edge> feedsByNumber = new HashMap<>();
 
   /** The feeds that are read take their terms from here. */
-  NodeCodec(Terms terms) {
-    this.terms = terms;
+  NodeCodec(CompiledExpressions compiledExpressions) {
+    this.compiledExpressions = compiledExpressions;
   }
 
   /**
@@ -49,11 +49,11 @@ final class NodeCodec {
     out.writeList(nodes.values(), (node, to) -> writeOperator(node.operator(), to));
     for (Node node : nodes.values()) {
       out.writeInt(node.viewCount())
-          .writeInts(node.feeds().values().stream().map(Feed::number).toList())
+          .writeInts(node.edges().values().stream().map(Edge::number).toList())
           .writeList(
               node.taps().values(),
               (tap, to) ->
-                  to.writeInt(tap.feed().number())
+                  to.writeInt(tap.edge().number())
                       .writeLong(tap.start())
                       .writeBoolean(tap.retiring()));
     }
@@ -63,8 +63,8 @@ final class NodeCodec {
     IntTrie<Node> nodes = new IntTrie<>();
     for (Operator operator : in.readList(this::readOperator)) {
       Node node = new Node(operator).withMoreViews(in.readInt());
-      for (Feed feed : in.readList(this::connected)) {
-        node = node.with(feed);
+      for (Edge edge : in.readList(this::connected)) {
+        node = node.with(edge);
       }
       for (Tap tap :
           in.readList(from -> new Tap(connected(from), from.readLong(), from.readBoolean()))) {
@@ -99,7 +99,7 @@ final class NodeCodec {
         placedBy);
   }
 
-  private Feed connected(WireReader in) {
+  private Edge connected(WireReader in) {
     return requireNonNull(feedsByNumber.remove(in.readInt()));
   }
 
@@ -114,8 +114,8 @@ final class NodeCodec {
         .writeBoolean(lineage.multiplies())
         .writeBoolean(lineage.amplified())
         .writeInt(operator.stage())
-        .writeList(operator.inlets(), NodeCodec::writeInlet)
-        .writeList(operator.feeds(), NodeCodec::writeFeed);
+        .writeList(operator.exchangeInputs(), NodeCodec::writeExchangeInput)
+        .writeList(operator.edges(), NodeCodec::writeFeed);
   }
 
   private Operator readOperator(WireReader in) {
@@ -130,38 +130,39 @@ final class NodeCodec {
             in.readBoolean(),
             in.readBoolean()),
         in.readInt(),
-        in.readList(this::readInlet),
+        in.readList(this::readExchangeInput),
         in.readList(this::readFeed),
         first < 0 ? ~first : Relation.View.FIRST_PLAN_VERSION);
   }
 
-  private static void writeInlet(Inlet inlet, WireWriter out) {
-    out.writeInt(inlet.stage())
-        .writeInt(inlet.firstLane())
-        .writeBoolean(inlet.target() instanceof Section.ByKey);
-    if (inlet.target() instanceof Section.ByKey(List<Integer> key)) {
+  private static void writeExchangeInput(ExchangeInput exchangeInput, WireWriter out) {
+    out.writeInt(exchangeInput.stage())
+        .writeInt(exchangeInput.firstLane())
+        .writeBoolean(exchangeInput.target() instanceof Section.ByKey);
+    if (exchangeInput.target() instanceof Section.ByKey(List<Integer> key)) {
       out.writeInts(key);
     }
-    switch (inlet) {
-      case Inlet.JoinSide side ->
+    switch (exchangeInput) {
+      case ExchangeInput.JoinSide side ->
           out.writeByte(JOIN_SIDE)
               .writeInt(side.join())
               .writeInt(side.part())
               .writeInts(side.omitted().stream().boxed().toList());
-      case Inlet.Rows rows -> out.writeByte(rows.isForThresholds() ? THRESHOLD_ROWS : ROWS);
-      case Inlet.SourceRows _ ->
+      case ExchangeInput.Rows rows -> out.writeByte(rows.isForThresholds() ? THRESHOLD_ROWS : ROWS);
+      case ExchangeInput.SourceRows _ ->
           throw new IllegalStateException("no operator has a shuffle's inlet");
-      case Inlet.Partials partials -> writeFamily(partials.family(), out.writeByte(PARTIALS));
+      case ExchangeInput.Partials partials ->
+          writeFamily(partials.family(), out.writeByte(PARTIALS));
     }
   }
 
-  private Inlet readInlet(WireReader in) {
+  private ExchangeInput readExchangeInput(WireReader in) {
     int stage = in.readInt();
     int lane = in.readInt();
     Section.Target target =
         in.readBoolean() ? new Section.ByKey(in.readInts()) : new Section.EveryShard();
     byte tag = in.readByte();
-    Inlet inlet =
+    ExchangeInput exchangeInput =
         switch (tag) {
           case JOIN_SIDE, WHOLE_JOIN_SIDE -> {
             int join = in.readInt();
@@ -170,35 +171,37 @@ final class NodeCodec {
             if (tag == JOIN_SIDE) {
               in.readInts().forEach(omitted::set);
             }
-            yield new Inlet.JoinSide(stage, lane, target, join, part, omitted);
+            yield new ExchangeInput.JoinSide(stage, lane, target, join, part, omitted);
           }
-          case ROWS, THRESHOLD_ROWS -> new Inlet.Rows(stage, lane, target, tag == THRESHOLD_ROWS);
-          case PARTIALS -> new Inlet.Partials(readFamily(in), lane, target);
+          case ROWS, THRESHOLD_ROWS ->
+              new ExchangeInput.Rows(stage, lane, target, tag == THRESHOLD_ROWS);
+          case PARTIALS -> new ExchangeInput.Partials(readFamily(in), lane, target);
           default -> throw new MalformedException("unknown kind of inlet " + tag);
         };
-    return inletsByLane.computeIfAbsent(lane, _ -> inlet);
+    return exchangeInputsByLane.computeIfAbsent(lane, _ -> exchangeInput);
   }
 
-  private static void writeFeed(Feed feed, WireWriter out) {
-    out.writeInt(feed.number())
-        .writeInt(feed.source())
-        .writeInt(feed.target())
-        .writeInt(feed.inlet().firstLane());
-    for (List<Term> some : List.of(feed.conditions(), feed.columns())) {
-      out.writeList(some, (term, to) -> ExprCodec.write(term.expression(), to));
+  private static void writeFeed(Edge edge, WireWriter out) {
+    out.writeInt(edge.number())
+        .writeInt(edge.source())
+        .writeInt(edge.target())
+        .writeInt(edge.exchangeInput().firstLane());
+    for (List<CompiledExpression> some : List.of(edge.conditions(), edge.columns())) {
+      out.writeList(
+          some, (compiledExpression, to) -> ExprCodec.write(compiledExpression.expression(), to));
     }
   }
 
-  private Feed readFeed(WireReader in) {
-    Feed feed =
-        new Feed(
+  private Edge readFeed(WireReader in) {
+    Edge edge =
+        new Edge(
             in.readInt(),
             in.readInt(),
             in.readInt(),
-            requireNonNull(inletsByLane.get(in.readInt())),
-            terms.acquire(in.readList(ExprCodec::read)),
-            terms.acquire(in.readList(ExprCodec::read)));
-    feedsByNumber.put(feed.number(), feed);
-    return feed;
+            requireNonNull(exchangeInputsByLane.get(in.readInt())),
+            compiledExpressions.acquire(in.readList(ExprCodec::read)),
+            compiledExpressions.acquire(in.readList(ExprCodec::read)));
+    feedsByNumber.put(edge.number(), edge);
+    return edge;
   }
 }

@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * A step with its place in the plan. A number is never used twice.
  *
- * @param inlets one for each of the step's inputs, and more once it has been spread
+ * @param exchangeInputs one for each of the step's inputs, and more once it has been spread
  * @param planVersion that of the view for which it was made
  */
 record Operator(
@@ -15,25 +15,30 @@ record Operator(
     Step step,
     Lineage lineage,
     int stage,
-    List<Inlet> inlets,
-    List<Feed> feeds,
+    List<ExchangeInput> exchangeInputs,
+    List<Edge> edges,
     int planVersion) {
 
   Operator(
-      int number, Step step, Lineage lineage, int stage, List<Inlet> inlets, List<Feed> feeds) {
-    this(number, step, lineage, stage, inlets, feeds, Relation.View.FIRST_PLAN_VERSION);
+      int number,
+      Step step,
+      Lineage lineage,
+      int stage,
+      List<ExchangeInput> exchangeInputs,
+      List<Edge> edges) {
+    this(number, step, lineage, stage, exchangeInputs, edges, Relation.View.FIRST_PLAN_VERSION);
   }
 
   Operator withPlanVersion(int version) {
-    return new Operator(number, step, lineage, stage, inlets, feeds, version);
+    return new Operator(number, step, lineage, stage, exchangeInputs, edges, version);
   }
 
-  Operator withInput(Step extended, List<Feed> others) {
-    return new Operator(number, extended, lineage, stage, inlets, others, planVersion);
+  Operator withInput(Step extended, List<Edge> others) {
+    return new Operator(number, extended, lineage, stage, exchangeInputs, others, planVersion);
   }
 
-  Operator withInlets(List<Inlet> others) {
-    return new Operator(number, step, lineage, stage, others, feeds, planVersion);
+  Operator withExchangeInputs(List<ExchangeInput> others) {
+    return new Operator(number, step, lineage, stage, others, edges, planVersion);
   }
 
   /**
@@ -45,12 +50,12 @@ record Operator(
   }
 
   boolean isThreshold() {
-    return step instanceof Step.Threshold;
+    return step instanceof Step.HavingPrefilter;
   }
 
   /** Whether it is an aggregate with {@link ValueSplit helpers}. */
   boolean isSplit() {
-    return step instanceof Step.Aggregate && inlets.size() > 1;
+    return step instanceof Step.Aggregate && exchangeInputs.size() > 1;
   }
 
   /** Whether the joins that it feeds are in its own stage, and read its rows in place. */
@@ -67,16 +72,17 @@ record Operator(
   boolean canMove(IntTrie<Node> nodes) {
     return !lineage.amplified()
         && !isFrozen()
-        && feeds.stream()
-            .noneMatch(feed -> nodes.get(feed.source()).taps().find(feed.number()) != null);
+        && edges.stream()
+            .noneMatch(edge -> nodes.get(edge.source()).taps().find(edge.number()) != null);
   }
 
   /** The operator with the state that it has, and no more input. */
   Operator frozen() {
-    return new Operator(number, step, lineage, Stage.TABLES, inlets, List.of(), planVersion);
+    return new Operator(
+        number, step, lineage, Stage.TABLES, exchangeInputs, List.of(), planVersion);
   }
 
   boolean isFrozen() {
-    return feeds.isEmpty() && !inlets.isEmpty();
+    return edges.isEmpty() && !exchangeInputs.isEmpty();
   }
 }

@@ -11,7 +11,9 @@ import java.util.function.BiFunction;
 
 /** What one shard gathers for one stage in one epoch: at most one section for each lane. */
 final class Outbox {
-  /** Rows wait until there are this many for an inlet, so that small batches share a pass. */
+  /**
+   * Rows wait until there are this many for an exchange input, so that small batches share a pass.
+   */
   private static final int WAITING_ROWS_MAX = 8192;
 
   /**
@@ -22,12 +24,14 @@ final class Outbox {
   private final Map<Integer, Waiting> waiting = new LinkedHashMap<>();
   private final Map<Integer, Lane> lanes = new LinkedHashMap<>();
 
-  void add(Inlet inlet, Batch rows) {
+  void add(ExchangeInput exchangeInput, Batch rows) {
     Pile pile =
-        waiting.computeIfAbsent(inlet.firstLane(), _ -> new Waiting(inlet, new Pile())).pile();
+        waiting
+            .computeIfAbsent(exchangeInput.firstLane(), _ -> new Waiting(exchangeInput, new Pile()))
+            .pile();
     pile.add(rows);
     if (pile.rowCount >= WAITING_ROWS_MAX) {
-      convert(inlet, pile);
+      convert(exchangeInput, pile);
     }
   }
 
@@ -51,7 +55,7 @@ final class Outbox {
   }
 
   List<Section> sections() {
-    waiting.values().forEach(rows -> convert(rows.inlet(), rows.pile()));
+    waiting.values().forEach(rows -> convert(rows.exchangeInput(), rows.pile()));
     List<Section> sections = new ArrayList<>(lanes.size());
     for (Lane lane : lanes.values()) {
       if (lane.pile.rowCount == 0) {
@@ -66,13 +70,13 @@ final class Outbox {
     return sections;
   }
 
-  private void convert(Inlet inlet, Pile pile) {
+  private void convert(ExchangeInput exchangeInput, Pile pile) {
     if (pile.rowCount > 0) {
-      inlet.sections(pile.take()).forEach(this::add);
+      exchangeInput.sections(pile.take()).forEach(this::add);
     }
   }
 
-  private record Waiting(Inlet inlet, Pile pile) {}
+  private record Waiting(ExchangeInput exchangeInput, Pile pile) {}
 
   private static final class Pile {
     private final List<Batch> batches = new ArrayList<>();

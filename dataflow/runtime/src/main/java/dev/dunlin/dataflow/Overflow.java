@@ -16,8 +16,8 @@ import java.util.stream.IntStream;
 /**
  * Bounds what many shards send to one. Each keeps to its own {@linkplain HeldRows bound}, but one
  * key may draw all their rows. So no hop of a reducer tree sends more than its part of what the
- * next node may take. It drops the heaviest lanes, and names those in the very parcels that lack
- * their rows. The operators of those lanes then halt, as in any other flood.
+ * next node may take. It drops the heaviest lanes, and names those in the very exchange messages
+ * that lack their rows. The operators of those lanes then halt, as in any other flood.
  */
 public final class Overflow {
   private static final int LANE = Halts.LANE - 1;
@@ -29,12 +29,13 @@ public final class Overflow {
   /**
    * What a hop is to send in place of some sections, if it must not send those.
    *
-   * @param parcels the same rows, by where they go next
+   * @param exchangeMessages the same rows, by where they go next
    */
   public static Optional<List<Section>> relieve(
-      List<Section> sections, List<List<Section>> parcels, long parcelBytesMax) {
+      List<Section> sections, List<List<Section>> exchangeMessages, long exchangeMessageBytesMax) {
     Set<Integer> dropped = new TreeSet<>();
-    parcels.forEach(parcel -> dropHeaviest(parcel, parcelBytesMax, dropped));
+    exchangeMessages.forEach(
+        exchangeMessage -> dropHeaviest(exchangeMessage, exchangeMessageBytesMax, dropped));
     if (dropped.isEmpty() || !MeterHost.IS_METERING) {
       return Optional.empty();
     }
@@ -51,11 +52,12 @@ public final class Overflow {
     return Optional.of(left);
   }
 
-  private static void dropHeaviest(List<Section> parcel, long bytesMax, Set<Integer> dropped) {
+  private static void dropHeaviest(
+      List<Section> exchangeMessage, long bytesMax, Set<Integer> dropped) {
     record Load(int lane, long bytes) {}
-    List<Load> loads = new ArrayList<>(parcel.size());
+    List<Load> loads = new ArrayList<>(exchangeMessage.size());
     long bytes = 0;
-    for (Section section : parcel) {
+    for (Section section : exchangeMessage) {
       if (section.lane() < LANE && !dropped.contains(section.lane())) {
         loads.add(new Load(section.lane(), HeldRows.bytesOf(section.rows())));
         bytes += loads.getLast().bytes();
@@ -111,14 +113,15 @@ public final class Overflow {
 
   private static List<Integer> targetsOf(int lane, SharedPlan plan) {
     if (Shuffle.hasLane(lane)) {
-      return Shuffle.of(lane, plan.nodes()).feeds().stream().map(Feed::target).toList();
+      return Shuffle.of(lane, plan.nodes()).edges().stream().map(Edge::target).toList();
     }
-    int firstLane = plan.inletsByLane().get(lane).firstLane();
+    int firstLane = plan.exchangeInputsByLane().get(lane).firstLane();
     return plan.nodes().values().stream()
         .map(Node::operator)
         .filter(operator -> !operator.isFrozen())
         .filter(operator ->
-            operator.inlets().stream().anyMatch(inlet -> inlet.firstLane() == firstLane))
+            operator.exchangeInputs().stream()
+                .anyMatch(exchangeInput -> exchangeInput.firstLane() == firstLane))
         .map(Operator::number)
         .toList();
   }

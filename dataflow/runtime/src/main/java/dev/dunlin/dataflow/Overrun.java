@@ -8,7 +8,7 @@ public sealed interface Overrun {
 
   /** Why an operator halts. Checkpoints hold the places of these, so add only at the end. */
   enum Kind {
-    /** Its {@link Fuse} has blown. */
+    /** Its {@link FanOutLimit} has blown. */
     BURST,
     SLOW_EXPRESSION,
     LONG_VALUES,

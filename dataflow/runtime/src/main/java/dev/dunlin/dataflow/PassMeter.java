@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * in memory}.
  *
  * <p>Clocks and heaps differ, so a replay may halt elsewhere or not at all. No answer rests on
- * that: a parcel that lacks an operator's rows always carries the order to halt it. See {@link
- * Halts}.
+ * that: an exchange message that lacks an operator's rows always carries the order to halt it. See
+ * {@link Halts}.
  */
 final class PassMeter extends Meter {
   /** A function call may always take this long for a row, and an operator for a row of input. */
@@ -220,7 +220,7 @@ final class PassMeter extends Meter {
   }
 
   /** Those of some rows that are still worth sending. */
-  Batch send(Inlet inlet, Batch rows) {
+  Batch send(ExchangeInput exchangeInput, Batch rows) {
     sentRows += rows.size();
     boolean multiplies = sentRows > ROWS_FACTOR * sourceRows;
     if (multiplies && (sentRows > weighAtRows || held.mayBeTooMany())) {
@@ -229,7 +229,7 @@ final class PassMeter extends Meter {
     }
     // These rows are weighed before the next join them, once they have had the chance to fold.
     haltFlooded();
-    Batch wanted = wanted(inlet, rows);
+    Batch wanted = wanted(exchangeInput, rows);
     held.countSent(wanted);
     return wanted;
   }
@@ -267,9 +267,9 @@ final class PassMeter extends Meter {
    * Halts the targets of some feeds if the partition that is being read for them has outgrown the
    * memory. No smaller step of their build would help.
    */
-  void judgePartition(List<Feed> feeds) {
+  void judgePartition(List<Edge> edges) {
     if (chargedBytes > host.partitionBytesMax()) {
-      feeds.forEach(feed -> order(feed.target(), Overrun.Kind.LARGE_PARTITION));
+      edges.forEach(edge -> order(edge.target(), Overrun.Kind.LARGE_PARTITION));
       chargedBytes = 0;
     }
   }
@@ -280,8 +280,8 @@ final class PassMeter extends Meter {
   }
 
   /** Whether it has ordered the targets of all these feeds to halt. */
-  boolean hasStopped(List<Feed> feeds) {
-    return feeds.stream().allMatch(feed -> ordered.get(feed.target()));
+  boolean hasStopped(List<Edge> edges) {
+    return edges.stream().allMatch(edge -> ordered.get(edge.target()));
   }
 
   boolean isStopped(ViewPlan view) {
@@ -418,12 +418,12 @@ final class PassMeter extends Meter {
     return present.users;
   }
 
-  /** Each parcel that lacks an operator's rows must carry the order. */
+  /** Each exchange message that lacks an operator's rows must carry the order. */
   private void repeatOrders(Node source) {
-    for (Feed feed : source.allFeeds()) {
-      Overrun.Kind kind = overruns.whyStopped(feed.target());
-      if (kind != null && feed.inlet().stage() != source.operator().stage()) {
-        order(feed.target(), kind);
+    for (Edge edge : source.allFeeds()) {
+      Overrun.Kind kind = overruns.whyStopped(edge.target());
+      if (kind != null && edge.exchangeInput().stage() != source.operator().stage()) {
+        order(edge.target(), kind);
       }
     }
   }
@@ -457,11 +457,11 @@ final class PassMeter extends Meter {
   /** An operator that other views keep may still be computing for one that is dropped. */
   private void abandonWhatIsDropped(Node source) {
     int orderCount = ordered.cardinality();
-    for (Feed feed : source.allFeeds()) {
-      if (feed.inlet().stage() != source.operator().stage()
-          && !ordered.get(feed.target())
-          && overruns.isAbandoned(feed.target(), epoch.plan)) {
-        order(feed.target(), Overrun.Kind.ABANDONED);
+    for (Edge edge : source.allFeeds()) {
+      if (edge.exchangeInput().stage() != source.operator().stage()
+          && !ordered.get(edge.target())
+          && overruns.isAbandoned(edge.target(), epoch.plan)) {
+        order(edge.target(), Overrun.Kind.ABANDONED);
       }
     }
     if (ordered.cardinality() > orderCount) {
@@ -479,21 +479,21 @@ final class PassMeter extends Meter {
             ? rows
             : wanted(
                 Shuffle.hasLane(lane)
-                    ? Shuffle.of(lane, epoch.plan.nodes()).inlet()
-                    : epoch.plan.inletsByLane().get(lane),
+                    ? Shuffle.of(lane, epoch.plan.nodes()).exchangeInput()
+                    : epoch.plan.exchangeInputsByLane().get(lane),
                 rows));
   }
 
   /** Some rows, less those that are only for operators which this pass has ordered to halt. */
-  private Batch wanted(Inlet inlet, Batch rows) {
+  private Batch wanted(ExchangeInput exchangeInput, Batch rows) {
     if (ordered.isEmpty()) {
       return rows;
     }
     boolean isForNobody =
-        inlet instanceof Inlet.SourceRows
-            && Shuffle.of(inlet.firstLane(), epoch.plan.nodes()).feeds().stream()
-                .allMatch(feed -> ordered.get(feed.target()));
-    return isForNobody ? rows.slice(0, 0) : Halts.without(ordered::get, inlet, rows);
+        exchangeInput instanceof ExchangeInput.SourceRows
+            && Shuffle.of(exchangeInput.firstLane(), epoch.plan.nodes()).edges().stream()
+                .allMatch(edge -> ordered.get(edge.target()));
+    return isForNobody ? rows.slice(0, 0) : Halts.without(ordered::get, exchangeInput, rows);
   }
 
   /** Rows that have folded take little, so this goes by what is held and not by what was sent. */
@@ -504,9 +504,10 @@ final class PassMeter extends Meter {
     Blame blame = new Blame();
     long[] heldRows = {0};
     waiting.accept((lane, rows) -> {
-      Inlet inlet = lane == Halts.LANE ? null : epoch.plan.inletsByLane().find(lane);
-      if (inlet != null) {
-        blame.add(inlet, rows);
+      ExchangeInput exchangeInput =
+          lane == Halts.LANE ? null : epoch.plan.exchangeInputsByLane().find(lane);
+      if (exchangeInput != null) {
+        blame.add(exchangeInput, rows);
         heldRows[0] += rows.size();
       }
       return rows;

@@ -3,9 +3,9 @@ package dev.dunlin.dataflow;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
-import dev.dunlin.dataflow.match.Term;
-import dev.dunlin.dataflow.match.Terms;
-import dev.dunlin.dataflow.normal.Arm;
+import dev.dunlin.dataflow.match.CompiledExpression;
+import dev.dunlin.dataflow.match.CompiledExpressions;
+import dev.dunlin.dataflow.normal.FilterProject;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
@@ -14,36 +14,36 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
-/** Gives operators their stages, inlets and feeds, and takes those back. */
+/** Gives operators their stages, exchange inputs and feeds, and takes those back. */
 final class Placer {
   private final Stages stages = new Stages();
-  private final Inlets inlets = new Inlets();
-  private final Terms terms = new Terms();
+  private final ExchangeInputs exchangeInputs = new ExchangeInputs();
+  private final CompiledExpressions compiledExpressions = new CompiledExpressions();
   private int nextFeed;
 
   List<Stage> stages() {
     return stages.list();
   }
 
-  IntTrie<Inlet> inletsByLane() {
-    return inlets.byLane();
+  IntTrie<ExchangeInput> exchangeInputsByLane() {
+    return exchangeInputs.byLane();
   }
 
   /** Writes a plan's nodes, and the places that they have taken. */
   void write(IntTrie<Node> nodes, WireWriter out) {
     NodeCodec.write(nodes, out);
-    inlets.write(out);
+    exchangeInputs.write(out);
     stages.write(out.writeInt(nextFeed));
   }
 
   IntTrie<Node> read(WireReader in) {
-    IntTrie<Node> nodes = new NodeCodec(terms).read(in);
-    inlets.read(
+    IntTrie<Node> nodes = new NodeCodec(compiledExpressions).read(in);
+    exchangeInputs.read(
         in,
         nodes.values().stream()
             .map(Node::operator)
             .filter(operator -> !operator.isFrozen())
-            .flatMap(operator -> operator.inlets().stream())
+            .flatMap(operator -> operator.exchangeInputs().stream())
             .toList());
     nextFeed = in.readInt();
     stages.read(in);
@@ -51,15 +51,15 @@ final class Placer {
   }
 
   void release(Operator operator, Set<Integer> upstream) {
-    operator.inlets().forEach(inlets::release);
+    operator.exchangeInputs().forEach(exchangeInputs::release);
     if (operator.stage() != Stage.TABLES) {
       stages.release(operator.stage(), upstream);
     }
   }
 
-  void release(Feed feed) {
-    terms.release(feed.conditions());
-    terms.release(feed.columns());
+  void release(Edge edge) {
+    compiledExpressions.release(edge.conditions());
+    compiledExpressions.release(edge.columns());
   }
 
   /** {@code upstream} are the stages of its sources. */
@@ -94,10 +94,10 @@ final class Placer {
                 || (rows.rel() instanceof Rel.Rank rank && rank.placeMax() == Long.MAX_VALUE);
         int stage = stages.acquire(upstream, isApart && mayBeApart ? number : Stages.NO_JOIN);
         Family family =
-            Family.ofRows(stage, Arm.types(rows.input()), rows.rel().partition().size());
+            Family.ofRows(stage, FilterProject.types(rows.input()), rows.rel().partition().size());
         yield member(number, step, lineage, family, rows.input());
       }
-      case Step.Threshold _ ->
+      case Step.HavingPrefilter _ ->
           throw new IllegalArgumentException("a threshold has the stage of its members");
       case Step.TimeIndex index ->
           member(
@@ -108,17 +108,17 @@ final class Placer {
               index.input());
       case Step.TimeTest _ ->
           throw new IllegalArgumentException("a test has the stage of its index");
-      case Step.Keep keep -> {
+      case Step.Materialize materialize -> {
         int stage = stages.acquire(upstream, Stages.NO_JOIN);
         // With no operator's number in the hash, a row that has its table's key stays on that
         // shard.
         Family family =
-            Family.ofRows(stage, step.types(), keep.keyCount())
+            Family.ofRows(stage, step.types(), materialize.keyCount())
                 .placedBy(
                     planVersion < GroupPlacement.SINCE_PLAN_VERSION
                         ? GroupPlacement.SCATTERED
-                        : Lineage.places(0, keep.keyCount()));
-        yield member(number, step, lineage, family, keep.input());
+                        : Lineage.places(0, materialize.keyCount()));
+        yield member(number, step, lineage, family, materialize.input());
       }
     };
   }
@@ -135,9 +135,10 @@ final class Placer {
 
   /** Places a threshold in the stage of its members, by the key that places them. */
   Operator placeThreshold(
-      int stage, int number, Step.Threshold step, Lineage lineage, Set<Integer> upstream) {
+      int stage, int number, Step.HavingPrefilter step, Lineage lineage, Set<Integer> upstream) {
     Family family =
-        Family.ofRows(stages.join(stage, upstream), Arm.types(step.input()), step.keyCount())
+        Family.ofRows(
+                stages.join(stage, upstream), FilterProject.types(step.input()), step.keyCount())
             .placedBy(Lineage.places(0, step.keyCount() - 1));
     return member(number, step, lineage, family, step.input());
   }
@@ -162,60 +163,70 @@ final class Placer {
 
   private Operator aggregate(
       int number, Step.Aggregate step, Lineage lineage, int stage, List<Integer> placedBy) {
-    Family family = inlets.familyFor(stage, step, placedBy);
+    Family family = exchangeInputs.familyFor(stage, step, placedBy);
     return member(number, step, lineage, family, family.input(step));
   }
 
-  /** An operator with one more inlet, which comes last. */
-  Operator addInlet(Operator operator, Family family) {
-    return operator.withInlets(Step.concat(operator.inlets(), List.of(inlets.acquire(family))));
+  /** An operator with one more exchange input, which comes last. */
+  Operator addExchangeInput(Operator operator, Family family) {
+    return operator.withExchangeInputs(
+        Step.concat(operator.exchangeInputs(), List.of(exchangeInputs.acquire(family))));
   }
 
-  /** A feed that has no conditions, through another inlet. */
-  Feed reroute(Feed feed, Inlet inlet) {
-    List<Expr> columns = feed.columns().stream().map(Term::expression).toList();
-    return feeds(List.of(Arm.of(feed.source(), columns)), feed.target(), inlet).getFirst();
+  /** A feed that has no conditions, through another exchange input. */
+  Edge reroute(Edge edge, ExchangeInput exchangeInput) {
+    List<Expr> columns = edge.columns().stream().map(CompiledExpression::expression).toList();
+    return edges(List.of(FilterProject.of(edge.source(), columns)), edge.target(), exchangeInput)
+        .getFirst();
   }
 
-  /** A join's inlet for a way in, which it has had before or else is new. */
-  Inlet.JoinSide inletFor(Operator join, JoinInputs.Way way) {
-    List<Inlet.JoinSide> alike =
-        join.inlets().stream()
-            .map(Inlet.JoinSide.class::cast)
-            .filter(inlet -> inlet.side() == way.side() && inlet.isByKey() == way.isByKey())
+  /** A join's exchange input for a way in, which it has had before or else is new. */
+  ExchangeInput.JoinSide exchangeInputFor(Operator join, JoinInputs.Way way) {
+    List<ExchangeInput.JoinSide> alike =
+        join.exchangeInputs().stream()
+            .map(ExchangeInput.JoinSide.class::cast)
+            .filter(exchangeInput ->
+                exchangeInput.side() == way.side() && exchangeInput.isByKey() == way.isByKey())
             .toList();
-    int part = Inlet.JoinSide.part(way.side(), way.isByKey(), alike.size());
+    int part = ExchangeInput.JoinSide.part(way.side(), way.isByKey(), alike.size());
     return alike.stream()
-        .filter(inlet -> inlet.omitted().equals(way.omitted()))
+        .filter(exchangeInput -> exchangeInput.omitted().equals(way.omitted()))
         .findFirst()
-        .orElseGet(() -> inlets.acquireJoinSide(join, part, way));
+        .orElseGet(() -> exchangeInputs.acquireJoinSide(join, part, way));
   }
 
-  private Operator member(int number, Step step, Lineage lineage, Family family, List<Arm> input) {
-    Inlet inlet = inlets.acquire(family);
+  private Operator member(
+      int number, Step step, Lineage lineage, Family family, List<FilterProject> input) {
+    ExchangeInput exchangeInput = exchangeInputs.acquire(family);
     return new Operator(
-        number, step, lineage, family.stage(), List.of(inlet), taggedFeeds(input, number, inlet));
+        number,
+        step,
+        lineage,
+        family.stage(),
+        List.of(exchangeInput),
+        taggedFeeds(input, number, exchangeInput));
   }
 
   /** Rows that travel with those of a family start with their operator's number. */
-  List<Feed> taggedFeeds(List<Arm> input, int number, Inlet inlet) {
+  List<Edge> taggedFeeds(List<FilterProject> input, int number, ExchangeInput exchangeInput) {
     List<Expr> tag = List.of(new Expr.Literal(Type.BIGINT, (long) number));
-    List<Arm> tagged = Arm.project(input, Step.concat(tag, Ops.identity(Arm.types(input))));
-    return feeds(tagged, number, inlet);
+    List<FilterProject> tagged =
+        FilterProject.project(input, Step.concat(tag, Ops.identity(FilterProject.types(input))));
+    return edges(tagged, number, exchangeInput);
   }
 
-  List<Feed> feeds(List<Arm> arms, int target, Inlet inlet) {
-    List<Feed> feeds = new ArrayList<>();
-    for (Arm arm : arms) {
-      feeds.add(
-          new Feed(
+  List<Edge> edges(List<FilterProject> filterProjects, int target, ExchangeInput exchangeInput) {
+    List<Edge> edges = new ArrayList<>();
+    for (FilterProject filterProject : filterProjects) {
+      edges.add(
+          new Edge(
               nextFeed++,
-              arm.source(),
+              filterProject.source(),
               target,
-              inlet,
-              terms.acquire(arm.conditions()),
-              terms.acquire(arm.columns())));
+              exchangeInput,
+              compiledExpressions.acquire(filterProject.conditions()),
+              compiledExpressions.acquire(filterProject.columns())));
     }
-    return feeds;
+    return edges;
   }
 }

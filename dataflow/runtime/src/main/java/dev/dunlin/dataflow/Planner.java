@@ -89,7 +89,7 @@ public interface Planner {
   void gather(int join);
 
   /** Follows an order, unless the operator's rows are on their way. */
-  void moveThreshold(int operator, ThresholdOrder order);
+  void moveThreshold(int operator, PrefilterOrder order);
 
   /**
    * A view is not to count as built until a whole epoch with all its input has left it unhalted.

@@ -39,7 +39,7 @@ final class Router {
     this.ringShare = ringShare;
   }
 
-  void send(Node source, Batch rows, Fanout.Sink<Inlet> sink) {
+  void send(Node source, Batch rows, Fanout.Sink<ExchangeInput> sink) {
     adopt(source.shuffles());
     BitSet shuffled = new BitSet();
     for (int index = 0; index < shuffles.size(); index++) {
@@ -106,7 +106,7 @@ final class Router {
       }
     }
 
-    void send(Shuffle shuffle, Batch rows, Fanout.Sink<Inlet> sink) {
+    void send(Shuffle shuffle, Batch rows, Fanout.Sink<ExchangeInput> sink) {
       if (hotKeys == null) {
         hotKeys = new HeavyHitters(ringShare);
       }
@@ -126,7 +126,8 @@ final class Router {
       if (coldCount > 0) {
         Batch narrow = shuffle.narrow(rows);
         sink.accept(
-            shuffle.inlet(), coldCount == size ? narrow : narrow.gather(places, 0, coldCount));
+            shuffle.exchangeInput(),
+            coldCount == size ? narrow : narrow.gather(places, 0, coldCount));
       }
       if (firstHot < size) {
         shuffle.fanout().send(rows.gather(places, firstHot, size), sink);

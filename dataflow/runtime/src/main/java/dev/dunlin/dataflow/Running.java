@@ -17,7 +17,7 @@ final class Running {
   final Router router;
 
   /** A halted join gets an empty one. */
-  Holder holder;
+  OperatorInstance operatorInstance;
 
   /** The operator and its readers in the plan that the shard now runs. */
   Node node;
@@ -54,7 +54,7 @@ final class Running {
     this.node = node;
     this.firstEpoch = firstEpoch;
     number = node.operator().number();
-    holder = Holder.of(this, shard);
+    operatorInstance = OperatorInstance.of(this, shard);
 
     router = new Router(shard.ringShare());
     scanned = node.operator().step().canBeScanned();
@@ -65,7 +65,7 @@ final class Running {
   void dropCaches() {
     if (isWarm) {
       isWarm = false;
-      holder.dropCaches();
+      operatorInstance.dropCaches();
       weigh();
     }
   }
@@ -73,7 +73,7 @@ final class Running {
   /** To be called after it has worked, so that nothing has to visit the operators that have not. */
   void weigh() {
     long before = bytes;
-    bytes = holder.bytes();
+    bytes = operatorInstance.bytes();
     growth.accept(bytes - before);
   }
 }

@@ -6,7 +6,7 @@ import dev.dunlin.core.Offload;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.segment.Increment;
-import dev.dunlin.segment.StateTree;
+import dev.dunlin.segment.LsmTree;
 import dev.dunlin.store.Probe;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +32,7 @@ public interface ShardFlow {
     boolean holds(long hash);
 
     /** Where operators keep their input. {@link Plan#layoutOf} says how. */
-    StateTree state();
+    LsmTree state();
 
     /** Takes long work that no version waits for. The flow is advanced again after each. */
     default Offload offload() {

@@ -21,14 +21,14 @@ import java.util.function.Function;
 record SharedPlan(
     IntTrie<Node> nodes,
     IntTrie<ViewPlan> views,
-    IntTrie<Inlet> inletsByLane,
+    IntTrie<ExchangeInput> exchangeInputsByLane,
     List<Stage> stages,
     int nextOperator,
     Fills fills,
     SortedSet<Integer> multiplying,
     Set<RelationId> uncopyable,
     Set<RelationId> coarse,
-    Thresholds thresholds)
+    Prefilters prefilters)
     implements Plan {
   @Override
   public int stageOf(RelationId view) {
@@ -47,14 +47,14 @@ record SharedPlan(
     NavigableSet<Integer> unvisited = new TreeSet<>(List.of(tailOf(view)));
     while (!unvisited.isEmpty()) {
       Operator target = nodes.get(unvisited.removeLast()).operator();
-      for (Feed feed : target.feeds()) {
-        Node source = nodes.get(feed.source());
-        Tap tap = source.taps().find(feed.number());
+      for (Edge edge : target.edges()) {
+        Node source = nodes.get(edge.source());
+        Tap tap = source.taps().find(edge.number());
         leastDone.merge(
             Cursors.revisesMuch(source.operator().step(), target.step()),
-            tap == null ? Arc.TURN : Math.max(0, fills.cursorOf(feed.source()) - tap.start()),
+            tap == null ? Arc.TURN : Math.max(0, fills.cursorOf(edge.source()) - tap.start()),
             Math::min);
-        unvisited.add(feed.source());
+        unvisited.add(edge.source());
       }
     }
     return leastDone.values().stream().mapToLong(Long::longValue).average().orElseThrow()
@@ -93,8 +93,8 @@ record SharedPlan(
   public boolean readsCoarseJoin(int operator) {
     Node node = nodes.find(operator);
     return node != null
-        && node.operator().feeds().stream()
-            .map(feed -> nodes.get(feed.source()).operator())
+        && node.operator().edges().stream()
+            .map(edge -> nodes.get(edge.source()).operator())
             .anyMatch(source ->
                 source.step() instanceof Step.Join
                     && coarse.containsAll(source.lineage().tables()));
@@ -123,7 +123,7 @@ record SharedPlan(
           Node source = nodes.get(number);
           List<Tap> taps = source.taps().values();
           boolean amplified =
-              downstream(taps.stream().map(tap -> tap.feed().target()).toList()).stream()
+              downstream(taps.stream().map(tap -> tap.edge().target()).toList()).stream()
                   .anyMatch(target -> nodes.get(target).operator().lineage().amplified());
           long end = taps.stream().mapToLong(Tap::end).max().orElseThrow();
           scans.add(new Scan(number, cursor, end, source.operator().lineage().tables(), amplified));
@@ -146,9 +146,9 @@ record SharedPlan(
   public List<Integer> operatorsOf(RelationId view) {
     List<Integer> found = new ArrayList<>(List.of(tailOf(view)));
     for (int place = 0; place < found.size(); place++) {
-      for (Feed feed : nodes.get(found.get(place)).operator().feeds()) {
-        if (!found.contains(feed.source())) {
-          found.add(feed.source());
+      for (Edge edge : nodes.get(found.get(place)).operator().edges()) {
+        if (!found.contains(edge.source())) {
+          found.add(edge.source());
         }
       }
     }
@@ -170,14 +170,17 @@ record SharedPlan(
 
   @Override
   public boolean isOnEveryShard(long store) {
-    return StoreNumbers.isHalt(store) || inletOf(store).target() instanceof Section.EveryShard;
+    return StoreNumbers.isHalt(store)
+        || exchangeInputOf(store).target() instanceof Section.EveryShard;
   }
 
-  private Inlet inletOf(long store) {
-    List<Inlet> inlets = nodes.get(StoreNumbers.operatorOf(store)).operator().inlets();
-    return inlets.stream()
-        .filter(inlet ->
-            !(inlet instanceof Inlet.JoinSide side) || side.part() == StoreNumbers.partOf(store))
+  private ExchangeInput exchangeInputOf(long store) {
+    List<ExchangeInput> exchangeInputs =
+        nodes.get(StoreNumbers.operatorOf(store)).operator().exchangeInputs();
+    return exchangeInputs.stream()
+        .filter(exchangeInput ->
+            !(exchangeInput instanceof ExchangeInput.JoinSide side)
+                || side.part() == StoreNumbers.partOf(store))
         .findFirst()
         .orElseThrow();
   }
@@ -192,9 +195,9 @@ record SharedPlan(
     if (StoreNumbers.isHalt(store)) {
       return Halts.LAYOUT;
     }
-    return inletOf(store) instanceof Inlet.JoinSide side
+    return exchangeInputOf(store) instanceof ExchangeInput.JoinSide side
         ? JoinStores.layoutOf((Step.Join) nodes.get(side.join()).operator().step(), side)
-        : StateHolder.layoutOf(
+        : StatefulInstance.layoutOf(
             nodes.get(StoreNumbers.operatorOf(store)).operator(), StoreNumbers.partOf(store));
   }
 
@@ -214,8 +217,8 @@ record SharedPlan(
     if (Shuffle.hasLane(sample.lane())) {
       return sample.showShuffled(nodes);
     }
-    return Optional.ofNullable(inletsByLane.find(sample.lane()))
-        .flatMap(inlet -> sample.show(inlet, nodes));
+    return Optional.ofNullable(exchangeInputsByLane.find(sample.lane()))
+        .flatMap(exchangeInput -> sample.show(exchangeInput, nodes));
   }
 
   /** The operator that a view is read from. */

@@ -6,7 +6,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
-import dev.dunlin.dataflow.normal.Arm;
+import dev.dunlin.dataflow.normal.FilterProject;
 import dev.dunlin.dataflow.normal.Normaliser;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Expr;
@@ -120,25 +120,27 @@ public final class SharedPlanner implements Planner {
   private void add(Relation.View view, Predicate<Step> mayFilterAfter) {
     inputs.put(view.id(), Rels.relations(view.query()));
     graph.usePlanVersion(view.planVersion());
-    List<Arm> arms = new Normaliser(graph, mayFilterAfter, view.planVersion()).arms(view.query());
-    Arm tail =
-        arms.size() == 1 && graph.step(arms.getFirst().source()).canBeScanned()
-            ? arms.getFirst()
-            : keep(arms, view.key().orElse(List.of()));
-    graph.addView(new ViewPlan(view.id(), arms, tail, view.sortColumnCount(), Optional.empty()));
+    List<FilterProject> filterProjects =
+        new Normaliser(graph, mayFilterAfter, view.planVersion()).filterProjects(view.query());
+    FilterProject tail =
+        filterProjects.size() == 1 && graph.step(filterProjects.getFirst().source()).canBeScanned()
+            ? filterProjects.getFirst()
+            : keep(filterProjects, view.key().orElse(List.of()));
+    graph.addView(
+        new ViewPlan(view.id(), filterProjects, tail, view.sortColumnCount(), Optional.empty()));
     plan = null;
   }
 
   /** Stores a view's rows with its key in front, if it has one. */
-  private Arm keep(List<Arm> arms, List<Integer> key) {
+  private FilterProject keep(List<FilterProject> filterProjects, List<Integer> key) {
     if (key.isEmpty()) {
-      return graph.share(new Step.Keep(arms));
+      return graph.share(new Step.Materialize(filterProjects));
     }
-    List<Expr> columns = Ops.identity(Arm.types(arms));
+    List<Expr> columns = Ops.identity(FilterProject.types(filterProjects));
     List<Expr> keyFirst =
         Stream.concat(key.stream().map(columns::get), columns.stream()).distinct().toList();
     return graph
-        .share(new Step.Keep(Arm.project(arms, keyFirst), key.size()))
+        .share(new Step.Materialize(FilterProject.project(filterProjects, keyFirst), key.size()))
         .project(
             columns.stream()
                 .<Expr>map(column -> new Expr.Input(keyFirst.indexOf(column), column.type()))
@@ -171,18 +173,18 @@ public final class SharedPlanner implements Planner {
       return;
     }
     ViewPlan original = graph.views().get(view.number());
-    Arm rows = original.tail();
+    FilterProject rows = original.tail();
     List<Expr> columns = Ops.identity(Ops.types(original.shownColumns()));
     // With a column that no other view has, it shares its operator with none.
     List<Expr> mark = List.of(new Expr.Literal(Type.BIGINT, (long) copy.number()));
-    Step.Keep step = new Step.Keep(List.of(rows.project(Step.concat(columns, mark))));
+    Step.Materialize step = new Step.Materialize(List.of(rows.project(Step.concat(columns, mark))));
     inputs.put(copy, List.of(view));
     graph.usePlanVersion(graph.nodes().get(rows.source()).operator().planVersion());
     // Even a table of few rows may have too many bytes for one epoch.
     graph
         .cursors()
         .withTaps(() -> {
-          Arm tail = graph.share(step).project(columns);
+          FilterProject tail = graph.share(step).project(columns);
           graph.addView(new ViewPlan(copy, List.of(tail), tail, Optional.empty()));
         });
     graph.beginTrial(copy);
@@ -282,16 +284,16 @@ public final class SharedPlanner implements Planner {
   }
 
   @Override
-  public void moveThreshold(int operator, ThresholdOrder order) {
-    ThresholdMove.of(operator, graph.nodes())
+  public void moveThreshold(int operator, PrefilterOrder order) {
+    PrefilterMove.of(operator, graph.nodes())
         .ifPresent(move -> graph.aggregateMoves().move(move, order));
-    if (order == ThresholdOrder.IN) {
-      graph.aggregateMoves().addThreshold(operator, ThresholdMove.Phase.ALL_ROWS);
-    } else if (order == ThresholdOrder.IN_AT_ONCE) {
+    if (order == PrefilterOrder.IN) {
+      graph.aggregateMoves().addThreshold(operator, PrefilterMove.Phase.ALL_ROWS);
+    } else if (order == PrefilterOrder.IN_AT_ONCE) {
       graph
           .cursors()
           .withoutTaps(() ->
-              graph.aggregateMoves().addThreshold(operator, ThresholdMove.Phase.BOUNDED_GROUPS));
+              graph.aggregateMoves().addThreshold(operator, PrefilterMove.Phase.BOUNDED_GROUPS));
     }
     plan = null;
   }
@@ -378,16 +380,18 @@ public final class SharedPlanner implements Planner {
   }
 
   private void suspend(ViewPlan view, Suspension suspension) {
-    Arm tail = suspension.keepsRows() ? view.tail() : noRows(Arm.types(view.arms()));
+    FilterProject tail =
+        suspension.keepsRows() ? view.tail() : noRows(FilterProject.types(view.filterProjects()));
     suspend(view.id(), tail, view.sortColumnCount(), suspension);
   }
 
-  private void suspend(RelationId view, Arm tail, int sortColumnCount, Suspension suspension) {
+  private void suspend(
+      RelationId view, FilterProject tail, int sortColumnCount, Suspension suspension) {
     graph.addView(
         new ViewPlan(view, List.of(tail), tail, sortColumnCount, Optional.of(suspension)));
   }
 
-  private Arm noRows(List<Type> types) {
+  private FilterProject noRows(List<Type> types) {
     return graph.share(new Step.Constants(new Rel.Values(types, List.of())));
   }
 

@@ -5,8 +5,8 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Section;
+import dev.dunlin.dataflow.match.CompiledExpression;
 import dev.dunlin.dataflow.match.Fanout;
-import dev.dunlin.dataflow.match.Term;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Expr;
 import java.util.ArrayList;
@@ -30,35 +30,38 @@ final class Shuffle {
   /** A shuffle's lane is this plus the lowest number among its aggregates. */
   private static final int FIRST_LANE = 1 << 30;
 
-  private final List<Feed> feeds;
+  private final List<Edge> edges;
   private final IntHashSet targets = new IntHashSet();
-  private final FeedIndexes indexes;
-  private final List<Term> key;
-  private final Inlet.SourceRows inlet;
+  private final EdgeIndexes indexes;
+  private final List<CompiledExpression> key;
+  private final ExchangeInput.SourceRows exchangeInput;
 
   /** The source's columns that travel. After them comes each part of the key that is computed. */
   private final int[] columnsRead;
 
-  private final List<Term> computedKey;
-  private @Nullable Fanout<Inlet> atRoot;
-  private @Nullable Fanout<Inlet> fanout;
+  private final List<CompiledExpression> computedKey;
+  private @Nullable Fanout<ExchangeInput> atRoot;
+  private @Nullable Fanout<ExchangeInput> fanout;
 
-  private record Route(int stage, List<Term> key) {}
+  private record Route(int stage, List<CompiledExpression> key) {}
 
-  private Shuffle(Route route, List<Feed> feeds, FeedIndexes indexes) {
+  private Shuffle(Route route, List<Edge> edges, EdgeIndexes indexes) {
     this.indexes = indexes;
-    this.feeds = feeds;
+    this.edges = edges;
     key = route.key();
     BitSet read = new BitSet();
-    for (Feed feed : feeds) {
-      targets.add(feed.target());
-      feed.addInputsTo(read);
+    for (Edge edge : edges) {
+      targets.add(edge.target());
+      edge.addInputsTo(read);
     }
     columnsRead = read.stream().toArray();
-    computedKey = key.stream().filter(term -> !(term.expression() instanceof Expr.Input)).toList();
-    int lane = FIRST_LANE + feeds.stream().mapToInt(Feed::target).min().orElseThrow();
-    inlet =
-        new Inlet.SourceRows(
+    computedKey =
+        key.stream()
+            .filter(compiledExpression -> !(compiledExpression.expression() instanceof Expr.Input))
+            .toList();
+    int lane = FIRST_LANE + edges.stream().mapToInt(Edge::target).min().orElseThrow();
+    exchangeInput =
+        new ExchangeInput.SourceRows(
             route.stage(), lane, new Section.ByKey(key.stream().map(this::placeOf).toList()));
   }
 
@@ -66,24 +69,24 @@ final class Shuffle {
    * One for each key that several of a source's feeds share. A feed that may be slow stays at its
    * source, where it is metered. Those {@code earlier} ones that have not changed are given again.
    */
-  static List<Shuffle> among(List<Feed> feeds, List<Shuffle> earlier, FeedIndexes indexes) {
-    Map<Route, List<Feed>> byRoute = new LinkedHashMap<>();
-    for (Feed feed : feeds) {
-      if (feed.inlet() instanceof Inlet.Partials partials
+  static List<Shuffle> among(List<Edge> edges, List<Shuffle> earlier, EdgeIndexes indexes) {
+    Map<Route, List<Edge>> byRoute = new LinkedHashMap<>();
+    for (Edge edge : edges) {
+      if (edge.exchangeInput() instanceof ExchangeInput.Partials partials
           && partials.family().kind() == Family.Kind.PARTIALS
           && !partials.family().isScattered()
-          && !feed.isOpenEnded()) {
+          && !edge.isOpenEnded()) {
         // A feed's first column is its target's number.
-        List<Term> key = new ArrayList<>(1);
-        partials.family().placedBy().forEach(place -> key.add(feed.columns().get(1 + place)));
-        byRoute.computeIfAbsent(new Route(partials.stage(), key), _ -> new ArrayList<>()).add(feed);
+        List<CompiledExpression> key = new ArrayList<>(1);
+        partials.family().placedBy().forEach(place -> key.add(edge.columns().get(1 + place)));
+        byRoute.computeIfAbsent(new Route(partials.stage(), key), _ -> new ArrayList<>()).add(edge);
       }
     }
     return byRoute.entrySet().stream()
         .filter(group -> group.getValue().size() > 1)
         .map(group ->
             earlier.stream()
-                .filter(shuffle -> shuffle.feeds.equals(group.getValue()))
+                .filter(shuffle -> shuffle.edges.equals(group.getValue()))
                 .findFirst()
                 .orElseGet(() -> new Shuffle(group.getKey(), group.getValue(), indexes)))
         .toList();
@@ -121,20 +124,20 @@ final class Shuffle {
   }
 
   int lane() {
-    return inlet.firstLane();
+    return exchangeInput.firstLane();
   }
 
-  Inlet.SourceRows inlet() {
-    return inlet;
+  ExchangeInput.SourceRows exchangeInput() {
+    return exchangeInput;
   }
 
-  List<Feed> feeds() {
-    return feeds;
+  List<Edge> edges() {
+    return edges;
   }
 
   /** The key of each of the source's rows. */
   List<Column> keys(Batch rows) {
-    return key.stream().map(term -> term.evaluate(rows)).toList();
+    return key.stream().map(compiledExpression -> compiledExpression.evaluate(rows)).toList();
   }
 
   /** The source's rows as they travel. */
@@ -143,7 +146,7 @@ final class Shuffle {
     for (int column : columnsRead) {
       columns.add(rows.column(column));
     }
-    computedKey.forEach(term -> columns.add(term.evaluate(rows)));
+    computedKey.forEach(compiledExpression -> columns.add(compiledExpression.evaluate(rows)));
     return rows.withColumns(columns);
   }
 
@@ -164,22 +167,22 @@ final class Shuffle {
    * As {@link #fanout}, for rows that have travelled. That one may be a patched index, which reads
    * the columns of feeds that are gone.
    */
-  synchronized Fanout<Inlet> atRoot() {
+  synchronized Fanout<ExchangeInput> atRoot() {
     if (atRoot == null) {
-      atRoot = Feed.fanout(feeds);
+      atRoot = Edge.fanout(edges);
     }
     return atRoot;
   }
 
   /** Takes the source's whole rows, and gives the rows of the aggregates' families. */
-  synchronized Fanout<Inlet> fanout() {
+  synchronized Fanout<ExchangeInput> fanout() {
     if (fanout == null) {
-      fanout = indexes.fanoutOf(feeds);
+      fanout = indexes.fanoutOf(edges);
     }
     return fanout;
   }
 
-  private int placeOf(Term part) {
+  private int placeOf(CompiledExpression part) {
     return part.expression() instanceof Expr.Input input
         ? Arrays.binarySearch(columnsRead, input.index())
         : columnsRead.length + computedKey.indexOf(part);

@@ -31,8 +31,8 @@ sealed interface Splitter {
       Shuffle shuffle = Shuffle.of(section.lane(), plan.nodes());
       return new Matching(shuffle, shuffle.atRoot());
     }
-    Inlet inlet = plan.inletsByLane().get(section.lane());
-    return new Tagged(inlet.firstLane(), section.lane() - inlet.firstLane());
+    ExchangeInput exchangeInput = plan.exchangeInputsByLane().get(section.lane());
+    return new Tagged(exchangeInput.firstLane(), section.lane() - exchangeInput.firstLane());
   }
 
   /** A family's rows, each of which starts with its operator's number. */
@@ -44,18 +44,19 @@ sealed interface Splitter {
 
     @Override
     public boolean serves(Operator operator) {
-      return operator.inlets().stream().anyMatch(inlet -> inlet.firstLane() == firstLane);
+      return operator.exchangeInputs().stream()
+          .anyMatch(exchangeInput -> exchangeInput.firstLane() == firstLane);
     }
   }
 
   /** A source's rows, which are matched with the aggregates' filters here. */
-  record Matching(Shuffle shuffle, Fanout<Inlet> fanout) implements Splitter {
+  record Matching(Shuffle shuffle, Fanout<ExchangeInput> fanout) implements Splitter {
     /** An index would look every row up for the constants of all the others. */
     @Override
     public Splitter narrowedTo(int operator) {
       return new Matching(
           shuffle,
-          Feed.fanout(shuffle.feeds().stream().filter(feed -> feed.target() == operator).toList()));
+          Edge.fanout(shuffle.edges().stream().filter(edge -> edge.target() == operator).toList()));
     }
 
     @Override
@@ -64,8 +65,8 @@ sealed interface Splitter {
       fanout.match(
           shuffle.widen(rows),
           isWanted,
-          (inlet, matches) -> {
-            Aggregation aggregation = ((Inlet.Partials) inlet).atRoot();
+          (exchangeInput, matches) -> {
+            Aggregation aggregation = ((ExchangeInput.Partials) exchangeInput).atRoot();
             for (Selection selection : matches.selections(Family.TAG_COLUMNS)) {
               aggregation.fold(
                   selection,

@@ -28,7 +28,8 @@ record Spreading(Operator join, JoinLayout layout, int manySide) {
   /** A join that has come back to its key stays there, so that its rows never go to and fro. */
   boolean canSpread() {
     return layout == JoinLayout.COPIED
-        || join.inlets().stream().allMatch(inlet -> ((Inlet.JoinSide) inlet).isByKey());
+        || join.exchangeInputs().stream()
+            .allMatch(exchangeInput -> ((ExchangeInput.JoinSide) exchangeInput).isByKey());
   }
 
   /** The side whose rows move in the next step, onwards or back. */

@@ -34,24 +34,24 @@ final class StagePass {
   private static final int PARTITION_STEP_ROWS = 1_024;
 
   /** A handout of whole partitions, which may take seconds, and so goes in steps. */
-  private record PartitionRead(Steps steps, List<Feed> feeds, Consumer<Batch> out) {}
+  private record PartitionRead(Steps steps, List<Edge> edges, Consumer<Batch> out) {}
 
   private final Epoch epoch;
   private final IntObjectHashMap<Running> operators;
-  private final Backlog backlog;
+  private final DeferredInput deferredInput;
   private final Halts halts;
   private final ShardFlow.Shard shard;
   private final PassMeter meter;
   private final Stage stage;
   private final Deque<Running> queue = new ArrayDeque<>();
-  private final Fanout.Sink<Inlet> sink = new Sender();
+  private final Fanout.Sink<ExchangeInput> sink = new Sender();
   private final SelectionFolder folder = new SelectionFolder();
 
   /** By operator. It takes its input only after these. */
   private final Map<Integer, Deque<PartitionRead>> partitionReads = new HashMap<>(0);
 
   /** That of the first operator in the queue, if it has begun and is a join that multiplies. */
-  private @Nullable Fuse fuse;
+  private @Nullable FanOutLimit fuse;
 
   /** The input of the other operators, while thresholds are at work. */
   private @Nullable List<Section> afterThresholds;
@@ -63,12 +63,12 @@ final class StagePass {
       Stage stage,
       Overruns overruns,
       IntObjectHashMap<Running> operators,
-      Backlog backlog,
+      DeferredInput deferredInput,
       Halts halts,
       ShardFlow.Shard shard) {
     this.epoch = epoch;
     this.operators = operators;
-    this.backlog = backlog;
+    this.deferredInput = deferredInput;
     this.halts = halts;
     this.shard = shard;
     this.stage = stage;
@@ -101,8 +101,9 @@ final class StagePass {
     takeHalts(sections, Operator::isThreshold);
     List<Section> rest = new ArrayList<>(sections.size());
     for (Section section : sections) {
-      if (epoch.plan.inletsByLane().find(section.lane()) instanceof Inlet.Rows inlet
-          && inlet.isForThresholds()) {
+      if (epoch.plan.exchangeInputsByLane().find(section.lane())
+              instanceof ExchangeInput.Rows exchangeInput
+          && exchangeInput.isForThresholds()) {
         Splitter.of(section, epoch.plan)
             .split(section.rows(), number -> !halts.has(number), this::addAtOnce);
       } else {
@@ -149,18 +150,20 @@ final class StagePass {
     for (Section section : sections) {
       rowCount += joinSideOf(section) == null ? section.rows().size() : 0;
     }
-    Stretch stretch = backlog.stretchFor(epoch, stage.number(), rowCount, halts.operators());
+    DeferredBatch deferredBatch =
+        deferredInput.stretchFor(epoch, stage.number(), rowCount, halts.operators());
     IntPredicate isUrgent =
-        number -> (stretch == null || !stretch.waiting.get(number)) && !halts.has(number);
+        number ->
+            (deferredBatch == null || !deferredBatch.waiting.get(number)) && !halts.has(number);
     for (Section section : sections) {
-      Inlet.JoinSide side = joinSideOf(section);
+      ExchangeInput.JoinSide side = joinSideOf(section);
       if (side != null) {
         accept(side, section);
       } else if (section.lane() != Halts.LANE) {
         Splitter splitter = Splitter.of(section, epoch.plan);
         splitter.split(section.rows(), isUrgent, this::addAtOnce);
-        if (stretch != null) {
-          stretch.add(epoch.number, section, splitter);
+        if (deferredBatch != null) {
+          deferredBatch.add(epoch.number, section, splitter);
         }
       }
     }
@@ -169,7 +172,7 @@ final class StagePass {
   void add(Running operator, int part, Batch rows) {
     meter.countInput(operator, rows);
     operator.cursor = epoch.plan.fills().cursorOf(operator.number);
-    operator.holder.add(part, rows);
+    operator.operatorInstance.add(part, rows);
     operator.rowCount += rows.size();
     workRows += rows.size();
     enqueue(operator);
@@ -179,7 +182,7 @@ final class StagePass {
   void tick(Running test) {
     if (!halts.has(test.number)) {
       enqueue(test);
-      ((TimeTestHolder) test.holder).tick(epoch.number);
+      ((TimeTestInstance) test.operatorInstance).tick(epoch.number);
     }
   }
 
@@ -201,15 +204,15 @@ final class StagePass {
   }
 
   private void handOut(Running operator, Handout handout) {
-    backlog.catchUp(operator);
+    deferredInput.catchUp(operator);
     enqueue(operator);
     if (operator.scanned && operator.firstEpoch == epoch.number) {
-      ((StateHolder) operator.holder).state.begin();
+      ((StatefulInstance) operator.operatorInstance).state.begin();
       return;
     }
     for (Handout.Slice slice : handout.slices()) {
-      Fanout<Inlet> gaining = Feed.fanout(slice.gaining());
-      Fanout<Inlet> losing = Feed.fanout(slice.losing());
+      Fanout<ExchangeInput> gaining = Edge.fanout(slice.gaining());
+      Fanout<ExchangeInput> losing = Edge.fanout(slice.losing());
       Consumer<Batch> out =
           rows -> {
             if (!meter.hasStopped(slice.gaining())) {
@@ -219,8 +222,8 @@ final class StagePass {
               losing.send(rows.negate(), sink);
             }
           };
-      if (operator.holder instanceof StateHolder holder
-          && !(holder instanceof RepeatHolder)
+      if (operator.operatorInstance instanceof StatefulInstance holder
+          && !(holder instanceof RepeatInstance)
           && holder.readsWholePartitions()) {
         partitionReads
             .computeIfAbsent(operator.number, _ -> new ArrayDeque<>())
@@ -258,7 +261,7 @@ final class StagePass {
               operator,
               () ->
                   operator.node.operator().lineage().multiplies()
-                      ? advanceFused(operator, (Multiplier) operator.holder)
+                      ? advanceFused(operator, (Multiplier) operator.operatorInstance)
                       : advance(operator));
       if (!more) {
         queue.removeFirst().queued = false;
@@ -305,17 +308,17 @@ final class StagePass {
     Deque<PartitionRead> reads = partitionReads.get(operator.number);
     if (reads != null && !reads.isEmpty()) {
       PartitionRead read = reads.getFirst();
-      meter.judgePartition(read.feeds());
-      if (meter.hasStopped(read.feeds()) || !read.steps().advance(read.out())) {
+      meter.judgePartition(read.edges());
+      if (meter.hasStopped(read.edges()) || !read.steps().advance(read.out())) {
         reads.removeFirst();
       }
       workRows += PARTITION_STEP_ROWS;
       return true;
     }
     if (operator.scanned && !hasReaders(operator) && !operator.isOpenEnded) {
-      return ((StateHolder) operator.holder).absorb(epoch.number);
+      return ((StatefulInstance) operator.operatorInstance).absorb(epoch.number);
     }
-    return operator.holder.advance(epoch.number, changes -> pass(operator, changes));
+    return operator.operatorInstance.advance(epoch.number, changes -> pass(operator, changes));
   }
 
   private boolean hasReaders(Running operator) {
@@ -325,7 +328,7 @@ final class StagePass {
 
   private boolean advanceFused(Running operator, Multiplier join) {
 
-    Fuse own = fuse == null ? new Fuse(join, operator.node) : fuse;
+    FanOutLimit own = fuse == null ? new FanOutLimit(join, operator.node) : fuse;
     fuse = own;
     long triedBefore = join.pairsTried();
     boolean more = !own.isBlown() && join.advance(epoch.number, changes -> pass(operator, changes));
@@ -354,7 +357,7 @@ final class StagePass {
 
   private void halt(Running operator, Overrun.Kind kind) {
     if (!halts.has(operator.number) && !operator.scanned) {
-      operator.holder = Holder.of(operator, shard);
+      operator.operatorInstance = OperatorInstance.of(operator, shard);
     }
     halts.add(operator.number, epoch.number, kind);
   }
@@ -366,12 +369,12 @@ final class StagePass {
         .state()
         .open(StoreNumbers.inTree(operator.number, StoreNumbers.HALT_PART), Halts.LAYOUT)
         .add(epoch.number, Halts.row(Halts.marked(halts.firstEpochOf(operator.number), kind)));
-    for (Feed feed : operator.node.allFeeds()) {
-      if (feed.inlet().stage() != stage.number()) {
-        epoch.outbox(feed.inlet().stage()).add(Halts.order(feed.target(), kind));
-      } else if (!halts.has(feed.target())) {
-        halt(operators.get(feed.target()), kind);
-        announceHalt(operators.get(feed.target()));
+    for (Edge edge : operator.node.allFeeds()) {
+      if (edge.exchangeInput().stage() != stage.number()) {
+        epoch.outbox(edge.exchangeInput().stage()).add(Halts.order(edge.target(), kind));
+      } else if (!halts.has(edge.target())) {
+        halt(operators.get(edge.target()), kind);
+        announceHalt(operators.get(edge.target()));
       }
     }
     epoch.watchers.of(operator.number).forEach(this::showHalt);
@@ -381,15 +384,16 @@ final class StagePass {
     shard.changed(view.id(), epoch.number, Suspension.sign(Ops.types(view.shownColumns())));
   }
 
-  private Inlet.@Nullable JoinSide joinSideOf(Section section) {
+  private ExchangeInput.@Nullable JoinSide joinSideOf(Section section) {
     return section.lane() != Halts.LANE
             && !Shuffle.hasLane(section.lane())
-            && epoch.plan.inletsByLane().get(section.lane()) instanceof Inlet.JoinSide side
+            && epoch.plan.exchangeInputsByLane().get(section.lane())
+                instanceof ExchangeInput.JoinSide side
         ? side
         : null;
   }
 
-  private void accept(Inlet.JoinSide side, Section section) {
+  private void accept(ExchangeInput.JoinSide side, Section section) {
     if (!halts.has(side.join()) && !section.rows().isEmpty()) {
 
       add(operators.get(side.join()), side.part(), section.rows());
@@ -397,7 +401,7 @@ final class StagePass {
   }
 
   private void snapshot(Running operator, Arc arc, Consumer<Batch> rows) {
-    operator.holder.snapshot(epoch.number, arc, counted(rows));
+    operator.operatorInstance.snapshot(epoch.number, arc, counted(rows));
   }
 
   private Consumer<Batch> counted(Consumer<Batch> rows) {
@@ -410,14 +414,14 @@ final class StagePass {
 
   private void addAtOnce(int number, int part, Batch rows) {
     Running operator = operators.get(number);
-    backlog.catchUp(operator);
+    deferredInput.catchUp(operator);
     add(operator, part, rows);
   }
 
   private void enqueue(Running operator) {
     if (!operator.queued) {
       operator.queued = true;
-      if (operator.holder instanceof TimeTestHolder test) {
+      if (operator.operatorInstance instanceof TimeTestInstance test) {
         test.enter(epoch);
       }
       // An arrangement's readers are in its stage, and must have its changes before they begin.
@@ -438,12 +442,12 @@ final class StagePass {
     meter.countSource(fuse == null ? changes.size() : fuse.give(changes.size()));
     Node node = operator.node;
     if (node.operator().step() instanceof Step.TimeIndex) {
-      for (Feed feed : node.feeds().values()) {
-        if (!halts.has(feed.target())) {
-          add(operators.get(feed.target()), 0, changes);
+      for (Edge edge : node.edges().values()) {
+        if (!halts.has(edge.target())) {
+          add(operators.get(edge.target()), 0, changes);
         }
       }
-    } else if (!node.feeds().isEmpty()) {
+    } else if (!node.edges().isEmpty()) {
       operator.router.send(node, changes, sink);
     }
     if (!node.taps().isEmpty()) {
@@ -466,8 +470,8 @@ final class StagePass {
    * and of the new one. A new view first gets all the rows of the last.
    */
   private boolean revisesPartitions(Running operator) {
-    return StateHolder.readsWholePartitions(operator.node.operator())
-        && !(operator.holder instanceof RepeatHolder)
+    return StatefulInstance.readsWholePartitions(operator.node.operator())
+        && !(operator.operatorInstance instanceof RepeatInstance)
         && epoch.handouts(stage.number()).stream()
             .noneMatch(one -> one.operator() == operator.number && !one.views().isEmpty());
   }
@@ -490,52 +494,52 @@ final class StagePass {
     }
   }
 
-  private void send(Inlet inlet, Batch given) {
+  private void send(ExchangeInput exchangeInput, Batch given) {
     workRows += given.size();
-    Batch rows = meter.send(inlet, given);
+    Batch rows = meter.send(exchangeInput, given);
     if (rows.isEmpty()) {
       return;
     }
-    if (inlet instanceof Inlet.JoinSide side && side.stage() == stage.number()) {
+    if (exchangeInput instanceof ExchangeInput.JoinSide side && side.stage() == stage.number()) {
       Running reader = operators.get(side.join());
-      Batch wanted = ((JoinHolder) reader.holder).wantedOf(rows);
+      Batch wanted = ((JoinInstance) reader.operatorInstance).wantedOf(rows);
       if (!wanted.isEmpty() && !halts.has(side.join())) {
         add(reader, side.part(), wanted);
       }
     } else if (fuse == null) {
-      epoch.outbox(inlet.stage()).add(inlet, rows);
+      epoch.outbox(exchangeInput.stage()).add(exchangeInput, rows);
     } else {
-      fuse.hold(inlet, rows);
+      fuse.hold(exchangeInput, rows);
     }
   }
 
   /**
    * Takes what the feeds give. The partials of most aggregates are made with no copy of the rows.
    */
-  private final class Sender implements Fanout.Sink<Inlet> {
+  private final class Sender implements Fanout.Sink<ExchangeInput> {
     @Override
-    public void accept(Inlet inlet, Batch rows) {
-      send(inlet, rows);
+    public void accept(ExchangeInput exchangeInput, Batch rows) {
+      send(exchangeInput, rows);
     }
 
     @Override
-    public void acceptMatches(Inlet inlet, Fanout.Matches matches) {
+    public void acceptMatches(ExchangeInput exchangeInput, Fanout.Matches matches) {
       if (fuse == null
-          && inlet instanceof Inlet.Partials partials
+          && exchangeInput instanceof ExchangeInput.Partials partials
           && partials.tryFold(matches, folder, section -> sendFolded(partials, section))) {
         workRows += matches.rowCount();
       } else {
-        matches.forEachBatch(rows -> send(inlet, rows));
+        matches.forEachBatch(rows -> send(exchangeInput, rows));
       }
     }
 
-    private void sendFolded(Inlet inlet, Section section) {
-      Section wanted = section.withRows(meter.send(inlet, section.rows()));
+    private void sendFolded(ExchangeInput exchangeInput, Section section) {
+      Section wanted = section.withRows(meter.send(exchangeInput, section.rows()));
       if (epoch.handouts(stage.number()).isEmpty()) {
-        epoch.outbox(inlet.stage()).addFolded(wanted);
+        epoch.outbox(exchangeInput.stage()).addFolded(wanted);
       } else {
         // Much of what a build sends cancels with its other batches.
-        epoch.outbox(inlet.stage()).add(wanted);
+        epoch.outbox(exchangeInput.stage()).add(wanted);
       }
     }
   }

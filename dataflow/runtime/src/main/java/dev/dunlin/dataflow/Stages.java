@@ -15,8 +15,8 @@ import java.util.TreeMap;
 /**
  * Puts operators into stages. A table, a join and a window function each have a stage of their own,
  * and other operators share one with all that read the same stages. So a view waits only for the
- * tables and joins that it reads. Every stage costs a parcel on every link in every epoch, so past
- * a limit operators share a stage for each depth.
+ * tables and joins that it reads. Every stage costs an exchange message on every link in every
+ * epoch, so past a limit operators share a stage for each depth.
  */
 final class Stages {
   static final int SEPARATE_MAX = 32;

@@ -29,9 +29,7 @@ final class StoreNumbers {
     return partOf(store) == HALT_PART;
   }
 
-  /**
-   * The number of a store in the state tree, where the top byte tells operators' from the others.
-   */
+  /** The number of a store in the LSM tree, where the top byte tells operators' from the others. */
   static long inTree(int operator, int part) {
     return 3L << 56 | (long) operator << PART_BITS | part;
   }

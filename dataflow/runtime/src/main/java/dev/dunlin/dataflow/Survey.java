@@ -29,7 +29,7 @@ public record Survey(
     Map<Integer, Long> bytes,
     List<Join> joins,
     Optional<Values> values,
-    List<ThresholdStep> thresholds,
+    List<PrefilterStep> thresholds,
     ScanStep lastStep) {
   /**
    * An epoch in which scans have moved.
@@ -39,7 +39,7 @@ public record Survey(
   public record ScanStep(long epoch, double load) {}
 
   /** A {@link Planner#moveThreshold} that would gain, and how many rows speak for it. */
-  public record ThresholdStep(int operator, ThresholdOrder order, long leadRows) {}
+  public record PrefilterStep(int operator, PrefilterOrder order, long leadRows) {}
 
   /** An aggregate that can be split, and how far one of its groups leads this shard's input. */
   public record Values(int operator, long leadRows) {}
@@ -74,7 +74,7 @@ public record Survey(
       IntObjectHashMap<Running> operators,
       Halts halted,
       HotValues hotValues,
-      ThresholdAdvisor advisor,
+      PrefilterAdvisor advisor,
       BusyJoins busyJoins,
       ScanStep lastStep,
       boolean measure) {
@@ -105,7 +105,7 @@ public record Survey(
     }
     for (int number : measure ? plan.downstream(plan.multiplying()) : Set.<Integer>of()) {
       if (operators.containsKey(number)) {
-        survey.bytes.put(number, operators.get(number).holder.storedBytes());
+        survey.bytes.put(number, operators.get(number).operatorInstance.storedBytes());
       }
     }
     busyJoins.visit(
@@ -117,8 +117,8 @@ public record Survey(
     return survey;
   }
 
-  private boolean addIfSwelling(int number, JoinHolder join) {
-    if (!join.hasGained(SWELLING_PAIRS_MIN, Fuse.PAIRS_PER_ROW)) {
+  private boolean addIfSwelling(int number, JoinInstance join) {
+    if (!join.hasGained(SWELLING_PAIRS_MIN, FanOutLimit.PAIRS_PER_ROW)) {
       return false;
     }
     swelling.add(number);
@@ -129,7 +129,7 @@ public record Survey(
   }
 
   /** Says whether the join is between two layouts, and so needs an order even if no row comes. */
-  private boolean addIfMovable(Running operator, JoinHolder join, SharedPlan plan) {
+  private boolean addIfMovable(Running operator, JoinInstance join, SharedPlan plan) {
     Operator latest = operator.node.operator();
     JoinLayout layout = JoinLayout.of(latest);
     if (join.maySpread() || layout != JoinLayout.BY_KEY) {

@@ -8,7 +8,7 @@ import dev.dunlin.core.Arc;
  *
  * @param start where the cursor is when the tap begins
  */
-record Tap(Feed feed, long start, boolean retiring) {
+record Tap(Edge edge, long start, boolean retiring) {
   long end() {
     return start + Arc.TURN;
   }

@@ -1,7 +1,7 @@
 package dev.dunlin.dataflow;
 
 import dev.dunlin.core.Type;
-import dev.dunlin.dataflow.normal.Arm;
+import dev.dunlin.dataflow.normal.FilterProject;
 import dev.dunlin.dataflow.normal.Measure;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Expr;
@@ -40,7 +40,7 @@ record ValueSplit(Operator aggregate, Step.Aggregate step) {
         split.hasHelpers() ? !split.distinctFeeds(nodes).isEmpty() : !split.measures().isEmpty();
     return hasStep
             && !node.isHelper()
-            && ThresholdMove.thresholdOf(node.operator(), nodes).isEmpty()
+            && PrefilterMove.thresholdOf(node.operator(), nodes).isEmpty()
             && node.operator().canMove(nodes)
         ? Optional.of(split)
         : Optional.empty();
@@ -56,11 +56,11 @@ record ValueSplit(Operator aggregate, Step.Aggregate step) {
   }
 
   /** The feeds that bring it distinct values from helpers. */
-  List<Feed> distinctFeeds(IntTrie<Node> nodes) {
-    return aggregate.feeds().stream()
-        .filter(feed ->
-            ((Inlet.Partials) feed.inlet()).family().kind() == Family.Kind.VALUES
-                && ((Step.Aggregate) nodes.get(feed.source()).operator().step())
+  List<Edge> distinctFeeds(IntTrie<Node> nodes) {
+    return aggregate.edges().stream()
+        .filter(edge ->
+            ((ExchangeInput.Partials) edge.exchangeInput()).family().kind() == Family.Kind.VALUES
+                && ((Step.Aggregate) nodes.get(edge.source()).operator().step())
                     .measures()
                     .isEmpty())
         .toList();
@@ -77,17 +77,21 @@ record ValueSplit(Operator aggregate, Step.Aggregate step) {
   }
 
   Step.Aggregate helper(Measure measure) {
-    List<Arm> arms = new ArrayList<>();
-    for (Arm arm : step.input()) {
-      List<Expr> operands = measure.operands().get(arms.size());
+    List<FilterProject> filterProjects = new ArrayList<>();
+    for (FilterProject filterProject : step.input()) {
+      List<Expr> operands = measure.operands().get(filterProjects.size());
       List<Expr> finer = isCount(measure) ? operands : List.of(bucket(operands.getFirst()));
-      arms.add(new Arm(arm.source(), arm.conditions(), Step.concat(arm.columns(), finer)));
+      filterProjects.add(
+          new FilterProject(
+              filterProject.source(),
+              filterProject.conditions(),
+              Step.concat(filterProject.columns(), finer)));
     }
-    return new Step.Aggregate(arms, isCount(measure) ? List.of() : List.of(measure));
+    return new Step.Aggregate(filterProjects, isCount(measure) ? List.of() : List.of(measure));
   }
 
   /** What it takes from a measure's helper, whose keys and measures are these {@code rows}. */
-  Step.Aggregate fromHelper(Measure measure, Arm rows) {
+  Step.Aggregate fromHelper(Measure measure, FilterProject rows) {
     int keyCount = step.keyTypes().size();
     List<Expr> columns = rows.columns();
     List<Expr> operands =
@@ -95,7 +99,7 @@ record ValueSplit(Operator aggregate, Step.Aggregate step) {
             ? columns.subList(keyCount, columns.size())
             : measure.shape().operands(columns.getLast(), Ops.TRUE);
     return new Step.Aggregate(
-        List.of(Arm.of(rows.source(), columns.subList(0, keyCount))),
+        List.of(FilterProject.of(rows.source(), columns.subList(0, keyCount))),
         step.measures().stream()
             .map(each ->
                 each.equals(measure) ? new Measure(each.shape(), List.of(operands)) : idle(each, 1))

@@ -5,7 +5,7 @@ import dev.dunlin.core.Hashing;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Section;
-import dev.dunlin.dataflow.normal.Arm;
+import dev.dunlin.dataflow.normal.FilterProject;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Failures;
@@ -28,7 +28,7 @@ public record ViewIndex(
     int operator, List<Integer> columns, boolean mayFail, List<Integer> placedBy) {
   /** The view's index, if it shows all the cells that place the rows of its operator. */
   static Optional<ViewIndex> of(ViewPlan view, IntTrie<Node> nodes) {
-    Arm tail = view.tail();
+    FilterProject tail = view.tail();
     Step step = nodes.get(tail.source()).operator().step();
     List<Integer> places =
         IntStream.range(0, step.keyTypes().size())
@@ -44,12 +44,12 @@ public record ViewIndex(
             places,
             IntStream.range(0, places.size())
                 .anyMatch(column -> fallibility.mayFail(tail.source(), column)),
-            placedBy(nodes.get(tail.source()).operator().inlets().getFirst())));
+            placedBy(nodes.get(tail.source()).operator().exchangeInputs().getFirst())));
   }
 
   /** A family's rows travel after their operator's number. */
-  private static List<Integer> placedBy(Inlet inlet) {
-    List<Integer> hashed = ((Section.ByKey) inlet.target()).columns();
+  private static List<Integer> placedBy(ExchangeInput exchangeInput) {
+    List<Integer> hashed = ((Section.ByKey) exchangeInput.target()).columns();
     return hashed.contains(0)
         ? GroupPlacement.SCATTERED
         : hashed.stream().map(column -> column - 1).toList();
@@ -57,13 +57,16 @@ public record ViewIndex(
 
   /** Where a view shows one of its operator's first columns, or a copy of it. -1 if it does not. */
   private static int placeIn(ViewPlan view, Step step, int column) {
-    List<Arm> input = step.inputs().getFirst();
+    List<FilterProject> input = step.inputs().getFirst();
     for (int place = 0; place < view.shownColumns().size(); place++) {
       if (view.shownColumns().get(place) instanceof Expr.Input shown
           && shown.index() < input.getFirst().columns().size()
           && input.stream()
-              .allMatch(
-                  arm -> arm.columns().get(shown.index()).equals(arm.columns().get(column)))) {
+              .allMatch(filterProject ->
+                  filterProject
+                      .columns()
+                      .get(shown.index())
+                      .equals(filterProject.columns().get(column)))) {
         return place;
       }
     }
@@ -102,7 +105,7 @@ public record ViewIndex(
     /** An operator's first columns are those of its inputs, end to end. It computes the rest. */
     private boolean mayFail(Step step, int column) {
       int place = column;
-      for (List<Arm> input : step.inputs()) {
+      for (List<FilterProject> input : step.inputs()) {
         if (place < input.getFirst().columns().size()) {
           return mayFail(input, place);
         }
@@ -111,12 +114,12 @@ public record ViewIndex(
       return !(step instanceof Step.Table);
     }
 
-    private boolean mayFail(List<Arm> input, int column) {
+    private boolean mayFail(List<FilterProject> input, int column) {
       return input.stream()
-          .anyMatch(arm -> {
-            Expr value = arm.columns().get(column);
+          .anyMatch(filterProject -> {
+            Expr value = filterProject.columns().get(column);
             return Failures.mayFail(value)
-                || value.inputs().stream().anyMatch(read -> mayFail(arm.source(), read));
+                || value.inputs().stream().anyMatch(read -> mayFail(filterProject.source(), read));
           });
     }
   }

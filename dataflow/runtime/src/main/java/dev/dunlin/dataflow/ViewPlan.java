@@ -5,7 +5,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.meter.Meter;
-import dev.dunlin.dataflow.normal.Arm;
+import dev.dunlin.dataflow.normal.FilterProject;
 import dev.dunlin.dataflow.normal.StepCodec;
 import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Expr;
@@ -24,28 +24,32 @@ import org.jspecify.annotations.Nullable;
  */
 final class ViewPlan {
   private final RelationId id;
-  private final List<Arm> arms;
-  private final Arm tail;
+  private final List<FilterProject> filterProjects;
+  private final FilterProject tail;
   private final int sortColumnCount;
   private final @Nullable Evaluator filter;
   private final Projection projection;
   private final boolean mayBeSlow;
   private final Optional<Suspension> suspension;
 
-  ViewPlan(RelationId id, List<Arm> arms, Arm tail, Optional<Suspension> suspension) {
-    this(id, arms, tail, 0, suspension);
+  ViewPlan(
+      RelationId id,
+      List<FilterProject> filterProjects,
+      FilterProject tail,
+      Optional<Suspension> suspension) {
+    this(id, filterProjects, tail, 0, suspension);
   }
 
   ViewPlan(
       RelationId id,
-      List<Arm> arms,
-      Arm tail,
+      List<FilterProject> filterProjects,
+      FilterProject tail,
       int sortColumnCount,
       Optional<Suspension> suspension) {
     this.sortColumnCount = sortColumnCount;
     this.id = id;
     this.suspension = suspension;
-    this.arms = arms;
+    this.filterProjects = filterProjects;
     this.tail = tail;
     filter =
         tail.conditions().isEmpty()
@@ -63,7 +67,7 @@ final class ViewPlan {
       // No view is without arms, so an empty list can mark what older formats lack.
       out.writeList(List.of(), StepCodec::writeArm).writeInt(sortColumnCount);
     }
-    StepCodec.writeArm(tail, out.writeList(arms, StepCodec::writeArm));
+    StepCodec.writeArm(tail, out.writeList(filterProjects, StepCodec::writeArm));
     out.writeList(
         suspension.stream().toList(),
         (why, to) ->
@@ -75,11 +79,11 @@ final class ViewPlan {
 
   static ViewPlan read(WireReader in) {
     RelationId id = RelationId.read(in);
-    List<Arm> arms = in.readList(StepCodec::readArm);
-    int sortColumnCount = arms.isEmpty() ? in.readInt() : 0;
+    List<FilterProject> filterProjects = in.readList(StepCodec::readArm);
+    int sortColumnCount = filterProjects.isEmpty() ? in.readInt() : 0;
     return new ViewPlan(
         id,
-        arms.isEmpty() ? in.readList(StepCodec::readArm) : arms,
+        filterProjects.isEmpty() ? in.readList(StepCodec::readArm) : filterProjects,
         StepCodec.readArm(in),
         sortColumnCount,
         in
@@ -95,15 +99,15 @@ final class ViewPlan {
   }
 
   /** What a view that reads this one reads. */
-  List<Arm> arms() {
-    return arms;
+  List<FilterProject> filterProjects() {
+    return filterProjects;
   }
 
   Optional<Suspension> suspension() {
     return suspension;
   }
 
-  Arm tail() {
+  FilterProject tail() {
     return tail;
   }
 
@@ -118,7 +122,9 @@ final class ViewPlan {
 
   /** The view for a scan of so many columns. */
   ViewPlan forScanOf(int width) {
-    return width > shownColumns().size() ? new ViewPlan(id, arms, tail, suspension) : this;
+    return width > shownColumns().size()
+        ? new ViewPlan(id, filterProjects, tail, suspension)
+        : this;
   }
 
   /**

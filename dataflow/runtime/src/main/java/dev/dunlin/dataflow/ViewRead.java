@@ -16,7 +16,7 @@ final class ViewRead {
   private static final int STEP_ARCS = 16;
 
   private final ViewPlan view;
-  private final StateHolder holder;
+  private final StatefulInstance holder;
   private final long version;
   private final List<Integer> key;
 
@@ -32,7 +32,7 @@ final class ViewRead {
       BiFunction<Batch, List<Integer>, Batch> select) {
     this.view = view;
     this.version = version;
-    holder = (StateHolder) operator.holder;
+    holder = (StatefulInstance) operator.operatorInstance;
     key = Lineage.places(0, operator.node.operator().step().keyTypes().size());
     changes =
         holder.changesOf(

@@ -72,7 +72,7 @@ final class Warming implements BooleanSupplier {
     }
     operator.isWarm = true;
     BooleanSupplier own =
-        operator.holder.warm(new Added(increment.after(), increment.through(), parts));
+        operator.operatorInstance.warm(new Added(increment.after(), increment.through(), parts));
     steps =
         () -> {
           boolean more = own.getAsBoolean();

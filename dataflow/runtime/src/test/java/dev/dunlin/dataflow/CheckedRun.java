@@ -118,9 +118,9 @@ final class CheckedRun implements FakeCluster.Observer {
   long compareLastRows() {
     long before = finish();
     retired.forEach((view, version) -> {
-      RelationId keeper = planner.has(view) ? view : Plan.copyOf(view);
-      compare("last rows", view, version, cluster.lastRows(keeper, version));
-      tell(each -> each.remove(keeper));
+      RelationId checkpointThread = planner.has(view) ? view : Plan.copyOf(view);
+      compare("last rows", view, version, cluster.lastRows(checkpointThread, version));
+      tell(each -> each.remove(checkpointThread));
     });
     retired.clear();
     return rowsCompared - before;
@@ -154,7 +154,7 @@ final class CheckedRun implements FakeCluster.Observer {
     tell(each -> each.spread(operator));
   }
 
-  void moveThreshold(int operator, ThresholdOrder order) {
+  void moveThreshold(int operator, PrefilterOrder order) {
     tell(each -> each.moveThreshold(operator, order));
   }
 

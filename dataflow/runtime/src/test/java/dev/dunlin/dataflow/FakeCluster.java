@@ -10,8 +10,8 @@ import dev.dunlin.core.Hashing;
 import dev.dunlin.core.Offload;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
+import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.SegmentSettings;
-import dev.dunlin.segment.StateTree;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -264,7 +264,7 @@ final class FakeCluster {
 
   private final class FakeShard implements ShardFlow.Shard {
     private final int index;
-    private final StateTree state;
+    private final LsmTree state;
     private final ShardFlow flow = new SharedPlanner().plan().newFlow(this);
     private final List<Map<RelationId, Batch>> history = new ArrayList<>();
     private final Deque<Runnable> unopened = new ArrayDeque<>();
@@ -276,7 +276,7 @@ final class FakeCluster {
     private boolean evicts;
 
     FakeShard(int index, SegmentSettings settings) {
-      state = new StateTree(this::holds, settings);
+      state = new LsmTree(this::holds, settings);
       this.index = index;
     }
 
@@ -318,7 +318,7 @@ final class FakeCluster {
     }
 
     @Override
-    public StateTree state() {
+    public LsmTree state() {
       return state;
     }
 

@@ -53,11 +53,11 @@ class PlanVersionsTest {
                   .formatted(rule)));
       planner.add(rules.getLast());
     }
-    planner.moveThreshold(first(Step.Aggregate.class).operator().number(), ThresholdOrder.IN);
-    int threshold = first(Step.Threshold.class).operator().number();
-    planner.moveThreshold(threshold, ThresholdOrder.OUT);
+    planner.moveThreshold(first(Step.Aggregate.class).operator().number(), PrefilterOrder.IN);
+    int threshold = first(Step.HavingPrefilter.class).operator().number();
+    planner.moveThreshold(threshold, PrefilterOrder.OUT);
     SharedPlan drained = plan();
-    planner.moveThreshold(threshold, ThresholdOrder.DROP);
+    planner.moveThreshold(threshold, PrefilterOrder.DROP);
     assertThat(plan().nodes().find(threshold)).isNull();
 
     assertThat(withLater(drained).isAbandoned(threshold, drained)).isFalse();
@@ -66,7 +66,7 @@ class PlanVersionsTest {
   }
 
   @Test
-  void anOlderJoinIsSharedAgainOnceItsTwinHasGoneAsItIsAfterARecap() {
+  void anOlderJoinIsSharedAgainOnceItsTwinHasGoneAsItIsAfterACatalogSnapshot() {
     Relation.Table cards = sql.table("CREATE TABLE cards (card BIGINT PRIMARY KEY, n BIGINT)");
     planner.addTable(cards.id(), cards.primaryKey());
     String select = "SELECT sum(n + %d) FROM t JOIN cards USING (card)";
@@ -85,7 +85,7 @@ class PlanVersionsTest {
   void aShadowReportsATargetThatItHasStopped() {
     planner.add(sql.view("SELECT id FROM t WHERE card > 0"));
     Overruns overruns = withLater(plan());
-    overruns.stopTarget(first(Step.Keep.class).operator().number(), Overrun.Kind.FLOOD);
+    overruns.stopTarget(first(Step.Materialize.class).operator().number(), Overrun.Kind.FLOOD);
     overruns.publish(plan());
     assertThat(overruns.found()).as("an owner waits for the halt").isEmpty();
 

@@ -55,7 +55,7 @@ class RandomViewsTest {
       rowsCompared += run.compareLastRows();
       run.views().forEach(view -> run.remove(view.id()));
       assertThat(run.plan().nodes().values()).as("seed " + seed).isEmpty();
-      assertThat(run.plan().inletsByLane().values()).as("seed " + seed).isEmpty();
+      assertThat(run.plan().exchangeInputsByLane().values()).as("seed " + seed).isEmpty();
     }
     assertThat(rowsCompared).isGreaterThan(10L * SEEDS);
   }
@@ -130,7 +130,7 @@ class RandomViewsTest {
     run.views().reversed().forEach(view -> run.remove(view.id()));
     run.epoch();
     assertThat(run.plan().nodes().values()).as("seed " + seed).isEmpty();
-    assertThat(run.plan().inletsByLane().values()).as("seed " + seed).isEmpty();
+    assertThat(run.plan().exchangeInputsByLane().values()).as("seed " + seed).isEmpty();
     assertThat(run.plan().scans()).as("seed " + seed).isEmpty();
     assertThat(run.plan().stages()).as("seed " + seed).hasSize(1);
     return run.finish();

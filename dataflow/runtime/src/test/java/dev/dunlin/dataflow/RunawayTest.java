@@ -192,7 +192,7 @@ class RunawayTest implements FakeCluster.Observer {
   @Test
   void oneRowWithVeryManyPartnersIsNoRunaway() {
     RelationId wide = add("SELECT t.id, t.a, t.b, u.id AS y, u.b AS z FROM t JOIN u ON u.a = t.a");
-    int partners = (int) Fuse.CELLS_MAX / 12;
+    int partners = (int) FanOutLimit.CELLS_MAX / 12;
     Batch one = rows(1, 1);
     run(Map.of(LEFT, rows(partners, 1), RIGHT, one));
     long replaced = run(Map.of(RIGHT, Batch.concat(List.of(one.negate(), rows(1, 1)))));

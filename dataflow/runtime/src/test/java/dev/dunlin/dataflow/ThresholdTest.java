@@ -46,7 +46,7 @@ class ThresholdTest {
 
   @Test
   void everyVersionIsRightWhileAggregatesGoBehindAThresholdAndComeOut() {
-    Map<ThresholdMove.Phase, Integer> epochsByPhase = new HashMap<>();
+    Map<PrefilterMove.Phase, Integer> epochsByPhase = new HashMap<>();
     for (long seed = 0; seed < SEEDS; seed++) {
       Shop shop = new Shop(seed, 1 + (int) seed % 3);
       if (seed % 2 == 0) {
@@ -65,11 +65,11 @@ class ThresholdTest {
       assertThat(shop.run.finish()).isPositive();
       shop.run.views().forEach(view -> shop.run.remove(view.id()));
       assertThat(shop.run.plan().nodes().isEmpty()).isTrue();
-      assertThat(shop.run.plan().thresholds()).isEqualTo(Thresholds.NONE);
+      assertThat(shop.run.plan().prefilters()).isEqualTo(Prefilters.NONE);
       assertThat(shop.run.plan().stages()).hasSize(1);
     }
-    assertThat(epochsByPhase).hasSize(ThresholdMove.Phase.values().length);
-    assertThat(epochsByPhase.get(ThresholdMove.Phase.BOUNDED_GROUPS)).isGreaterThan(10 * SEEDS);
+    assertThat(epochsByPhase).hasSize(PrefilterMove.Phase.values().length);
+    assertThat(epochsByPhase.get(PrefilterMove.Phase.BOUNDED_GROUPS)).isGreaterThan(10 * SEEDS);
   }
 
   @Test
@@ -109,7 +109,7 @@ class ThresholdTest {
     shop.appendAndFollowAdvice(() -> shop.random.nextLong(1_000_000));
     assertThat(shop.thresholds())
         .singleElement()
-        .matches(move -> move.phase() == ThresholdMove.Phase.BOUNDED_GROUPS);
+        .matches(move -> move.phase() == PrefilterMove.Phase.BOUNDED_GROUPS);
     assertThat(shop.run.plan().explain(views.getFirst(), RelationId::toString))
         .anyMatch(line -> line.contains("behind threshold"));
     long before = shop.rowsOf(views.getFirst());
@@ -123,9 +123,9 @@ class ThresholdTest {
     assertThat(shop.tailOfNewRule(2)).as("a looser bound").isNotEqualTo(operator);
 
     shop.appendAndFollowAdvice(() -> 7);
-    assertThat(shop.run.operators(Step.Threshold.class)).as("with a hot key").isEmpty();
+    assertThat(shop.run.operators(Step.HavingPrefilter.class)).as("with a hot key").isEmpty();
     shop.appendAndFollowAdvice(() -> shop.random.nextLong(1_000_000));
-    assertThat(shop.run.operators(Step.Threshold.class)).as("after it has cooled").isEmpty();
+    assertThat(shop.run.operators(Step.HavingPrefilter.class)).as("after it has cooled").isEmpty();
   }
 
   @Test
@@ -144,7 +144,7 @@ class ThresholdTest {
     shop.appendAndFollowAdvice(() -> -1 - shop.random.nextLong(500));
     assertThat(shop.thresholds())
         .singleElement()
-        .matches(move -> move.phase() == ThresholdMove.Phase.BOUNDED_GROUPS);
+        .matches(move -> move.phase() == PrefilterMove.Phase.BOUNDED_GROUPS);
     assertThat(shop.rowsOf(views.getFirst())).as("rows that reach an aggregate").isEqualTo(before);
   }
 
@@ -156,7 +156,7 @@ class ThresholdTest {
     }
     shop.run.finish();
     shop.run.moveThreshold(
-        shop.run.operators(Step.Aggregate.class).getFirst(), ThresholdOrder.IN_AT_ONCE);
+        shop.run.operators(Step.Aggregate.class).getFirst(), PrefilterOrder.IN_AT_ONCE);
     Deque<Batch> kept = new ArrayDeque<>();
     long[] mostBytes = new long[2];
     for (int epoch = 0; epoch < 240; epoch++) {
@@ -182,7 +182,7 @@ class ThresholdTest {
     shop.run.finish();
     assertThat(shop.thresholds())
         .singleElement()
-        .matches(move -> move.phase() == ThresholdMove.Phase.BOUNDED_GROUPS);
+        .matches(move -> move.phase() == PrefilterMove.Phase.BOUNDED_GROUPS);
 
     // These files are never merged, so each scan takes longer, and the cache still grows a little.
     long appendedBytes = 120 * 100 * 3L * Long.BYTES;
@@ -213,7 +213,7 @@ class ThresholdTest {
     void churn(int epoch) {
       if (random.nextInt(3) == 0) {
         thresholds()
-            .forEach(move -> run.moveThreshold(move.threshold().number(), ThresholdOrder.DROP));
+            .forEach(move -> run.moveThreshold(move.threshold().number(), PrefilterOrder.DROP));
       }
       if (random.nextInt(6) == 0) {
         addRandomView();
@@ -224,12 +224,12 @@ class ThresholdTest {
       for (int orders = random.nextInt(3); orders > 0; orders--) {
         run.moveThreshold(
             pick(run.operators(Step.Aggregate.class)),
-            random.nextInt(3) == 0 ? ThresholdOrder.IN_AT_ONCE : ThresholdOrder.IN);
-        run.operators(Step.Threshold.class)
+            random.nextInt(3) == 0 ? PrefilterOrder.IN_AT_ONCE : PrefilterOrder.IN);
+        run.operators(Step.HavingPrefilter.class)
             .forEach(threshold ->
                 run.moveThreshold(
                     threshold,
-                    epoch < 40 || random.nextInt(3) == 0 ? ThresholdOrder.IN : ThresholdOrder.OUT));
+                    epoch < 40 || random.nextInt(3) == 0 ? PrefilterOrder.IN : PrefilterOrder.OUT));
       }
       BatchBuilder rows = new BatchBuilder(TYPES, 0);
       for (int deletes = random.nextInt(epoch % 20 < 12 ? 10 : 90);
@@ -311,9 +311,9 @@ class ThresholdTest {
       return run.cluster().rowsOf(run.plan().tailOf(view));
     }
 
-    List<ThresholdMove> thresholds() {
-      return run.operators(Step.Threshold.class).stream()
-          .flatMap(number -> ThresholdMove.of(number, run.plan().nodes()).stream())
+    List<PrefilterMove> thresholds() {
+      return run.operators(Step.HavingPrefilter.class).stream()
+          .flatMap(number -> PrefilterMove.of(number, run.plan().nodes()).stream())
           .toList();
     }
 

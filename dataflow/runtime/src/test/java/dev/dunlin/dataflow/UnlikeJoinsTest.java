@@ -62,7 +62,7 @@ class UnlikeJoinsTest {
     }
     assertThat(run.finish()).isGreaterThan(1_000);
     assertThat(run.operators(Step.Join.class)).isEmpty();
-    assertThat(run.operators(Step.Keep.class)).isEmpty();
+    assertThat(run.operators(Step.Materialize.class)).isEmpty();
   }
 
   @Test

@@ -14,7 +14,7 @@ import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.Stage;
+import dev.dunlin.plan.StagingTable;
 import dev.dunlin.plan.access.User;
 import java.util.Arrays;
 import java.util.List;
@@ -347,14 +347,14 @@ public interface Database {
   }
 
   /** The stages of one large write. Its rows hold their keys against other writes. */
-  record Staging(List<Stage> stages, Optional<WriteId> name) {
+  record Staging(List<StagingTable> stagingTables, Optional<WriteId> name) {
     public RelationId id() {
-      return stages.getFirst().id();
+      return stagingTables.getFirst().id();
     }
 
     public RelationId stageOf(RelationId table) {
-      return stages.stream()
-          .filter(stage -> stage.target().equals(table))
+      return stagingTables.stream()
+          .filter(stagingTable -> stagingTable.target().equals(table))
           .findAny()
           .orElseThrow()
           .id();

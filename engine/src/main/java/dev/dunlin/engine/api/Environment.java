@@ -7,7 +7,7 @@ import dev.dunlin.core.Offload;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.disk.Disk;
 import dev.dunlin.core.disk.Scratch;
-import dev.dunlin.segment.StateTree;
+import dev.dunlin.segment.LsmTree;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -17,22 +17,24 @@ import java.util.random.RandomGenerator;
 /**
  * All that a node gets from outside: real threads, sockets and disks, or the simulator's.
  *
- * @param hub runs the node's protocols. The engine is called on it
- * @param control runs the membership, so that no ping waits for the hub
- * @param keeper writes and copies checkpoints, so that the hub never waits for that
- * @param mergers runs the steps of merges, in any order, so that the keeper never waits for one
+ * @param eventLoop runs the node's protocols. The engine is called on it
+ * @param control runs the membership, so that no ping waits for the event loop
+ * @param checkpointThread writes and copies checkpoints, so that the event loop never waits for
+ *     that
+ * @param mergers runs the steps of merges, in any order, so that the checkpoint thread never waits
+ *     for one
  * @param workers each runs its tasks one at a time, in order, and owns one shard or more
  * @param helpers take the workers' long chores, such as encoding a checkpoint, in any order
  * @param queries runs the last steps of one-off queries, in any order
- * @param offload takes the hub's work on rows
+ * @param offload takes the event loop's work on rows
  * @param calendar the time of day, for retention, and for the versions after a cold start
  * @param cpuMillisPerCore the CPU time of the process so far, over the number of its cores
  * @param collectorMillis how long the garbage collector has paused the process so far
  */
 public record Environment(
-    Loop hub,
+    Loop eventLoop,
     Control control,
-    Loop keeper,
+    Loop checkpointThread,
     Executor mergers,
     List<Executor> workers,
     Executor helpers,
@@ -46,7 +48,7 @@ public record Environment(
     LongSupplier cpuMillisPerCore,
     LongSupplier collectorMillis,
     Observer observer) {
-  /** The sentry's thread, and the links of the control lane, which are used on it. */
+  /** The membership thread's thread, and the links of the control lane, which are used on it. */
   public record Control(Loop loop, Network network) {}
 
   /**
@@ -71,9 +73,9 @@ public record Environment(
   /**
    * A node's folders.
    *
-   * @param roster used on the sentry
-   * @param log used on the hub
-   * @param checkpoints used on the keeper
+   * @param roster used on the membership thread
+   * @param log used on the event loop
+   * @param checkpoints used on the checkpoint thread
    * @param cold for results and transactions that do not fit in memory
    * @param room what is left of the disk that they are on
    */
@@ -81,13 +83,13 @@ public record Environment(
 
   /** Hears what the node's operator should know. */
   public interface Observer {
-    /** Called on the hub or the sentry. */
+    /** Called on the event loop or the membership thread. */
     void log(String line);
 
-    /** The node has been drained or removed, and should stop. Called on the hub. */
+    /** The node has been drained or removed, and should stop. Called on the event loop. */
     void removed();
 
-    /** What an owned shard or a shadow has stored between two cuts. Called on the hub. */
-    default void cut(ShardId shard, StateTree.Checkpoint delta) {}
+    /** What an owned shard or a shadow has stored between two cuts. Called on the event loop. */
+    default void cut(ShardId shard, LsmTree.Checkpoint delta) {}
   }
 }

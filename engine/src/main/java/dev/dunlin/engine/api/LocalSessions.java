@@ -7,7 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** This node's SQL sessions, which any node may list or cancel. Any thread may call. */
 public final class LocalSessions {
-  /** Both calls come on the hub, and must not block. */
+  /** Both calls come on the event loop, and must not block. */
   public interface Member {
     Activity activity();
 

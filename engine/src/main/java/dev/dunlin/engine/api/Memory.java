@@ -38,7 +38,7 @@ public record Memory(
             heapBytes / 2,
             heapBytes
                 - fixedBytes(heapBytes)
-                - parcelsBytesMax(heapBytes)
+                - exchangeMessagesBytesMax(heapBytes)
                 - cacheBytesMin(heapBytes)));
   }
 
@@ -136,11 +136,11 @@ public record Memory(
   }
 
   /** What all other nodes together may send to one on a hop, for one stage in one epoch. */
-  public long parcelsBytesMax() {
-    return parcelsBytesMax(heapBytes);
+  public long exchangeMessagesBytesMax() {
+    return exchangeMessagesBytesMax(heapBytes);
   }
 
-  private static long parcelsBytesMax(long heapBytes) {
+  private static long exchangeMessagesBytesMax(long heapBytes) {
     return heapBytes / 6;
   }
 

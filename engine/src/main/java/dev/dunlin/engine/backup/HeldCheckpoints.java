@@ -14,7 +14,7 @@ import dev.dunlin.engine.shard.ShardExport;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.segment.DamagedSegmentError;
-import dev.dunlin.segment.Manifest;
+import dev.dunlin.segment.SegmentManifest;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,10 +26,10 @@ import java.util.function.Supplier;
 /**
  * The checkpoints that this node keeps open for backups. An open file stays readable after a merge
  * has deleted it, so a hold costs disk, and no memory however long it lasts. It outlasts rosters,
- * but not the process. Called on the hub.
+ * but not the process. Called on the event loop.
  */
 public final class HeldCheckpoints {
-  private record Opened(Shard shard, Manifest files) {}
+  private record Opened(Shard shard, SegmentManifest files) {}
 
   private static final class Hold {
     final long epoch;
@@ -46,14 +46,14 @@ public final class HeldCheckpoints {
   }
 
   private final Archive archive;
-  private final Loop hub;
+  private final Loop eventLoop;
   private final Executor readers;
   private final Map<Long, Hold> holds = new LinkedHashMap<>();
 
   /** {@code readers} should give way to all live work. */
-  public HeldCheckpoints(Archive archive, Loop hub, Executor readers) {
+  public HeldCheckpoints(Archive archive, Loop eventLoop, Executor readers) {
     this.archive = archive;
-    this.hub = hub;
+    this.eventLoop = eventLoop;
     this.readers = readers;
   }
 
@@ -69,7 +69,7 @@ public final class HeldCheckpoints {
           hold,
           ring.keptBy(self).stream().filter(shard -> shard.complete().contains(self)).toList());
     }
-    hold.renewedAtMillis = hub.nowMillis();
+    hold.renewedAtMillis = eventLoop.nowMillis();
     return hold.listed;
   }
 
@@ -97,7 +97,8 @@ public final class HeldCheckpoints {
   /** Ends the holds of backups that have gone silent. */
   public void tick() {
     holds.entrySet().stream()
-        .filter(entry -> hub.nowMillis() - entry.getValue().renewedAtMillis > Backups.HOLD_MILLIS)
+        .filter(
+            entry -> eventLoop.nowMillis() - entry.getValue().renewedAtMillis > Backups.HOLD_MILLIS)
         .map(Map.Entry::getKey)
         .toList()
         .forEach(this::release);
@@ -138,7 +139,7 @@ public final class HeldCheckpoints {
         result.completeExceptionally(
             new SqlException(SqlState.INTERNAL_ERROR, String.valueOf(damage.getMessage())));
       }
-      hub.execute(() -> {
+      eventLoop.execute(() -> {
         hold.readingCount--;
         closeIfUnused(hold);
       });
@@ -157,7 +158,7 @@ public final class HeldCheckpoints {
         SqlState.VERSION_TOO_OLD, "the node no longer holds the version that is being saved");
   }
 
-  private final class Opening implements Checkpoints.Reader<Manifest> {
+  private final class Opening implements Checkpoints.Reader<SegmentManifest> {
     private final Hold hold;
     private final Shard shard;
 
@@ -167,8 +168,8 @@ public final class HeldCheckpoints {
     }
 
     @Override
-    public void done(Manifest files) {
-      hub.execute(() -> {
+    public void done(SegmentManifest files) {
+      eventLoop.execute(() -> {
         hold.shards.put(shard.id(), new Opened(shard, files));
         ended();
       });
@@ -176,7 +177,7 @@ public final class HeldCheckpoints {
 
     @Override
     public void gone() {
-      hub.execute(this::ended);
+      eventLoop.execute(this::ended);
     }
 
     @Override

@@ -3,8 +3,8 @@ package dev.dunlin.engine.build;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.JoinLayout;
 import dev.dunlin.dataflow.Plan;
+import dev.dunlin.dataflow.PrefilterOrder;
 import dev.dunlin.dataflow.Survey;
-import dev.dunlin.dataflow.ThresholdOrder;
 import dev.dunlin.engine.message.BuildOrder;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -59,7 +59,7 @@ public final class HotRoots {
   /** The others free what has outgrown its place, and cannot be left out. */
   private static boolean isOptional(BuildOrder.OfMove move) {
     return move instanceof BuildOrder.Spread
-        || (move instanceof BuildOrder.MoveThreshold step && step.order() == ThresholdOrder.IN);
+        || (move instanceof BuildOrder.MovePrefilter step && step.order() == PrefilterOrder.IN);
   }
 
   private Set<BuildOrder.OfMove> moves(List<Survey> surveys) {
@@ -67,7 +67,7 @@ public final class HotRoots {
     for (Survey survey : surveys) {
       survey.thresholds().stream()
           .filter(step -> step.leadRows() >= settings.hotLeadRows())
-          .forEach(step -> orders.add(new BuildOrder.MoveThreshold(step.operator(), step.order())));
+          .forEach(step -> orders.add(new BuildOrder.MovePrefilter(step.operator(), step.order())));
       survey.joins().forEach(join -> order(join).ifPresent(orders::add));
       survey
           .values()

@@ -3,8 +3,8 @@ package dev.dunlin.engine.build;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.message.BuildOrder;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.RebuildScope;
-import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.plan.Rebinder;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.UnmaskedRead;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class OldViews {
   private final Environment environment;
   private final Consumer<BuildOrder> log;
-  private @Nullable Rules reviewed;
+  private @Nullable EpochCatalog reviewed;
   private boolean isBinding;
   private boolean isAbandoned;
 
@@ -34,28 +34,29 @@ final class OldViews {
   }
 
   /** Logs an order of {@link Rebuilds}, which gives it again if nothing comes of it. */
-  void pass(BuildOrder order, Rules rules) {
+  void pass(BuildOrder order, EpochCatalog epochCatalog) {
     List<Relation.View> scope =
         order instanceof BuildOrder.Rebuild(List<RelationId> views)
-            ? RebuildScope.of(views, rules.catalog(), rules.plan()::suspension)
+            ? RebuildScope.of(views, epochCatalog.catalog(), epochCatalog.plan()::suspension)
             : List.of();
     if (scope.stream()
         .allMatch(view ->
             view.planVersion() == Relation.View.PLAN_VERSION
-                && !UnmaskedRead.lacksMask(view, rules.catalog()))) {
+                && !UnmaskedRead.lacksMask(view, epochCatalog.catalog()))) {
       log.accept(order);
     } else if (!isBinding) {
-      bind(() -> List.of(new BuildOrder.Rebind(Rebinder.load().bindAgain(scope, rules.catalog()))));
+      bind(() ->
+          List.of(new BuildOrder.Rebind(Rebinder.load().bindAgain(scope, epochCatalog.catalog()))));
     }
   }
 
   /** Goes on with the replaces that were under way at the upgrade. */
   @SuppressWarnings("ReferenceEquality") // The rules are the same object until they change.
-  void resumeReplaces(Rules rules) {
-    if (rules != reviewed && !isBinding) {
-      reviewed = rules;
-      if (Resumptions.areDue(rules)) {
-        bind(() -> Resumptions.orders(rules));
+  void resumeReplaces(EpochCatalog epochCatalog) {
+    if (epochCatalog != reviewed && !isBinding) {
+      reviewed = epochCatalog;
+      if (Resumptions.areDue(epochCatalog)) {
+        bind(() -> Resumptions.orders(epochCatalog));
       }
     }
   }
@@ -68,7 +69,7 @@ final class OldViews {
         .execute(() -> {
           List<BuildOrder> orders = binding.get();
           environment
-              .hub()
+              .eventLoop()
               .execute(() -> {
                 isBinding = false;
                 if (!isAbandoned) {

@@ -2,7 +2,7 @@ package dev.dunlin.engine.build;
 
 import dev.dunlin.core.RelationId;
 import dev.dunlin.engine.message.BuildOrder;
-import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.ZoneRuleDigest;
 import java.util.List;
@@ -24,26 +24,27 @@ final class OutdatedZones {
   }
 
   /** Says whether none is left that could be read. To be called while the cluster is live. */
-  boolean settle(Rules rules) {
+  boolean settle(EpochCatalog epochCatalog) {
     if (outdated == null) {
-      outdated = viewsOf(rules).filter(ZoneRuleDigest::hasChanged).map(Relation::id).toList();
+      outdated =
+          viewsOf(epochCatalog).filter(ZoneRuleDigest::hasChanged).map(Relation::id).toList();
       outdated.forEach(
           view -> log.accept(new BuildOrder.SuspendView(view, BuildOrder.Cause.NEW_ZONE_RULES)));
     }
     if (!outdated.isEmpty()) {
-      outdated = viewsOf(rules).map(Relation::id).filter(outdated::contains).toList();
+      outdated = viewsOf(epochCatalog).map(Relation::id).filter(outdated::contains).toList();
     }
     return outdated.isEmpty();
   }
 
   /** Those that are live or building. */
-  private static Stream<Relation.View> viewsOf(Rules rules) {
+  private static Stream<Relation.View> viewsOf(EpochCatalog epochCatalog) {
     return Stream.concat(
-            rules.catalog().relations().stream()
+            epochCatalog.catalog().relations().stream()
                 .filter(Relation.View.class::isInstance)
                 .map(Relation.View.class::cast),
-            rules.building().stream().flatMap(change -> change.views().stream()))
+            epochCatalog.building().stream().flatMap(change -> change.views().stream()))
         .filter(view -> view.text().zoneRules() != ZoneRuleDigest.NONE)
-        .filter(view -> rules.plan().suspension(view.id()).isEmpty());
+        .filter(view -> epochCatalog.plan().suspension(view.id()).isEmpty());
   }
 }

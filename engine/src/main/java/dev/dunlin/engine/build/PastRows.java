@@ -3,8 +3,8 @@ package dev.dunlin.engine.build;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.engine.message.BuildOrder;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.LastRows;
-import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.ViewChange;
 import dev.dunlin.plan.Relation;
 import java.time.Duration;
@@ -41,7 +41,7 @@ final class PastRows {
   private final Map<RelationId, Long> tellAtMillis = new HashMap<>();
 
   private List<ViewChange> waiting = List.of();
-  private @Nullable Rules reviewed;
+  private @Nullable EpochCatalog reviewed;
 
   PastRows(Loop clock, Duration keep, Consumer<BuildOrder> log) {
     this.clock = clock;
@@ -50,14 +50,17 @@ final class PastRows {
   }
 
   @SuppressWarnings("ReferenceEquality") // The rules are the same object until they change.
-  void advance(Rules rules, boolean hasDiskRoom) {
-    if (rules != reviewed) {
-      reviewed = rules;
-      review(rules);
-      waiting = rules.building().stream().filter(change -> change.isBuilt(rules.plan())).toList();
+  void advance(EpochCatalog epochCatalog, boolean hasDiskRoom) {
+    if (epochCatalog != reviewed) {
+      reviewed = epochCatalog;
+      review(epochCatalog);
+      waiting =
+          epochCatalog.building().stream()
+              .filter(change -> change.isBuilt(epochCatalog.plan()))
+              .toList();
       tellAtMillis.keySet().retainAll(waiting.stream().map(PastRows::firstOf).toList());
     }
-    waiting.forEach(change -> tell(change, rules));
+    waiting.forEach(change -> tell(change, epochCatalog));
     if (dueMillis.isEmpty()) {
       return;
     }
@@ -72,13 +75,13 @@ final class PastRows {
     }
   }
 
-  private void tell(ViewChange change, Rules rules) {
+  private void tell(ViewChange change, EpochCatalog epochCatalog) {
     if (clock.nowMillis() >= tellAtMillis.getOrDefault(firstOf(change), Long.MIN_VALUE)) {
       tellAtMillis.put(firstOf(change), clock.nowMillis() + REPEAT_MILLIS);
       List<RelationId> wanted =
           change.replaced().stream()
               .map(Relation::id)
-              .filter(rules.watches().views()::contains)
+              .filter(epochCatalog.watches().views()::contains)
               .toList();
       log.accept(new BuildOrder.KeepRows(firstOf(change), wanted));
     }
@@ -88,25 +91,27 @@ final class PastRows {
     return change.views().getFirst().id();
   }
 
-  private void review(Rules rules) {
-    Set<RelationId> kept = new HashSet<>(rules.plan().viewsWithLastRows());
-    rules.building().forEach(change -> change.views().forEach(view -> kept.remove(view.id())));
+  private void review(EpochCatalog epochCatalog) {
+    Set<RelationId> kept = new HashSet<>(epochCatalog.plan().viewsWithLastRows());
+    epochCatalog
+        .building()
+        .forEach(change -> change.views().forEach(view -> kept.remove(view.id())));
     // A view that has run away is not built again, and its users may read its rows.
     kept.removeIf(view ->
-        rules.catalog().find(view).isPresent()
-            && !rules.plan().suspension(view).orElseThrow().isPassing());
+        epochCatalog.catalog().find(view).isPresent()
+            && !epochCatalog.plan().suspension(view).orElseThrow().isPassing());
     dueMillis.keySet().retainAll(kept);
     if (kept.isEmpty()) {
       return;
     }
     Set<RelationId> wanted = new HashSet<>();
-    for (RelationId origin : rules.watches().byRelation().keySet()) {
-      LastRows.of(rules.catalog().findByOrigin(origin).orElseThrow(), rules)
+    for (RelationId origin : epochCatalog.watches().byRelation().keySet()) {
+      LastRows.of(epochCatalog.catalog().findByOrigin(origin).orElseThrow(), epochCatalog)
           .forEach(rows -> wanted.add(rows.view()));
     }
     for (RelationId view : kept) {
       long atMillis =
-          rules.catalog().find(view).isPresent()
+          epochCatalog.catalog().find(view).isPresent()
               ? ONLY_FOR_ROOM
               : clock.nowMillis() + (wanted.contains(view) ? keepMillis : 0);
       dueMillis.merge(view, atMillis, (old, now) -> old == ORDERED ? old : Math.min(old, now));

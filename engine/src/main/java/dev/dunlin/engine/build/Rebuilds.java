@@ -5,8 +5,8 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.message.BuildOrder;
-import dev.dunlin.engine.rules.Ledger;
-import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.engine.rules.CatalogHistory;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.ViewChange;
 import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class Rebuilds {
-  /** Every node plans an order's views in one step of its hub, which must not seem stuck. */
+  /** Every node plans an order's views in one step of its event loop, which must not seem stuck. */
   private static final int TOGETHER_MAX = 100;
 
   private static final int RETRIES_MAX = 3;
@@ -52,7 +52,7 @@ final class Rebuilds {
   private record Whole(long epoch, long atMillis) {}
 
   private final Loop clock;
-  private final Stride stride;
+  private final BackfillPacer backfillPacer;
   private final Consumer<BuildOrder> log;
 
   /** By the origins of the views that have been tried, and are not back yet. */
@@ -72,14 +72,14 @@ final class Rebuilds {
   /** The views of the last order, if it may have left others out. Those wait until it governs. */
   private Set<RelationId> fullOrder = Set.of();
 
-  private @Nullable Rules reviewed;
+  private @Nullable EpochCatalog reviewed;
   private List<Relation.View> suspended = List.of();
   private long lastSuspension;
   private long orderedAtMillis;
 
-  Rebuilds(Loop clock, Stride stride, Consumer<BuildOrder> log) {
+  Rebuilds(Loop clock, BackfillPacer backfillPacer, Consumer<BuildOrder> log) {
     this.clock = clock;
-    this.stride = stride;
+    this.backfillPacer = backfillPacer;
     this.log = log;
   }
 
@@ -88,13 +88,13 @@ final class Rebuilds {
    * every shard, so no halted operator is then left for a new view to share.
    */
   @SuppressWarnings("ReferenceEquality") // The rules are the same object until they change.
-  void advance(Rules rules, long finished, boolean hasDiskRoom) {
-    if (rules != reviewed) {
-      review(rules);
+  void advance(EpochCatalog epochCatalog, long finished, boolean hasDiskRoom) {
+    if (epochCatalog != reviewed) {
+      review(epochCatalog);
     }
     if (finished >= lastSuspension) {
-      rules.building().forEach(change -> unblock(change, rules));
-      rebuild(rules, hasDiskRoom);
+      epochCatalog.building().forEach(change -> unblock(change, epochCatalog));
+      rebuild(epochCatalog, hasDiskRoom);
     }
   }
 
@@ -102,13 +102,13 @@ final class Rebuilds {
    * Takes their rows from all builds and copies that need more steps. They could go no further, and
    * would keep the room that deletes need.
    */
-  static List<BuildOrder.SuspendView> deferAll(Rules rules) {
-    return rules.building().stream()
+  static List<BuildOrder.SuspendView> deferAll(EpochCatalog epochCatalog) {
+    return epochCatalog.building().stream()
         .flatMap(change ->
             Stream.concat(
                 change.views().stream().map(Relation::id),
                 change.replaced().stream().map(view -> Plan.copyOf(view.id()))))
-        .filter(view -> rules.plan().has(view) && rules.plan().progress(view) < 1)
+        .filter(view -> epochCatalog.plan().has(view) && epochCatalog.plan().progress(view) < 1)
         .map(view -> new BuildOrder.SuspendView(view, BuildOrder.Cause.REBUILD_FAILED))
         .toList();
   }
@@ -117,21 +117,22 @@ final class Rebuilds {
    * Whether a view that has all its rows may go live. One that may have stopped a node waits until
    * those are saved too, so that if it does so again, it is found while it builds.
    */
-  boolean mayPass(RelationId view, Ledger ledger) {
+  boolean mayPass(RelationId view, CatalogHistory catalogHistory) {
     if (!suspects.contains(view)) {
       return true;
     }
     Whole whole =
-        wholeSince.computeIfAbsent(view, _ -> new Whole(ledger.current(), clock.nowMillis()));
-    return ledger.safeCut() >= whole.epoch()
+        wholeSince.computeIfAbsent(
+            view, _ -> new Whole(catalogHistory.current(), clock.nowMillis()));
+    return catalogHistory.safeCut() >= whole.epoch()
         || clock.nowMillis() - whole.atMillis() > SAVING_MILLIS_MAX;
   }
 
-  private void review(Rules rules) {
-    reviewed = rules;
+  private void review(EpochCatalog epochCatalog) {
+    reviewed = epochCatalog;
     suspended = new ArrayList<>();
-    for (Relation relation : rules.catalog().relations()) {
-      Suspension why = rules.plan().suspension(relation.id()).orElse(null);
+    for (Relation relation : epochCatalog.catalog().relations()) {
+      Suspension why = epochCatalog.plan().suspension(relation.id()).orElse(null);
       if (why != null && (why.isPassing() || why.isDeferred())) {
         suspended.add((Relation.View) relation);
         lastSuspension = Math.max(lastSuspension, why.since());
@@ -140,40 +141,40 @@ final class Rebuilds {
     due.keySet().retainAll(suspended.stream().map(Relation::origin).collect(Collectors.toSet()));
     Set<RelationId> builds = new HashSet<>();
     suspects.clear();
-    for (ViewChange change : rules.building()) {
+    for (ViewChange change : epochCatalog.building()) {
       if (change.replaced().stream()
-          .flatMap(view -> rules.plan().suspension(view.id()).stream())
+          .flatMap(view -> epochCatalog.plan().suspension(view.id()).stream())
           .anyMatch(why -> why.isDeferred() || why.reason().equals(Suspension.RECOVERY))) {
         change.views().forEach(view -> suspects.add(view.id()));
       }
       builds.add(change.views().getFirst().id());
-      holdUp(change, rules)
+      holdUp(change, epochCatalog)
           .ifPresent(why -> lastSuspension = Math.max(lastSuspension, why.since()));
       suspended.removeIf(view -> change.replaces(view.id()));
     }
     wholeSince.keySet().retainAll(suspects);
     retries.keySet().retainAll(builds);
     answered.keySet().retainAll(builds);
-    stride.setFloods(retries.values().stream().reduce(0, Math::max));
+    backfillPacer.setFloods(retries.values().stream().reduce(0, Math::max));
   }
 
   /** The latest passing suspension among the views of a build. */
-  private static Optional<Suspension> holdUp(ViewChange change, Rules rules) {
+  private static Optional<Suspension> holdUp(ViewChange change, EpochCatalog epochCatalog) {
     return change.views().stream()
-        .flatMap(view -> rules.plan().suspension(view.id()).stream())
+        .flatMap(view -> epochCatalog.plan().suspension(view.id()).stream())
         .filter(Suspension::isPassing)
         .max(Comparator.comparingLong(Suspension::since));
   }
 
-  private void unblock(ViewChange change, Rules rules) {
+  private void unblock(ViewChange change, EpochCatalog epochCatalog) {
     RelationId build = change.views().getFirst().id();
-    Suspension why = holdUp(change, rules).orElse(null);
+    Suspension why = holdUp(change, epochCatalog).orElse(null);
     if (why == null || why.equals(answered.put(build, why))) {
       return;
     }
     List<Suspension> before =
         change.replaced().stream()
-            .flatMap(view -> rules.plan().suspension(view.id()).stream())
+            .flatMap(view -> epochCatalog.plan().suspension(view.id()).stream())
             .filter(old -> old.isPassing() || old.isDeferred())
             .toList();
     if (why.reason().equals(Suspension.RECOVERY)) {
@@ -191,7 +192,7 @@ final class Rebuilds {
     log.accept(new BuildOrder.GiveUp(build, defers ? BuildOrder.Cause.REBUILD_FAILED : otherwise));
   }
 
-  private void rebuild(Rules rules, boolean hasDiskRoom) {
+  private void rebuild(EpochCatalog epochCatalog, boolean hasDiskRoom) {
     if (suspended.isEmpty()) {
       return;
     }
@@ -206,12 +207,12 @@ final class Rebuilds {
             .toList();
     List<Relation.View> chosen =
         ready.stream()
-            .filter(view -> rules.plan().suspension(view.id()).orElseThrow().isPassing())
+            .filter(view -> epochCatalog.plan().suspension(view.id()).orElseThrow().isPassing())
             .limit(TOGETHER_MAX)
             .toList();
     if (chosen.isEmpty()
         && hasDiskRoom
-        && rules.building().isEmpty()
+        && epochCatalog.building().isEmpty()
         && orderedAtMillis + FIRST_PAUSE_MILLIS <= nowMillis) {
       chosen = ready.stream().limit(1).toList();
     }

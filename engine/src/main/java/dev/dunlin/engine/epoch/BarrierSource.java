@@ -34,7 +34,8 @@ final class BarrierSource {
         entry != null && entry.epoch() <= lastEpoch;
         entry = entries.get()) {
       switch (entry) {
-        case Entry.Input input -> Notices.fromLog(shard, input.payload()).ifPresent(notices::add);
+        case Entry.Input input ->
+            ControlRecords.fromLog(shard, input.payload()).ifPresent(notices::add);
         case Entry.Close close -> {
           List<Bytes> ofEpoch = notices;
           notices = new ArrayList<>();

@@ -4,8 +4,8 @@ import dev.dunlin.core.Bytes;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.engine.message.Command;
-import dev.dunlin.engine.rules.Ledger;
-import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.engine.rules.CatalogHistory;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.VersionClock;
 import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.expr.value.Timestamps;
@@ -29,19 +29,19 @@ final class ClockTicks {
 
   private static final long LAG_MICROS_MAX = 2 * Timestamps.SECOND;
 
-  private final Ledger ledger;
+  private final CatalogHistory catalogHistory;
   private final boolean ownsFirstShard;
   private final Set<Held> held = new LinkedHashSet<>();
   private ClusterTime heard = ClusterTime.UNKNOWN;
 
   /** The rules that {@link #isWanted} was worked out for. */
-  private @Nullable Rules known;
+  private @Nullable EpochCatalog known;
 
   private boolean isWanted;
   private long lastLoggedEpoch;
 
-  ClockTicks(Ledger ledger, boolean ownsFirstShard) {
-    this.ledger = ledger;
+  ClockTicks(CatalogHistory catalogHistory, boolean ownsFirstShard) {
+    this.catalogHistory = catalogHistory;
     this.ownsFirstShard = ownsFirstShard;
   }
 
@@ -70,14 +70,16 @@ final class ClockTicks {
 
   /** Whether this node has a later time to log, so that epochs should not idle. */
   boolean isDue() {
-    return target() > ledger.rules().clock().micros()
+    return target() > catalogHistory.epochCatalog().clock().micros()
         && (!held.isEmpty() || (ownsFirstShard && isWanted()));
   }
 
   /** The notice to log in the current epoch, which is about to close. It comes only once. */
   Optional<byte[]> takeNotice() {
-    long epoch = ledger.current();
-    if (epoch == lastLoggedEpoch || !isDue() || !ledger.rules().clock().mayMoveIn(epoch + 1)) {
+    long epoch = catalogHistory.current();
+    if (epoch == lastLoggedEpoch
+        || !isDue()
+        || !catalogHistory.epochCatalog().clock().mayMoveIn(epoch + 1)) {
       return Optional.empty();
     }
     lastLoggedEpoch = epoch;
@@ -89,18 +91,19 @@ final class ClockTicks {
   }
 
   private boolean isRight() {
-    return !heard.isInDoubt() && ledger.rules().clock().micros() >= target() - LAG_MICROS_MAX;
+    return !heard.isInDoubt()
+        && catalogHistory.epochCatalog().clock().micros() >= target() - LAG_MICROS_MAX;
   }
 
   @SuppressWarnings(
       "ReferenceEquality") // Comparing all of the rules would cost more than it saves.
   private boolean isWanted() {
-    Rules rules = ledger.rules();
-    if (rules != known) {
-      known = rules;
+    EpochCatalog epochCatalog = catalogHistory.epochCatalog();
+    if (epochCatalog != known) {
+      known = epochCatalog;
       isWanted =
-          rules.clock().isRead()
-              || rules.building().stream()
+          epochCatalog.clock().isRead()
+              || epochCatalog.building().stream()
                   .flatMap(change -> change.views().stream())
                   .anyMatch(VersionClock::isReadBy);
     }
@@ -109,7 +112,7 @@ final class ClockTicks {
 
   /** A restore brings views that no definition has built, and an order then builds them. */
   private boolean needsTime(byte[] notice) {
-    VersionClock clock = ledger.rules().clock();
+    VersionClock clock = catalogHistory.epochCatalog().clock();
     if (notice[0] == Command.BUILD) {
       return clock.isRead() && clock.micros() == 0;
     }

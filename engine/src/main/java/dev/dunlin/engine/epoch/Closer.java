@@ -4,10 +4,10 @@ import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
-import dev.dunlin.engine.resident.Headroom;
-import dev.dunlin.engine.resident.Resident;
-import dev.dunlin.engine.resident.Residents;
-import dev.dunlin.engine.rules.Ledger;
+import dev.dunlin.engine.resident.LocalShard;
+import dev.dunlin.engine.resident.LocalShards;
+import dev.dunlin.engine.resident.ResourcePressure;
+import dev.dunlin.engine.rules.CatalogHistory;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
@@ -26,11 +26,11 @@ public final class Closer {
   static final int UNFINISHED_MAX = 3;
 
   private final Ring ring;
-  private final Residents residents;
-  private final Ledger ledger;
+  private final LocalShards localShards;
+  private final CatalogHistory catalogHistory;
   private final InputLog log;
   private final Pace pace;
-  private final Headroom headroom;
+  private final ResourcePressure resourcePressure;
   private final Expiry expiry;
   private final ClockTicks ticks;
   private final Reservations reservations = new Reservations();
@@ -38,18 +38,24 @@ public final class Closer {
   private int piecesSinceClose;
 
   Closer(
-      Ring ring, Residents residents, InputLog log, Pace pace, Headroom headroom, Expiry expiry) {
+      Ring ring,
+      LocalShards localShards,
+      InputLog log,
+      Pace pace,
+      ResourcePressure resourcePressure,
+      Expiry expiry) {
     this.ring = ring;
-    this.residents = residents;
+    this.localShards = localShards;
     this.log = log;
     this.pace = pace;
-    this.headroom = headroom;
+    this.resourcePressure = resourcePressure;
     this.expiry = expiry;
-    ledger = residents.ledger();
+    catalogHistory = localShards.catalogHistory();
     ticks =
         new ClockTicks(
-            ledger,
-            residents.owned().stream().anyMatch(resident -> ring.shard(resident.id()).holds(0)));
+            catalogHistory,
+            localShards.owned().stream()
+                .anyMatch(localShard -> ring.shard(localShard.id()).holds(0)));
   }
 
   /** The nodes' clocks have come with a barrier. */
@@ -64,7 +70,7 @@ public final class Closer {
     } else if (ticks.holds(shard, command)) {
       pace.want(log.openEpoch(shard));
     } else {
-      log.append(shard, Notices.toLog(ring.shard(shard), command));
+      log.append(shard, ControlRecords.toLog(ring.shard(shard), command));
       pace.wantAtOnce(log.openEpoch(shard));
     }
   }
@@ -84,7 +90,7 @@ public final class Closer {
       expiry.append(shard, piece);
       pace.want(log.openEpoch(shard));
       // One write has a piece for each shard at most. Its sender may be waiting for the result.
-      if (++piecesSinceClose > residents.owned().size()) {
+      if (++piecesSinceClose > localShards.owned().size()) {
         pace.wantInTime(log.openEpoch(shard));
       }
     }
@@ -103,20 +109,20 @@ public final class Closer {
   }
 
   void callForCutIfDue() {
-    Shard first = ring.shard(residents.owned().getFirst().id());
+    Shard first = ring.shard(localShards.owned().getFirst().id());
     double turn = (double) ring.indexOf(first.first()) / ring.roster().shards().size();
-    if (!ledger.hasUnsafeCut() && pace.isCutDue(turn)) {
+    if (!catalogHistory.hasUnsafeCut() && pace.isCutDue(turn)) {
       pace.cutCalled();
-      if (ledger.isDueForRecap()) {
-        log.append(first.id(), Notices.toLog(first, new Command.Recap().encode()));
+      if (catalogHistory.isDueForCatalogSnapshot()) {
+        log.append(first.id(), ControlRecords.toLog(first, new Command.CatalogSnapshot().encode()));
       }
-      log.append(first.id(), Notices.toLog(first, new Command.Cut().encode()));
+      log.append(first.id(), ControlRecords.toLog(first, new Command.Cut().encode()));
     }
   }
 
   /** Closes the current epoch if it is due, and says when to call again if nothing else happens. */
   long closeIfDue(long finished) {
-    long current = ledger.current();
+    long current = catalogHistory.current();
     pace.finished(finished);
     long unfinished = current - finished;
     ticks.release().forEach(held -> append(held.shard(), held.command().array()));
@@ -135,12 +141,12 @@ public final class Closer {
     if (isBehind) {
       long trickleAtMillis =
           Math.max(pace.closedAtMillis() + TRICKLE_MILLIS, pace.dueAtMillis(current, false));
-      boolean isFarBehind = headroom.isTight() || unfinished > OVERLAPPING_MAX;
+      boolean isFarBehind = resourcePressure.isTight() || unfinished > OVERLAPPING_MAX;
       dueAtMillis = isFarBehind ? trickleAtMillis : Math.min(dueAtMillis, trickleAtMillis);
     }
     boolean due = dueAtMillis <= pace.nowMillis();
-    for (Resident resident : residents.owned()) {
-      ShardId id = resident.id();
+    for (LocalShard localShard : localShards.owned()) {
+      ShardId id = localShard.id();
       if (log.openEpoch(id) == current) {
         if (!due) {
           return dueAtMillis;
@@ -152,7 +158,7 @@ public final class Closer {
         }
         ticks
             .takeNotice()
-            .ifPresent(notice -> log.append(id, Notices.toLog(ring.shard(id), notice)));
+            .ifPresent(notice -> log.append(id, ControlRecords.toLog(ring.shard(id), notice)));
         if (expiry.closeEpoch(id, unfinished)) {
           pace.want(current + 1);
         }

@@ -8,12 +8,12 @@ import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.engine.message.Routes;
 import dev.dunlin.engine.message.Shortage;
-import dev.dunlin.engine.resident.Headroom;
-import dev.dunlin.engine.resident.Resident;
-import dev.dunlin.engine.resident.Residents;
+import dev.dunlin.engine.resident.LocalShard;
+import dev.dunlin.engine.resident.LocalShards;
+import dev.dunlin.engine.resident.ResourcePressure;
+import dev.dunlin.engine.rules.CatalogHistory;
 import dev.dunlin.engine.rules.Decisions;
-import dev.dunlin.engine.rules.Ledger;
-import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.overlay.Ring;
@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * shaking hands   its logs open, and all owners find the resume point ({@link Handshake})
  * resuming        barriers go out from the logs ({@link BarrierSource}), and epochs close
- *                 ({@link Closer}). Shards open their state and catch up ({@link Replay})
+ *                 ({@link Closer}). Shards open their state and catch up ({@link LogApplier})
  * live            every shard has closed an epoch in this term. Some may still be catching up
  * still           in place of live, if some shard is not active: it has replayed as far as all
  *                 have closed, logs nothing, and only answers reads of that version
@@ -59,12 +59,12 @@ public final class Epochs {
 
   private final Ring ring;
   private final boolean isActive;
-  private final Residents residents;
-  private final Ledger ledger;
+  private final LocalShards localShards;
+  private final CatalogHistory catalogHistory;
   private final InputLog log;
-  private final ShardWorker.Trunk trunk;
+  private final ShardWorker.ExchangeSender exchangeSender;
   private final Pace pace;
-  private final Headroom headroom;
+  private final ResourcePressure resourcePressure;
   private final Straggling straggling;
   private final Timeline timeline;
   private final InstantSource calendar;
@@ -76,7 +76,7 @@ public final class Epochs {
   private final Map<ShardId, Long> storedCuts = new HashMap<>();
   private final Map<Long, Barrier> earlyBarriers = new HashMap<>();
   private @Nullable ResumePoint start;
-  private @Nullable Replay replay;
+  private @Nullable LogApplier replay;
   private OptionalLong commonEpoch = OptionalLong.empty();
   private long memberCount;
   private boolean areOwnersMajority;
@@ -90,28 +90,28 @@ public final class Epochs {
 
   public Epochs(
       Ring ring,
-      Residents residents,
+      LocalShards localShards,
       InputLog log,
-      ShardWorker.Trunk trunk,
+      ShardWorker.ExchangeSender exchangeSender,
       Pace pace,
       InstantSource calendar,
-      Headroom headroom,
+      ResourcePressure resourcePressure,
       Straggling straggling,
       Timeline timeline) {
     this.timeline = timeline;
     this.straggling = straggling;
     this.ring = ring;
-    this.residents = residents;
+    this.localShards = localShards;
     this.log = log;
-    this.trunk = trunk;
+    this.exchangeSender = exchangeSender;
     this.pace = pace;
-    this.headroom = headroom;
+    this.resourcePressure = resourcePressure;
     this.calendar = calendar;
     isActive = ring.roster().isActive();
-    ledger = residents.ledger();
-    expiry = new Expiry(residents, log, keptChanges, headroom.reserveBytes());
-    handshake = new Handshake(ring, residents, log, trunk);
-    closer = new Closer(ring, residents, log, pace, headroom, expiry);
+    catalogHistory = localShards.catalogHistory();
+    expiry = new Expiry(localShards, log, keptChanges, resourcePressure.reserveBytes());
+    handshake = new Handshake(ring, localShards, log, exchangeSender);
+    closer = new Closer(ring, localShards, log, pace, resourcePressure, expiry);
     adopt(ring.roster());
   }
 
@@ -134,12 +134,14 @@ public final class Epochs {
   }
 
   public boolean isLive() {
-    return start != null && ledger.current() > start.firstLive() && finished() >= start.safeCut();
+    return start != null
+        && catalogHistory.current() > start.firstLive()
+        && finished() >= start.safeCut();
   }
 
   /** Whether it is live, and all of this node's shards have finished an epoch of this term. */
   public boolean hasCaughtUp() {
-    return start != null && isLive() && residents.finished() >= start.firstLive();
+    return start != null && isLive() && localShards.finished() >= start.firstLive();
   }
 
   /** Whether the owners have just changed, and this node has yet to get back to its usual pace. */
@@ -151,8 +153,8 @@ public final class Epochs {
   public OptionalLong stillVersion() {
     return !isActive
             && start != null
-            && ledger.current() > start.lastClosed()
-            && residents.finished() >= start.lastClosed()
+            && catalogHistory.current() > start.lastClosed()
+            && localShards.finished() >= start.lastClosed()
         ? OptionalLong.of(start.lastClosed())
         : OptionalLong.empty();
   }
@@ -176,7 +178,7 @@ public final class Epochs {
    * The last epoch that this node has finished. A shard that it inherits does not set that back.
    */
   public long finished() {
-    return Math.max(residents.finished(), start == null ? 0 : start.newestFinished());
+    return Math.max(localShards.finished(), start == null ? 0 : start.newestFinished());
   }
 
   /** Whether a shard has state to answer questions from. */
@@ -196,12 +198,12 @@ public final class Epochs {
   public boolean canJudge(ShardId shard, long epoch) {
     return replay != null
         && replay.hasAllSaved(shard)
-        && ledger.current() >= epoch
-        && residents.resident(shard).closed() + 1 >= epoch;
+        && catalogHistory.current() >= epoch
+        && localShards.localShard(shard).closed() + 1 >= epoch;
   }
 
   public boolean isBehindWithCheckpoints() {
-    return ledger.hasUnsafeCut() && pace.isLastCutOld();
+    return catalogHistory.hasUnsafeCut() && pace.isLastCutOld();
   }
 
   /** The time of day that the nodes agree on, in whole seconds. */
@@ -235,8 +237,8 @@ public final class Epochs {
    */
   public long versionWithAllSaved() {
     long open = Long.MAX_VALUE;
-    for (Resident resident : residents.owned()) {
-      open = Math.min(open, log.openEpoch(resident.id()));
+    for (LocalShard localShard : localShards.owned()) {
+      open = Math.min(open, log.openEpoch(localShard.id()));
     }
     return open;
   }
@@ -288,7 +290,7 @@ public final class Epochs {
    * order.
    */
   public void allClosed(long epoch, List<Section> barrier) {
-    if (epoch >= ledger.current()) {
+    if (epoch >= catalogHistory.current()) {
       earlyBarriers.put(epoch, Barrier.of(barrier));
     }
   }
@@ -302,12 +304,12 @@ public final class Epochs {
     }
     sources.forEach(
         (shard, source) -> source.advance((epoch, notices) -> sendBarrier(shard, epoch, notices)));
-    replay.connect(trunk);
+    replay.connect(exchangeSender);
     takeBarriers();
     if (isActive) {
-      residents.saveDeltas();
+      localShards.saveDeltas();
     }
-    replay.feed(Math.min(ledger.current(), lastEpoch()));
+    replay.feed(Math.min(catalogHistory.current(), lastEpoch()));
     if (!isActive) {
       return Long.MAX_VALUE;
     }
@@ -315,8 +317,8 @@ public final class Epochs {
       trim();
     }
     straggling.waited(pace.unfinishedMillis());
-    pace.setCutAwaited(residents.isCutAwaited() || ledger.safeCut() < safeCutWanted);
-    residents.allowWarming(timeline.isOver() && pace.isPrompt());
+    pace.setCutAwaited(localShards.isCutAwaited() || catalogHistory.safeCut() < safeCutWanted);
+    localShards.allowWarming(timeline.isOver() && pace.isPrompt());
     if (hasCaughtUp()) {
       closer.callForCutIfDue();
     }
@@ -331,9 +333,10 @@ public final class Epochs {
     if (start != null && replay != null) {
       timeline.note(Timeline.Step.HANDSHAKE, true);
       timeline.note(Timeline.Step.STATE, replay.areAllConnected());
-      timeline.note(Timeline.Step.REPLAY, residents.finished() >= start.lastClosed());
+      timeline.note(Timeline.Step.REPLAY, localShards.finished() >= start.lastClosed());
       timeline.note(Timeline.Step.NEW_VERSION, hasCaughtUp());
-      if (hasCaughtUp() && ledger.current() - residents.finished() <= Closer.UNFINISHED_MAX) {
+      if (hasCaughtUp()
+          && catalogHistory.current() - localShards.finished() <= Closer.UNFINISHED_MAX) {
         timeline.end(replay.repeatedEpochs());
       }
     }
@@ -342,9 +345,9 @@ public final class Epochs {
   private void resumeAt(ResumePoint found) {
     start = found;
     safeCut = found.safeCut();
-    replay = new Replay(ring, residents, log, headroom, pace, handshake, found);
-    for (Resident resident : residents.owned()) {
-      ShardId id = resident.id();
+    replay = new LogApplier(ring, localShards, log, resourcePressure, pace, handshake, found);
+    for (LocalShard localShard : localShards.owned()) {
+      ShardId id = localShard.id();
       sources.put(
           id,
           new BarrierSource(
@@ -361,8 +364,8 @@ public final class Epochs {
    * commit is acknowledged while some shard has its epoch open, so all of those may lose.
    */
   private void vetoOpenEpochs(ResumePoint found) {
-    for (Resident resident : residents.owned()) {
-      ShardId id = resident.id();
+    for (LocalShard localShard : localShards.owned()) {
+      ShardId id = localShard.id();
       if (found.vetoers().contains(ring.indexOf(ring.shard(id).first()))) {
         closer.append(id, Decisions.veto(log.openEpoch(id)));
       }
@@ -375,63 +378,63 @@ public final class Epochs {
   }
 
   private void sendBarrier(ShardId shard, long epoch, List<Bytes> notices) {
-    Resident resident = residents.resident(shard);
+    LocalShard localShard = localShards.localShard(shard);
     // An earlier owner may have stored cuts that this one has not replayed yet. They must not be
     // trimmed under it.
     long storedCut =
         Math.max(
             requireNonNull(start).safeCut(),
-            Math.min(storedCuts.getOrDefault(shard, 0L), resident.savedThrough()));
+            Math.min(storedCuts.getOrDefault(shard, 0L), localShard.savedThrough()));
     List<Section> part =
         new ArrayList<>(
             Barrier.part(
                 ring.shard(shard).first(),
                 notices,
                 storedCut,
-                headroom.shortages()
+                resourcePressure.shortages()
                     | followersShortages
                     | (pace.nowMillis() < wantsDiskUntilMillis
                         ? Shortage.DISK_AND_DELETING.bit()
                         : 0)));
-    if (resident.equals(residents.owned().getFirst())) {
+    if (localShard.equals(localShards.owned().getFirst())) {
       part.add(Barrier.clock(calendar.instant()));
       straggling.cost().ifPresent(cost -> part.add(Barrier.cost(cost)));
     }
-    trunk.send(shard, Routes.BARRIER, epoch, part);
+    exchangeSender.send(shard, Routes.BARRIER, epoch, part);
   }
 
   private void takeBarriers() {
-    for (Barrier barrier = earlyBarriers.remove(ledger.current());
+    for (Barrier barrier = earlyBarriers.remove(catalogHistory.current());
         barrier != null;
-        barrier = earlyBarriers.remove(ledger.current())) {
-      Rules before = ledger.rules();
-      residents.closeEpoch(barrier.notices());
-      if (!ledger.rules().equals(before)) {
-        pace.wantAtOnce(ledger.current());
+        barrier = earlyBarriers.remove(catalogHistory.current())) {
+      EpochCatalog before = catalogHistory.epochCatalog();
+      localShards.closeEpoch(barrier.notices());
+      if (!catalogHistory.epochCatalog().equals(before)) {
+        pace.wantAtOnce(catalogHistory.current());
       }
-      if (ledger.isCut(ledger.current())) {
+      if (catalogHistory.isCut(catalogHistory.current())) {
         pace.cutCalled();
       }
       closer.setTime(ClusterTime.of(barrier.nodesByClock(), memberCount));
       straggling.heard(barrier.nodesByCost());
       shortages = barrier.shortages();
-      headroom.heard(shortages);
+      resourcePressure.heard(shortages);
 
       if (isShortOf(Shortage.DISK)) {
         // Files are merged, and let go of, only as cuts get safe.
         pace.tookInput();
       }
-      headroom.review();
-      expiry.setRoom(headroom.diskBytesForExpiry());
+      resourcePressure.review();
+      expiry.setRoom(resourcePressure.diskBytesForExpiry());
       if (isShortOf(Shortage.DISK) && expiry.hasOldRows()) {
         wantDiskForDeletes();
       }
-      reviewKeptChanges(ledger.current() - 1);
+      reviewKeptChanges(catalogHistory.current() - 1);
       // Deletes wait for merges, which give room back only some cuts later.
       boolean awaitsMerges = diskRoomBytes() == 0 && !isShortOf(Shortage.DISK_FOR_DELETES);
-      pace.setHurried(headroom.isTight() || awaitsMerges);
-      if (headroom.wantsEpochs() || awaitsMerges) {
-        pace.want(ledger.current());
+      pace.setHurried(resourcePressure.isTight() || awaitsMerges);
+      if (resourcePressure.wantsEpochs() || awaitsMerges) {
+        pace.want(catalogHistory.current());
       }
       safeCut = Math.max(safeCut, barrier.storedCut());
     }
@@ -439,13 +442,15 @@ public final class Epochs {
 
   /** A remedy that the last routing term left pending is announced again, for all owners. */
   private void reviewKeptChanges(long closed) {
-    keptChanges.review(ledger.rules().watches(), closed, finished(), shortages, pace.nowMillis());
+    keptChanges.review(
+        catalogHistory.epochCatalog().watches(), closed, finished(), shortages, pace.nowMillis());
     if (keptChanges.hasPendingRemedy(safeCut)) {
       hasHadRemedy = true;
-      headroom.setRemedyPendingAt(closed);
+      resourcePressure.setRemedyPendingAt(closed);
     } else if (hasHadRemedy) {
-      headroom.setRemedyPendingAt(Long.MIN_VALUE);
-    } else if (isShortOf(Shortage.DISK) && closed - REMEDY_EPOCHS < headroom.remedyPendingAt()) {
+      resourcePressure.setRemedyPendingAt(Long.MIN_VALUE);
+    } else if (isShortOf(Shortage.DISK)
+        && closed - REMEDY_EPOCHS < resourcePressure.remedyPendingAt()) {
       wantDiskForDeletes();
     }
   }
@@ -453,8 +458,8 @@ public final class Epochs {
   private void trim() {
     if (safeCut > trimmedThrough) {
       trimmedThrough = safeCut;
-      residents.safe(safeCut);
-      residents.owned().forEach(resident -> log.trim(resident.id(), safeCut));
+      localShards.safe(safeCut);
+      localShards.owned().forEach(localShard -> log.trim(localShard.id(), safeCut));
     }
   }
 }

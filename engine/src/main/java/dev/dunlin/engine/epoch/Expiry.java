@@ -6,10 +6,10 @@ import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Slice;
-import dev.dunlin.engine.resident.Residents;
-import dev.dunlin.engine.rules.Ledger;
+import dev.dunlin.engine.resident.LocalShards;
+import dev.dunlin.engine.rules.CatalogHistory;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.PartialVersions;
-import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.TableDates;
 import dev.dunlin.engine.shard.ExpiryPlan;
 import dev.dunlin.engine.shard.ShardWorker;
@@ -70,7 +70,7 @@ final class Expiry {
     }
   }
 
-  private final Residents residents;
+  private final LocalShards localShards;
   private final InputLog log;
   private final KeptChanges keptChanges;
   private final long weightyBytes;
@@ -83,10 +83,10 @@ final class Expiry {
 
   private long roomBytes = Long.MAX_VALUE;
 
-  Expiry(Residents residents, InputLog log, KeptChanges keptChanges, long reserveBytes) {
+  Expiry(LocalShards localShards, InputLog log, KeptChanges keptChanges, long reserveBytes) {
     weightyBytes = reserveBytes / RESERVE_PART_WEIGHTY;
     this.keptChanges = keptChanges;
-    this.residents = residents;
+    this.localShards = localShards;
     this.log = log;
   }
 
@@ -101,16 +101,16 @@ final class Expiry {
   /** A row that expires first takes more room, as a deleted one does. */
   void setRoom(long bytes) {
     roomBytes = bytes;
-    uncountedBytes.headMap(residents.finished() - COUNT_LAG_EPOCHS).clear();
+    uncountedBytes.headMap(localShards.finished() - COUNT_LAG_EPOCHS).clear();
   }
 
   boolean isSetAside(long epoch) {
-    return residents.ledger().rules().isSetAside(epoch);
+    return localShards.catalogHistory().epochCatalog().isSetAside(epoch);
   }
 
   /** Whether some shard has rows to expire, or writes to forget. */
   boolean isDue() {
-    for (ShardWorker worker : residents.ownedWorkers()) {
+    for (ShardWorker worker : localShards.ownedWorkers()) {
       ExpiryPlan plan = worker.expiryPlan();
       if (hasOldOutcomes(plan)
           || (dates().hasRetention() && plan.tables().stream().anyMatch(this::isDue))) {
@@ -123,7 +123,7 @@ final class Expiry {
   /** Whether some shard has rows to expire, with or without room for that. */
   boolean hasOldRows() {
     return dates().hasRetention()
-        && residents.ownedWorkers().stream()
+        && localShards.ownedWorkers().stream()
             .flatMap(worker -> worker.expiryPlan().tables().stream())
             .anyMatch(due -> clockMicros() > due.afterMicros());
   }
@@ -147,7 +147,7 @@ final class Expiry {
    */
   boolean closeEpoch(ShardId shard, long unfinished) {
     boolean isBehind = unfinished > TableDates.EXPIRY_PERIOD_EPOCHS + 1;
-    ExpiryPlan plan = residents.worker(shard).expiryPlan();
+    ExpiryPlan plan = localShards.worker(shard).expiryPlan();
     List<Slice.OnArc> slices =
         dates().isForExpiry(log.openEpoch(shard)) && !hasNewCatalog(log.openEpoch(shard))
             ? dueSlices(shard, plan, isBehind)
@@ -172,17 +172,17 @@ final class Expiry {
    * expire from those that the new query leaves out.
    */
   private boolean hasNewCatalog(long epoch) {
-    Ledger ledger = residents.ledger();
-    return !ledger
+    CatalogHistory catalogHistory = localShards.catalogHistory();
+    return !catalogHistory
         .rulesAt(epoch - 1)
-        .map(Rules::catalog)
-        .equals(ledger.rulesAt(epoch).map(Rules::catalog));
+        .map(EpochCatalog::catalog)
+        .equals(catalogHistory.rulesAt(epoch).map(EpochCatalog::catalog));
   }
 
   private List<Slice.OnArc> dueSlices(ShardId shard, ExpiryPlan plan, boolean isBehind) {
     Logged before = logged(shard);
     List<Slice.OnArc> slices = new ArrayList<>();
-    PartialVersions partial = residents.ledger().rules().partialVersions();
+    PartialVersions partial = localShards.catalogHistory().epochCatalog().partialVersions();
     for (ExpiryPlan.Due due : plan.tables()) {
       Swept swept = new Swept(Optional.of(due.table()), due.isOfTombstones());
       if (partial.holdsExpiryOf(due.table(), log.openEpoch(shard))) {
@@ -195,7 +195,7 @@ final class Expiry {
               due.progress(),
               isDue(due),
               isBehind,
-              freeBytes() / residents.owned().size() / plan.tables().size());
+              freeBytes() / localShards.owned().size() / plan.tables().size());
       if (!arc.isEmpty()) {
         uncountedBytes.merge(
             log.openEpoch(shard), SweepPace.bytesOn(arc, due.progress()), Long::sum);
@@ -219,24 +219,24 @@ final class Expiry {
         before.next(
             Swept.OUTCOMES, plan.outcomes(), hasOldOutcomes(plan), isBehind, Long.MAX_VALUE);
     if (!arc.isEmpty()) {
-      long through = lastOlderThan(residents.lifetimes().writes(), plan);
-      log.append(shard, new Command.Forget(through, residents.producersMax(), arc).encode());
+      long through = lastOlderThan(localShards.lifetimes().writes(), plan);
+      log.append(shard, new Command.Forget(through, localShards.producersMax(), arc).encode());
     }
 
     // No result depends on the changes that are kept, so this is not logged.
-    long changesThrough = lastOlderThan(residents.lifetimes().changes(), plan);
+    long changesThrough = lastOlderThan(localShards.lifetimes().changes(), plan);
     if (changesThrough > before.changesThrough) {
       before.changesThrough = changesThrough;
-      residents.worker(shard).forgetChanges(changesThrough, 0);
+      localShards.worker(shard).forgetChanges(changesThrough, 0);
     }
     if (keptChanges.expendableThrough() > before.expendedThrough) {
       before.expendedThrough = keptChanges.expendableThrough();
-      residents.worker(shard).forgetChanges(before.expendedThrough, weightyBytes);
+      localShards.worker(shard).forgetChanges(before.expendedThrough, weightyBytes);
     }
   }
 
   private boolean hasOldOutcomes(ExpiryPlan plan) {
-    return lastOlderThan(residents.lifetimes().writes(), plan)
+    return lastOlderThan(localShards.lifetimes().writes(), plan)
         >= Math.max(1, plan.earliestOutcome());
   }
 
@@ -254,6 +254,6 @@ final class Expiry {
   }
 
   private TableDates dates() {
-    return residents.ledger().rules().catalog().tableDates();
+    return localShards.catalogHistory().epochCatalog().catalog().tableDates();
   }
 }

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.message.Routes;
-import dev.dunlin.engine.resident.Resident;
-import dev.dunlin.engine.resident.Residents;
-import dev.dunlin.engine.rules.Ledger;
+import dev.dunlin.engine.resident.LocalShard;
+import dev.dunlin.engine.resident.LocalShards;
+import dev.dunlin.engine.rules.CatalogHistory;
 import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.overlay.Ring;
@@ -22,18 +22,19 @@ final class Handshake {
   private static final long EPOCH = 1;
 
   private final Ring ring;
-  private final Residents residents;
+  private final LocalShards localShards;
   private final InputLog log;
-  private final ShardWorker.Trunk trunk;
+  private final ShardWorker.ExchangeSender exchangeSender;
   private final Map<ShardId, Long> surveyedCuts = new HashMap<>();
   private final Map<ShardId, Long> lastCuts = new HashMap<>();
   private final Map<ShardId, Long> openEpochs = new HashMap<>();
 
-  Handshake(Ring ring, Residents residents, InputLog log, ShardWorker.Trunk trunk) {
+  Handshake(
+      Ring ring, LocalShards localShards, InputLog log, ShardWorker.ExchangeSender exchangeSender) {
     this.ring = ring;
-    this.residents = residents;
+    this.localShards = localShards;
     this.log = log;
-    this.trunk = trunk;
+    this.exchangeSender = exchangeSender;
   }
 
   /** The shard's holders know of no safe cut past this one, and have no delta past the last. */
@@ -51,29 +52,29 @@ final class Handshake {
   void advance() {
     if (!openEpochs.isEmpty()
         || !log.isOpen()
-        || (ring.roster().isActive() && surveyedCuts.size() < residents.owned().size())) {
+        || (ring.roster().isActive() && surveyedCuts.size() < localShards.owned().size())) {
       return;
     }
-    Ledger ledger = residents.ledger();
-    for (Resident resident : residents.owned()) {
-      ShardId id = resident.id();
+    CatalogHistory catalogHistory = localShards.catalogHistory();
+    for (LocalShard localShard : localShards.owned()) {
+      ShardId id = localShard.id();
       openEpochs.put(id, log.openEpoch(id));
       long safeCut =
           Math.max(
-              Math.max(ledger.safeCut(), resident.loadTarget()),
+              Math.max(catalogHistory.safeCut(), localShard.loadTarget()),
               Math.max(surveyedCuts.getOrDefault(id, 0L), log.trimmedThrough(id)));
       // A delta of epochs that some log has yet to close is from before a restore, and would take
       // the place of new inputs. A new history drops it.
       long lastCut = ring.roster().histories().isPending() ? 0 : lastCuts.getOrDefault(id, 0L);
-      trunk.send(
+      exchangeSender.send(
           id,
           Routes.HANDSHAKE,
           EPOCH,
           ResumePoint.report(
               ring.indexOf(ring.shard(id).first()),
               safeCut,
-              resident.finished(),
-              ledger.current(),
+              localShard.finished(),
+              catalogHistory.current(),
               openEpoch(id),
               lastCut,
               log.lastInputEpoch(id)));

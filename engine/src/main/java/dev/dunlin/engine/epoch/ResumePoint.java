@@ -18,8 +18,9 @@ import java.util.stream.IntStream;
  * works it out from the same reports.
  *
  * @param safeCut the highest cut that anybody has evidence was safe. Every shard has it on disk,
- *     and nobody has thrown away a log record or a parcel that comes after it
- * @param neededAfter for each shard of the ring, the last epoch whose parcels it has no need of
+ *     and nobody has thrown away a log record or an exchange message that comes after it
+ * @param neededAfter for each shard of the ring, the last epoch whose exchange messages it has no
+ *     need of
  * @param newestFinished the last epoch that any shard has finished
  * @param barriersAfter the last epoch whose barrier no node needs
  * @param firstLive the first epoch that no shard had closed

@@ -9,8 +9,8 @@ import dev.dunlin.overlay.Ring;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RestoreMarker;
-import dev.dunlin.plan.Stage;
 import dev.dunlin.plan.StagedName;
+import dev.dunlin.plan.StagingTable;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
  * makes that fail.
  */
 final class AbandonedTables {
-  private final Desk desk;
+  private final GatewayContext gatewayContext;
   private final Definitions definitions;
   private final StagedNames names;
   private final Set<String> dropping = new HashSet<>();
@@ -34,25 +34,25 @@ final class AbandonedTables {
   private CatalogVersion searched = CatalogVersion.EMPTY;
   private List<Relation> staged = List.of();
 
-  AbandonedTables(Desk desk, Definitions definitions, StagedNames names) {
-    this.desk = desk;
+  AbandonedTables(GatewayContext gatewayContext, Definitions definitions, StagedNames names) {
+    this.gatewayContext = gatewayContext;
     this.definitions = definitions;
     this.names = names;
   }
 
   @SuppressWarnings("ReferenceEquality") // A catalog is the same object until it changes.
   void tick() {
-    Cluster cluster = desk.cluster();
+    Cluster cluster = gatewayContext.cluster();
     // The hidden tables of a restore wait for its command, however long that takes.
-    if (cluster == null || RestoreMarker.in(cluster.rules().catalog()).isPresent()) {
+    if (cluster == null || RestoreMarker.in(cluster.epochCatalog().catalog()).isPresent()) {
       return;
     }
-    if (cluster.rules().catalog() != searched) {
-      searched = cluster.rules().catalog();
+    if (cluster.epochCatalog().catalog() != searched) {
+      searched = cluster.epochCatalog().catalog();
       staged =
           searched.relations().stream()
               .filter(one -> StagedName.of(one).isPresent())
-              .filter(one -> Stage.of(one).filter(Stage::isCommitted).isEmpty())
+              .filter(one -> StagingTable.of(one).filter(StagingTable::isCommitted).isEmpty())
               .toList();
     }
     staged.stream()
@@ -70,16 +70,16 @@ final class AbandonedTables {
   /**
    * Whether this node stands in for the one that took a name. With no shard, that serves nobody.
    */
-  static boolean fallsToThisNode(StagedName name, Desk desk) {
-    Ring ring = desk.place().ring();
-    return desk.ownsFirstShard()
+  static boolean fallsToThisNode(StagedName name, GatewayContext gatewayContext) {
+    Ring ring = gatewayContext.place().ring();
+    return gatewayContext.ownsFirstShard()
         && ring.roster().members().stream()
             .noneMatch(member ->
                 member.process() == name.process() && !ring.ownedBy(member.id()).isEmpty());
   }
 
   private boolean isAbandoned(StagedName name) {
-    return names.isReleased(name) || fallsToThisNode(name, desk);
+    return names.isReleased(name) || fallsToThisNode(name, gatewayContext);
   }
 
   private void drop(String name) {
@@ -90,9 +90,9 @@ final class AbandonedTables {
 
   /** If this fails, a later tick still finds the relations. */
   private void send(Definition drop, Runnable ended) {
-    long ticket = desk.newTicket();
+    long ticket = gatewayContext.newTicket();
     CompletableFuture<Database.Defined> result = new CompletableFuture<>();
-    var _ = result.whenComplete((_, _) -> desk.hub.execute(ended));
+    var _ = result.whenComplete((_, _) -> gatewayContext.eventLoop.execute(ended));
     definitions.start(ticket, drop, new Bytes(new Command.Define(ticket, drop).encode()), result);
   }
 }

@@ -27,16 +27,16 @@ final class Acknowledgments {
     }
   }
 
-  private final Desk desk;
+  private final GatewayContext gatewayContext;
   private final List<Held<?>> held = new ArrayList<>();
 
-  Acknowledgments(Desk desk) {
-    this.desk = desk;
+  Acknowledgments(GatewayContext gatewayContext) {
+    this.gatewayContext = gatewayContext;
   }
 
   /** Gives the answer of a write that has just come. Any thread may call. */
   <T> void relay(CompletableFuture<T> saving, CompletableFuture<T> answer) {
-    if (desk.place().ring().roster().members().size() < 2 * Founding.GROUP_SIZE) {
+    if (gatewayContext.place().ring().roster().members().size() < 2 * Founding.GROUP_SIZE) {
       // The replicas are a majority.
       Futures.relay(saving, answer);
       return;
@@ -47,21 +47,21 @@ final class Acknowledgments {
             answer.completeExceptionally(Futures.errorOf(failure));
           }
         });
-    desk.hub.execute(() -> {
-      Held<T> write = new Held<>(saving, answer, desk.nowMillis());
+    gatewayContext.eventLoop.execute(() -> {
+      Held<T> write = new Held<>(saving, answer, gatewayContext.nowMillis());
       if (!leaves(write)) {
         held.add(write);
       }
     });
   }
 
-  /** Lets the answers go that need not wait any longer. For the hub. */
+  /** Lets the answers go that need not wait any longer. For the event loop. */
   void advance() {
     held.removeIf(this::leaves);
   }
 
   private <T> boolean leaves(Held<T> write) {
-    Cluster cluster = desk.cluster();
+    Cluster cluster = gatewayContext.cluster();
     if (write.hasReachedMajority == null && cluster != null) {
       write.hasReachedMajority = cluster.reachMajority();
     }
@@ -69,7 +69,7 @@ final class Acknowledgments {
       Futures.relay(write.saving, write.answer);
       return true;
     }
-    if (write.saving.isDone() && Writes.hasWaitedTooLong(desk, write.sinceMillis)) {
+    if (write.saving.isDone() && Writes.hasWaitedTooLong(gatewayContext, write.sinceMillis)) {
       write.answer.completeExceptionally(
           Violations.unknownOutcome("this node could not reach a majority of the members"));
     }

@@ -9,8 +9,8 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Outcome;
-import dev.dunlin.engine.rules.Ledger;
-import dev.dunlin.plan.Stage;
+import dev.dunlin.engine.rules.CatalogHistory;
+import dev.dunlin.plan.StagingTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -55,11 +55,11 @@ final class Attempt {
     void missed(PendingWrite write);
   }
 
-  /** What a piece comes to if the attempt wins. The strand is the write's own. */
-  record Answer(Strand strand, Outcome.Applied applied) {}
+  /** What a piece comes to if the attempt wins. The shard write is the write's own. */
+  record Answer(ShardWrite shardWrite, Outcome.Applied applied) {}
 
-  /** {@code ahead} is a copy of the strand, which has got to the next piece to send. */
-  private record Cursor(Strand strand, Strand ahead) {}
+  /** {@code ahead} is a copy of the shard write, which has got to the next piece to send. */
+  private record Cursor(ShardWrite shardWrite, ShardWrite ahead) {}
 
   /** A piece, or with none the receipt or a seal. */
   private record Sent(ShardId shard, Optional<Cursor> cursor, int bytes) {}
@@ -69,8 +69,8 @@ final class Attempt {
 
   private final long id;
   private final PendingWrite write;
-  private final Desk desk;
-  private final Budget budget;
+  private final GatewayContext gatewayContext;
+  private final WriteAdmission writeAdmission;
   private final Listener listener;
   private final Map<Long, Attempt> byTicket;
   private final long startMillis;
@@ -78,7 +78,7 @@ final class Attempt {
   private final Set<ShardId> unreserved = new HashSet<>();
   private final Deque<Cursor> ready = new ArrayDeque<>();
   private final Map<Long, Sent> unanswered = new HashMap<>();
-  private final List<Strand.Piece> pieces = new ArrayList<>();
+  private final List<ShardWrite.Piece> pieces = new ArrayList<>();
   private final List<Answer> answers = new ArrayList<>();
   private final Set<Long> rivals = new TreeSet<>();
   private long unansweredBytes;
@@ -88,25 +88,25 @@ final class Attempt {
   /** It keeps itself in {@code byTicket} under each ticket that it awaits an answer to. */
   Attempt(
       PendingWrite write,
-      Desk desk,
-      Budget budget,
+      GatewayContext gatewayContext,
+      WriteAdmission writeAdmission,
       Map<Long, Attempt> byTicket,
       Listener listener) {
     this.write = write;
-    this.desk = desk;
-    this.budget = budget;
+    this.gatewayContext = gatewayContext;
+    this.writeAdmission = writeAdmission;
     this.byTicket = byTicket;
     this.listener = listener;
-    id = desk.newTicket();
-    startMillis = desk.nowMillis();
+    id = gatewayContext.newTicket();
+    startMillis = gatewayContext.nowMillis();
   }
 
   void start() {
     byTicket.put(id, this);
-    write.open.keySet().forEach(strand -> held.add(strand.shard.id()));
+    write.open.keySet().forEach(shardWrite -> held.add(shardWrite.shard.id()));
     write.terms.naming().ifPresent(naming -> held.add(home(naming)));
     if (write.terms.sealing().isPresent()) {
-      desk.place().ring().roster().shards().forEach(shard -> held.add(shard.id()));
+      gatewayContext.place().ring().roster().shards().forEach(shard -> held.add(shard.id()));
     }
     unreserved.addAll(held);
     for (ShardId shard : List.copyOf(held)) {
@@ -127,7 +127,7 @@ final class Attempt {
     if (unreserved.isEmpty()) {
       write.firstEpoch = Math.min(write.firstEpoch, epoch);
       // Every shard must hear of the epoch, however large the pieces are.
-      write.open.keySet().forEach(strand -> prepare(new Cursor(strand, strand.copy())));
+      write.open.keySet().forEach(shardWrite -> prepare(new Cursor(shardWrite, shardWrite.copy())));
       fillWindow();
       write.terms.sealing().ifPresent(sealing -> held.forEach(shard -> prepare(shard, sealing)));
       write.terms.naming().ifPresent(this::prepare);
@@ -142,7 +142,7 @@ final class Attempt {
       case Outcome.Prepared prepared -> {
         rivals.addAll(prepared.rivals());
         if (write.firstEpoch == epoch) {
-          write.movedAtMillis = desk.nowMillis();
+          write.movedAtMillis = gatewayContext.nowMillis();
         }
         sent.cursor().ifPresent(cursor -> passed(cursor, (Outcome.Applied) prepared.outcome()));
         fillWindow();
@@ -156,15 +156,15 @@ final class Attempt {
   }
 
   /** Ends it, if it is deciding and its barrier has come. */
-  void review(Ledger ledger) {
-    if (!isDeciding || ledger.current() <= epoch) {
+  void review(CatalogHistory catalogHistory) {
+    if (!isDeciding || catalogHistory.current() <= epoch) {
       return;
     }
-    Optional<List<Long>> winners = ledger.winnersOf(epoch);
+    Optional<List<Long>> winners = catalogHistory.winnersOf(epoch);
     if (winners.isEmpty()) {
       listener.missed(write);
     } else if (winners.get().contains(id)) {
-      pieces.forEach(piece -> budget.saved(piece, epoch, startMillis));
+      pieces.forEach(piece -> writeAdmission.saved(piece, epoch, startMillis));
       pieces.clear();
       // Links may reorder them.
       answers.sort(Comparator.comparingInt(answer -> answer.applied().to()));
@@ -186,12 +186,12 @@ final class Attempt {
   void close() {
     byTicket.remove(id);
     unanswered.keySet().forEach(byTicket::remove);
-    pieces.forEach(budget::abandon);
+    pieces.forEach(writeAdmission::abandon);
     releaseAll();
   }
 
   private void passed(Cursor cursor, Outcome.Applied applied) {
-    answers.add(new Answer(cursor.strand(), applied));
+    answers.add(new Answer(cursor.shardWrite(), applied));
     if (!write.isCommit()) {
       // An earlier try of a statement may have cut it otherwise, so only the answer says where to
       // go on.
@@ -208,18 +208,18 @@ final class Attempt {
 
   /** The epoch stays open for all tables meanwhile, so pieces share their syncs. */
   private void fillWindow() {
-    while (!ready.isEmpty() && unansweredBytes < desk.memory.heapBytes() / WINDOW_PART) {
+    while (!ready.isEmpty() && unansweredBytes < gatewayContext.memory.heapBytes() / WINDOW_PART) {
       prepare(ready.removeFirst());
     }
   }
 
   private void prepare(Cursor cursor) {
-    Strand.Piece piece = cursor.ahead().next(desk);
+    ShardWrite.Piece piece = cursor.ahead().next(gatewayContext);
     pieces.add(piece);
-    budget.take(piece);
-    budget.noteRows(cursor.strand().write.request().table().id(), piece.rowCount());
+    writeAdmission.take(piece);
+    writeAdmission.noteRows(cursor.shardWrite().write.request().table().id(), piece.rowCount());
     prepare(
-        cursor.strand().shard.id(),
+        cursor.shardWrite().shard.id(),
         Optional.of(cursor),
         OptionalLong.empty(),
         piece.command().array());
@@ -231,25 +231,26 @@ final class Attempt {
   private void prepare(Database.Naming naming) {
     ShardId home = home(naming);
     Command receipt =
-        new Command.Register(desk.place().self(), id, naming.name(), home, naming.description());
+        new Command.Register(
+            gatewayContext.place().self(), id, naming.name(), home, naming.description());
     prepare(home, Optional.empty(), naming.token(), receipt.encode());
   }
 
   private void prepare(ShardId shard, PendingWrite.Sealing sealing) {
-    List<Stage> stages = sealing.staging().stages();
+    List<StagingTable> stagingTables = sealing.staging().stagingTables();
     Command seal =
         new Command.Seal(
-            desk.place().self(),
+            gatewayContext.place().self(),
             id,
             sealing.id(),
             shard,
-            stages.stream().map(Stage::id).toList(),
-            stages.stream().map(Stage::target).toList());
+            stagingTables.stream().map(StagingTable::id).toList(),
+            stagingTables.stream().map(StagingTable::target).toList());
     prepare(shard, Optional.empty(), OptionalLong.empty(), seal.encode());
   }
 
   private void prepare(ShardId shard, Optional<Cursor> cursor, OptionalLong token, byte[] piece) {
-    long ticket = desk.newTicket();
+    long ticket = gatewayContext.newTicket();
     unanswered.put(ticket, new Sent(shard, cursor, piece.length));
     unansweredBytes += piece.length;
     byTicket.put(ticket, this);
@@ -284,21 +285,21 @@ final class Attempt {
   }
 
   private ShardId home(Database.Naming naming) {
-    return Registrations.homeOf(naming.name(), desk.place().ring());
+    return Registrations.homeOf(naming.name(), gatewayContext.place().ring());
   }
 
   private Message.Reserve reservation(ShardId shard) {
-    return new Message.Reserve(shard, desk.place().self(), id);
+    return new Message.Reserve(shard, gatewayContext.place().self(), id);
   }
 
   private Message.Release release(ShardId shard) {
-    return new Message.Release(shard, desk.place().self(), id);
+    return new Message.Release(shard, gatewayContext.place().self(), id);
   }
 
   /** A shard that has split since has forgotten its promise, with the roster. */
   private void send(ShardId shard, Message message) {
-    Cluster cluster = desk.cluster();
-    if (cluster != null && desk.place().ring().has(shard)) {
+    Cluster cluster = gatewayContext.cluster();
+    if (cluster != null && gatewayContext.place().ring().has(shard)) {
       cluster.sendToOwner(shard, message);
     }
   }

@@ -50,7 +50,7 @@ final class Backlogs {
       long furthestBytes = 0;
       for (Subscriber subscriber : feed.subscribers) {
         furthestBytes = Math.max(furthestBytes, subscriber.behindBytes());
-        fetchedBytes += subscriber.outlet.fetchedBytes();
+        fetchedBytes += subscriber.subscriberBuffer.fetchedBytes();
       }
       changeBytes += furthestBytes;
     }
@@ -58,6 +58,6 @@ final class Backlogs {
   }
 
   private static long bytesOf(Subscriber subscriber) {
-    return subscriber.behindBytes() + subscriber.outlet.fetchedBytes();
+    return subscriber.behindBytes() + subscriber.subscriberBuffer.fetchedBytes();
   }
 }

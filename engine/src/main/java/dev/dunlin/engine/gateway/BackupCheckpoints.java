@@ -7,24 +7,24 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.api.Backups;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.Restores;
-import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RestoreMarker;
 import dev.dunlin.plan.SealPause;
-import dev.dunlin.plan.Stage;
 import dev.dunlin.plan.StagedName;
+import dev.dunlin.plan.StagingTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Chooses the checkpoint that a backup saves. It must have every write that was saved before the
- * request. It must also have no committed {@link Stage}, whose table would show only a part of its
- * write. For the hub.
+ * request. It must also have no committed {@link StagingTable}, whose table would show only a part
+ * of its write. For the event loop.
  */
 final class BackupCheckpoints {
   private static final class Request {
@@ -42,17 +42,17 @@ final class BackupCheckpoints {
     }
   }
 
-  private final Desk desk;
+  private final GatewayContext gatewayContext;
   private final Database database;
   private final List<Request> waiting = new ArrayList<>();
 
-  BackupCheckpoints(Desk desk, Database database) {
-    this.desk = desk;
+  BackupCheckpoints(GatewayContext gatewayContext, Database database) {
+    this.gatewayContext = gatewayContext;
     this.database = database;
   }
 
   void start(CompletableFuture<Backups.Checkpoint> result) {
-    waiting.add(new Request(result, desk.nowMillis()));
+    waiting.add(new Request(result, gatewayContext.nowMillis()));
     advance();
   }
 
@@ -66,15 +66,15 @@ final class BackupCheckpoints {
   }
 
   private boolean leaves(Request request) {
-    Cluster cluster = desk.cluster();
+    Cluster cluster = gatewayContext.cluster();
     try {
       if (cluster != null && tryAnswer(request, cluster)) {
         return true;
       }
-      if (Writes.hasWaitedTooLong(desk, request.startedAtMillis)) {
+      if (Writes.hasWaitedTooLong(gatewayContext, request.startedAtMillis)) {
         throw cluster != null && request.hasMetLargeWrite
             ? new SqlException(SqlState.OUTDATED_PLAN, "a large write has yet to reach its table")
-            : desk.outage();
+            : gatewayContext.outage();
       }
     } catch (SqlException error) {
       request.result.completeExceptionally(error);
@@ -92,31 +92,32 @@ final class BackupCheckpoints {
       return false;
     }
     // A commit's definitions govern from the epoch after its rows.
-    Rules rules = cluster.rulesAfter(epoch);
-    RestoreMarker.requireNone(rules.catalog());
-    if (Stage.allIn(rules.catalog()).stream().anyMatch(Stage::isCommitted)) {
+    EpochCatalog epochCatalog = cluster.rulesAfter(epoch);
+    RestoreMarker.requireNone(epochCatalog.catalog());
+    if (StagingTable.allIn(epochCatalog.catalog()).stream().anyMatch(StagingTable::isCommitted)) {
       request.epochMin = epoch + 1;
-      pauseLargeWrites(request, rules);
+      pauseLargeWrites(request, epochCatalog);
       return false;
     }
-    Roster roster = desk.place().ring().roster();
-    desk.compute(
+    Roster roster = gatewayContext.place().ring().roster();
+    gatewayContext.compute(
         request.result,
         () ->
             new Backups.Checkpoint(
                 roster.cluster(),
                 epoch,
-                rules.catalog().numbering().versionOf(epoch),
+                epochCatalog.catalog().numbering().versionOf(epoch),
                 roster.shards().stream().map(Shard::id).toList(),
-                new Bytes(WireWriter.encode(Restores.saved(rules)::write))));
+                new Bytes(WireWriter.encode(Restores.saved(epochCatalog)::write))));
     return true;
   }
 
   /** Large writes that overlap could otherwise leave no checkpoint without a part of one. */
-  private void pauseLargeWrites(Request request, Rules rules) {
+  private void pauseLargeWrites(Request request, EpochCatalog epochCatalog) {
     if (!request.hasMetLargeWrite) {
       request.hasMetLargeWrite = true;
-      List<RelationId> tables = Restores.saved(rules).tables().stream().map(Relation::id).toList();
+      List<RelationId> tables =
+          Restores.saved(epochCatalog).tables().stream().map(Relation::id).toList();
       StagedName name = database.stagedNames().take();
       var _ = database.define(new Definition.Create(SealPause.tableFor(name, tables), false));
       var _ = request.result.whenComplete((_, _) -> database.stagedNames().release(name));

@@ -3,7 +3,7 @@ package dev.dunlin.engine.gateway;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WireWriter;
-import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.DefinitionCodec;
@@ -23,7 +23,8 @@ final class CatalogWeight {
   private static final int HEAP_PART = 5;
 
   /**
-   * It is held as objects, and a recap has its plan three times. Several shards save that at once.
+   * It is held as objects, and a catalog snapshot has its plan three times. Several shards save
+   * that at once.
    */
   private static final int COPIES = 8;
 
@@ -35,7 +36,7 @@ final class CatalogWeight {
 
   private IdentityHashMap<Relation, Long> weighed = new IdentityHashMap<>();
   private long weighedBytes;
-  private @Nullable Rules whollyWeighed;
+  private @Nullable EpochCatalog whollyWeighed;
 
   /** What a definition adds, or 0 if it is of a kind that adds next to nothing. */
   static long of(Definition definition) {
@@ -54,8 +55,8 @@ final class CatalogWeight {
   }
 
   /** Throws an error for the client if there is no room for so many more bytes. */
-  void checkRoomFor(long bytes, Rules rules, long heapBytes) {
-    weigh(rules, Integer.MAX_VALUE);
+  void checkRoomFor(long bytes, EpochCatalog epochCatalog, long heapBytes) {
+    weigh(epochCatalog, Integer.MAX_VALUE);
     long total = weighedBytes + bytes;
     if (total > heapBytes / HEAP_PART) {
       throw new SqlException(
@@ -68,18 +69,18 @@ final class CatalogWeight {
   }
 
   /** What the definitions take. It may be several calls before new ones all count. */
-  long bytesOf(Rules rules) {
-    weigh(rules, WEIGHED_AT_ONCE_MAX);
+  long bytesOf(EpochCatalog epochCatalog) {
+    weigh(epochCatalog, WEIGHED_AT_ONCE_MAX);
     return weighedBytes;
   }
 
   @SuppressWarnings("ReferenceEquality") // The rules are the same object until they change.
-  private void weigh(Rules rules, int newCountMax) {
-    if (rules == whollyWeighed) {
+  private void weigh(EpochCatalog epochCatalog, int newCountMax) {
+    if (epochCatalog == whollyWeighed) {
       return;
     }
-    List<Relation> all = new ArrayList<>(rules.catalog().relations());
-    rules.building().forEach(change -> all.addAll(change.views()));
+    List<Relation> all = new ArrayList<>(epochCatalog.catalog().relations());
+    epochCatalog.building().forEach(change -> all.addAll(change.views()));
     IdentityHashMap<Relation, Long> now = new IdentityHashMap<>(all.size());
     int newCount = 0;
     for (Relation relation : all) {
@@ -89,7 +90,7 @@ final class CatalogWeight {
     }
     weighed = now;
     weighedBytes = now.values().stream().mapToLong(Long::longValue).sum();
-    whollyWeighed = newCount <= newCountMax ? rules : null;
+    whollyWeighed = newCount <= newCountMax ? epochCatalog : null;
   }
 
   private static long of(Relation relation) {

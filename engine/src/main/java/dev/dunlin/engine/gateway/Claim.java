@@ -19,7 +19,7 @@ final class Claim {
 
   /** Whether the cluster has come that far. Throws once it is sure that no cluster has. */
   boolean isReached(Cluster cluster) {
-    Numbering numbering = cluster.rules().catalog().numbering();
+    Numbering numbering = cluster.epochCatalog().catalog().numbering();
     if (version <= numbering.versionOf(cluster.versionWithAllSaved())) {
       return true;
     }

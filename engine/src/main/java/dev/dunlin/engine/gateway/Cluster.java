@@ -4,18 +4,18 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Shortage;
-import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.engine.rules.EpochCatalog;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
-/** A live cluster, as a gateway uses it. Called on the hub. */
+/** A live cluster, as a gateway uses it. Called on the event loop. */
 public interface Cluster {
 
-  Rules rules();
+  EpochCatalog epochCatalog();
 
   /** The rules as a finished version has left them. They are kept from the safe cut on. */
-  default Rules rulesAfter(long version) {
-    return rules();
+  default EpochCatalog rulesAfter(long version) {
+    return epochCatalog();
   }
 
   /** The newest version that this node has finished, and that every shard has closed. */

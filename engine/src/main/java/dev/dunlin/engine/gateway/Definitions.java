@@ -15,7 +15,7 @@ import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.rules.CatalogVersion;
-import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.TicketOutcomes;
 import dev.dunlin.engine.rules.ViewChange;
 import dev.dunlin.engine.rules.ViewVetting;
@@ -48,8 +48,8 @@ final class Definitions {
       long startedAtMillis,
       CompletableFuture<Database.Defined> result) {}
 
-  private final Desk desk;
-  private final Gathers gathers;
+  private final GatewayContext gatewayContext;
+  private final ScatterGather scatterGather;
   private final Map<Long, Pending> pending = new LinkedHashMap<>();
 
   /** The pending builds, and those that were canceled because a disk has filled meanwhile. */
@@ -59,32 +59,32 @@ final class Definitions {
   private final CatalogWeight catalogWeight = new CatalogWeight();
   private final RequestMemory.Account catalogBytes;
 
-  Definitions(Desk desk, Gathers gathers) {
-    this.desk = desk;
-    this.gathers = gathers;
-    catalogBytes = desk.memory.requests().newFirmAccount();
+  Definitions(GatewayContext gatewayContext, ScatterGather scatterGather) {
+    this.gatewayContext = gatewayContext;
+    this.scatterGather = scatterGather;
+    catalogBytes = gatewayContext.memory.requests().newFirmAccount();
   }
 
   /**
    * Throws if the engine could not carry the definition out. Once logged, it would fail on every
    * replay.
    */
-  static void vet(Definition definition, Rules rules) {
-    CatalogVersion catalog = rules.catalog();
+  static void vet(Definition definition, EpochCatalog epochCatalog) {
+    CatalogVersion catalog = epochCatalog.catalog();
     if (definition instanceof Definition.Uncommitted uncommitted) {
-      vet(uncommitted.creation(), rules);
+      vet(uncommitted.creation(), epochCatalog);
     } else if (definition instanceof Definition.Replace replace) {
-      vet(ViewChange.of(replace.views(), catalog), rules);
+      vet(ViewChange.of(replace.views(), catalog), epochCatalog);
     } else if (definition instanceof Definition.Create(Relation.Table table, boolean _)) {
       vetKey(table);
     } else if (definition instanceof Definition.Create(Relation.View view, boolean _)) {
-      vet(new ViewChange(List.of((Relation.View) catalog.numbered(view)), List.of()), rules);
+      vet(new ViewChange(List.of((Relation.View) catalog.numbered(view)), List.of()), epochCatalog);
     }
   }
 
-  private static void vet(ViewChange change, Rules rules) {
-    change.checkFitsWith(rules.building());
-    ViewVetting.check(change, rules.catalog());
+  private static void vet(ViewChange change, EpochCatalog epochCatalog) {
+    change.checkFitsWith(epochCatalog.building());
+    ViewVetting.check(change, epochCatalog.catalog());
   }
 
   void start(
@@ -97,10 +97,10 @@ final class Definitions {
       result.completeExceptionally(TicketOutcomes.notMade());
       return;
     }
-    Cluster cluster = desk.cluster();
+    Cluster cluster = gatewayContext.cluster();
     boolean builds = !definition.viewsToBuild().isEmpty();
     if (builds && cluster != null && cluster.isShortOf(Shortage.STATE)) {
-      result.completeExceptionally(Desk.outOfMemory("the view was not built"));
+      result.completeExceptionally(GatewayContext.outOfMemory("the view was not built"));
       return;
     }
     if (builds && cluster != null && cluster.isShortOf(Shortage.DISK)) {
@@ -112,8 +112,8 @@ final class Definitions {
       if (weight > 0) {
         catalogWeight.checkRoomFor(
             weight + pending.values().stream().mapToLong(Pending::weight).sum(),
-            desk.rules(),
-            desk.memory.heapBytes());
+            gatewayContext.epochCatalog(),
+            gatewayContext.memory.heapBytes());
       }
     } catch (SqlException error) {
       result.completeExceptionally(error);
@@ -138,7 +138,11 @@ final class Definitions {
         };
     Pending entry =
         new Pending(
-            Hashing.combine(0, Hashing.word(name)), command, weight, desk.nowMillis(), result);
+            Hashing.combine(0, Hashing.word(name)),
+            command,
+            weight,
+            gatewayContext.nowMillis(),
+            result);
     pending.put(ticket, entry);
     if (builds) {
       building.add(ticket);
@@ -156,7 +160,7 @@ final class Definitions {
               Hashing.combine(0, ticket.number()),
               new Bytes(settle.encode()),
               0,
-              desk.nowMillis(),
+              gatewayContext.nowMillis(),
               new CompletableFuture<>());
       pending.put(ticket.number(), entry);
       send(entry);
@@ -176,7 +180,7 @@ final class Definitions {
 
   /** Hears of a definition that a commit brings into the log, or does not. */
   void expect(long ticket, CompletableFuture<Database.Defined> result) {
-    pending.put(ticket, new Pending(0, NOT_SENT, 0, desk.nowMillis(), result));
+    pending.put(ticket, new Pending(0, NOT_SENT, 0, gatewayContext.nowMillis(), result));
   }
 
   /** The definition then ends one way or the other. Its cancel follows it into the same log. */
@@ -206,13 +210,14 @@ final class Definitions {
     starved.remove(ticket);
     Pending entry = pending.remove(ticket);
     if (entry != null) {
-      gathers.ask(
+      scatterGather.ask(
           version,
           new Question.Rows(List.of()),
           _ ->
               entry
                   .result()
-                  .complete(new Database.Defined(desk.numbering().versionOf(version), changed)),
+                  .complete(
+                      new Database.Defined(gatewayContext.numbering().versionOf(version), changed)),
           _ -> entry.result().completeExceptionally(unknown()));
     }
   }
@@ -227,9 +232,9 @@ final class Definitions {
   }
 
   void tick() {
-    Cluster cluster = desk.cluster();
+    Cluster cluster = gatewayContext.cluster();
     if (cluster != null) {
-      catalogBytes.set(catalogWeight.bytesOf(desk.rules()));
+      catalogBytes.set(catalogWeight.bytesOf(gatewayContext.epochCatalog()));
     }
     if (cluster != null && cluster.isShortOf(Shortage.DISK)) {
       building.stream()
@@ -240,16 +245,16 @@ final class Definitions {
           .forEach(this::cancel);
     }
     pending.entrySet().stream()
-        .filter(entry -> desk.outageOutlasts(entry.getValue().startedAtMillis()))
+        .filter(entry -> gatewayContext.outageOutlasts(entry.getValue().startedAtMillis()))
         .map(Map.Entry::getKey)
         .toList()
         .forEach(ticket -> rejected(ticket, unknown()));
   }
 
   private void send(Pending entry) {
-    Cluster cluster = desk.cluster();
+    Cluster cluster = gatewayContext.cluster();
     if (cluster != null && !entry.command().equals(NOT_SENT)) {
-      Ring ring = desk.place().ring();
+      Ring ring = gatewayContext.place().ring();
       ShardId shard = ring.roster().shards().get(ring.indexOf(entry.hash())).id();
       cluster.sendToOwner(shard, new Message.Append(shard, entry.command()));
     }

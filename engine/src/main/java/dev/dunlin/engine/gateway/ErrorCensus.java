@@ -5,7 +5,7 @@ import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
 import dev.dunlin.engine.api.Database;
-import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.operators.Faults;
 import dev.dunlin.operators.rewrite.ErrorExprs;
@@ -38,11 +38,11 @@ final class ErrorCensus {
 
   private record Asker(CompletableFuture<Map<RelationId, Long>> result, long sinceMillis) {}
 
-  private final Desk desk;
+  private final GatewayContext gatewayContext;
   private final Reads reads;
   private final Map<RelationId, Boolean> mayFail = new ConcurrentHashMap<>();
 
-  // The hub's own.
+  // The event loop's own.
   private final Map<RelationId, Long> counts = new HashMap<>();
   private final LinkedHashMap<RelationId, Relation.View> due = new LinkedHashMap<>();
   private final List<Asker> askers = new ArrayList<>();
@@ -50,18 +50,18 @@ final class ErrorCensus {
   private boolean needsFreshRead;
   private long restedAtMillis = Long.MIN_VALUE / 2;
 
-  ErrorCensus(Desk desk, Reads reads) {
-    this.desk = desk;
+  ErrorCensus(GatewayContext gatewayContext, Reads reads) {
+    this.gatewayContext = gatewayContext;
     this.reads = reads;
   }
 
   /** Call on a client's thread, since it may look through the plans of thousands of views. */
-  void ask(Rules rules, CompletableFuture<Map<RelationId, Long>> result) {
+  void ask(EpochCatalog epochCatalog, CompletableFuture<Map<RelationId, Long>> result) {
     List<Relation.View> live =
-        rules.catalog().relations().stream()
+        epochCatalog.catalog().relations().stream()
             .filter(Relation.View.class::isInstance)
             .map(Relation.View.class::cast)
-            .filter(view -> rules.plan().suspension(view.id()).isEmpty())
+            .filter(view -> epochCatalog.plan().suspension(view.id()).isEmpty())
             .toList();
     Set<RelationId> ids = live.stream().map(Relation::id).collect(Collectors.toSet());
     mayFail.keySet().retainAll(ids);
@@ -69,9 +69,9 @@ final class ErrorCensus {
         live.stream()
             .filter(view ->
                 mayFail.computeIfAbsent(
-                    view.id(), _ -> Faults.mayFail(view, rules.catalog()::require)))
+                    view.id(), _ -> Faults.mayFail(view, epochCatalog.catalog()::require)))
             .toList();
-    desk.hub.execute(() -> begin(ids, fallible, result));
+    gatewayContext.eventLoop.execute(() -> begin(ids, fallible, result));
   }
 
   private void begin(
@@ -84,14 +84,14 @@ final class ErrorCensus {
     fallible.forEach(view -> due.putIfAbsent(view.id(), view));
     live.stream().filter(view -> !due.containsKey(view)).forEach(view -> counts.put(view, 0L));
     needsFreshRead = true;
-    askers.add(new Asker(result, desk.nowMillis()));
+    askers.add(new Asker(result, gatewayContext.nowMillis()));
     advance();
   }
 
   void advance() {
-    long now = desk.nowMillis();
+    long now = gatewayContext.nowMillis();
     boolean isResting = restedAtMillis - now > CREDIT_MILLIS;
-    if (!isScanning && !isResting && !due.isEmpty() && desk.cluster() != null) {
+    if (!isScanning && !isResting && !due.isEmpty() && gatewayContext.cluster() != null) {
       scan(due.pollFirstEntry().getValue());
     }
     askers.removeIf(asker -> {
@@ -113,18 +113,18 @@ final class ErrorCensus {
             List.of(),
             0,
             Long.MAX_VALUE);
-    long startMillis = desk.nowMillis();
+    long startMillis = gatewayContext.nowMillis();
     CompletableFuture<Database.Answer> answer = new CompletableFuture<>();
     var _ =
-        answer.whenComplete(
-            (rows, _) -> desk.hub.execute(() -> scanned(view.id(), rows, startMillis)));
+        answer.whenComplete((rows, _) ->
+            gatewayContext.eventLoop.execute(() -> scanned(view.id(), rows, startMillis)));
     isScanning = true;
     reads.start(count.keepingErrors(), 0, !needsFreshRead, false, answer);
     needsFreshRead = false;
   }
 
   private void scanned(RelationId view, Database.@Nullable Answer answer, long startMillis) {
-    long now = desk.nowMillis();
+    long now = gatewayContext.nowMillis();
     isScanning = false;
     restedAtMillis = Math.max(restedAtMillis, now) + REST_FACTOR * (now - startMillis);
     if (answer == null) {

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
-import dev.dunlin.engine.message.FeedParcels;
+import dev.dunlin.engine.message.FeedExchangeMessages;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Violations;
@@ -159,7 +159,7 @@ final class Feed {
 
   private void give(List<Tagged> changes) {
     version++;
-    boolean areTooMany = FeedParcels.areTooMany(changes);
+    boolean areTooMany = FeedExchangeMessages.areTooMany(changes);
     for (Subscriber subscriber : subscribers) {
       if (areTooMany) {
         subscriber.missLarge(version);

@@ -6,12 +6,12 @@ import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.message.Command;
-import dev.dunlin.engine.message.FeedParcels;
+import dev.dunlin.engine.message.FeedExchangeMessages;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Routes;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.CatalogVersion;
-import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.Watches;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
@@ -38,7 +38,7 @@ final class Feeds {
   /** How long changes are still kept after the last subscriber here has gone. */
   private final long keepMillis;
 
-  private final Desk desk;
+  private final GatewayContext gatewayContext;
   private final Map<RelationId, Feed> feeds = new LinkedHashMap<>();
   private final Map<RelationId, Long> keptSinceMillis = new TreeMap<>();
 
@@ -47,15 +47,15 @@ final class Feeds {
 
   private long resumedAtMillis;
 
-  Feeds(Duration keep, Desk desk) {
+  Feeds(Duration keep, GatewayContext gatewayContext) {
     keepMillis = keep.toMillis();
-    this.desk = desk;
+    this.gatewayContext = gatewayContext;
   }
 
   void subscribe(RelationId relation, Subscriber subscriber) {
     Feed feed = feeds.get(relation);
     if (feed == null) {
-      feed = new Feed(relation, desk.nowMillis());
+      feed = new Feed(relation, gatewayContext.nowMillis());
       feeds.put(relation, feed);
       request(feed);
     }
@@ -70,11 +70,11 @@ final class Feeds {
   /** The cluster is live again. Notices that it had not logged are lost. */
   void resume(Cluster cluster) {
     unsureThrough = cluster.versionWithAllSaved() + 1;
-    resumedAtMillis = desk.nowMillis();
+    resumedAtMillis = gatewayContext.nowMillis();
     if (!feeds.isEmpty()) {
       cluster.want(unsureThrough + 1);
     }
-    Map<RelationId, Watches.Watched> watched = cluster.rules().watches().byRelation();
+    Map<RelationId, Watches.Watched> watched = cluster.epochCatalog().watches().byRelation();
     for (Feed feed : feeds.values()) {
       if (!feed.isFlowing() || !(feed.hasEnded() || isPushedHere(watched.get(feed.origin)))) {
         request(feed);
@@ -90,18 +90,19 @@ final class Feeds {
   }
 
   private boolean isPushedHere(Watches.@Nullable Watched watched) {
-    return watched != null && watched.pushTo().contains(desk.place().self());
+    return watched != null && watched.pushTo().contains(gatewayContext.place().self());
   }
 
   /** The rules have changed by these notices, from {@code version} on. It may be a replay. */
-  void rulesChanged(List<Command.Notice> notices, long version) {
+  void rulesChanged(List<Command.ControlRecord> controlRecords, long version) {
     Set<Long> tickets = new HashSet<>();
-    for (Command.Notice notice : notices) {
-      if (notice instanceof Command.Watch watch && watch.node().equals(desk.place().self())) {
+    for (Command.ControlRecord controlRecord : controlRecords) {
+      if (controlRecord instanceof Command.Watch watch
+          && watch.node().equals(gatewayContext.place().self())) {
         if (watch.interest() == Command.Interest.NONE) {
           keptSinceMillis.remove(watch.relation());
         } else {
-          keptSinceMillis.put(watch.relation(), desk.nowMillis());
+          keptSinceMillis.put(watch.relation(), gatewayContext.nowMillis());
         }
         tickets.add(watch.ticket());
       }
@@ -110,16 +111,16 @@ final class Feeds {
   }
 
   private void follow(Feed feed, boolean starts, long version) {
-    Rules rules = desk.rules();
+    EpochCatalog epochCatalog = gatewayContext.epochCatalog();
     RelationId origin = feed.origin;
-    CatalogVersion catalog = rules.catalog();
-    Watches.Watched watched = rules.watches().byRelation().get(origin);
+    CatalogVersion catalog = epochCatalog.catalog();
+    Watches.Watched watched = epochCatalog.watches().byRelation().get(origin);
 
-    if (catalog.isDropped(origin) && !isBuilding(origin, rules)) {
+    if (catalog.isDropped(origin) && !isBuilding(origin, epochCatalog)) {
       feed.endAfter(version - 1, () -> catalog.whyEnded(origin));
     } else if (watched != null) {
       Relation live = catalog.findByOrigin(origin).orElseThrow();
-      Optional<Suspension> suspension = rules.plan().suspension(live.id());
+      Optional<Suspension> suspension = epochCatalog.plan().suspension(live.id());
       suspension.ifPresent(
           ended -> feed.endAfter(ended.lastVersion(), () -> ended.error(live.name())));
       QueryVersions versions = catalog.queryVersions(live);
@@ -134,14 +135,14 @@ final class Feeds {
   }
 
   /** A node that is behind may still be building what a subscriber has followed elsewhere. */
-  private static boolean isBuilding(RelationId origin, Rules rules) {
-    return rules.building().stream()
+  private static boolean isBuilding(RelationId origin, EpochCatalog epochCatalog) {
+    return epochCatalog.building().stream()
         .flatMap(change -> change.views().stream())
         .anyMatch(view -> view.id().equals(origin));
   }
 
   void arrive(int route, long epoch, List<Section> sections) {
-    Map<RelationId, List<Tagged>> changes = FeedParcels.open(epoch, sections);
+    Map<RelationId, List<Tagged>> changes = FeedExchangeMessages.open(epoch, sections);
     for (Feed feed : feeds.values()) {
       if (feed.comesBy(route, epoch)) {
         feed.arrive(epoch, changes.getOrDefault(feed.origin, List.of()), unsureThrough);
@@ -150,15 +151,15 @@ final class Feeds {
   }
 
   void tick() {
-    Backlogs.trim(feeds.values(), desk.memory);
-    desk.unread.set(Backlogs.heldBytes(feeds.values()));
+    Backlogs.trim(feeds.values(), gatewayContext.memory);
+    gatewayContext.unread.set(Backlogs.heldBytes(feeds.values()));
     feeds.entrySet().removeIf(entry -> closes(entry.getKey(), entry.getValue()));
-    Cluster cluster = desk.cluster();
+    Cluster cluster = gatewayContext.cluster();
     if (cluster != null) {
       for (Feed feed : feeds.values()) {
         // No later version may come to show the gap, as when the relation has ended.
         if (cluster.finished() > unsureThrough
-            && desk.nowMillis() - resumedAtMillis > RESEND_WAIT_MILLIS) {
+            && gatewayContext.nowMillis() - resumedAtMillis > RESEND_WAIT_MILLIS) {
           feed.giveUpThrough(unsureThrough);
         }
         feed.attachAll();
@@ -167,7 +168,7 @@ final class Feeds {
           .entrySet()
           .removeIf(entry -> {
             boolean expired =
-                desk.nowMillis() - entry.getValue() > keepMillis
+                gatewayContext.nowMillis() - entry.getValue() > keepMillis
                     && !feeds.containsKey(entry.getKey());
             if (expired) {
               announce(entry.getKey(), Command.Interest.NONE);
@@ -180,22 +181,23 @@ final class Feeds {
   private boolean closes(RelationId relation, Feed feed) {
     for (Subscriber subscriber : feed.subscribers) {
       if (feed.hasEnded() && !subscriber.isFetching() && !subscriber.fetchesRest()) {
-        subscriber.outlet.end(feed.whyEnded());
-      } else if (desk.outageOutlasts(feed.openedAtMillis)) {
-        subscriber.outlet.end(Desk.unavailable());
+        subscriber.subscriberBuffer.end(feed.whyEnded());
+      } else if (gatewayContext.outageOutlasts(feed.openedAtMillis)) {
+        subscriber.subscriberBuffer.end(GatewayContext.unavailable());
       }
-      if (subscriber.outlet.isEnded()) {
+      if (subscriber.subscriberBuffer.isEnded()) {
         subscriber.detach();
       }
     }
     feed.subscribers.removeIf(subscriber ->
-        subscriber.outlet.isEnded()
+        subscriber.subscriberBuffer.isEnded()
             && !(subscriber.awaitsRebuild
-                && ViewStates.floodedWithRows(relation, desk.rules()).isPresent()));
+                && ViewStates.floodedWithRows(relation, gatewayContext.epochCatalog())
+                    .isPresent()));
     if (!feed.subscribers.isEmpty()) {
       return false;
     }
-    keptSinceMillis.put(relation, desk.nowMillis());
+    keptSinceMillis.put(relation, gatewayContext.nowMillis());
     announce(relation, Command.Interest.KEEP);
     return true;
   }
@@ -207,10 +209,10 @@ final class Feeds {
 
   /** One node's notices all go to the first shard that it owns, so they keep their order. */
   private long announce(RelationId relation, Command.Interest interest) {
-    long ticket = desk.newTicket();
-    Cluster cluster = desk.cluster();
+    long ticket = gatewayContext.newTicket();
+    Cluster cluster = gatewayContext.cluster();
     if (cluster != null) {
-      Desk.Place place = desk.place();
+      GatewayContext.Place place = gatewayContext.place();
       Command notice = new Command.Watch(place.self(), ticket, relation, interest);
       ShardId shard = place.ring().ownedBy(place.self()).getFirst().id();
       cluster.sendToOwner(shard, new Message.Append(shard, new Bytes(notice.encode())));

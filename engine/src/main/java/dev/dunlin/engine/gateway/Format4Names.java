@@ -23,40 +23,40 @@ import java.util.stream.Stream;
 final class Format4Names {
   private static final int PRODUCERS_MAX = 10_000;
 
-  private final Desk desk;
-  private final Lookout lookout;
+  private final GatewayContext gatewayContext;
+  private final StatisticsCollector statisticsCollector;
 
   /** For the producers that were lately asked about, a sequence from which all names are new. */
   private final SequencedMap<String, Long> newFrom = new LinkedHashMap<>();
 
-  Format4Names(Desk desk, Lookout lookout) {
-    this.desk = desk;
-    this.lookout = lookout;
+  Format4Names(GatewayContext gatewayContext, StatisticsCollector statisticsCollector) {
+    this.gatewayContext = gatewayContext;
+    this.statisticsCollector = statisticsCollector;
   }
 
-  /** Has the hub run the first use of a name, or fails its result. Any thread may call. */
+  /** Has the event loop run the first use of a name, or fails its result. Any thread may call. */
   void unlessUsed(WriteId name, CompletableFuture<?> result, Runnable use) {
-    desk.hub.execute(() -> {
+    gatewayContext.eventLoop.execute(() -> {
       Long first = newFrom.get(name.producer());
-      if (desk.hasNoOldWrites() || (first != null && first <= name.sequence())) {
+      if (gatewayContext.hasNoOldWrites() || (first != null && first <= name.sequence())) {
         use.run();
       } else {
-        ask(name, result, use, desk.nowMillis());
+        ask(name, result, use, gatewayContext.nowMillis());
       }
     });
   }
 
   private void ask(WriteId name, CompletableFuture<?> result, Runnable use, long sinceMillis) {
     CompletableFuture<List<Long>> answers = new CompletableFuture<>();
-    lookout.oldUses(Stream.of(name, name.unscoped()).distinct().toList(), answers);
+    statisticsCollector.oldUses(Stream.of(name, name.unscoped()).distinct().toList(), answers);
     var _ =
         answers.whenComplete((tags, failure) ->
-            desk.hub.execute(() -> {
+            gatewayContext.eventLoop.execute(() -> {
               if (failure != null) {
                 result.completeExceptionally(failure);
               } else if (has(tags, OldUses.SCANNING) && !has(tags, OldUses.REGISTERED)) {
-                if (Writes.hasWaitedTooLong(desk, sinceMillis)) {
-                  result.completeExceptionally(Desk.unavailable());
+                if (Writes.hasWaitedTooLong(gatewayContext, sinceMillis)) {
+                  result.completeExceptionally(GatewayContext.unavailable());
                 } else {
                   ask(name, result, use, sinceMillis);
                 }
@@ -76,7 +76,7 @@ final class Format4Names {
    * is most likely an administrator's, and must not keep another user from her own.
    */
   private boolean wasUsed(List<Long> tags) {
-    boolean isOfFormat4 = desk.place().ring().roster().histories().lastOfFormat4() > 0;
+    boolean isOfFormat4 = gatewayContext.place().ring().roster().histories().lastOfFormat4() > 0;
     return !has(tags, OldUses.REGISTERED)
         && (has(tags, OldUses.USED)
             || OldUses.showPostOfFormat4(tags)

@@ -33,12 +33,12 @@ import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.resident.Archive;
 import dev.dunlin.engine.rules.Authorship;
+import dev.dunlin.engine.rules.CatalogHistory;
+import dev.dunlin.engine.rules.CatalogStateMachine;
 import dev.dunlin.engine.rules.CatalogVersion;
-import dev.dunlin.engine.rules.Ledger;
-import dev.dunlin.engine.rules.Rulebook;
-import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.expr.Expr;
-import dev.dunlin.membership.Sentry;
+import dev.dunlin.membership.MembershipThread;
 import dev.dunlin.membership.Tenure;
 import dev.dunlin.overlay.Awaited;
 import dev.dunlin.overlay.Member;
@@ -66,20 +66,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Database} of one node. Its own methods are for clients' threads, and {@link #events}
- * are for the hub.
+ * are for the event loop.
  */
 public final class Gateway implements Database {
   private static final NodeStatus NO_MEMBER =
       new NodeStatus(new NodeId(-1), new Roster(0, 0, List.of(), List.of(), 0, false, 0), false, 0);
 
-  private final Sentry membership;
-  private final Desk desk;
-  private final Gathers gathers;
+  private final MembershipThread membership;
+  private final GatewayContext gatewayContext;
+  private final ScatterGather scatterGather;
   private final Writes writes;
   private final Acknowledgments acknowledgments;
   private final Reads reads;
   private final ErrorCensus errorCensus;
-  private final Lookout lookout;
+  private final StatisticsCollector statisticsCollector;
   private final Format4Names oldNames;
   private final Definitions definitions;
   private final StagedNames stagedNames;
@@ -87,14 +87,14 @@ public final class Gateway implements Database {
   private final Feeds feeds;
   private final HistoryReads history;
   private final LargeWrites largeWrites;
-  private final CommittedStages committedStages;
+  private final CommittedStagingTables committedStagingTables;
   private final NodeBackups backups;
   private final SealPauses sealPauses;
   private final Events events = new Events();
   private final LocalSessions localSessions = new LocalSessions();
 
   /** Absent until this node owns a shard: no definition waits for one that owns none. */
-  private volatile @Nullable Rules rules;
+  private volatile @Nullable EpochCatalog rules;
 
   /** How often it has lost all its shards, and so may have missed definitions. */
   private final AtomicLong gapCount = new AtomicLong();
@@ -106,36 +106,41 @@ public final class Gateway implements Database {
   private volatile boolean isShortOfRoom;
   private volatile long finished;
 
-  /** The tenure in which the pending writes and definitions were taken. For the hub. */
+  /** The tenure in which the pending writes and definitions were taken. For the event loop. */
   private Tenure pendingIn = Tenure.FIRST;
 
   public Gateway(
       Environment environment,
       Lifetimes lifetimes,
-      Sentry membership,
+      MembershipThread membership,
       Archive archive,
       long process) {
     this.membership = membership;
-    desk = new Desk(environment);
-    gathers = new Gathers(desk);
-    writes = new Writes(desk);
-    acknowledgments = new Acknowledgments(desk);
-    reads = new Reads(desk, gathers);
-    errorCensus = new ErrorCensus(desk, reads);
-    lookout = new Lookout(desk, gathers);
-    oldNames = new Format4Names(desk, lookout);
-    definitions = new Definitions(desk, gathers);
+    gatewayContext = new GatewayContext(environment);
+    scatterGather = new ScatterGather(gatewayContext);
+    writes = new Writes(gatewayContext);
+    acknowledgments = new Acknowledgments(gatewayContext);
+    reads = new Reads(gatewayContext, scatterGather);
+    errorCensus = new ErrorCensus(gatewayContext, reads);
+    statisticsCollector = new StatisticsCollector(gatewayContext, scatterGather);
+    oldNames = new Format4Names(gatewayContext, statisticsCollector);
+    definitions = new Definitions(gatewayContext, scatterGather);
     stagedNames = new StagedNames(process);
-    abandonedTables = new AbandonedTables(desk, definitions, stagedNames);
-    feeds = new Feeds(lifetimes.changes(), desk);
-    history = new HistoryReads(desk, gathers);
-    WriteRequests requests = new WriteRequests(desk, new WriteHost(), this, writes, definitions);
-    largeWrites = new LargeWrites(desk, this, requests);
-    committedStages = new CommittedStages(desk, this, gathers, requests, writes.registrations);
-    backups = new NodeBackups(desk, environment, archive, this, this::rules, acknowledgments);
+    abandonedTables = new AbandonedTables(gatewayContext, definitions, stagedNames);
+    feeds = new Feeds(lifetimes.changes(), gatewayContext);
+    history = new HistoryReads(gatewayContext, scatterGather);
+    WriteRequests requests =
+        new WriteRequests(gatewayContext, new WriteHost(), this, writes, definitions);
+    largeWrites = new LargeWrites(gatewayContext, this, requests);
+    committedStagingTables =
+        new CommittedStagingTables(
+            gatewayContext, this, scatterGather, requests, writes.registrations);
+    backups =
+        new NodeBackups(
+            gatewayContext, environment, archive, this, this::epochCatalog, acknowledgments);
     sealPauses =
         new SealPauses(
-            desk,
+            gatewayContext,
             this,
             () -> Stream.concat(reads.awaited(), feeds.followed().stream().map(List::of)).toList());
   }
@@ -146,7 +151,7 @@ public final class Gateway implements Database {
 
   @Override
   public Catalog catalog() {
-    return rules().catalog();
+    return epochCatalog().catalog();
   }
 
   @Override
@@ -154,10 +159,11 @@ public final class Gateway implements Database {
     Query nothing =
         new Query(new Rel.Values(List.of(), List.of()), List.of(), List.of(), 0, Long.MAX_VALUE);
     CompletableFuture<Answer> answered = new CompletableFuture<>();
-    desk.hub.execute(() -> reads.start(nothing, 0, !mayAllOwnersBeOut(), false, answered));
+    gatewayContext.eventLoop.execute(
+        () -> reads.start(nothing, 0, !mayAllOwnersBeOut(), false, answered));
     return answered.thenApply(answer -> {
       if (answer.stale()) {
-        throw Desk.unavailable();
+        throw GatewayContext.unavailable();
       }
       return catalog();
     });
@@ -168,10 +174,10 @@ public final class Gateway implements Database {
    * new version, which they could not log, then shows that the catalog is current.
    */
   private boolean mayAllOwnersBeOut() {
-    if (desk.cluster() == null) {
+    if (gatewayContext.cluster() == null) {
       return false;
     }
-    Roster roster = desk.place().ring().roster();
+    Roster roster = gatewayContext.place().ring().roster();
     return 2 * roster.shards().stream().map(Shard::owner).distinct().count()
         <= roster.members().size();
   }
@@ -183,7 +189,7 @@ public final class Gateway implements Database {
 
   @Override
   public CompletableFuture<Defined> define(Definition definition, long author, Tenure sentIn) {
-    return send(definition, author, sentIn, desk::newTicket);
+    return send(definition, author, sentIn, gatewayContext::newTicket);
   }
 
   @Override
@@ -194,14 +200,15 @@ public final class Gateway implements Database {
 
   @Override
   public CompletableFuture<Optional<Defined>> settle(Ticket ticket) {
-    return request(result -> desk.hub.execute(() -> definitions.settle(ticket, result)));
+    return request(
+        result -> gatewayContext.eventLoop.execute(() -> definitions.settle(ticket, result)));
   }
 
   private CompletableFuture<Defined> send(
       Definition definition, long author, Tenure sentIn, LongSupplier tickets) {
     return request(result -> {
-      Authorship.check(definition, author, rules().catalog());
-      Definitions.vet(definition, rules());
+      Authorship.check(definition, author, epochCatalog().catalog());
+      Definitions.vet(definition, epochCatalog());
       long ticket = tickets.getAsLong();
       Bytes command = new Bytes(new Command.Define(ticket, author, definition).encode());
       startIn(sentIn, result, () -> definitions.start(ticket, definition, command, result));
@@ -210,22 +217,23 @@ public final class Gateway implements Database {
 
   @Override
   public void cancel(CompletableFuture<Defined> definition) {
-    desk.hub.execute(() -> definitions.cancel(definition));
+    gatewayContext.eventLoop.execute(() -> definitions.cancel(definition));
   }
 
   @Override
   public CompletableFuture<List<HotKey>> hotKeys() {
-    return request(result -> desk.hub.execute(() -> lookout.hotKeys(result)));
+    return request(
+        result -> gatewayContext.eventLoop.execute(() -> statisticsCollector.hotKeys(result)));
   }
 
   @Override
   public List<ViewState> viewStates() {
-    return ViewStates.of(rules());
+    return ViewStates.of(epochCatalog());
   }
 
   @Override
   public CompletableFuture<Map<RelationId, Long>> errorCounts() {
-    return request(result -> errorCensus.ask(rules(), result));
+    return request(result -> errorCensus.ask(epochCatalog(), result));
   }
 
   @Override
@@ -283,7 +291,8 @@ public final class Gateway implements Database {
 
   @Override
   public CompletableFuture<Long> awaitStaged(RelationId staging) {
-    return request(result -> desk.hub.execute(() -> committedStages.await(staging, result)));
+    return request(result ->
+        gatewayContext.eventLoop.execute(() -> committedStagingTables.await(staging, result)));
   }
 
   @Override
@@ -304,14 +313,17 @@ public final class Gateway implements Database {
     return request(result -> {
       Question.Tombstones question = new Question.Tombstones(table, Tagged.of(0, keys));
       LongColumn hashes = new LongColumn(Hashing.hash(keys.columns(), keys.size()));
-      desk.hub.execute(() -> lookout.tombstones(question, hashes, result));
+      gatewayContext.eventLoop.execute(
+          () -> statisticsCollector.tombstones(question, hashes, result));
     });
   }
 
   @Override
   public CompletableFuture<Long> nextSourcePlace(int source, long partition) {
     Question.SourcePlace question = new Question.SourcePlace(source, partition);
-    return request(result -> desk.hub.execute(() -> lookout.nextSourcePlace(question, result)));
+    return request(result ->
+        gatewayContext.eventLoop.execute(
+            () -> statisticsCollector.nextSourcePlace(question, result)));
   }
 
   @Override
@@ -321,7 +333,7 @@ public final class Gateway implements Database {
 
   @Override
   public Memory memory() {
-    return desk.memory;
+    return gatewayContext.memory;
   }
 
   @Override
@@ -362,17 +374,19 @@ public final class Gateway implements Database {
                         Reads.split(
                             query, version, OptionalLong.empty(), CatalogVersion.EMPTY::require),
                         List.of()));
-        desk.queries.execute(new LastStep<>(List.of(), answer, result));
+        gatewayContext.queries.execute(new LastStep<>(List.of(), answer, result));
       } else {
-        desk.hub.execute(() -> reads.start(query, versionMin, latest, anySize, result));
+        gatewayContext.eventLoop.execute(
+            () -> reads.start(query, versionMin, latest, anySize, result));
       }
     });
   }
 
   @Override
   public CompletableFuture<Answer> readInPages(Query query, RelationId table, long versionMin) {
-    return request(
-        result -> desk.hub.execute(() -> reads.startInPages(query, table, versionMin, result)));
+    return request(result ->
+        gatewayContext.eventLoop.execute(
+            () -> reads.startInPages(query, table, versionMin, result)));
   }
 
   @Override
@@ -385,8 +399,8 @@ public final class Gateway implements Database {
             after,
             snapshot,
             version -> everyEpoch(relation, OptionalLong.of(version), false, 0),
-            desk);
-    return new ResumableSubscription(whole, after, desk);
+            gatewayContext);
+    return new ResumableSubscription(whole, after, gatewayContext);
   }
 
   private EpochChanges everyEpoch(
@@ -398,27 +412,28 @@ public final class Gateway implements Database {
             after,
             first,
             (same, version) -> follow(same, OptionalLong.of(version), false, 0),
-            desk,
-            gathers)
-        : first.outlet;
+            gatewayContext,
+            scatterGather)
+        : first.subscriberBuffer;
   }
 
   private Subscriber follow(
       Relation relation, OptionalLong after, boolean snapshot, long versionMin) {
     Subscriber subscriber =
-        new Subscriber(relation, after, snapshot, versionMin, desk, gathers, history);
-    desk.hub.execute(() -> feeds.subscribe(relation.origin(), subscriber));
+        new Subscriber(
+            relation, after, snapshot, versionMin, gatewayContext, scatterGather, history);
+    gatewayContext.eventLoop.execute(() -> feeds.subscribe(relation.origin(), subscriber));
     return subscriber;
   }
 
   @Override
   public Spool newSpool() {
-    return desk.newSpool();
+    return gatewayContext.newSpool();
   }
 
   @Override
   public List<String> explain(RelationId view) {
-    Rules current = rules();
+    EpochCatalog current = epochCatalog();
     return current
         .plan()
         .explain(
@@ -450,14 +465,15 @@ public final class Gateway implements Database {
 
   @Override
   public CompletableFuture<Map<NodeId, LongColumn>> notes() {
-    return request(result -> desk.hub.execute(() -> lookout.notes(result)));
+    return request(
+        result -> gatewayContext.eventLoop.execute(() -> statisticsCollector.notes(result)));
   }
 
   @Override
   public CompletableFuture<Workings> workings() {
     return request(result -> {
-      Rules current = rules();
-      desk.hub.execute(() -> lookout.workings(current, result));
+      EpochCatalog current = epochCatalog();
+      gatewayContext.eventLoop.execute(() -> statisticsCollector.workings(current, result));
     });
   }
 
@@ -473,17 +489,18 @@ public final class Gateway implements Database {
 
   @Override
   public CompletableFuture<Map<NodeId, List<Activity>>> sessions(OptionalLong toCancel) {
-    return request(result -> desk.hub.execute(() -> lookout.sessions(toCancel, result)));
+    return request(result ->
+        gatewayContext.eventLoop.execute(() -> statisticsCollector.sessions(toCancel, result)));
   }
 
   @Override
   public Numbering knownNumbering() {
-    return desk.numbering();
+    return gatewayContext.numbering();
   }
 
   @Override
   public long clockMicros() {
-    return desk.clockMicros;
+    return gatewayContext.clockMicros;
   }
 
   @Override
@@ -504,11 +521,11 @@ public final class Gateway implements Database {
   }
 
   private void startIn(Tenure sentIn, CompletableFuture<?> result, Runnable start) {
-    desk.hub.execute(() -> {
+    gatewayContext.eventLoop.execute(() -> {
       if (sentIn.lastsInto(reviewTenure())) {
         start.run();
       } else {
-        result.completeExceptionally(Desk.wasOut());
+        result.completeExceptionally(GatewayContext.wasOut());
       }
     });
   }
@@ -528,13 +545,13 @@ public final class Gateway implements Database {
   }
 
   private long finishedVersion() {
-    return desk.numbering().versionOf(finished);
+    return gatewayContext.numbering().versionOf(finished);
   }
 
-  private Rules rules() {
-    Rules current = rules;
+  private EpochCatalog epochCatalog() {
+    EpochCatalog current = rules;
     if (current == null) {
-      throw desk.outage();
+      throw gatewayContext.outage();
     }
     return current;
   }
@@ -556,8 +573,8 @@ public final class Gateway implements Database {
     }
 
     @Override
-    public Rules rules() {
-      return Gateway.this.rules();
+    public EpochCatalog epochCatalog() {
+      return Gateway.this.epochCatalog();
     }
 
     @Override
@@ -566,30 +583,32 @@ public final class Gateway implements Database {
     }
   }
 
-  /** What the rest of the engine tells the gateway, on the hub. */
-  public final class Events implements Rulebook.Listener {
+  /** What the rest of the engine tells the gateway, on the event loop. */
+  public final class Events implements CatalogStateMachine.Listener {
     private @Nullable String rosterObstacle;
 
     private Events() {}
 
     /** The cluster is live, and this node may have finished more of it. */
     public void advanced(Cluster cluster) {
-      if (desk.cluster() != null && !cluster.equals(desk.cluster())) {
+      if (gatewayContext.cluster() != null && !cluster.equals(gatewayContext.cluster())) {
         lost();
       }
-      if (desk.cluster() == null ? !membership.isInTouch() : finished >= cluster.finished()) {
+      if (gatewayContext.cluster() == null
+          ? !membership.isInTouch()
+          : finished >= cluster.finished()) {
         return;
       }
       if (reviewTenure().equals(Tenure.OUT)) {
         return;
       }
       finished = Math.max(finished, cluster.finished());
-      desk.clockMicros = cluster.clockMicros();
-      if (desk.cluster() == null) {
-        desk.setCluster(cluster);
-        rules = cluster.rules();
+      gatewayContext.clockMicros = cluster.clockMicros();
+      if (gatewayContext.cluster() == null) {
+        gatewayContext.setCluster(cluster);
+        rules = cluster.epochCatalog();
         live = true;
-        gathers.resend();
+        scatterGather.resend();
         definitions.resend();
         writes.resend();
         feeds.resume(cluster);
@@ -601,9 +620,9 @@ public final class Gateway implements Database {
 
     /** Some shard lacks replicas, so this version is the last for now. */
     public void stoodStill(Cluster cluster, long version) {
-      if (desk.standstill == null && membership.isInTouch()) {
-        desk.standstill = new Desk.Standstill(cluster, version);
-        rules = cluster.rules();
+      if (gatewayContext.standstill == null && membership.isInTouch()) {
+        gatewayContext.standstill = new GatewayContext.Standstill(cluster, version);
+        rules = cluster.epochCatalog();
         reads.advance();
       }
     }
@@ -611,8 +630,9 @@ public final class Gateway implements Database {
     /** There is a new roster. */
     public void adopted(Roster roster, Optional<NodeId> self) {
       standing = new NodeStatus(self.orElse(NO_MEMBER.node()), roster, false, 0);
-      self.ifPresent(id -> desk.setPlace(new Desk.Place(id, new Ring(roster))));
-      boolean ownsNone = self.isEmpty() || desk.place().ring().ownedBy(self.get()).isEmpty();
+      self.ifPresent(id -> gatewayContext.setPlace(new GatewayContext.Place(id, new Ring(roster))));
+      boolean ownsNone =
+          self.isEmpty() || gatewayContext.place().ring().ownedBy(self.get()).isEmpty();
       if (ownsNone && rules != null) {
         rules = null;
         gapCount.incrementAndGet();
@@ -623,7 +643,7 @@ public final class Gateway implements Database {
               ? Awaited.explain(roster.awaited())
                   .orElse("No node that is up is known to have all of some shard.")
               : ownsNone ? "This node owns no shard. Use another." : null;
-      desk.obstacle = rosterObstacle;
+      gatewayContext.obstacle = rosterObstacle;
     }
 
     /** Its sessions, if those are asked for, and otherwise what it has last posted. */
@@ -640,15 +660,15 @@ public final class Gateway implements Database {
      * answer is sent again at the next {@link #advanced}.
      */
     public void lost() {
-      desk.setCluster(null);
-      desk.standstill = null;
+      gatewayContext.setCluster(null);
+      gatewayContext.standstill = null;
       live = false;
       reads.startOver();
       backups.lost();
     }
 
     public void reply(Message.Reply reply) {
-      boolean hadRoom = gathers.hasRoom();
+      boolean hadRoom = scatterGather.hasRoom();
       switch (reply) {
         case Message.Written written -> {
           if (!backups.loads.answered(written)) {
@@ -656,17 +676,17 @@ public final class Gateway implements Database {
           }
         }
         case Message.Reserved reserved -> writes.reserved(reserved);
-        case Message.Answered answered -> gathers.answered(answered);
-        case Message.Failed failed -> gathers.failed(failed.ticket(), failed.error());
+        case Message.Answered answered -> scatterGather.answered(answered);
+        case Message.Failed failed -> scatterGather.failed(failed.ticket(), failed.error());
       }
-      if (!hadRoom && gathers.hasRoom()) {
+      if (!hadRoom && scatterGather.hasRoom()) {
         reads.advance();
       }
     }
 
     /** The ledger may have taken more barriers, which settle commits and let answers go. */
-    public void decided(Ledger ledger) {
-      writes.decided(ledger);
+    public void decided(CatalogHistory catalogHistory) {
+      writes.decided(catalogHistory);
       acknowledgments.advance();
     }
 
@@ -678,7 +698,7 @@ public final class Gateway implements Database {
     /** Ends what has waited too long. Called several times a second. */
     public void tick() {
       boolean isInTouch = membership.isInTouch();
-      if (desk.readable() != null && !isInTouch) {
+      if (gatewayContext.readable() != null && !isInTouch) {
         lost();
       }
       // This stays until the next roster is adopted here, so that the two always fit together.
@@ -687,11 +707,11 @@ public final class Gateway implements Database {
         standing =
             new NodeStatus(standing.node(), standing.roster(), false, 0, silent, false, false);
       }
-      desk.obstacle =
+      gatewayContext.obstacle =
           Awaited.explain(silent)
               .orElse(
                   isInTouch ? rosterObstacle : "This node cannot reach a majority of the members.");
-      Cluster cluster = desk.cluster();
+      Cluster cluster = gatewayContext.cluster();
       isShortOfRoom =
           cluster != null
               && (cluster.isShortOf(Shortage.DISK) || cluster.isShortOf(Shortage.STATE));
@@ -699,13 +719,13 @@ public final class Gateway implements Database {
       writes.tick();
       acknowledgments.advance();
       reads.advance();
-      gathers.tick();
+      scatterGather.tick();
       errorCensus.advance();
-      lookout.tick();
+      statisticsCollector.tick();
       definitions.tick();
       sealPauses.review();
       abandonedTables.tick();
-      committedStages.tick();
+      committedStagingTables.tick();
       backups.tick();
       feeds.tick();
     }
@@ -721,17 +741,17 @@ public final class Gateway implements Database {
     }
 
     @Override
-    public void published(Rules newest) {
-      desk.setRules(newest);
+    public void published(EpochCatalog newest) {
+      gatewayContext.setRules(newest);
     }
 
     @Override
-    public void applied(List<Command.Notice> notices, long version) {
-      Cluster cluster = desk.cluster();
+    public void applied(List<Command.ControlRecord> controlRecords, long version) {
+      Cluster cluster = gatewayContext.cluster();
       if (cluster != null) {
-        rules = cluster.rules();
+        rules = cluster.epochCatalog();
       }
-      feeds.rulesChanged(notices, version);
+      feeds.rulesChanged(controlRecords, version);
     }
   }
 }

@@ -23,21 +23,21 @@ final class HistoryReads {
   /** {@code done} gets the changes, tagged with their versions. */
   private record Reader(Consumer<List<Tagged>> done, Consumer<SqlException> failed) {}
 
-  private final Desk desk;
-  private final Gathers gathers;
+  private final GatewayContext gatewayContext;
+  private final ScatterGather scatterGather;
   private final Map<ChangeRange, List<Reader>> readers = new HashMap<>();
   private final List<ChangeRange> unasked = new ArrayList<>();
 
-  HistoryReads(Desk desk, Gathers gathers) {
-    this.desk = desk;
-    this.gathers = gathers;
+  HistoryReads(GatewayContext gatewayContext, ScatterGather scatterGather) {
+    this.gatewayContext = gatewayContext;
+    this.scatterGather = scatterGather;
   }
 
   /** Calls one of the two, once. */
   void read(ChangeRange range, Consumer<List<Tagged>> done, Consumer<SqlException> failed) {
     if (!readers.containsKey(range)) {
       if (unasked.isEmpty()) {
-        desk.hub.execute(this::askAll);
+        gatewayContext.eventLoop.execute(this::askAll);
       }
       unasked.add(range);
     }
@@ -54,7 +54,7 @@ final class HistoryReads {
 
   private void ask(List<ChangeRange> ranges) {
     var _ =
-        gathers.ask(
+        scatterGather.ask(
             ranges.stream().mapToLong(ChangeRange::through).max().orElseThrow(),
             new Question.History(ranges),
             rows -> answered(ranges, rows),

@@ -15,8 +15,8 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.SealPause;
-import dev.dunlin.plan.Stage;
 import dev.dunlin.plan.StagedName;
+import dev.dunlin.plan.StagingTable;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.User;
 import java.util.List;
@@ -28,9 +28,9 @@ import java.util.function.BiFunction;
  * Saves all or none of a write that does not fit in an epoch. Any thread may call.
  *
  * <pre>
- * staging     each shard judges its pieces, and keeps what they come to in a {@link Stage}
+ * staging     each shard judges its pieces, and keeps what they come to in a {@link StagingTable}
  * sealing     one {@link Attempt} on all shards commits the stages, unless one was overtaken
- * finishing   {@link CommittedStages} moves the rows to their tables, over many versions
+ * finishing   {@link CommittedStagingTables} moves the rows to their tables, over many versions
  *             that no client is shown
  * </pre>
  *
@@ -41,12 +41,12 @@ final class LargeWrites {
   /** A statement starts over when it meets an older large write, and then waits for that one. */
   private static final int TRIES_MAX = 20;
 
-  private final Desk desk;
+  private final GatewayContext gatewayContext;
   private final Database database;
   private final WriteRequests requests;
 
-  LargeWrites(Desk desk, Database database, WriteRequests requests) {
-    this.desk = desk;
+  LargeWrites(GatewayContext gatewayContext, Database database, WriteRequests requests) {
+    this.gatewayContext = gatewayContext;
     this.database = database;
     this.requests = requests;
   }
@@ -77,10 +77,11 @@ final class LargeWrites {
       return requests.commit(commit, Optional.empty(), caller);
     }
     Staging staging = commit.staging().get();
-    List<RelationId> pauses = SealPause.before(staging.stages(), database.catalog());
+    List<RelationId> pauses = SealPause.before(staging.stagingTables(), database.catalog());
     return pauses.isEmpty()
         ? seal(commit, staging, caller)
-        : awaitEnd(pauses).thenComposeAsync(_ -> seal(commit, staging, caller), desk.queries);
+        : awaitEnd(pauses)
+            .thenComposeAsync(_ -> seal(commit, staging, caller), gatewayContext.queries);
   }
 
   /** A wait has its limit, so it is renewed for as long as the readers' own wait is of use. */
@@ -93,14 +94,14 @@ final class LargeWrites {
                 !hasEnded && areRowsMoving()
                     ? awaitEnd(pauses)
                     : CompletableFuture.completedFuture(hasEnded),
-            desk.queries);
+            gatewayContext.queries);
   }
 
   private boolean areRowsMoving() {
     NodeStatus status = database.status();
     return status.ready()
         && !status.isShortOfRoom()
-        && Stage.allIn(database.catalog()).stream().anyMatch(Stage::hidesVersions);
+        && StagingTable.allIn(database.catalog()).stream().anyMatch(StagingTable::hidesVersions);
   }
 
   private CompletableFuture<Saved> seal(Database.Commit commit, Staging staging, Caller caller) {
@@ -114,8 +115,8 @@ final class LargeWrites {
         new Definition.Batch(
             own.change().kept(),
             own.change().steps(),
-            staging.stages().stream()
-                .map(stage -> stage.committing(caller.showsInParts()))
+            staging.stagingTables().stream()
+                .map(stagingTable -> stagingTable.committing(caller.showsInParts()))
                 .toList());
     return requests
         .commit(
@@ -130,13 +131,16 @@ final class LargeWrites {
   }
 
   CompletableFuture<Staging> stage(List<RelationId> tables, Optional<WriteId> id, Caller caller) {
-    return stage(tables, Stage::tableFor, id, caller);
+    return stage(tables, StagingTable::tableFor, id, caller);
   }
 
   CompletableFuture<Staging> stageDelete(
       RelationId table, Expr condition, Optional<WriteId> id, Caller caller) {
     return stage(
-        List.of(table), (name, target) -> Stage.tableFor(name, target, condition), id, caller);
+        List.of(table),
+        (name, target) -> StagingTable.tableFor(name, target, condition),
+        id,
+        caller);
   }
 
   private CompletableFuture<Staging> stage(
@@ -146,23 +150,25 @@ final class LargeWrites {
       Caller caller) {
     List<Relation.Table> targets = tables.stream().map(this::find).toList();
     StagedName name = database.stagedNames().take();
-    List<CompletableFuture<Stage>> stages =
+    List<CompletableFuture<StagingTable>> stagingTables =
         targets.stream().map(target -> create(tableFor.apply(name, target), caller)).toList();
-    return CompletableFuture.allOf(stages.toArray(CompletableFuture<?>[]::new))
+    return CompletableFuture.allOf(stagingTables.toArray(CompletableFuture<?>[]::new))
         .handle((_, failure) -> {
           if (failure == null) {
-            return new Staging(stages.stream().map(CompletableFuture::resultNow).toList(), id);
+            return new Staging(
+                stagingTables.stream().map(CompletableFuture::resultNow).toList(), id);
           }
           database.stagedNames().release(name);
           SqlException error = Futures.errorOf(failure);
-          throw error.state().equals(SqlState.OUTCOME_UNKNOWN) ? desk.outage() : error;
+          throw error.state().equals(SqlState.OUTCOME_UNKNOWN) ? gatewayContext.outage() : error;
         });
   }
 
   /** It drops them by the names that they have until their commit, so it may race with that. */
   CompletableFuture<Void> unstage(Staging staging) {
-    database.stagedNames().release(staging.stages().getFirst().write());
-    List<String> names = staging.stages().stream().map(stage -> stage.table().name()).toList();
+    database.stagedNames().release(staging.stagingTables().getFirst().write());
+    List<String> names =
+        staging.stagingTables().stream().map(stagingTable -> stagingTable.table().name()).toList();
     return database.status().ready() && isAnyLeft(names)
         ? database
             .define(new Definition.Drop(names, Relation.Kind.TABLE, true, false))
@@ -182,11 +188,15 @@ final class LargeWrites {
     return (Relation.Table) database.catalog().find(table).orElseThrow(Violations::dropped);
   }
 
-  private CompletableFuture<Stage> create(Relation.Table table, Caller caller) {
+  private CompletableFuture<StagingTable> create(Relation.Table table, Caller caller) {
     return database
         .define(new Definition.Create(table, false), User.ADMIN.id(), caller.tenure())
         .thenApply(_ ->
-            database.catalog().find(table.name()).flatMap(Stage::of).orElseThrow(desk::outage));
+            database
+                .catalog()
+                .find(table.name())
+                .flatMap(StagingTable::of)
+                .orElseThrow(gatewayContext::outage));
   }
 
   private CompletableFuture<Saved> add(SplitWrite split, Staging staging, Caller caller) {
@@ -198,7 +208,7 @@ final class LargeWrites {
     return Futures.recovering(
         requests.write(split, PendingWrite.Terms.heldBy(holder.id()), caller),
         error -> error instanceof PendingWrite.TooLarge,
-        desk.queries,
+        gatewayContext.queries,
         () -> add(split, holder, caller).thenCompose(rows -> sealIfStaged(rows, holder, caller)));
   }
 
@@ -207,7 +217,7 @@ final class LargeWrites {
     return Futures.recovering(
         requests.write(split, PendingWrite.Terms.NONE, caller),
         error -> error instanceof PendingWrite.TooLarge,
-        desk.queries,
+        gatewayContext.queries,
         () -> stageOrTryAgain(split, caller, tries));
   }
 
@@ -218,7 +228,7 @@ final class LargeWrites {
             tries < TRIES_MAX
                 && failure instanceof SqlException error
                 && Conflicts.isConflict(error),
-        desk.queries,
+        gatewayContext.queries,
         () -> writeWhole(split, caller, tries + 1));
   }
 
@@ -227,7 +237,7 @@ final class LargeWrites {
         .thenCompose(staging -> {
           CompletableFuture<Saved> saved =
               CompletableFuture.completedFuture(staging)
-                  .thenComposeAsync(into -> add(split, into, caller), desk.queries)
+                  .thenComposeAsync(into -> add(split, into, caller), gatewayContext.queries)
                   .thenCompose(rows -> sealIfStaged(rows, staging, caller));
           return saved.handle((_, _) -> staging).thenCompose(this::unstage).thenCompose(_ -> saved);
         });

@@ -4,7 +4,7 @@ import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.engine.message.Tagged;
-import dev.dunlin.plan.Stage;
+import dev.dunlin.plan.StagingTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,11 +20,11 @@ record MoveStep(Batch keys, long end) {
   private static final int GROWTH_MAX = 4;
 
   /** Each shard has answered for an arc that it can take, and the shortest holds for all. */
-  static MoveStep of(Stage stage, List<Tagged> answers, int keysMax) {
-    List<Batch> parts = new ArrayList<>(List.of(Batch.empty(stage.table().types())));
+  static MoveStep of(StagingTable stagingTable, List<Tagged> answers, int keysMax) {
+    List<Batch> parts = new ArrayList<>(List.of(Batch.empty(stagingTable.table().types())));
     answers.forEach(answer -> parts.add(answer.rows()));
     Batch offered = Batch.concat(parts);
-    List<Integer> key = stage.table().primaryKey();
+    List<Integer> key = stagingTable.table().primaryKey();
     long endOfMost =
         Arrays.stream(Hashing.hash(offered.columns(key), offered.size()))
             .map(hash -> hash & (Arc.TURN - 1))

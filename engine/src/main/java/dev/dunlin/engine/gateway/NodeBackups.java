@@ -8,7 +8,7 @@ import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.backup.HeldCheckpoints;
 import dev.dunlin.engine.message.BackupBlock;
 import dev.dunlin.engine.resident.Archive;
-import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.RestoreStep;
@@ -21,39 +21,39 @@ import java.util.function.Supplier;
 final class NodeBackups implements Backups {
   final RestoreLoads loads;
 
-  private final Desk desk;
+  private final GatewayContext gatewayContext;
   private final Environment environment;
   private final Database database;
-  private final Supplier<Rules> rules;
+  private final Supplier<EpochCatalog> epochCatalog;
   private final Acknowledgments acknowledgments;
   private final BackupCheckpoints checkpoints;
   private final HeldCheckpoints held;
 
   NodeBackups(
-      Desk desk,
+      GatewayContext gatewayContext,
       Environment environment,
       Archive archive,
       Database database,
-      Supplier<Rules> rules,
+      Supplier<EpochCatalog> epochCatalog,
       Acknowledgments acknowledgments) {
-    this.desk = desk;
+    this.gatewayContext = gatewayContext;
     this.environment = environment;
     this.database = database;
-    this.rules = rules;
+    this.epochCatalog = epochCatalog;
     this.acknowledgments = acknowledgments;
-    loads = new RestoreLoads(desk);
-    checkpoints = new BackupCheckpoints(desk, database);
-    held = new HeldCheckpoints(archive, desk.hub, environment.mergers());
+    loads = new RestoreLoads(gatewayContext);
+    checkpoints = new BackupCheckpoints(gatewayContext, database);
+    held = new HeldCheckpoints(archive, gatewayContext.eventLoop, environment.mergers());
   }
 
-  /** For the hub, several times a second. */
+  /** For the event loop, several times a second. */
   void tick() {
     checkpoints.advance();
     loads.advance();
     held.tick();
   }
 
-  /** For the hub. */
+  /** For the event loop. */
   void lost() {
     checkpoints.lost();
     loads.lost();
@@ -62,24 +62,25 @@ final class NodeBackups implements Backups {
   @Override
   public CompletableFuture<Checkpoint> checkpoint() {
     CompletableFuture<Checkpoint> result = new CompletableFuture<>();
-    desk.hub.execute(() -> checkpoints.start(result));
+    gatewayContext.eventLoop.execute(() -> checkpoints.start(result));
     return result;
   }
 
   @Override
   public CompletableFuture<List<HeldShard>> hold(long backup, long epoch) {
-    return onHub(() -> held.hold(backup, epoch, desk.place().ring(), desk.place().self()));
+    return onEventLoop(() ->
+        held.hold(backup, epoch, gatewayContext.place().ring(), gatewayContext.place().self()));
   }
 
   @Override
   public CompletableFuture<List<BackupBlock>> read(
       long backup, ShardId shard, long section, Arc arc) {
-    return onHub(() -> held.read(backup, shard, section, arc));
+    return onEventLoop(() -> held.read(backup, shard, section, arc));
   }
 
   @Override
   public void release(long backup) {
-    desk.hub.execute(() -> held.release(backup));
+    gatewayContext.eventLoop.execute(() -> held.release(backup));
   }
 
   @Override
@@ -91,13 +92,14 @@ final class NodeBackups implements Backups {
             Numbering.versionPast(present, environment.calendar().instant(), environment.random());
     return define(
         CompletableFuture.supplyAsync(
-            () -> new RestoreStep.Begin(backup, catalog, firstVersion.get()), desk.hub));
+            () -> new RestoreStep.Begin(backup, catalog, firstVersion.get()),
+            gatewayContext.eventLoop));
   }
 
   @Override
   public CompletableFuture<Boolean> load(long backup, BackupBlock block) {
-    return Gateway.request(
-        result -> acknowledgments.relay(loads.start(backup, block, rules.get().catalog()), result));
+    return Gateway.request(result ->
+        acknowledgments.relay(loads.start(backup, block, epochCatalog.get().catalog()), result));
   }
 
   @Override
@@ -107,25 +109,25 @@ final class NodeBackups implements Backups {
 
   @Override
   public int viewsToBuild() {
-    Rules now = rules.get();
+    EpochCatalog now = epochCatalog.get();
     return (int)
         now.catalog().relations().stream()
             .filter(relation -> ViewStates.awaitsRebuild(relation.id(), now))
             .count();
   }
 
-  /** A whole catalog takes too long to encode on the hub. */
+  /** A whole catalog takes too long to encode on the event loop. */
   private CompletableFuture<Database.Defined> define(CompletableFuture<RestoreStep> step) {
     return Gateway.request(result ->
         Futures.relay(
             step.thenComposeAsync(
-                ready -> database.define(new Definition.Restore(ready)), desk.queries),
+                ready -> database.define(new Definition.Restore(ready)), gatewayContext.queries),
             result));
   }
 
-  private <T> CompletableFuture<T> onHub(Supplier<CompletableFuture<T>> start) {
+  private <T> CompletableFuture<T> onEventLoop(Supplier<CompletableFuture<T>> start) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    desk.hub.execute(
+    gatewayContext.eventLoop.execute(
         () -> Futures.relay(Gateway.<T>request(own -> Futures.relay(start.get(), own)), result));
     return result;
   }

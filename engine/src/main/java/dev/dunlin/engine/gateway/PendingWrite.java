@@ -119,7 +119,7 @@ final class PendingWrite {
   final boolean needsTrial;
 
   private final Caller caller;
-  private final Desk desk;
+  private final GatewayContext gatewayContext;
 
   Phase phase = Phase.QUEUED;
 
@@ -144,10 +144,10 @@ final class PendingWrite {
   boolean mayBeUnheard;
 
   /**
-   * The strands that the present phase has yet to finish, each with its ticket if it is waiting for
-   * an answer.
+   * The shard writes that the present phase has yet to finish, each with its ticket if it is
+   * waiting for an answer.
    */
-  final Map<Strand, OptionalLong> open = new LinkedHashMap<>();
+  final Map<ShardWrite, OptionalLong> open = new LinkedHashMap<>();
 
   /** While it is COMMITTING. */
   @Nullable Attempt attempt;
@@ -155,7 +155,7 @@ final class PendingWrite {
   /** The epoch of its first attempt. */
   long firstEpoch = Long.MAX_VALUE;
 
-  private List<Strand> unsettled;
+  private List<ShardWrite> unsettled;
   private final Map<WriteId, Tally> tallies = new LinkedHashMap<>();
   private final Set<RelationId> stagesMet = new TreeSet<>();
   private @Nullable SqlException rejection;
@@ -166,9 +166,9 @@ final class PendingWrite {
       SplitWrite split,
       boolean onlyDeletes,
       Caller caller,
-      Desk desk,
+      GatewayContext gatewayContext,
       CompletableFuture<Database.Saved> result) {
-    this(List.of(split), Terms.NONE, onlyDeletes, caller, desk, result);
+    this(List.of(split), Terms.NONE, onlyDeletes, caller, gatewayContext, result);
   }
 
   PendingWrite(
@@ -176,19 +176,19 @@ final class PendingWrite {
       Terms terms,
       boolean onlyDeletes,
       Caller caller,
-      Desk desk,
+      GatewayContext gatewayContext,
       CompletableFuture<Database.Saved> result) {
     this.caller = caller;
     this.splits = splits;
     this.terms = terms;
     this.onlyDeletes = onlyDeletes;
     this.result = result;
-    this.desk = desk;
-    Ring ring = desk.place().ring();
+    this.gatewayContext = gatewayContext;
+    Ring ring = gatewayContext.place().ring();
     unsettled = new ArrayList<>();
     for (SplitWrite split : splits) {
       tallies.put(split.id(), new Tally(split));
-      unsettled.addAll(split.strands(split.rowsToSend(), 0, Database.Stretch.WHOLE, ring));
+      unsettled.addAll(split.shardWrites(split.rowsToSend(), 0, Database.Stretch.WHOLE, ring));
     }
     wantsWhole =
         terms.naming().isPresent()
@@ -202,10 +202,10 @@ final class PendingWrite {
             || terms.holder().isPresent()
             || splits.stream().anyMatch(split -> split.slowCheck().isPresent())
             || wantsWhole
-            || splits.stream().anyMatch(split -> split.needsTrial(desk.clockMicros));
+            || splits.stream().anyMatch(split -> split.needsTrial(gatewayContext.clockMicros));
     long encodedBytes = 0;
-    for (Strand strand : unsettled) {
-      encodedBytes = strand.encode(desk, encodedBytes);
+    for (ShardWrite shardWrite : unsettled) {
+      encodedBytes = shardWrite.encode(gatewayContext, encodedBytes);
     }
     bytes =
         encodedBytes + terms.naming().map(given -> given.description().array().length).orElse(0);
@@ -220,8 +220,8 @@ final class PendingWrite {
   long stagedKeyBytes() {
     Database.Write request = splits.getFirst().request();
     if (request.staging().stream()
-        .flatMap(staging -> staging.stages().stream())
-        .allMatch(stage -> stage.condition().isEmpty())) {
+        .flatMap(staging -> staging.stagingTables().stream())
+        .allMatch(stagingTable -> stagingTable.condition().isEmpty())) {
       return STAGED_KEY_BYTES * rowCount() + Math.min(bytes, weight());
     }
     // The outcomes of a named search have each row's hash, and the seal copies them.
@@ -240,11 +240,11 @@ final class PendingWrite {
   /** An attempt judges each piece by the stored rows alone. A stage lays them over each other. */
   private boolean hasPiecesThatBuildOnOthers() {
     return unsettled.stream()
-        .anyMatch(strand ->
-            strand.write.request().mutation() instanceof Mutation.Put put
+        .anyMatch(shardWrite ->
+            shardWrite.write.request().mutation() instanceof Mutation.Put put
                 && put.isPartial()
-                && strand.next(desk).to() != Command.Write.END
-                && strand.repeatsKey());
+                && shardWrite.next(gatewayContext).to() != Command.Write.END
+                && shardWrite.repeatsKey());
   }
 
   /** Only an attempt can pass a source's places on all shards or on none. */
@@ -304,15 +304,15 @@ final class PendingWrite {
 
   void won(long epoch, List<Attempt.Answer> answers) {
     wonEpoch = epoch;
-    answers.forEach(answer -> applied(answer.strand(), answer.applied()));
+    answers.forEach(answer -> applied(answer.shardWrite(), answer.applied()));
   }
 
-  /** Starts a phase, or starts it again. Shards may have split since the strands were made. */
+  /** Starts a phase, or starts it again. Shards may have split since the shard writes were made. */
   void begin(Phase next, Ring ring) {
     if (phase == Phase.SAVING || phase == Phase.REFUSING) {
       unsettled = List.copyOf(open.keySet());
     }
-    unsettled = unsettled.stream().flatMap(strand -> strand.fitTo(ring).stream()).toList();
+    unsettled = unsettled.stream().flatMap(shardWrite -> shardWrite.fitTo(ring).stream()).toList();
     // A shard that has logged the last trial's refusal gives it again.
     rejection = next == Phase.TRYING ? null : rejection;
     phase = next;
@@ -323,8 +323,8 @@ final class PendingWrite {
     }
     mayBeLogged |= next == Phase.SAVING && terms.stage().isEmpty();
     open.clear();
-    unsettled.forEach(strand ->
-        open.put(next == Phase.TRYING ? strand.forTrial() : strand, OptionalLong.empty()));
+    unsettled.forEach(shardWrite ->
+        open.put(next == Phase.TRYING ? shardWrite.forTrial() : shardWrite, OptionalLong.empty()));
   }
 
   /**
@@ -351,10 +351,11 @@ final class PendingWrite {
         || (phase == Phase.SAVING && needsTrial && !hasSavedRows() && rejection == null);
   }
 
-  void applied(Strand strand, Outcome.Applied applied) {
-    requireNonNull(tallies.get(strand.write.id())).applied(strand, applied);
+  void applied(ShardWrite shardWrite, Outcome.Applied applied) {
+    requireNonNull(tallies.get(shardWrite.write.id())).applied(shardWrite, applied);
     applied.stage().ifPresent(stagesMet::add);
-    if (strand.write.report() == Command.Report.EARLIER_OUTCOME && applied.touched().isEmpty()) {
+    if (shardWrite.write.report() == Command.Report.EARLIER_OUTCOME
+        && applied.touched().isEmpty()) {
       rejected(Violations.unknownOutcome("its first try has left no count of its rows"));
     }
   }
@@ -378,15 +379,15 @@ final class PendingWrite {
     }
   }
 
-  /** What to log for a strand, once the write has failed its trial. */
-  Command refusal(NodeId gateway, long ticket, Strand strand) {
+  /** What to log for a shard write, once the write has failed its trial. */
+  Command refusal(NodeId gateway, long ticket, ShardWrite shardWrite) {
     return new Command.Refusal(
-        gateway, ticket, strand.write.id(), strand.shard.id(), requireNonNull(rejection));
+        gateway, ticket, shardWrite.write.id(), shardWrite.shard.id(), requireNonNull(rejection));
   }
 
   /**
-   * Call once no strand is open. A rejection says "none of it is saved" only if no shard has said
-   * otherwise.
+   * Call once no shard write is open. A rejection says "none of it is saved" only if no shard has
+   * said otherwise.
    */
   void finish() {
     SqlException error = rejection;
@@ -401,7 +402,7 @@ final class PendingWrite {
   }
 
   private Database.Saved saved() {
-    Numbering numbering = desk.numbering();
+    Numbering numbering = gatewayContext.numbering();
     List<Database.Saved> each =
         tallies.values().stream().map(tally -> tally.saved(numbering)).toList();
     return each.size() == 1

@@ -15,8 +15,8 @@ import dev.dunlin.engine.api.Spool;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.CatalogVersion;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.Lookup;
-import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.operators.Faults;
 import dev.dunlin.operators.SplitQuery;
@@ -105,17 +105,17 @@ final class Reads {
     }
   }
 
-  private final Desk desk;
-  private final Gathers gathers;
+  private final GatewayContext gatewayContext;
+  private final ScatterGather scatterGather;
   private final List<Read> waiting = new ArrayList<>();
   private final Map<Read, Long> asked = new LinkedHashMap<>();
 
   /** Whether the reads that were asked before this outage have been taken back. */
   private boolean isRecalled;
 
-  Reads(Desk desk, Gathers gathers) {
-    this.desk = desk;
-    this.gathers = gathers;
+  Reads(GatewayContext gatewayContext, ScatterGather scatterGather) {
+    this.gatewayContext = gatewayContext;
+    this.scatterGather = scatterGather;
   }
 
   /** If {@code anySize}, an answer that is too large for memory may come with a spool. */
@@ -125,12 +125,12 @@ final class Reads {
       boolean latest,
       boolean anySize,
       CompletableFuture<Database.Answer> result) {
-    start(new Read(query, versionMin, latest, anySize, desk.nowMillis(), result));
+    start(new Read(query, versionMin, latest, anySize, gatewayContext.nowMillis(), result));
   }
 
   void startInPages(
       Query query, RelationId table, long versionMin, CompletableFuture<Database.Answer> result) {
-    Read read = new Read(query, versionMin, false, true, desk.nowMillis(), result);
+    Read read = new Read(query, versionMin, false, true, gatewayContext.nowMillis(), result);
     read.paged = Optional.of(table);
     start(read);
   }
@@ -148,8 +148,8 @@ final class Reads {
 
   /** Starts the reads whose version has come, and ends those that have waited too long. */
   void advance() {
-    if (desk.cluster() == null
-        && (desk.standstill != null || desk.obstacle != null)
+    if (gatewayContext.cluster() == null
+        && (gatewayContext.standstill != null || gatewayContext.obstacle != null)
         && !isRecalled) {
       recallAsked();
     }
@@ -159,10 +159,10 @@ final class Reads {
         .removeIf(entry -> {
           Read read = entry.getKey();
           if ((read.result.isDone() || hasWorkedTooLong(read))
-              && gathers.cancel(entry.getValue())) {
+              && scatterGather.cancel(entry.getValue())) {
             read.dropParts();
             read.result.completeExceptionally(
-                desk.cluster() == null ? Desk.unavailable() : tookTooLong());
+                gatewayContext.cluster() == null ? GatewayContext.unavailable() : tookTooLong());
           }
           return read.result.isDone();
         });
@@ -174,7 +174,7 @@ final class Reads {
   private void recallAsked() {
     isRecalled = true;
     asked.forEach((read, ticket) -> {
-      if (gathers.cancel(ticket)) {
+      if (scatterGather.cancel(ticket)) {
         retry(read);
       }
     });
@@ -205,9 +205,9 @@ final class Reads {
    * In a live cluster, shards that send nothing are at work: an aggregate answers only at its end.
    */
   private boolean hasWorkedTooLong(Read read) {
-    return desk.cluster() == null
+    return gatewayContext.cluster() == null
         ? isOverdue(read)
-        : desk.nowMillis() - read.movedAtMillis > WORK_WAIT_MILLIS;
+        : gatewayContext.nowMillis() - read.movedAtMillis > WORK_WAIT_MILLIS;
   }
 
   private static SqlException tookTooLong() {
@@ -219,25 +219,25 @@ final class Reads {
   }
 
   private boolean isOverdue(Read read) {
-    return desk.nowMillis() - read.movedAtMillis > ANSWER_WAIT_MILLIS;
+    return gatewayContext.nowMillis() - read.movedAtMillis > ANSWER_WAIT_MILLIS;
   }
 
   private boolean leaves(Read read) {
     try {
-      Cluster cluster = desk.cluster();
+      Cluster cluster = gatewayContext.cluster();
       if (read.result.isDone() || (cluster != null && tryAsk(read, cluster))) {
         return true;
       }
-      boolean hasWaited = desk.nowMillis() - read.startedAtMillis >= FRESH_WAIT_MILLIS;
-      Desk.Standstill still = desk.standstill;
+      boolean hasWaited = gatewayContext.nowMillis() - read.startedAtMillis >= FRESH_WAIT_MILLIS;
+      GatewayContext.Standstill still = gatewayContext.standstill;
       if (still != null && (hasWaited || read.latest) && tryAsk(read, still, hasWaited)) {
         return true;
       }
-      if (cluster == null && desk.obstacle != null && hasWaited) {
-        throw unreachable(desk.obstacle);
+      if (cluster == null && gatewayContext.obstacle != null && hasWaited) {
+        throw unreachable(gatewayContext.obstacle);
       }
-      if (desk.outageOutlasts(read.startedAtMillis) || isOverdue(read)) {
-        throw Desk.unavailable();
+      if (gatewayContext.outageOutlasts(read.startedAtMillis) || isOverdue(read)) {
+        throw GatewayContext.unavailable();
       }
     } catch (RuntimeException failure) {
       read.result.completeExceptionally(SqlException.of(failure));
@@ -246,12 +246,12 @@ final class Reads {
   }
 
   private boolean tryAsk(Read read, Cluster cluster) {
-    CatalogVersion catalog = cluster.rules().catalog();
+    CatalogVersion catalog = cluster.epochCatalog().catalog();
     if (read.versionWanted == 0) {
       if (!read.claim.isReached(cluster)) {
         return false;
       }
-      read.wantedAtMillis = desk.nowMillis();
+      read.wantedAtMillis = gatewayContext.nowMillis();
       raiseFloor(read, catalog);
       read.versionWanted =
           Math.max(
@@ -262,7 +262,7 @@ final class Reads {
     if (version < read.versionWanted || read.latest) {
       version = cluster.finishedFor(Rels.relations(read.query.rows()));
     }
-    long whole = cluster.rules().partialVersions().lastWhole(read.origins, version);
+    long whole = cluster.epochCatalog().partialVersions().lastWhole(read.origins, version);
     if (whole < version && whole < read.versionWanted) {
       waitForMove(read, cluster);
       return false;
@@ -272,17 +272,17 @@ final class Reads {
     // Its reader could not subscribe after such a version.
     boolean isInDoubt = catalog.numbering().isInDoubt(catalog.numbering().versionOf(version));
     if (version < read.versionMin
-        || !gathers.hasRoom()
+        || !scatterGather.hasRoom()
         || (stale ? goesOnWaiting(read, cluster) : isInDoubt)) {
       return false;
     }
-    return tryAskAt(read, version, stale, cluster.rules());
+    return tryAskAt(read, version, stale, cluster.epochCatalog());
   }
 
   /** Shards keep past versions only briefly, so the one before the move will not do. */
   private void waitForMove(Read read, Cluster cluster) {
     long newest = cluster.versionWithAllSaved();
-    if (cluster.rules().partialVersions().lastWhole(read.origins, newest) == newest) {
+    if (cluster.epochCatalog().partialVersions().lastWhole(read.origins, newest) == newest) {
       cluster.want(newest);
     }
     if (!waitsForWork(read)) {
@@ -301,12 +301,12 @@ final class Reads {
    * as on a large correction. A query that could not take an older version then waits for it.
    */
   private boolean goesOnWaiting(Read read, Cluster cluster) {
-    long waitedMillis = desk.nowMillis() - read.wantedAtMillis;
+    long waitedMillis = gatewayContext.nowMillis() - read.wantedAtMillis;
     if (waitedMillis < FRESH_WAIT_MILLIS) {
       return true;
     }
     List<RelationId> table =
-        cluster.rules().catalog().relations().stream()
+        cluster.epochCatalog().catalog().relations().stream()
             .filter(Relation.Table.class::isInstance)
             .map(Relation::id)
             .limit(1)
@@ -318,17 +318,17 @@ final class Reads {
 
   /** Work on a view is no outage, so it does not count towards the wait for an answer. */
   private boolean waitsForWork(Read read) {
-    boolean waits = desk.nowMillis() - read.startedAtMillis < WORK_WAIT_MILLIS;
+    boolean waits = gatewayContext.nowMillis() - read.startedAtMillis < WORK_WAIT_MILLIS;
     if (waits) {
-      read.movedAtMillis = desk.nowMillis();
+      read.movedAtMillis = gatewayContext.nowMillis();
     }
     return waits;
   }
 
-  private boolean tryAsk(Read read, Desk.Standstill still, boolean hasWaited) {
-    CatalogVersion catalog = still.cluster().rules().catalog();
+  private boolean tryAsk(Read read, GatewayContext.Standstill still, boolean hasWaited) {
+    CatalogVersion catalog = still.cluster().epochCatalog().catalog();
     raiseFloor(read, catalog);
-    if (still.cluster().rules().partialVersions().lastWhole(read.origins, still.version())
+    if (still.cluster().epochCatalog().partialVersions().lastWhole(read.origins, still.version())
         < still.version()) {
       if (hasWaited) {
         throw stillMoving();
@@ -342,22 +342,22 @@ final class Reads {
                   catalog.numbering().versionOf(still.version()),
                   catalog.numbering().versionOf(read.versionMin)));
     }
-    if (still.version() < read.versionMin || !gathers.hasRoom()) {
+    if (still.version() < read.versionMin || !scatterGather.hasRoom()) {
       return false;
     }
     OldZoneRules.refuse(read.query, catalog);
-    return tryAskAt(read, still.version(), !read.latest, still.cluster().rules());
+    return tryAskAt(read, still.version(), !read.latest, still.cluster().epochCatalog());
   }
 
-  private boolean tryAskAt(Read read, long version, boolean stale, Rules rules) {
-    if (ViewStates.awaitsRebuild(read.query, rules) && waitsForWork(read)) {
+  private boolean tryAskAt(Read read, long version, boolean stale, EpochCatalog epochCatalog) {
+    if (ViewStates.awaitsRebuild(read.query, epochCatalog) && waitsForWork(read)) {
       return false;
     }
-    Optional<Suspension> suspended = ViewStates.suspension(read.query, read.latest, rules);
+    Optional<Suspension> suspended = ViewStates.suspension(read.query, read.latest, epochCatalog);
     if (suspended.isEmpty()) {
-      ask(read, version, stale, rules);
+      ask(read, version, stale, epochCatalog);
     } else if (version >= suspended.get().since()) {
-      ask(read, suspended.get().lastVersion(), true, rules);
+      ask(read, suspended.get().lastVersion(), true, epochCatalog);
     }
     return asked.containsKey(read);
   }
@@ -375,21 +375,21 @@ final class Reads {
   }
 
   private static SqlException unreachable(String why) {
-    return Desk.unavailable().withDetail(why);
+    return GatewayContext.unavailable().withDetail(why);
   }
 
-  private void ask(Read read, long epoch, boolean stale, Rules rules) {
-    long version = rules.catalog().numbering().versionOf(epoch);
-    SplitQuery split = split(read.query, version, timeOf(epoch), rules.catalog()::require);
-    Optional<LongColumn> homes = Lookup.homes(split.fragments(), rules);
+  private void ask(Read read, long epoch, boolean stale, EpochCatalog epochCatalog) {
+    long version = epochCatalog.catalog().numbering().versionOf(epoch);
+    SplitQuery split = split(read.query, version, timeOf(epoch), epochCatalog.catalog()::require);
+    Optional<LongColumn> homes = Lookup.homes(split.fragments(), epochCatalog);
     Optional<Catalog> catalog =
-        Optional.of(requireNonNull(desk.readable()).rulesAfter(epoch).catalog());
+        Optional.of(requireNonNull(gatewayContext.readable()).rulesAfter(epoch).catalog());
     if (read.paged.isPresent() && stale) {
       read.result.complete(new Database.Answer(version, true, Batch.empty(List.of())));
       return;
     }
     if (read.paged.isPresent()) {
-      askInPages(read, epoch, rules.catalog(), catalog);
+      askInPages(read, epoch, epochCatalog.catalog(), catalog);
       return;
     }
     Consumer<List<Tagged>> done =
@@ -397,47 +397,48 @@ final class Reads {
           Optional<Spool> spool = Optional.ofNullable(read.spool);
           read.spool = null;
           spool.ifPresent(more -> closeIfUnwanted(more, read.result));
-          gathers.hold(parts, read.result);
+          scatterGather.hold(parts, read.result);
           Supplier<Database.Answer> answer =
               () ->
                   new Database.Answer(
                       version, stale, finish(split, parts), spool, catalog, Optional.empty());
           if (homes.isPresent() && split.isOnlyGathered() && areFew(parts)) {
             // This costs less than handing it on, and the pool may be busy with subscribers.
-            Desk.completing(read.result, answer).run();
+            GatewayContext.completing(read.result, answer).run();
           } else {
-            desk.queries.execute(new LastStep<>(parts, answer, read.result));
+            gatewayContext.queries.execute(new LastStep<>(parts, answer, read.result));
           }
         };
     Consumer<SqlException> failed = error -> failed(read, error);
     asked.put(
         read,
         read.anySize && !stale && split.canFinishInParts()
-            ? gathers.askInParts(
+            ? scatterGather.askInParts(
                 epoch, split.fragments(), homes, part -> putAway(read, split, part), done, failed)
-            : gathers.ask(epoch, new Question.Rows(split.fragments()), homes, done, failed));
+            : scatterGather.ask(epoch, new Question.Rows(split.fragments()), homes, done, failed));
   }
 
   private void askInPages(Read read, long epoch, CatalogVersion names, Optional<Catalog> catalog) {
     long version = names.numbering().versionOf(epoch);
     OptionalLong micros = timeOf(epoch);
     Function<Query, SplitQuery> splits = query -> split(query, version, micros, names::require);
-    Spool spool = desk.newSpool();
+    Spool spool = gatewayContext.newSpool();
     read.spool = spool;
     SpooledPages pages =
-        new SpooledPages(desk, gathers, spool, read.paged.orElseThrow(), version, splits);
-    Gathers.Overflow putAway =
+        new SpooledPages(
+            gatewayContext, scatterGather, spool, read.paged.orElseThrow(), version, splits);
+    ScatterGather.Overflow putAway =
         part -> {
-          read.movedAtMillis = desk.nowMillis();
-          return CompletableFuture.runAsync(() -> pages.add(part), desk.queries);
+          read.movedAtMillis = gatewayContext.nowMillis();
+          return CompletableFuture.runAsync(() -> pages.add(part), gatewayContext.queries);
         };
     Consumer<List<Tagged>> done =
         last -> {
-          List<Shard> ring = desk.place().ring().roster().shards();
+          List<Shard> ring = gatewayContext.place().ring().roster().shards();
           read.spool = null;
           closeIfUnwanted(spool, read.result);
-          gathers.hold(last, read.result);
-          desk.compute(
+          scatterGather.hold(last, read.result);
+          gatewayContext.compute(
               read.result,
               () -> {
                 pages.add(last);
@@ -453,7 +454,7 @@ final class Reads {
         };
     asked.put(
         read,
-        gathers.askInParts(
+        scatterGather.askInParts(
             epoch,
             splits.apply(read.query).fragments(),
             Optional.empty(),
@@ -471,11 +472,11 @@ final class Reads {
 
   /** A part is finished first, so that any error in its rows comes before the client has a row. */
   private CompletableFuture<?> putAway(Read read, SplitQuery split, List<Tagged> part) {
-    Spool spool = read.spool == null ? desk.newSpool() : read.spool;
+    Spool spool = read.spool == null ? gatewayContext.newSpool() : read.spool;
     read.spool = spool;
-    read.movedAtMillis = desk.nowMillis();
+    read.movedAtMillis = gatewayContext.nowMillis();
     CompletableFuture<Batch> finished = new CompletableFuture<>();
-    desk.queries.execute(new LastStep<>(part, () -> finish(split, part), finished));
+    gatewayContext.queries.execute(new LastStep<>(part, () -> finish(split, part), finished));
     return finished.thenAccept(rows -> spool.add(BatchCodec.encode(rows)));
   }
 
@@ -495,8 +496,8 @@ final class Reads {
   private void failed(Read read, SqlException error) {
     boolean mayBeBack =
         error.state().equals(SqlState.SUSPENDED)
-            && (!ViewStates.readsSuspended(read.query, desk.rules())
-                || ViewStates.awaitsRebuild(read.query, desk.rules()));
+            && (!ViewStates.readsSuspended(read.query, gatewayContext.epochCatalog())
+                || ViewStates.awaitsRebuild(read.query, gatewayContext.epochCatalog()));
     if (mayBeBack || error.state().equals(SqlState.VERSION_TOO_OLD)) {
       asked.remove(read);
       retry(read);
@@ -510,7 +511,7 @@ final class Reads {
    * Empty if no view has read the time, or if it is that of a suspended view's rows from long ago.
    */
   private OptionalLong timeOf(long epoch) {
-    return requireNonNull(desk.readable()).rulesAfter(epoch - 1).clock().timeOf(epoch);
+    return requireNonNull(gatewayContext.readable()).rulesAfter(epoch - 1).clock().timeOf(epoch);
   }
 
   static SplitQuery split(

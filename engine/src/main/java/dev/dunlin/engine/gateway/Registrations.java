@@ -31,11 +31,11 @@ final class Registrations {
       CompletableFuture<?> result,
       long sinceMillis) {}
 
-  private final Desk desk;
+  private final GatewayContext gatewayContext;
   private final Map<Long, Pending> byTicket = new LinkedHashMap<>();
 
-  Registrations(Desk desk) {
-    this.desk = desk;
+  Registrations(GatewayContext gatewayContext) {
+    this.gatewayContext = gatewayContext;
   }
 
   static ShardId homeOf(WriteId name, Ring ring) {
@@ -45,7 +45,8 @@ final class Registrations {
   void register(WriteId id, Bytes description, CompletableFuture<Bytes> result) {
     start(
         id,
-        (ticket, home) -> new Command.Register(desk.place().self(), ticket, id, home, description),
+        (ticket, home) ->
+            new Command.Register(gatewayContext.place().self(), ticket, id, home, description),
         first -> result.complete(first.orElseThrow().description()),
         result);
   }
@@ -53,7 +54,7 @@ final class Registrations {
   void claim(WriteId id, long token, CompletableFuture<Optional<Database.Receipt>> result) {
     start(
         id,
-        (ticket, home) -> new Command.Claim(desk.place().self(), ticket, id, home, token),
+        (ticket, home) -> new Command.Claim(gatewayContext.place().self(), ticket, id, home, token),
         result::complete,
         result);
   }
@@ -63,8 +64,8 @@ final class Registrations {
       Request request,
       Consumer<Optional<Database.Receipt>> answer,
       CompletableFuture<?> result) {
-    long ticket = desk.newTicket();
-    Pending pending = new Pending(id, request, answer, result, desk.nowMillis());
+    long ticket = gatewayContext.newTicket();
+    Pending pending = new Pending(id, request, answer, result, gatewayContext.nowMillis());
     byTicket.put(ticket, pending);
     send(ticket, pending);
   }
@@ -88,7 +89,8 @@ final class Registrations {
               .accept(
                   Optional.of(
                       new Database.Receipt(
-                          desk.numbering().versionOf(first.position()), first.description())));
+                          gatewayContext.numbering().versionOf(first.position()),
+                          first.description())));
       case Outcome.Passed _ -> pending.answer().accept(Optional.empty());
       case Outcome.Rejected rejected -> pending.result().completeExceptionally(rejected.error());
       case Outcome.Applied _, Outcome.Prepared _, Outcome.Postponed _, Outcome.Settled _ ->
@@ -98,17 +100,17 @@ final class Registrations {
 
   void tick() {
     for (Map.Entry<Long, Pending> entry : List.copyOf(byTicket.entrySet())) {
-      if (Writes.hasWaitedTooLong(desk, entry.getValue().sinceMillis())) {
-        entry.getValue().result().completeExceptionally(Desk.unavailable());
+      if (Writes.hasWaitedTooLong(gatewayContext, entry.getValue().sinceMillis())) {
+        entry.getValue().result().completeExceptionally(GatewayContext.unavailable());
         byTicket.remove(entry.getKey());
       }
     }
   }
 
   private void send(long ticket, Pending pending) {
-    Cluster cluster = desk.cluster();
+    Cluster cluster = gatewayContext.cluster();
     if (cluster != null) {
-      ShardId home = homeOf(pending.id(), desk.place().ring());
+      ShardId home = homeOf(pending.id(), gatewayContext.place().ring());
       cluster.sendToOwner(
           home,
           new Message.Append(home, new Bytes(pending.request().apply(ticket, home).encode())));

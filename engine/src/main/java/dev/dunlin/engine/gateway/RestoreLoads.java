@@ -37,25 +37,25 @@ final class RestoreLoads {
     long lastEpoch;
   }
 
-  private final Desk desk;
+  private final GatewayContext gatewayContext;
   private final Deque<Load> queued = new ArrayDeque<>();
 
   /** Each counts until its epoch has finished. */
   private final List<Load> sent = new ArrayList<>();
 
-  RestoreLoads(Desk desk) {
-    this.desk = desk;
+  RestoreLoads(GatewayContext gatewayContext) {
+    this.gatewayContext = gatewayContext;
   }
 
-  /** Cuts and encodes a block on the caller's thread. All other methods are for the hub. */
+  /** Cuts and encodes a block on the caller's thread. All other methods are for the event loop. */
   CompletableFuture<Boolean> start(long backup, BackupBlock block, CatalogVersion catalog) {
-    Desk.Place place = desk.place();
+    GatewayContext.Place place = gatewayContext.place();
     Batch rows = block.rows();
     Load load = new Load();
     load.heapBytes = RowBytes.onHeap(rows);
     Map<ShardId, Batch> parts = BlockRouting.split(block, rows, catalog, place.ring());
     parts.forEach((shard, own) -> {
-      long ticket = desk.newTicket();
+      long ticket = gatewayContext.newTicket();
       BackupBlock piece =
           own.size() == rows.size() ? block : BackupBlock.of(block.kind(), block.owner(), own);
       Command command = new Command.Load(place.self(), ticket, shard, backup, piece);
@@ -64,8 +64,8 @@ final class RestoreLoads {
     if (parts.isEmpty()) {
       return CompletableFuture.completedFuture(true);
     }
-    desk.hub.execute(() -> {
-      load.startedAtMillis = desk.nowMillis();
+    gatewayContext.eventLoop.execute(() -> {
+      load.startedAtMillis = gatewayContext.nowMillis();
       queued.add(load);
       advance();
     });
@@ -93,7 +93,7 @@ final class RestoreLoads {
 
   /** Answers may have been lost, and the ring may have changed. */
   void lost() {
-    sent.forEach(load -> load.result.completeExceptionally(Desk.unavailable()));
+    sent.forEach(load -> load.result.completeExceptionally(GatewayContext.unavailable()));
     sent.clear();
   }
 
@@ -101,7 +101,7 @@ final class RestoreLoads {
     if (queued.isEmpty() && sent.isEmpty()) {
       return;
     }
-    Cluster cluster = desk.cluster();
+    Cluster cluster = gatewayContext.cluster();
     queued.removeIf(this::givesUp);
     sent.removeIf(load ->
         load.unanswered.isEmpty()
@@ -113,23 +113,24 @@ final class RestoreLoads {
   }
 
   private boolean givesUp(Load load) {
-    return Writes.hasWaitedTooLong(desk, load.startedAtMillis)
-        && (load.result.completeExceptionally(desk.outage()) || load.result.isDone());
+    return Writes.hasWaitedTooLong(gatewayContext, load.startedAtMillis)
+        && (load.result.completeExceptionally(gatewayContext.outage()) || load.result.isDone());
   }
 
   private boolean hasRoom(Cluster cluster) {
     return !cluster.isShortOf(Shortage.RECENT)
         && !cluster.isBehindWithCheckpoints()
         && sent.stream().mapToLong(load -> load.heapBytes).sum()
-            < HEAP_BYTES_PER_ENCODED * desk.memory.unfinishedWriteBytesMax();
+            < HEAP_BYTES_PER_ENCODED * gatewayContext.memory.unfinishedWriteBytesMax();
   }
 
   private void send(Load load, Cluster cluster) {
     List<Message.Append> pieces = List.copyOf(load.unanswered.values());
     if (cluster.isShortOf(Shortage.DISK) || cluster.isShortOf(Shortage.STATE)) {
       load.result.completeExceptionally(WriteErrors.barred(cluster));
-    } else if (!pieces.stream().allMatch(piece -> desk.place().ring().has(piece.shard()))) {
-      load.result.completeExceptionally(Desk.unavailable());
+    } else if (!pieces.stream()
+        .allMatch(piece -> gatewayContext.place().ring().has(piece.shard()))) {
+      load.result.completeExceptionally(GatewayContext.unavailable());
     } else {
       sent.add(load);
       pieces.forEach(piece -> cluster.sendToOwner(piece.shard(), piece));

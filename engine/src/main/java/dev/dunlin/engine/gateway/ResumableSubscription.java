@@ -14,15 +14,15 @@ import java.util.concurrent.CompletableFuture;
  */
 final class ResumableSubscription implements Subscription {
   private final Subscription versions;
-  private final Desk desk;
+  private final GatewayContext gatewayContext;
 
   /** The version that the client says it has, until it has been given anything. */
   private volatile OptionalLong after;
 
-  ResumableSubscription(Subscription versions, OptionalLong after, Desk desk) {
+  ResumableSubscription(Subscription versions, OptionalLong after, GatewayContext gatewayContext) {
     this.versions = versions;
     this.after = after;
-    this.desk = desk;
+    this.gatewayContext = gatewayContext;
   }
 
   @Override
@@ -64,7 +64,7 @@ final class ResumableSubscription implements Subscription {
                 return;
               }
               after = OptionalLong.empty();
-              if (!desk.numbering().isInDoubt(changes.version())) {
+              if (!gatewayContext.numbering().isInDoubt(changes.version())) {
                 next.complete(changes);
               } else if (changes.rows().isEmpty()) {
                 follow(next);
@@ -76,7 +76,7 @@ final class ResumableSubscription implements Subscription {
 
   private boolean refuses(CompletableFuture<Changes> next) {
     OptionalLong claimed = after;
-    if (claimed.isEmpty() || !desk.numbering().isInDoubt(claimed.getAsLong())) {
+    if (claimed.isEmpty() || !gatewayContext.numbering().isInDoubt(claimed.getAsLong())) {
       return false;
     }
     versions.close();

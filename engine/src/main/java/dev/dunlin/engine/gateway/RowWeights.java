@@ -3,7 +3,7 @@ package dev.dunlin.engine.gateway;
 import dev.dunlin.engine.message.Outcome;
 import org.jspecify.annotations.Nullable;
 
-/** What trials have found each row of a write to weigh on its shard. For the hub. */
+/** What trials have found each row of a write to weigh on its shard. For the event loop. */
 final class RowWeights {
   private final int rowCount;
   private int @Nullable [] bytes;

@@ -6,8 +6,8 @@ import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.engine.rules.PartialVersions;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.SealPause;
-import dev.dunlin.plan.Stage;
 import dev.dunlin.plan.StagedName;
+import dev.dunlin.plan.StagingTable;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
@@ -25,7 +25,7 @@ import java.util.stream.Collectors;
 /**
  * Keeps large writes that overlap from leaving no whole version. While a read or a subscriber of
  * this node waits for rows to move, a {@link SealPause} makes the next writes of its tables wait
- * for the same move. They then commit together. No answer rests on it. For the hub.
+ * for the same move. They then commit together. No answer rests on it. For the event loop.
  */
 final class SealPauses {
   /** Expiry waits for whole versions too, but it asks for a pause only after this long. */
@@ -44,7 +44,7 @@ final class SealPauses {
     }
   }
 
-  private final Desk desk;
+  private final GatewayContext gatewayContext;
   private final Database database;
 
   /** For each read that waits, the origins of its relations. A feed counts as a read of one. */
@@ -58,37 +58,40 @@ final class SealPauses {
   private Set<RelationId> coming = Set.of();
   private long stillAtMillis;
 
-  SealPauses(Desk desk, Database database, Supplier<Collection<List<RelationId>>> readers) {
-    this.desk = desk;
+  SealPauses(
+      GatewayContext gatewayContext,
+      Database database,
+      Supplier<Collection<List<RelationId>>> readers) {
+    this.gatewayContext = gatewayContext;
     this.database = database;
     this.readers = readers;
   }
 
   @SuppressWarnings("ReferenceEquality") // A catalog is the same object until it changes.
   void review() {
-    Cluster cluster = desk.cluster();
+    Cluster cluster = gatewayContext.cluster();
     if (cluster == null) {
       return;
     }
-    long nowMillis = desk.nowMillis();
+    long nowMillis = gatewayContext.nowMillis();
     stillAtMillis = moving.isEmpty() ? nowMillis : stillAtMillis;
-    if (cluster.rules().catalog() != searched) {
-      searched = cluster.rules().catalog();
-      List<Stage> stages = Stage.allIn(searched);
-      moving = targets(stages, Stage::hidesVersions);
-      coming = targets(stages, stage -> !stage.isCommitted());
+    if (cluster.epochCatalog().catalog() != searched) {
+      searched = cluster.epochCatalog().catalog();
+      List<StagingTable> stagingTables = StagingTable.allIn(searched);
+      moving = targets(stagingTables, StagingTable::hidesVersions);
+      coming = targets(stagingTables, stagingTable -> !stagingTable.isCommitted());
     }
     pauses.entrySet().removeIf(entry -> ends(entry.getKey(), entry.getValue(), nowMillis));
     if (!moving.isEmpty() && !coming.isEmpty()) {
       new LinkedHashSet<>(readers.get()).forEach(origins -> pauseFor(origins, 0));
-      if (nowMillis - stillAtMillis > EXPIRY_PATIENCE_MILLIS && desk.ownsFirstShard()) {
+      if (nowMillis - stillAtMillis > EXPIRY_PATIENCE_MILLIS && gatewayContext.ownsFirstShard()) {
         pauseForExpiry(cluster);
       }
     }
   }
 
   private void pauseForExpiry(Cluster cluster) {
-    PartialVersions partial = cluster.rules().partialVersions();
+    PartialVersions partial = cluster.epochCatalog().partialVersions();
     long epoch = cluster.versionWithAllSaved();
     if (searched.tableDates().retainedFrom().keySet().stream()
         .anyMatch(table -> partial.holdsExpiryOf(table, epoch))) {
@@ -111,7 +114,7 @@ final class SealPauses {
       begin(tables, pause);
     }
     pause.lingerMillis = Math.max(pause.lingerMillis, lingerMillis);
-    pause.movingAtMillis = desk.nowMillis();
+    pause.movingAtMillis = gatewayContext.nowMillis();
   }
 
   /** If it fails, a later review asks again. */
@@ -126,7 +129,7 @@ final class SealPauses {
                     database.stagedNames().release(pause.name);
                   }
                 },
-                desk.hub);
+                gatewayContext.eventLoop);
   }
 
   /** To drop a pause takes an epoch, which no paused write can make partial. */
@@ -142,7 +145,11 @@ final class SealPauses {
     return true;
   }
 
-  private static Set<RelationId> targets(List<Stage> stages, Predicate<Stage> test) {
-    return stages.stream().filter(test).map(Stage::target).collect(Collectors.toSet());
+  private static Set<RelationId> targets(
+      List<StagingTable> stagingTables, Predicate<StagingTable> test) {
+    return stagingTables.stream()
+        .filter(test)
+        .map(StagingTable::target)
+        .collect(Collectors.toSet());
   }
 }

@@ -149,14 +149,14 @@ record SplitWrite(
 
   /**
    * Sorts the rows of a stretch by shard. All those before the place {@code from} are settled. A
-   * shard that was searched gets a strand even if it has none.
+   * shard that was searched gets a shard write even if it has none.
    */
-  List<Strand> strands(int[] rows, int from, Database.Stretch stretch, Ring ring) {
+  List<ShardWrite> shardWrites(int[] rows, int from, Database.Stretch stretch, Ring ring) {
     List<Shard> shards = ring.roster().shards();
     int[] shardOfRow = new int[rows.length];
     Arrays.setAll(shardOfRow, row -> ring.indexOf(hashes.values()[rows[row]]));
     Buckets buckets = new Buckets(shardOfRow, shards.size());
-    List<Strand> strands = new ArrayList<>();
+    List<ShardWrite> shardWrites = new ArrayList<>();
     for (int s = 0; s < shards.size(); s++) {
       long first = shards.get(s).first();
       if (buckets.size(s) > 0
@@ -165,10 +165,10 @@ record SplitWrite(
               && stretch.holds(first))) {
         int[] places = buckets.rows(s);
         Arrays.setAll(places, row -> rows[places[row]]);
-        strands.add(new Strand(this, shards.get(s), places, from));
+        shardWrites.add(new ShardWrite(this, shards.get(s), places, from));
       }
     }
-    return strands;
+    return shardWrites;
   }
 
   /** Throws if a repeat of a key is an error. */

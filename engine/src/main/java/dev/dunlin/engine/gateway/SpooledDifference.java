@@ -43,7 +43,7 @@ final class SpooledDifference implements AutoCloseable {
   }
 
   final Relation relation;
-  private final Desk desk;
+  private final GatewayContext gatewayContext;
   private final Spool spool;
   private final List<Batch> pile = new ArrayList<>();
   private final AtomicBoolean isClosed = new AtomicBoolean();
@@ -58,11 +58,11 @@ final class SpooledDifference implements AutoCloseable {
   private int pass;
   private int passCount;
 
-  SpooledDifference(Relation relation, Desk desk) {
+  SpooledDifference(Relation relation, GatewayContext gatewayContext) {
     this.relation = relation;
-    this.desk = desk;
-    spool = desk.newSpool();
-    desk.differenceCount.incrementAndGet();
+    this.gatewayContext = gatewayContext;
+    spool = gatewayContext.newSpool();
+    gatewayContext.differenceCount.incrementAndGet();
   }
 
   /** Throws an error for the client if the disk has no room. */
@@ -121,14 +121,16 @@ final class SpooledDifference implements AutoCloseable {
   @Override
   public void close() {
     if (!isClosed.getAndSet(true)) {
-      desk.differenceCount.decrementAndGet();
+      gatewayContext.differenceCount.decrementAndGet();
       spool.close();
     }
   }
 
   /** One large write may start a difference for each of thousands of subscribers. */
   private long shareBytes() {
-    return desk.memory.answerBytesMax() / ANSWER_PART / Math.max(1, desk.differenceCount.get());
+    return gatewayContext.memory.answerBytesMax()
+        / ANSWER_PART
+        / Math.max(1, gatewayContext.differenceCount.get());
   }
 
   private Batch takePile() {

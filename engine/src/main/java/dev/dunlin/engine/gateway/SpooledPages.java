@@ -23,8 +23,8 @@ import java.util.stream.Collectors;
 final class SpooledPages implements Pages {
   private record Part(ShardId shard, int fragment, long place) {}
 
-  private final Desk desk;
-  private final Gathers gathers;
+  private final GatewayContext gatewayContext;
+  private final ScatterGather scatterGather;
   private final Spool spool;
   private final RelationId table;
   private final long version;
@@ -33,14 +33,14 @@ final class SpooledPages implements Pages {
   private List<Shard> shards = List.of();
 
   SpooledPages(
-      Desk desk,
-      Gathers gathers,
+      GatewayContext gatewayContext,
+      ScatterGather scatterGather,
       Spool spool,
       RelationId table,
       long version,
       Function<Query, SplitQuery> splits) {
-    this.desk = desk;
-    this.gathers = gathers;
+    this.gatewayContext = gatewayContext;
+    this.scatterGather = scatterGather;
     this.spool = spool;
     this.table = table;
     this.version = version;
@@ -62,7 +62,7 @@ final class SpooledPages implements Pages {
   synchronized void endWith(List<Shard> ring) {
     shards = ring;
     if (!idsOf(ring).containsAll(parts.stream().map(Part::shard).toList())) {
-      throw Desk.unavailable();
+      throw GatewayContext.unavailable();
     }
   }
 
@@ -76,8 +76,8 @@ final class SpooledPages implements Pages {
     SplitQuery split = splits.apply(query);
     List<Tagged> rows = load(split, idsOf(page));
     CompletableFuture<Database.Answer> result = new CompletableFuture<>();
-    gathers.hold(rows, result);
-    desk.queries.execute(
+    scatterGather.hold(rows, result);
+    gatewayContext.queries.execute(
         new LastStep<>(
             rows, () -> new Database.Answer(version, false, Reads.finish(split, rows)), result));
     return result;
@@ -89,7 +89,7 @@ final class SpooledPages implements Pages {
         split.fragments().stream()
             .map(fragment -> Rels.relations(fragment).contains(table))
             .toList();
-    Allowance allowance = gathers.newAllowance();
+    Allowance allowance = scatterGather.newAllowance();
     List<Tagged> rows = new ArrayList<>();
     for (Part part : parts) {
       if (!isOfTable.get(part.fragment()) || page.contains(part.shard())) {

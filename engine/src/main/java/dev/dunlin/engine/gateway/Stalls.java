@@ -52,7 +52,8 @@ final class Stalls {
       lastMillis = Math.max(millis, nowMillis < drainedByMillis ? lastMillis : 0);
       drainedByMillis =
           Math.max(
-              drainedByMillis, nowMillis + DRAIN_FACTOR * Math.min(millis, Desk.OUTAGE_MILLIS_MAX));
+              drainedByMillis,
+              nowMillis + DRAIN_FACTOR * Math.min(millis, GatewayContext.OUTAGE_MILLIS_MAX));
     }
     return wasOutage;
   }
@@ -63,7 +64,8 @@ final class Stalls {
   }
 
   long roomWaitMillis(long nowMillis) {
-    return Math.min(Desk.OUTAGE_MILLIS_MAX, ROOM_WAIT_MILLIS + 2 * stallMillis(nowMillis));
+    return Math.min(
+        GatewayContext.OUTAGE_MILLIS_MAX, ROOM_WAIT_MILLIS + 2 * stallMillis(nowMillis));
   }
 
   /** Whether the cluster stands still, or has yet to finish a version since it did. */

@@ -45,7 +45,7 @@ final class Subscriber {
 
   private record Held(long version, List<Tagged> changes) {}
 
-  final Outlet outlet;
+  final SubscriberBuffer subscriberBuffer;
 
   /**
    * Whether its {@link ViewSubscription} goes on once a flooded view is back. It stays in the feed
@@ -56,8 +56,8 @@ final class Subscriber {
   private final Relation relation;
   private final boolean snapshot;
   private final Claim claim;
-  private final Desk desk;
-  private final Gathers gathers;
+  private final GatewayContext gatewayContext;
+  private final ScatterGather scatterGather;
   private final HistoryReads history;
   private final LargeVersions large;
   private final List<Held> held = new ArrayList<>();
@@ -103,17 +103,17 @@ final class Subscriber {
       OptionalLong after,
       boolean snapshot,
       long versionMin,
-      Desk desk,
-      Gathers gathers,
+      GatewayContext gatewayContext,
+      ScatterGather scatterGather,
       HistoryReads history) {
     this.relation = relation;
     this.snapshot = snapshot;
 
-    this.desk = desk;
+    this.gatewayContext = gatewayContext;
     this.history = history;
     large = new LargeVersions(relation);
-    outlet = new Outlet(relation, desk);
-    this.gathers = gathers;
+    subscriberBuffer = new SubscriberBuffer(relation, gatewayContext);
+    this.scatterGather = scatterGather;
     queryVersions = QueryVersions.first(relation, 0);
     this.after = after;
     given = after.isPresent() ? Math.max(0, after.getAsLong()) : NO_VERSION;
@@ -126,7 +126,7 @@ final class Subscriber {
   void attach(long feedVersion, QueryVersions versions) {
     this.feedVersion = feedVersion;
     label(versions);
-    Cluster cluster = desk.cluster();
+    Cluster cluster = gatewayContext.cluster();
     if (!findResumePoint() || cluster == null) {
       return;
     }
@@ -138,11 +138,14 @@ final class Subscriber {
       }
     }
     isSnapshotProven |= snapshotVersion <= cluster.finished();
-    if (base == UNJOINED && !isFetching() && gathers.hasRoom() && outlet.hasRoomForFetch()) {
+    if (base == UNJOINED
+        && !isFetching()
+        && scatterGather.hasRoom()
+        && subscriberBuffer.hasRoomForFetch()) {
       try {
         join(cluster);
       } catch (SqlException error) {
-        outlet.end(error);
+        subscriberBuffer.end(error);
       }
     }
   }
@@ -170,14 +173,14 @@ final class Subscriber {
     if (given == NO_VERSION) {
       return false;
     }
-    CatalogVersion catalog = desk.rules().catalog();
+    CatalogVersion catalog = gatewayContext.epochCatalog().catalog();
     Relation successor = catalog.successorOf(relation.origin()).orElse(null);
     if (successor != null) {
       QueryVersions versions = catalog.queryVersions(successor);
       isReplaced = true;
       return fetchesThrough(versions.endOf(relation.origin()).orElseThrow() - 1, versions);
     }
-    return ViewStates.floodedWithRows(relation.origin(), desk.rules())
+    return ViewStates.floodedWithRows(relation.origin(), gatewayContext.epochCatalog())
         .filter(halt ->
             fetchesThrough(
                 halt.lastVersion(),
@@ -202,7 +205,7 @@ final class Subscriber {
     if (after.isEmpty()) {
       return true;
     }
-    OptionalLong epoch = desk.numbering().epochOf(Math.max(0, after.getAsLong()));
+    OptionalLong epoch = gatewayContext.numbering().epochOf(Math.max(0, after.getAsLong()));
     if (epoch.isEmpty()) {
       drop(Violations.ofLostHistory(after.getAsLong()));
       return false;
@@ -212,7 +215,7 @@ final class Subscriber {
   }
 
   private void join(Cluster cluster) {
-    Optional<Relation> live = cluster.rules().catalog().findByOrigin(relation.origin());
+    Optional<Relation> live = cluster.epochCatalog().catalog().findByOrigin(relation.origin());
     if ((live.isEmpty() && !isReplaced) || !claim.isReached(cluster)) {
       return;
     }
@@ -241,9 +244,9 @@ final class Subscriber {
     base = version;
     snapshotVersion = version;
     isSnapshotProven = false;
-    Spool spool = desk.newSpool();
+    Spool spool = gatewayContext.newSpool();
     long ticket =
-        gathers.askInParts(
+        scatterGather.askInParts(
             version,
             snapshot ? List.of(live.scan()) : List.of(),
             Optional.empty(),
@@ -251,17 +254,22 @@ final class Subscriber {
             rows -> {
               // With no rows to read, no shard has checked that the relation lasts until that
               // version.
-              if (!snapshot && desk.rules().catalog().findByOrigin(relation.origin()).isEmpty()) {
+              if (!snapshot
+                  && gatewayContext
+                      .epochCatalog()
+                      .catalog()
+                      .findByOrigin(relation.origin())
+                      .isEmpty()) {
                 detach();
                 return;
               }
-              outlet.precedeWith(spool);
+              subscriberBuffer.precedeWith(spool);
               caughtUp(version, Map.of(version, rows));
             },
             this::fetchFailed);
     fetch =
         () -> {
-          gathers.cancel(ticket);
+          scatterGather.cancel(ticket);
           spool.close();
         };
   }
@@ -270,7 +278,7 @@ final class Subscriber {
   private CompletableFuture<?> putAway(List<Tagged> part, Spool spool) {
     leaveFeed();
     CompletableFuture<Spool> taken = new CompletableFuture<>();
-    desk.compute(
+    gatewayContext.compute(
         taken,
         () -> {
           part.forEach(rows -> spool.add(rows.encodedRows()));
@@ -289,7 +297,7 @@ final class Subscriber {
           if (number == fetchCount) {
             pageVersions =
                 Math.clamp(
-                    count * (outlet.bytesMax() / 2) / (1 + heapBytes(rows)),
+                    count * (subscriberBuffer.bytesMax() / 2) / (1 + heapBytes(rows)),
                     1,
                     PAGE_GROWTH_MAX * Math.max(count, FIRST_PAGE_VERSIONS));
             caughtUpByTag(through, rows);
@@ -311,7 +319,7 @@ final class Subscriber {
       large.add(given + 1);
       detach();
     } else if (isReplaced) {
-      outlet.end(error);
+      subscriberBuffer.end(error);
     } else {
       leaveFeed();
       fetchDifference();
@@ -319,8 +327,8 @@ final class Subscriber {
   }
 
   private void fetchSlice(long version) {
-    long wantedBytes = outlet.bytesMax() / SLICE_PART;
-    if (outlet.fetchedBytes() > wantedBytes) {
+    long wantedBytes = subscriberBuffer.bytesMax() / SLICE_PART;
+    if (subscriberBuffer.fetchedBytes() > wantedBytes) {
       return;
     }
     int number = ++fetchCount;
@@ -335,8 +343,9 @@ final class Subscriber {
             caughtUp(version, Map.of(version, rows));
           } else {
             fetch = null;
-            outlet.fetched(version, heapBytes(rows));
-            outlet.addSlice(version, queryVersions.at(version).number(), causeOf(version), rows);
+            subscriberBuffer.fetched(version, heapBytes(rows));
+            subscriberBuffer.addSlice(
+                version, queryVersions.at(version).number(), causeOf(version), rows);
             attach(feedVersion, queryVersions);
           }
         },
@@ -344,7 +353,7 @@ final class Subscriber {
           if (number == fetchCount) {
             detach();
             if (!HistoryReads.isTooLarge(error) || !large.shrink()) {
-              outlet.end(error);
+              subscriberBuffer.end(error);
             }
           }
         });
@@ -382,7 +391,7 @@ final class Subscriber {
     if (version <= base) {
       return;
     }
-    if (outlet.isPaused() && behindBytes() > outlet.bytesMax() / SLICE_PART) {
+    if (subscriberBuffer.isPaused() && behindBytes() > subscriberBuffer.bytesMax() / SLICE_PART) {
       leaveFeed();
     } else if (isFetching()) {
       held.add(new Held(version, changes));
@@ -406,21 +415,21 @@ final class Subscriber {
   }
 
   long behindBytes() {
-    return outlet.waitingBytes() + heldBytes;
+    return subscriberBuffer.waitingBytes() + heldBytes;
   }
 
   void drop(SqlException reason) {
     detach();
-    outlet.drop(reason);
+    subscriberBuffer.drop(reason);
   }
 
   private void cutOffIfBehind() {
-    if (behindBytes() > outlet.bytesMax()) {
-      outlet.cutOff(
+    if (behindBytes() > subscriberBuffer.bytesMax()) {
+      subscriberBuffer.cutOff(
           new SqlException(
               SqlState.OVERLOADED,
               "the subscriber fell more than %d MB behind, and was cut off"
-                  .formatted(outlet.bytesMax() >> 20)));
+                  .formatted(subscriberBuffer.bytesMax() >> 20)));
     }
   }
 
@@ -448,7 +457,7 @@ final class Subscriber {
         || (given == NO_VERSION && error.state().equals(SqlState.VERSION_TOO_OLD))) {
       detach();
     } else {
-      outlet.end(error);
+      subscriberBuffer.end(error);
     }
   }
 
@@ -460,7 +469,7 @@ final class Subscriber {
     if (!then.origin().equals(relation.origin())) {
       throw Violations.columnsChanged(
           relation.name(),
-          desk.numbering().versionOf(queryVersions.endOf(then.origin()).orElseThrow()));
+          gatewayContext.numbering().versionOf(queryVersions.endOf(then.origin()).orElseThrow()));
     }
     if (then.firstVersion() > given) {
       throw Violations.notKept();
@@ -468,8 +477,8 @@ final class Subscriber {
   }
 
   private void fetch(long version, Question question, Consumer<List<Tagged>> done) {
-    long ticket = gathers.ask(version, question, done, this::fetchFailed);
-    fetch = () -> gathers.cancel(ticket);
+    long ticket = scatterGather.ask(version, question, done, this::fetchFailed);
+    fetch = () -> scatterGather.cancel(ticket);
   }
 
   private void caughtUpByTag(long through, List<Tagged> rows) {
@@ -486,7 +495,7 @@ final class Subscriber {
   }
 
   private void caughtUp(long through, Map<Long, List<Tagged>> versions) {
-    outlet.fetched(
+    subscriberBuffer.fetched(
         through,
         versions.values().stream().flatMap(List::stream).mapToLong(Tagged::heapBytes).sum());
     fetch = null;
@@ -509,7 +518,7 @@ final class Subscriber {
     ChangeCause cause = rows == null ? ChangeCause.WRITE : causeOf(version);
     given = version;
     after = OptionalLong.empty();
-    outlet.add(version, queryVersions.at(version).number(), cause, rows, bytes);
+    subscriberBuffer.add(version, queryVersions.at(version).number(), cause, rows, bytes);
   }
 
   /**
@@ -523,10 +532,10 @@ final class Subscriber {
     if (queryVersions.switchesAt(version)) {
       return ChangeCause.QUERY;
     }
-    if (desk.rules().clock().isForTime(version)) {
+    if (gatewayContext.epochCatalog().clock().isForTime(version)) {
       return ChangeCause.TIME;
     }
-    return desk.rules().catalog().tableDates().isForExpiry(version)
+    return gatewayContext.epochCatalog().catalog().tableDates().isForExpiry(version)
         ? ChangeCause.EXPIRY
         : ChangeCause.WRITE;
   }

@@ -42,8 +42,8 @@ final class Tally {
   }
 
   /** An outcome from before a split has the rows of other shards too. */
-  void applied(Strand strand, Outcome.Applied applied) {
-    int[] rows = strand.advance(applied.to());
+  void applied(ShardWrite shardWrite, Outcome.Applied applied) {
+    int[] rows = shardWrite.advance(applied.to());
     for (int row : rows) {
       positions[row] = applied.position();
     }
@@ -60,7 +60,9 @@ final class Tally {
     }
     long[] hashes = applied.touched().get().values();
     int[] own =
-        IntStream.range(0, hashes.length).filter(row -> strand.shard.holds(hashes[row])).toArray();
+        IntStream.range(0, hashes.length)
+            .filter(row -> shardWrite.shard.holds(hashes[row]))
+            .toArray();
     rowCount += own.length;
     if (applied.returned().isPresent()) {
       returned.add(widened(applied.returned().get().gather(own, 0, own.length)));

@@ -4,8 +4,8 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.api.ViewState;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.PartialVersions;
-import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.ViewChange;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Query;
@@ -20,30 +20,30 @@ import java.util.OptionalLong;
 final class ViewStates {
   private ViewStates() {}
 
-  static List<ViewState> of(Rules rules) {
+  static List<ViewState> of(EpochCatalog epochCatalog) {
     List<ViewState> states = new ArrayList<>();
-    for (Relation relation : rules.catalog().relations()) {
-      Suspension suspension = rules.plan().suspension(relation.id()).orElse(null);
+    for (Relation relation : epochCatalog.catalog().relations()) {
+      Suspension suspension = epochCatalog.plan().suspension(relation.id()).orElse(null);
       if (suspension != null && relation instanceof Relation.View view) {
         long last = suspension.lastVersion();
-        boolean lived = canShowLastVersion(view, suspension, rules);
+        boolean lived = canShowLastVersion(view, suspension, epochCatalog);
         states.add(
             new ViewState.Suspended(
                 view,
                 suspension.reason(),
                 lived
-                    ? OptionalLong.of(rules.catalog().numbering().versionOf(last))
+                    ? OptionalLong.of(epochCatalog.catalog().numbering().versionOf(last))
                     : OptionalLong.empty()));
       }
     }
-    for (ViewChange change : rules.building()) {
+    for (ViewChange change : epochCatalog.building()) {
       for (Relation.View view : change.views()) {
-        states.add(new ViewState.Building(view, rules.plan().progress(view.id())));
+        states.add(new ViewState.Building(view, epochCatalog.plan().progress(view.id())));
       }
     }
-    for (Relation.View next : rules.postponed().values()) {
-      if (rules.catalog().find(next.name()).orElse(null) instanceof Relation.View last
-          && rules.building().stream().noneMatch(change -> change.replaces(last.id()))) {
+    for (Relation.View next : epochCatalog.postponed().values()) {
+      if (epochCatalog.catalog().find(next.name()).orElse(null) instanceof Relation.View last
+          && epochCatalog.building().stream().noneMatch(change -> change.replaces(last.id()))) {
         states.add(new ViewState.Building(next.succeeding(last), 0));
       }
     }
@@ -51,68 +51,74 @@ final class ViewStates {
   }
 
   /** Not if it was suspended before its first version, or in the middle of a large write. */
-  private static boolean canShowLastVersion(Relation view, Suspension suspension, Rules rules) {
-    PartialVersions partial = rules.partialVersions();
-    return suspension.hasLastVersionFor(rules.catalog().firstVersion(view.id()))
+  private static boolean canShowLastVersion(
+      Relation view, Suspension suspension, EpochCatalog epochCatalog) {
+    PartialVersions partial = epochCatalog.partialVersions();
+    return suspension.hasLastVersionFor(epochCatalog.catalog().firstVersion(view.id()))
         && partial.reachesBackTo(view.origin(), suspension.lastVersion())
         && !partial.isPartial(view.origin(), suspension.lastVersion());
   }
 
   /** Whether a query reads a view that is being built again, or is about to be. */
-  static boolean awaitsRebuild(Query query, Rules rules) {
-    return Rels.relations(query.rows()).stream().anyMatch(view -> awaitsRebuild(view, rules));
+  static boolean awaitsRebuild(Query query, EpochCatalog epochCatalog) {
+    return Rels.relations(query.rows()).stream()
+        .anyMatch(view -> awaitsRebuild(view, epochCatalog));
   }
 
-  static boolean awaitsRebuild(RelationId view, Rules rules) {
-    return suspensionOf(view, rules)
+  static boolean awaitsRebuild(RelationId view, EpochCatalog epochCatalog) {
+    return suspensionOf(view, epochCatalog)
         .filter(why ->
             why.isPassing()
                 || (why.isDeferred()
-                    && rules.building().stream().anyMatch(change -> change.replaces(view))))
+                    && epochCatalog.building().stream().anyMatch(change -> change.replaces(view))))
         .isPresent();
   }
 
   /** How the view of an origin is suspended, if it keeps its last rows until it is built again. */
-  static Optional<Suspension> floodedWithRows(RelationId origin, Rules rules) {
-    return rules
+  static Optional<Suspension> floodedWithRows(RelationId origin, EpochCatalog epochCatalog) {
+    return epochCatalog
         .catalog()
         .findByOrigin(origin)
-        .flatMap(view -> rules.plan().suspension(view.id()))
+        .flatMap(view -> epochCatalog.plan().suspension(view.id()))
         .filter(why -> why.isPassing() && why.keepsRows());
   }
 
   /** The plan may still have a past query version, but a query of that is bound again. */
-  private static Optional<Suspension> suspensionOf(RelationId view, Rules rules) {
-    return rules.plan().suspension(view).filter(_ -> rules.catalog().find(view).isPresent());
+  private static Optional<Suspension> suspensionOf(RelationId view, EpochCatalog epochCatalog) {
+    return epochCatalog
+        .plan()
+        .suspension(view)
+        .filter(_ -> epochCatalog.catalog().find(view).isPresent());
   }
 
-  static boolean readsSuspended(Query query, Rules rules) {
+  static boolean readsSuspended(Query query, EpochCatalog epochCatalog) {
     return Rels.relations(query.rows()).stream()
-        .anyMatch(view -> suspensionOf(view, rules).isPresent());
+        .anyMatch(view -> suspensionOf(view, epochCatalog).isPresent());
   }
 
   /**
    * How the views that a query reads are suspended, if any is. Their rows can be read only on their
    * own, and only by one who does not ask for every saved write.
    */
-  static Optional<Suspension> suspension(Query query, boolean latest, Rules rules) {
+  static Optional<Suspension> suspension(Query query, boolean latest, EpochCatalog epochCatalog) {
     List<RelationId> relations = Rels.relations(query.rows());
     for (RelationId relation : relations) {
-      if (rules.catalog().level() != Level.NEWEST && !rules.catalog().isTable(relation)) {
+      if (epochCatalog.catalog().level() != Level.NEWEST
+          && !epochCatalog.catalog().isTable(relation)) {
         // A cluster that stands still has not been able to log its upgrade.
         throw new Suspension(Suspension.UPGRADE, 0, 0, false)
-            .error(rules.catalog().require(relation).name());
+            .error(epochCatalog.catalog().require(relation).name());
       }
-      Suspension suspension = suspensionOf(relation, rules).orElse(null);
+      Suspension suspension = suspensionOf(relation, epochCatalog).orElse(null);
       if (suspension != null) {
-        SqlException error = suspension.error(rules.catalog().require(relation).name());
+        SqlException error = suspension.error(epochCatalog.catalog().require(relation).name());
         if (!suspension.keepsRows()
             || suspension.isPassing()
             || relations.stream()
                 .anyMatch(other ->
-                    !rules.plan().suspension(other).equals(Optional.of(suspension))
+                    !epochCatalog.plan().suspension(other).equals(Optional.of(suspension))
                         || !canShowLastVersion(
-                            rules.catalog().require(other), suspension, rules))) {
+                            epochCatalog.catalog().require(other), suspension, epochCatalog))) {
           throw error;
         } else if (!latest) {
           throw error.withDetail(

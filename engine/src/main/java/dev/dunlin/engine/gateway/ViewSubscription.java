@@ -6,9 +6,9 @@ import dev.dunlin.core.Changes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.dataflow.Suspension;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.LastRows;
 import dev.dunlin.engine.rules.PartialVersions;
-import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.plan.Relation;
 import java.util.List;
 import java.util.OptionalLong;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * following   the view's changes, until they end at the last version of a query version
  * waiting     until the next query version has taken over
- * crossing    a {@link Crossing} works the difference out
+ * crossing    a {@link ReplacementDiff} works the difference out
  * giving      that difference, as the version of the switch, and then following from there
  * </pre>
  *
@@ -43,8 +43,8 @@ final class ViewSubscription implements EpochChanges {
   private static final long RETRY_MILLIS = 500;
 
   private final Relation.View view;
-  private final Desk desk;
-  private final Gathers gathers;
+  private final GatewayContext gatewayContext;
+  private final ScatterGather scatterGather;
   private final Resumer resumer;
   private volatile Subscriber subscriber;
 
@@ -54,10 +54,10 @@ final class ViewSubscription implements EpochChanges {
   private volatile long progressGapMillis;
   private volatile boolean hidesFailedRows;
   private volatile boolean isClosed;
-  private volatile @Nullable Crossing crossing;
+  private volatile @Nullable ReplacementDiff crossing;
 
   // Used by one call of next at a time.
-  private @Nullable Crossing crossed;
+  private @Nullable ReplacementDiff crossed;
   private @Nullable PairedDifference pairing;
 
   /** The epochs on both sides of the last crossing. */
@@ -73,11 +73,11 @@ final class ViewSubscription implements EpochChanges {
       OptionalLong after,
       Subscriber first,
       Resumer resumer,
-      Desk desk,
-      Gathers gathers) {
+      GatewayContext gatewayContext,
+      ScatterGather scatterGather) {
     this.view = view;
-    this.desk = desk;
-    this.gathers = gathers;
+    this.gatewayContext = gatewayContext;
+    this.scatterGather = scatterGather;
     this.resumer = resumer;
     given = after.orElse(NO_VERSION);
     subscriber = first;
@@ -87,11 +87,11 @@ final class ViewSubscription implements EpochChanges {
   @Override
   public CompletableFuture<Changes> next() {
     CompletableFuture<Changes> next = new CompletableFuture<>();
-    Crossing done = crossed;
+    ReplacementDiff done = crossed;
     if (done == null) {
       follow(next);
     } else {
-      desk.compute(next, () -> nextOfDifference(done));
+      gatewayContext.compute(next, () -> nextOfDifference(done));
     }
     return next;
   }
@@ -99,13 +99,13 @@ final class ViewSubscription implements EpochChanges {
   @Override
   public void hideFailedRows() {
     hidesFailedRows = true;
-    subscriber.outlet.hideFailedRows();
+    subscriber.subscriberBuffer.hideFailedRows();
   }
 
   @Override
   public void reportProgressEvery(long millis) {
     progressGapMillis = millis;
-    subscriber.outlet.reportProgressEvery(millis);
+    subscriber.subscriberBuffer.reportProgressEvery(millis);
   }
 
   @Override
@@ -115,20 +115,20 @@ final class ViewSubscription implements EpochChanges {
 
   @Override
   public void setPaused(boolean isPaused) {
-    subscriber.outlet.setPaused(isPaused);
+    subscriber.subscriberBuffer.setPaused(isPaused);
   }
 
   @Override
   public void close() {
     isClosed = true;
-    subscriber.outlet.close();
+    subscriber.subscriberBuffer.close();
     letGo();
   }
 
   private void follow(CompletableFuture<Changes> next) {
     var _ =
         subscriber
-            .outlet
+            .subscriberBuffer
             .next()
             .whenComplete((changes, failure) -> {
               if (failure == null) {
@@ -138,7 +138,8 @@ final class ViewSubscription implements EpochChanges {
               } else if (failure instanceof SqlException error
                   && List.of(SqlState.SUSPENDED, SqlState.VERSION_TOO_OLD).contains(error.state())
                   && given != NO_VERSION) {
-                desk.hub.execute(() -> bridge(new Gap(next, error, desk.nowMillis()), 0));
+                gatewayContext.eventLoop.execute(
+                    () -> bridge(new Gap(next, error, gatewayContext.nowMillis()), 0));
               } else {
                 fail(next, failure);
               }
@@ -148,44 +149,47 @@ final class ViewSubscription implements EpochChanges {
   /** A call of {@link #next} that has found the changes to end, and why. */
   private record Gap(CompletableFuture<Changes> next, SqlException reason, long sinceMillis) {}
 
-  /** Decides how to go on, on the hub. No switch before {@code epochMin} can be crossed to. */
+  /**
+   * Decides how to go on, on the event loop. No switch before {@code epochMin} can be crossed to.
+   */
   private void bridge(Gap gap, long epochMin) {
-    Rules rules = desk.rules();
-    Relation live = rules.catalog().findByOrigin(view.origin()).orElse(null);
-    OptionalLong givenEpoch = desk.numbering().epochOf(given);
+    EpochCatalog epochCatalog = gatewayContext.epochCatalog();
+    Relation live = epochCatalog.catalog().findByOrigin(view.origin()).orElse(null);
+    OptionalLong givenEpoch = gatewayContext.numbering().epochOf(given);
     if (isClosed || givenEpoch.isEmpty() || tries >= TRIES_MAX) {
       fail(gap.next(), gap.reason());
       return;
     }
     if (live == null) {
-      fail(gap.next(), rules.catalog().whyEnded(view.origin()));
+      fail(gap.next(), epochCatalog.catalog().whyEnded(view.origin()));
       return;
     }
-    if (desk.outageOutlasts(gap.sinceMillis())) {
-      fail(gap.next(), Desk.unavailable());
+    if (gatewayContext.outageOutlasts(gap.sinceMillis())) {
+      fail(gap.next(), GatewayContext.unavailable());
       return;
     }
     // Versions with no changes may have been passed over.
-    long has = subscriber.outlet.lastBeforeHalt().orElse(givenEpoch.getAsLong());
+    long has = subscriber.subscriberBuffer.lastBeforeHalt().orElse(givenEpoch.getAsLong());
     List<LastRows> kept =
-        LastRows.of(live, rules).stream().filter(rows -> rows.version() >= has).toList();
+        LastRows.of(live, epochCatalog).stream().filter(rows -> rows.version() >= has).toList();
     boolean hasLaterRows = kept.stream().skip(1).anyMatch(rows -> rows.version() >= epochMin);
-    Suspension halt = rules.plan().suspension(live.id()).orElse(null);
+    Suspension halt = epochCatalog.plan().suspension(live.id()).orElse(null);
     if (kept.isEmpty() || kept.getFirst().version() != has) {
       // A feed that has ended gives its error to newcomers too, until its subscribers have gone.
       boolean isOwedMore =
-          !kept.isEmpty() || (halt == null && has >= rules.catalog().firstVersion(live.id()));
+          !kept.isEmpty()
+              || (halt == null && has >= epochCatalog.catalog().firstVersion(live.id()));
       if (gap.reason().state().equals(SqlState.SUSPENDED) && isOwedMore) {
         tries++;
         subscriber.awaitsRebuild = false;
-        desk.hub.schedule(RETRY_MILLIS, () -> resume(has, gap.next()));
+        gatewayContext.eventLoop.schedule(RETRY_MILLIS, () -> resume(has, gap.next()));
       } else {
         fail(gap.next(), gap.reason());
       }
     } else if (kept.getFirst().isPast() && (halt == null || hasLaterRows)) {
       cross(gap, live, kept, epochMin);
-    } else if (halt == null || ViewStates.awaitsRebuild(live.id(), rules)) {
-      desk.hub.schedule(WAIT_MILLIS, () -> bridge(gap, epochMin));
+    } else if (halt == null || ViewStates.awaitsRebuild(live.id(), epochCatalog)) {
+      gatewayContext.eventLoop.schedule(WAIT_MILLIS, () -> bridge(gap, epochMin));
     } else {
       fail(gap.next(), halt.error(live.name()));
     }
@@ -193,7 +197,8 @@ final class ViewSubscription implements EpochChanges {
 
   private void cross(Gap gap, Relation live, List<LastRows> kept, long epochMin) {
     subscriber.awaitsRebuild = false;
-    Crossing own = new Crossing(view, live, kept, epochMin, resumer, desk, gathers);
+    ReplacementDiff own =
+        new ReplacementDiff(view, live, kept, epochMin, resumer, gatewayContext, scatterGather);
     crossing = own;
     if (isClosed) {
       own.close();
@@ -205,12 +210,12 @@ final class ViewSubscription implements EpochChanges {
                 crossed = own;
                 crossedFrom = kept.getFirst().version();
                 crossedTo = own.target.firstVersion();
-                desk.compute(gap.next(), () -> nextOfDifference(own));
+                gatewayContext.compute(gap.next(), () -> nextOfDifference(own));
               } else if (failure instanceof SqlException error
                   && !error.state().equals(SqlState.DISK_FULL)) {
                 own.close();
                 tries++;
-                desk.hub.schedule(RETRY_MILLIS, () -> bridge(gap, own.epochMin()));
+                gatewayContext.eventLoop.schedule(RETRY_MILLIS, () -> bridge(gap, own.epochMin()));
               } else {
                 fail(gap.next(), failure);
               }
@@ -218,7 +223,7 @@ final class ViewSubscription implements EpochChanges {
   }
 
   private void resume(long epoch, CompletableFuture<Changes> next) {
-    resumeAfter(desk.numbering().versionOf(epoch));
+    resumeAfter(gatewayContext.numbering().versionOf(epoch));
     follow(next);
   }
 
@@ -227,19 +232,19 @@ final class ViewSubscription implements EpochChanges {
     Subscriber next = resumer.follow(view, version);
     next.awaitsRebuild = true;
     if (hidesFailedRows) {
-      next.outlet.hideFailedRows();
+      next.subscriberBuffer.hideFailedRows();
     }
     subscriber = next;
-    next.outlet.reportProgressEvery(progressGapMillis);
+    next.subscriberBuffer.reportProgressEvery(progressGapMillis);
     if (isClosed) {
       close();
     }
   }
 
-  private Changes nextOfDifference(Crossing done) {
+  private Changes nextOfDifference(ReplacementDiff done) {
     given = NO_VERSION;
-    long version = desk.numbering().versionOf(crossedTo);
-    PartialVersions partial = desk.partialVersions();
+    long version = gatewayContext.numbering().versionOf(crossedTo);
+    PartialVersions partial = gatewayContext.partialVersions();
     Changes part;
     if (partial.isPartial(view.origin(), crossedFrom)
         || partial.isNetted(view.origin(), crossedTo)) {
@@ -267,14 +272,14 @@ final class ViewSubscription implements EpochChanges {
 
   private void fail(CompletableFuture<Changes> next, Throwable failure) {
     given = NO_VERSION;
-    subscriber.outlet.cutOff(SqlException.of((RuntimeException) failure));
+    subscriber.subscriberBuffer.cutOff(SqlException.of((RuntimeException) failure));
     letGo();
     next.completeExceptionally(failure);
   }
 
   private void letGo() {
     subscriber.awaitsRebuild = false;
-    Crossing own = crossing;
+    ReplacementDiff own = crossing;
     crossing = null;
     if (own != null) {
       own.close();

@@ -35,7 +35,7 @@ final class WholeWrites implements Subscription {
   private final RelationId origin;
   private final boolean snapshot;
   private final LongFunction<EpochChanges> resumer;
-  private final Desk desk;
+  private final GatewayContext gatewayContext;
   private volatile EpochChanges versions;
   private volatile long progressGapMillis;
   private volatile boolean hidesFailedRows;
@@ -60,11 +60,11 @@ final class WholeWrites implements Subscription {
       OptionalLong after,
       boolean snapshot,
       LongFunction<EpochChanges> resumer,
-      Desk desk) {
+      GatewayContext gatewayContext) {
     this.relation = relation;
     this.versions = versions;
     this.resumer = resumer;
-    this.desk = desk;
+    this.gatewayContext = gatewayContext;
     origin = relation.origin();
     this.snapshot = snapshot;
     claimed = after;
@@ -76,10 +76,10 @@ final class WholeWrites implements Subscription {
     Net own = net;
     Changes waited = early;
     if (own != null) {
-      offHub(next, () -> give(own, next));
+      offEventLoop(next, () -> give(own, next));
     } else if (waited != null) {
       early = null;
-      offHub(next, () -> take(waited, next));
+      offEventLoop(next, () -> take(waited, next));
     } else {
       follow(next);
     }
@@ -118,14 +118,14 @@ final class WholeWrites implements Subscription {
               } else if (net == null && claimed.isEmpty() && passes(changes)) {
                 next.complete(changes);
               } else {
-                offHub(next, () -> take(changes, next));
+                offEventLoop(next, () -> take(changes, next));
               }
             });
   }
 
   /** Says whether changes go to the client as they are, and if so takes note of them. */
   private boolean passes(Changes changes) {
-    PartialVersions partial = desk.partialVersions();
+    PartialVersions partial = gatewayContext.partialVersions();
     long epoch = epochOf(changes.version());
     if (EpochChanges.areWeighted(changes)
         || partial.isPartial(origin, epoch)
@@ -141,7 +141,7 @@ final class WholeWrites implements Subscription {
   }
 
   private void take(Changes changes, CompletableFuture<Changes> next) {
-    PartialVersions partial = desk.partialVersions();
+    PartialVersions partial = gatewayContext.partialVersions();
     if (claimed.isPresent() && goesBack(partial)) {
       follow(next);
       return;
@@ -187,7 +187,7 @@ final class WholeWrites implements Subscription {
       return false;
     }
     EpochChanges later = versions;
-    EpochChanges earlier = resumer.apply(desk.numbering().versionOf(lastEpoch));
+    EpochChanges earlier = resumer.apply(gatewayContext.numbering().versionOf(lastEpoch));
     if (hidesFailedRows) {
       earlier.hideFailedRows();
     }
@@ -211,7 +211,7 @@ final class WholeWrites implements Subscription {
     own.result =
         new PairedDifference(
             own.difference,
-            desk.numbering().versionOf(epoch),
+            gatewayContext.numbering().versionOf(epoch),
             own.queryVersion,
             own.cause,
             hidesFailedRows);
@@ -230,8 +230,8 @@ final class WholeWrites implements Subscription {
     next.complete(part);
   }
 
-  private void offHub(CompletableFuture<Changes> next, Runnable step) {
-    desk.queries.execute(() -> {
+  private void offEventLoop(CompletableFuture<Changes> next, Runnable step) {
+    gatewayContext.queries.execute(() -> {
       try {
         step.run();
       } catch (RuntimeException failure) {
@@ -259,12 +259,12 @@ final class WholeWrites implements Subscription {
   }
 
   private long epochOf(long version) {
-    return desk.numbering().firstEpochFrom(version);
+    return gatewayContext.numbering().firstEpochFrom(version);
   }
 
   /** The changes since the last whole version. */
   private final class Net {
-    final SpooledDifference difference = new SpooledDifference(relation, desk);
+    final SpooledDifference difference = new SpooledDifference(relation, gatewayContext);
 
     /** Whether the subscription begins only with the version that it ends in. */
     final boolean isUnwanted;

@@ -13,7 +13,7 @@ final class WriteErrors {
   static SqlException barred(Cluster cluster) {
     return cluster.isShortOf(Shortage.DISK)
         ? diskFull()
-        : Desk.outOfMemory("the write was not saved");
+        : GatewayContext.outOfMemory("the write was not saved");
   }
 
   static SqlException diskFull() {
@@ -37,6 +37,6 @@ final class WriteErrors {
                 SqlState.LIMIT_EXCEEDED,
                 "the rows of RETURNING would take over %d MB".formatted(bytesMax >> 20))
             .withDetail("Nothing was saved. Write fewer rows at a time.")
-        : Desk.outOfMemory("the write was not saved");
+        : GatewayContext.outOfMemory("the write was not saved");
   }
 }

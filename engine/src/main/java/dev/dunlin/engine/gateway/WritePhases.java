@@ -9,9 +9,9 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Outcome;
-import dev.dunlin.engine.rules.Ledger;
+import dev.dunlin.engine.rules.CatalogHistory;
 import dev.dunlin.engine.shard.Conflicts;
-import dev.dunlin.plan.Stage;
+import dev.dunlin.plan.StagingTable;
 import dev.dunlin.plan.Violations;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -49,12 +49,15 @@ final class WritePhases {
 
   /** {@code toSave} is what it takes of the budget. */
   private record Sent(
-      PendingWrite write, Strand strand, Optional<Strand.Piece> toSave, long sentAtMillis) {}
+      PendingWrite write,
+      ShardWrite shardWrite,
+      Optional<ShardWrite.Piece> toSave,
+      long sentAtMillis) {}
 
-  private record Blocked(PendingWrite write, Strand strand) {}
+  private record Blocked(PendingWrite write, ShardWrite shardWrite) {}
 
-  private final Desk desk;
-  private final Budget budget;
+  private final GatewayContext gatewayContext;
+  private final WriteAdmission writeAdmission;
   private final Room room;
 
   /** Those whose keys a large write holds. They ask again at each version. */
@@ -65,9 +68,9 @@ final class WritePhases {
   private final Attempt.Listener endings = new Endings();
   private long reviewedEpoch;
 
-  WritePhases(Desk desk, Budget budget, Room room) {
-    this.desk = desk;
-    this.budget = budget;
+  WritePhases(GatewayContext gatewayContext, WriteAdmission writeAdmission, Room room) {
+    this.gatewayContext = gatewayContext;
+    this.writeAdmission = writeAdmission;
     this.room = room;
   }
 
@@ -79,7 +82,7 @@ final class WritePhases {
   void askAgain() {
     List<Blocked> waited = List.copyOf(blocked);
     blocked.clear();
-    waited.forEach(entry -> send(entry.write(), entry.strand()));
+    waited.forEach(entry -> send(entry.write(), entry.shardWrite()));
   }
 
   void reserved(Message.Reserved reserved) {
@@ -90,13 +93,13 @@ final class WritePhases {
   }
 
   /** The ledger may have taken more barriers. */
-  void decided(Ledger ledger) {
-    if (ledger.current() > reviewedEpoch) {
-      reviewedEpoch = ledger.current();
+  void decided(CatalogHistory catalogHistory) {
+    if (catalogHistory.current() > reviewedEpoch) {
+      reviewedEpoch = catalogHistory.current();
       attempts.values().stream()
           .filter(Attempt::isDeciding)
           .toList()
-          .forEach(attempt -> attempt.review(ledger));
+          .forEach(attempt -> attempt.review(catalogHistory));
     }
   }
 
@@ -112,34 +115,34 @@ final class WritePhases {
       return false;
     }
     PendingWrite write = answered.write();
-    Strand strand = answered.strand();
+    ShardWrite shardWrite = answered.shardWrite();
     switch (written.outcome()) {
       case Outcome.Registered _, Outcome.Committed _, Outcome.Prepared _ ->
           throw new IllegalStateException("no answer to a plain piece: " + written);
       case Outcome.Settled settled -> {
         write.isSettledInPart = true;
-        strand.settled(settled);
-        goOnTrying(write, strand);
+        shardWrite.settled(settled);
+        goOnTrying(write, shardWrite);
       }
       case Outcome.Passed passed when write.phase == PendingWrite.Phase.TRYING ->
-          passed(write, strand, passed);
+          passed(write, shardWrite, passed);
       case Outcome.Passed passed -> {
-        strand.weighed(passed);
-        pause(write, () -> send(write, strand));
+        shardWrite.weighed(passed);
+        pause(write, () -> send(write, shardWrite));
       }
       case Outcome.Postponed _ when answered.toSave().isEmpty() -> {
-        budget.release(write);
-        blocked.add(new Blocked(write, strand));
+        writeAdmission.release(write);
+        blocked.add(new Blocked(write, shardWrite));
       }
       case Outcome.Postponed _ -> {
-        answered.toSave().ifPresent(budget::abandon);
-        strand.isHeavy = true;
-        send(write, strand);
+        answered.toSave().ifPresent(writeAdmission::abandon);
+        shardWrite.isHeavy = true;
+        send(write, shardWrite);
       }
       case Outcome.Applied applied -> applied(answered, applied);
       case Outcome.Rejected rejected -> {
-        answered.toSave().ifPresent(budget::abandon);
-        rejected(write, strand, rejected.error());
+        answered.toSave().ifPresent(writeAdmission::abandon);
+        rejected(write, shardWrite, rejected.error());
       }
     }
     return true;
@@ -147,20 +150,20 @@ final class WritePhases {
 
   void begin(PendingWrite write, PendingWrite.Phase phase) {
     withdraw(write);
-    write.begin(phase, desk.place().ring());
+    write.begin(phase, gatewayContext.place().ring());
     if (phase == PendingWrite.Phase.TRYING) {
-      budget.hold(write, 0);
+      writeAdmission.hold(write, 0);
     }
     if (phase == PendingWrite.Phase.COMMITTING) {
-      budget.hold(write, write.weight());
-      write.attempt = new Attempt(write, desk, budget, attempts, endings);
+      writeAdmission.hold(write, write.weight());
+      write.attempt = new Attempt(write, gatewayContext, writeAdmission, attempts, endings);
       write.attempt.start();
     } else if (write.open.isEmpty()) {
       endPhase(write);
     } else if (phase == PendingWrite.Phase.SAVING && write.weight() > LIGHT_BYTES) {
-      write.open.keySet().forEach(strand -> room.enqueue(write, () -> send(write, strand)));
+      write.open.keySet().forEach(shardWrite -> room.enqueue(write, () -> send(write, shardWrite)));
     } else {
-      List.copyOf(write.open.keySet()).forEach(strand -> send(write, strand));
+      List.copyOf(write.open.keySet()).forEach(shardWrite -> send(write, shardWrite));
     }
   }
 
@@ -169,42 +172,43 @@ final class WritePhases {
     room.admit();
   }
 
-  private void passed(PendingWrite write, Strand strand, Outcome.Passed passed) {
-    if (strand.write.slowCheck().isPresent()) {
-      SqlException error = strand.write.slowCheck().get();
+  private void passed(PendingWrite write, ShardWrite shardWrite, Outcome.Passed passed) {
+    if (shardWrite.write.slowCheck().isPresent()) {
+      SqlException error = shardWrite.write.slowCheck().get();
       fail(write, write.isInDoubt() ? Violations.unknownOutcome(error.getMessage()) : error);
       return;
     }
     write.hasNewPieces = true;
-    write.tried(passed.rowCount(), desk.nowMillis());
-    strand.passed(passed);
-    goOnTrying(write, strand);
+    write.tried(passed.rowCount(), gatewayContext.nowMillis());
+    shardWrite.passed(passed);
+    goOnTrying(write, shardWrite);
   }
 
-  private void goOnTrying(PendingWrite write, Strand strand) {
-    if (strand.isDone()) {
-      close(write, strand);
+  private void goOnTrying(PendingWrite write, ShardWrite shardWrite) {
+    if (shardWrite.isDone()) {
+      close(write, shardWrite);
     } else {
-      send(write, strand);
+      send(write, shardWrite);
     }
   }
 
   private void applied(Sent answered, Outcome.Applied applied) {
     PendingWrite write = answered.write();
-    Strand strand = answered.strand();
+    ShardWrite shardWrite = answered.shardWrite();
     answered
         .toSave()
-        .ifPresent(piece -> budget.saved(piece, applied.position(), answered.sentAtMillis()));
-    write.movedAtMillis = desk.nowMillis();
-    write.applied(strand, applied);
-    if (strand.isDone() || write.phase == PendingWrite.Phase.REFUSING) {
-      close(write, strand);
+        .ifPresent(
+            piece -> writeAdmission.saved(piece, applied.position(), answered.sentAtMillis()));
+    write.movedAtMillis = gatewayContext.nowMillis();
+    write.applied(shardWrite, applied);
+    if (shardWrite.isDone() || write.phase == PendingWrite.Phase.REFUSING) {
+      close(write, shardWrite);
     } else {
-      pause(write, () -> send(write, strand));
+      pause(write, () -> send(write, shardWrite));
     }
   }
 
-  private void rejected(PendingWrite write, Strand strand, SqlException error) {
+  private void rejected(PendingWrite write, ShardWrite shardWrite, SqlException error) {
     if (write.terms.stage().isPresent()
         && (write.phase == PendingWrite.Phase.SAVING || Conflicts.isConflict(error))) {
       // It starts over with other stages, so its name must not be used up.
@@ -214,7 +218,7 @@ final class WritePhases {
       refuse(write, error);
     } else {
       write.rejected(error);
-      close(write, strand);
+      close(write, shardWrite);
     }
   }
 
@@ -234,8 +238,8 @@ final class WritePhases {
     }
   }
 
-  private void close(PendingWrite write, Strand strand) {
-    write.open.remove(strand);
+  private void close(PendingWrite write, ShardWrite shardWrite) {
+    write.open.remove(shardWrite);
     if (write.open.isEmpty()) {
       endPhase(write);
     }
@@ -248,13 +252,16 @@ final class WritePhases {
       dropOrphan(write);
     } else if (write.returnedBytes() > LIGHT_BYTES && !room.fitsAnswerOf(write)) {
       // No refusal is logged: a repeat under its name may find room, here or on another node.
-      fail(write, WriteErrors.returnsTooMuch(write, desk.memory));
+      fail(write, WriteErrors.returnsTooMuch(write, gatewayContext.memory));
     } else if (write.weight() > LIGHT_BYTES) {
-      budget.release(write);
+      writeAdmission.release(write);
       pause(
           write,
           () ->
-              save(write, requireNonNull(desk.cluster()).diskRoomBytes() / Budget.DISK_ROOM_PARTS));
+              save(
+                  write,
+                  requireNonNull(gatewayContext.cluster()).diskRoomBytes()
+                      / WriteAdmission.DISK_ROOM_PARTS));
     } else {
       save(write, Long.MAX_VALUE);
     }
@@ -266,10 +273,10 @@ final class WritePhases {
         && write.onlyDeletes
         && write.hasNewPieces
         && write.stagedKeyBytes() > Math.max(LIGHT_BYTES, diskBytesMax)) {
-      fail(write, Stage.noRoom());
+      fail(write, StagingTable.noRoom());
     } else if (!write.wantsWhole || (write.isSettledInPart && !write.hasNewPieces)) {
       begin(write, PendingWrite.Phase.SAVING);
-    } else if (write.fitsInEpoch(desk.memory) && write.weight() <= diskBytesMax) {
+    } else if (write.fitsInEpoch(gatewayContext.memory) && write.weight() <= diskBytesMax) {
       begin(write, PendingWrite.Phase.COMMITTING);
     } else if (write.isGuarded()) {
       // Its reader then makes a smaller one.
@@ -285,21 +292,22 @@ final class WritePhases {
     write.finish();
   }
 
-  private void send(PendingWrite write, Strand strand) {
-    ShardId shard = strand.shard.id();
+  private void send(PendingWrite write, ShardWrite shardWrite) {
+    ShardId shard = shardWrite.shard.id();
     if (write.phase == PendingWrite.Phase.REFUSING) {
-      long ticket = desk.newTicket();
-      Bytes refusal = new Bytes(write.refusal(desk.place().self(), ticket, strand).encode());
-      transmit(write, strand, ticket, Optional.empty(), new Message.Append(shard, refusal));
+      long ticket = gatewayContext.newTicket();
+      Bytes refusal =
+          new Bytes(write.refusal(gatewayContext.place().self(), ticket, shardWrite).encode());
+      transmit(write, shardWrite, ticket, Optional.empty(), new Message.Append(shard, refusal));
       return;
     }
-    Strand.Piece piece = strand.next(desk);
+    ShardWrite.Piece piece = shardWrite.next(gatewayContext);
     boolean isOnTrial = write.phase == PendingWrite.Phase.TRYING;
-    if (isOnTrial || (strand.isHeavy && !strand.isWeighed() && piece.rowCount() > 0)) {
-      long ticket = desk.newTicket();
+    if (isOnTrial || (shardWrite.isHeavy && !shardWrite.isWeighed() && piece.rowCount() > 0)) {
+      long ticket = gatewayContext.newTicket();
       transmit(
           write,
-          strand,
+          shardWrite,
           ticket,
           Optional.empty(),
           new Message.Try(
@@ -320,47 +328,48 @@ final class WritePhases {
                 .orElse(piece.command()));
     boolean isSafe =
         write.needsTrial
-            || strand.isHeavy
+            || shardWrite.isHeavy
             || piece.rowCount() == 0
-            || !strand.write.readsStoredRows();
+            || !shardWrite.write.readsStoredRows();
     transmit(
         write,
-        strand,
+        shardWrite,
         piece.ticket(),
         Optional.of(piece),
         isSafe
             ? append
             : new Message.Offer(
                 append,
-                desk.place().self(),
+                gatewayContext.place().self(),
                 piece.ticket(),
-                strand.write.request().table().id(),
+                shardWrite.write.request().table().id(),
                 UNTRIED_ROW_BYTES
                     + UNTRIED_ROW_FACTOR * piece.command().array().length / piece.rowCount()));
   }
 
   private void transmit(
       PendingWrite write,
-      Strand strand,
+      ShardWrite shardWrite,
       long ticket,
-      Optional<Strand.Piece> toSave,
+      Optional<ShardWrite.Piece> toSave,
       Message message) {
-    write.open.put(strand, OptionalLong.of(ticket));
-    sent.put(ticket, new Sent(write, strand, toSave, desk.nowMillis()));
-    toSave.ifPresent(budget::take);
+    write.open.put(shardWrite, OptionalLong.of(ticket));
+    sent.put(ticket, new Sent(write, shardWrite, toSave, gatewayContext.nowMillis()));
+    toSave.ifPresent(writeAdmission::take);
     // Staged rows cause nothing in views, and so say nothing of their table.
     toSave
         .filter(_ -> write.terms.stage().isEmpty())
-        .ifPresent(taken -> budget.noteRows(strand.write.request().table().id(), taken.rowCount()));
-    Cluster cluster = desk.cluster();
+        .ifPresent(taken ->
+            writeAdmission.noteRows(shardWrite.write.request().table().id(), taken.rowCount()));
+    Cluster cluster = gatewayContext.cluster();
     if (cluster != null) {
-      cluster.sendToOwner(strand.shard.id(), message);
+      cluster.sendToOwner(shardWrite.shard.id(), message);
     }
   }
 
   private void withdraw(PendingWrite write) {
     blocked.removeIf(entry -> entry.write().equals(write));
-    budget.release(write);
+    writeAdmission.release(write);
     if (write.attempt != null) {
       write.attempt.close();
       write.attempt = null;
@@ -368,7 +377,7 @@ final class WritePhases {
     for (OptionalLong ticket : write.open.values()) {
       Sent unanswered = ticket.isPresent() ? sent.remove(ticket.getAsLong()) : null;
       if (unanswered != null) {
-        unanswered.toSave().ifPresent(budget::abandon);
+        unanswered.toSave().ifPresent(writeAdmission::abandon);
       }
     }
   }

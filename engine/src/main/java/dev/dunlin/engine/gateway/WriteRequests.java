@@ -9,7 +9,7 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Database.Saved;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.rules.Authorship;
-import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.membership.Tenure;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,20 +18,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Makes {@link PendingWrite}s of clients' requests, on their threads, and hands them to the hub.
+ * Makes {@link PendingWrite}s of clients' requests, on their threads, and hands them to the event
+ * loop.
  */
 final class WriteRequests {
   /** What it needs of its gateway. Any thread may call. */
   interface Host {
     long finishedVersion();
 
-    Rules rules();
+    EpochCatalog epochCatalog();
 
-    /** Runs {@code start} on the hub, or fails the result if that tenure is over. */
+    /** Runs {@code start} on the event loop, or fails the result if that tenure is over. */
     void startIn(Tenure sentIn, CompletableFuture<?> result, Runnable start);
   }
 
-  private final Desk desk;
+  private final GatewayContext gatewayContext;
   private final Host host;
   private final Database database;
   private final Writes writes;
@@ -39,13 +40,19 @@ final class WriteRequests {
   private final String producer;
   private final AtomicLong sequences = new AtomicLong();
 
-  WriteRequests(Desk desk, Host host, Database database, Writes writes, Definitions definitions) {
-    this.desk = desk;
+  WriteRequests(
+      GatewayContext gatewayContext,
+      Host host,
+      Database database,
+      Writes writes,
+      Definitions definitions) {
+    this.gatewayContext = gatewayContext;
     this.host = host;
     this.database = database;
     this.writes = writes;
     this.definitions = definitions;
-    producer = WriteId.GATEWAY_MARK + Long.toString(desk.newTicket(), Character.MAX_RADIX);
+    producer =
+        WriteId.GATEWAY_MARK + Long.toString(gatewayContext.newTicket(), Character.MAX_RADIX);
   }
 
   /** Throws if its own rows are bad. */
@@ -73,7 +80,7 @@ final class WriteRequests {
       SplitWrite split, PendingWrite.Terms terms, boolean onlyDeletes, Caller caller) {
     CompletableFuture<Saved> settled = new CompletableFuture<>();
     PendingWrite pending =
-        new PendingWrite(List.of(split), terms, onlyDeletes, caller, desk, settled);
+        new PendingWrite(List.of(split), terms, onlyDeletes, caller, gatewayContext, settled);
     host.startIn(caller.tenure(), settled, () -> writes.start(pending));
     return settled.thenCompose(saved -> {
       CompletableFuture<Saved> shown = CompletableFuture.completedFuture(saved);
@@ -104,7 +111,8 @@ final class WriteRequests {
             sealing,
             sealing.isPresent());
     CompletableFuture<Saved> rows = new CompletableFuture<>();
-    PendingWrite pending = new PendingWrite(splits, terms, onlyDeletes, caller, desk, rows);
+    PendingWrite pending =
+        new PendingWrite(splits, terms, onlyDeletes, caller, gatewayContext, rows);
     CompletableFuture<Saved> result =
         defining.map(definition -> followedBy(rows, definition)).orElse(rows);
     host.startIn(
@@ -119,9 +127,9 @@ final class WriteRequests {
   }
 
   private PendingWrite.Defining defining(Database.TableChanges tables) {
-    Authorship.check(tables.change(), tables.author(), host.rules().catalog());
+    Authorship.check(tables.change(), tables.author(), host.epochCatalog().catalog());
     return new PendingWrite.Defining(
-        new Command.Define(desk.newTicket(), tables.author(), tables.change()),
+        new Command.Define(gatewayContext.newTicket(), tables.author(), tables.change()),
         new CompletableFuture<>());
   }
 
@@ -131,7 +139,8 @@ final class WriteRequests {
     var _ =
         rows.whenComplete((_, failure) -> {
           if (failure instanceof SqlException error) {
-            desk.hub.execute(() -> definitions.rejected(definition.command().ticket(), error));
+            gatewayContext.eventLoop.execute(
+                () -> definitions.rejected(definition.command().ticket(), error));
           }
         });
     return rows.thenCompose(

@@ -6,7 +6,7 @@ import dev.dunlin.core.meter.RequestMemory;
 import dev.dunlin.engine.epoch.Sizing;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Shortage;
-import dev.dunlin.engine.rules.Ledger;
+import dev.dunlin.engine.rules.CatalogHistory;
 import dev.dunlin.plan.Violations;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -29,8 +29,8 @@ final class Writes {
   /** The next step of a write that has begun, which waits for room. */
   private record Paused(PendingWrite write, Runnable step) {}
 
-  private final Desk desk;
-  private final Budget budget;
+  private final GatewayContext gatewayContext;
+  private final WriteAdmission writeAdmission;
   final Registrations registrations;
   private final Shedding shedding = new Shedding();
   private final Trickle trickle = new Trickle();
@@ -42,12 +42,12 @@ final class Writes {
   private final WritePhases phases;
   private final RequestMemory.Account held;
 
-  Writes(Desk desk) {
-    this.desk = desk;
-    held = desk.memory.requests().newFirmAccount();
-    budget = new Budget(desk.memory);
-    registrations = new Registrations(desk);
-    phases = new WritePhases(desk, budget, new Room());
+  Writes(GatewayContext gatewayContext) {
+    this.gatewayContext = gatewayContext;
+    held = gatewayContext.memory.requests().newFirmAccount();
+    writeAdmission = new WriteAdmission(gatewayContext.memory);
+    registrations = new Registrations(gatewayContext);
+    phases = new WritePhases(gatewayContext, writeAdmission, new Room());
   }
 
   /** Any thread may call. */
@@ -58,14 +58,14 @@ final class Writes {
   }
 
   void start(PendingWrite write) {
-    Cluster cluster = desk.cluster();
+    Cluster cluster = gatewayContext.cluster();
     askForDiskRoom(write, cluster);
     if (cluster != null && isBarred(write, cluster)) {
       write.result.completeExceptionally(WriteErrors.barred(cluster));
       return;
     }
-    if (pending.isEmpty() && budget.isIdle() && cluster != null) {
-      stalls.idle(desk.nowMillis());
+    if (pending.isEmpty() && writeAdmission.isIdle() && cluster != null) {
+      stalls.idle(gatewayContext.nowMillis());
     }
     if (cluster != null && passesBacklog(write, cluster)) {
       trickle.take(write, cluster.finished());
@@ -73,16 +73,16 @@ final class Writes {
       phases.start(write);
       return;
     }
-    boolean isExcused = cluster == null || stalls.excuse(desk.nowMillis());
+    boolean isExcused = cluster == null || stalls.excuse(gatewayContext.nowMillis());
     // Those that fill the queue may be waiting for this very write.
     if (!write.terms.continues()
-        && (held.heldBytes() > desk.memory.heldWriteBytesMax()
+        && (held.heldBytes() > gatewayContext.memory.heldWriteBytesMax()
             || (cluster != null && cluster.isBehindWithCheckpoints()))) {
       if (!isExcused) {
-        shedding.refusedOne(desk.nowMillis());
+        shedding.refusedOne(gatewayContext.nowMillis());
       }
       write.result.completeExceptionally(
-          cluster == null ? desk.outage() : WriteErrors.overloaded());
+          cluster == null ? gatewayContext.outage() : WriteErrors.overloaded());
       return;
     }
     hold(write);
@@ -91,8 +91,8 @@ final class Writes {
   }
 
   private void hold(PendingWrite write) {
-    write.queuedAtMillis = desk.nowMillis();
-    write.movedAtMillis = desk.nowMillis();
+    write.queuedAtMillis = gatewayContext.nowMillis();
+    write.movedAtMillis = gatewayContext.nowMillis();
     held.add(write.bytes);
     pending.add(write);
   }
@@ -102,7 +102,7 @@ final class Writes {
    * order it might change.
    */
   private boolean passesBacklog(PendingWrite write, Cluster cluster) {
-    return trickle.fits(write, cluster.finished(), desk.nowMillis())
+    return trickle.fits(write, cluster.finished(), gatewayContext.nowMillis())
         && (!hasRoom(cluster) || cluster.isBehindWithCheckpoints())
         && (cluster.finishedFor(write.tables()) > cluster.finished() || awaitsCheckpoint(cluster))
         && !write.isOrphan(false)
@@ -111,23 +111,23 @@ final class Writes {
 
   /** A large correction stays in memory after its version, until the next checkpoint has it. */
   private boolean awaitsCheckpoint(Cluster cluster) {
-    return budget.hasRoom(cluster.bytesCausedByRow()) && !cluster.isBehindWithCheckpoints();
+    return writeAdmission.hasRoom(cluster.bytesCausedByRow()) && !cluster.isBehindWithCheckpoints();
   }
 
   private boolean hasRoom(Cluster cluster) {
     return !cluster.isShortOf(Shortage.RECENT)
-        && budget.fitsOnDisk(cluster.diskRoomBytes(), cluster.bytesCausedByRow())
-        && budget.hasRoom(cluster.bytesCausedByRow());
+        && writeAdmission.fitsOnDisk(cluster.diskRoomBytes(), cluster.bytesCausedByRow())
+        && writeAdmission.hasRoom(cluster.bytesCausedByRow());
   }
 
   /** Pieces keep their names, so one that was logged before is not applied again. */
   void resend() {
-    stalls.resumed(requireNonNull(desk.cluster()).versionWithAllSaved());
-    budget.allowBacklog(desk.nowMillis());
+    stalls.resumed(requireNonNull(gatewayContext.cluster()).versionWithAllSaved());
+    writeAdmission.allowBacklog(gatewayContext.nowMillis());
     registrations.resend();
     paused.clear();
     for (PendingWrite write : List.copyOf(pending)) {
-      write.queuedAtMillis = desk.nowMillis();
+      write.queuedAtMillis = gatewayContext.nowMillis();
       write.mayBeUnheard = write.mayBeLogged;
       if (write.attempt != null && write.attempt.isDeciding()) {
         // Its barrier settles it, under any roster.
@@ -149,22 +149,22 @@ final class Writes {
           write,
           write.isInDoubt()
               ? Violations.unknownOutcome("this node was out of the cluster")
-              : Desk.wasOut());
+              : GatewayContext.wasOut());
     }
   }
 
   void finished(long version) {
-    long now = desk.nowMillis();
-    if (pending.isEmpty() && budget.isIdle()) {
+    long now = gatewayContext.nowMillis();
+    if (pending.isEmpty() && writeAdmission.isIdle()) {
       stalls.idle(now);
     }
     if (stalls.finished(version, now, graceMillis())) {
-      budget.disregardUntil(now);
+      writeAdmission.disregardUntil(now);
     }
-    budget.finished(version, now, graceMillis());
-    budget.noteViews(requireNonNull(desk.cluster()).rules().catalog());
+    writeAdmission.finished(version, now, graceMillis());
+    writeAdmission.noteViews(requireNonNull(gatewayContext.cluster()).epochCatalog().catalog());
     if (!stalls.isRecovering()) {
-      budget.reviewBacklog(now);
+      writeAdmission.reviewBacklog(now);
     }
     phases.askAgain();
     admit();
@@ -175,8 +175,8 @@ final class Writes {
   }
 
   /** The ledger may have taken more barriers. */
-  void decided(Ledger ledger) {
-    phases.decided(ledger);
+  void decided(CatalogHistory catalogHistory) {
+    phases.decided(catalogHistory);
   }
 
   void written(Message.Written written) {
@@ -185,22 +185,23 @@ final class Writes {
     }
   }
 
-  static boolean hasWaitedTooLong(Desk desk, long sinceMillis) {
-    return desk.outageOutlasts(sinceMillis) || desk.nowMillis() - sinceMillis > ANSWER_WAIT_MILLIS;
+  static boolean hasWaitedTooLong(GatewayContext gatewayContext, long sinceMillis) {
+    return gatewayContext.outageOutlasts(sinceMillis)
+        || gatewayContext.nowMillis() - sinceMillis > ANSWER_WAIT_MILLIS;
   }
 
   void tick() {
     registrations.tick();
-    Cluster cluster = desk.cluster();
-    long now = desk.nowMillis();
+    Cluster cluster = gatewayContext.cluster();
+    long now = gatewayContext.nowMillis();
     for (PendingWrite write : List.copyOf(pending)) {
       askForDiskRoom(write, cluster);
-      if (hasWaitedTooLong(desk, write.movedAtMillis)) {
+      if (hasWaitedTooLong(gatewayContext, write.movedAtMillis)) {
         phases.fail(
             write,
             write.isInDoubt()
                 ? Violations.unknownOutcome("the cluster did not answer")
-                : desk.outage());
+                : gatewayContext.outage());
       } else if (cluster != null && isStarved(write, cluster)) {
         phases.fail(
             write,
@@ -220,7 +221,7 @@ final class Writes {
 
   /** Large writes that have begun take turns with new ones, so that neither starves. */
   private void admit() {
-    Cluster cluster = desk.cluster();
+    Cluster cluster = gatewayContext.cluster();
     while (cluster != null && hasRoom(cluster) && !(paused.isEmpty() && queued.isEmpty())) {
       if (!paused.isEmpty()) {
         Paused next = paused.removeFirst();
@@ -256,20 +257,20 @@ final class Writes {
 
   /** Writes that wait for a failover to end are no overload. */
   private void reviewQueue() {
-    long now = desk.nowMillis();
+    long now = gatewayContext.nowMillis();
     shedding.review(
-        desk.cluster() == null || queued.isEmpty() || stalls.isOn(now)
+        gatewayContext.cluster() == null || queued.isEmpty() || stalls.isOn(now)
             ? 0
             : now - queued.getFirst().queuedAtMillis,
         now);
   }
 
   private long graceMillis() {
-    return EPOCHS_TO_A_RESULT * Sizing.slackMillis(desk.place().ring().roster());
+    return EPOCHS_TO_A_RESULT * Sizing.slackMillis(gatewayContext.place().ring().roster());
   }
 
   private boolean hasWaited(PendingWrite write) {
-    return desk.nowMillis() - write.queuedAtMillis > ORPHAN_WAIT_MILLIS;
+    return gatewayContext.nowMillis() - write.queuedAtMillis > ORPHAN_WAIT_MILLIS;
   }
 
   private static void askForDiskRoom(PendingWrite write, @Nullable Cluster cluster) {
@@ -326,7 +327,7 @@ final class Writes {
                   .filter(other -> other.equals(write) || other.phase != PendingWrite.Phase.TRYING)
                   .mapToLong(PendingWrite::returnedBytes)
                   .sum()
-          <= desk.memory.answerBytesMax();
+          <= gatewayContext.memory.answerBytesMax();
     }
   }
 }

@@ -4,8 +4,8 @@ import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.dataflow.PrefilterOrder;
 import dev.dunlin.dataflow.Suspension;
-import dev.dunlin.dataflow.ThresholdOrder;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.DefinitionCodec;
 import dev.dunlin.plan.Rebinder;
@@ -56,7 +56,7 @@ public sealed interface BuildOrder {
   record Gather(int operator) implements OfMove {}
 
   /** Aggregates with bounds are to take a step behind a threshold, or a step out. */
-  record MoveThreshold(int operator, ThresholdOrder order) implements OfMove {}
+  record MovePrefilter(int operator, PrefilterOrder order) implements OfMove {}
 
   /** A view on trial has had all its input, and has not run away. */
   record Pass(RelationId view) implements BuildOrder {}
@@ -158,7 +158,7 @@ public sealed interface BuildOrder {
       case Move move -> out.writeByte(MOVE).writeInt(move.operator()).writeLong(move.cursor());
       case Spread spread -> out.writeByte(SPREAD).writeInt(spread.operator());
       case Gather gather -> out.writeByte(GATHER).writeInt(gather.operator());
-      case MoveThreshold move ->
+      case MovePrefilter move ->
           out.writeByte(THRESHOLD).writeInt(move.operator()).writeEnum(move.order());
       case Pass pass -> out.writeByte(PASS).writeInt(pass.view().number());
       case Cancel cancel -> out.writeByte(CANCEL).writeLong(cancel.ticket());
@@ -195,7 +195,7 @@ public sealed interface BuildOrder {
       case MOVE -> new Move(in.readInt(), in.readLong());
       case SPREAD -> new Spread(in.readInt());
       case GATHER -> new Gather(in.readInt());
-      case THRESHOLD -> new MoveThreshold(in.readInt(), in.readEnum(ThresholdOrder.class));
+      case THRESHOLD -> new MovePrefilter(in.readInt(), in.readEnum(PrefilterOrder.class));
       case PASS -> new Pass(new RelationId(in.readInt()));
       case CANCEL -> new Cancel(in.readLong());
       case REBIND -> new Rebind(in.readList(Rebinder.Rebound::read));

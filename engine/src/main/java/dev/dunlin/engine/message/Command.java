@@ -210,8 +210,8 @@ public sealed interface Command {
   }
 
   /**
-   * A piece of a large write. What it comes to is kept in a {@link dev.dunlin.plan.Stage}, and
-   * counts only after a {@link Seal}.
+   * A piece of a large write. What it comes to is kept in a {@link dev.dunlin.plan.StagingTable},
+   * and counts only after a {@link Seal}.
    */
   record StagedWrite(RelationId stage, Write piece) implements OfPiece {
     /** Wraps a piece that is encoded already. */
@@ -332,10 +332,10 @@ public sealed interface Command {
    * A change to the rules, which every node applies. It travels with the word that its epoch has
    * closed.
    */
-  sealed interface Notice extends Command {}
+  sealed interface ControlRecord extends Command {}
 
   /** A change to the catalog. One ticket counts once. */
-  record Define(long ticket, long author, Definition definition) implements Notice {
+  record Define(long ticket, long author, Definition definition) implements ControlRecord {
     /** By the administrator. */
     public Define(long ticket, Definition definition) {
       this(ticket, User.ADMIN.id(), definition);
@@ -343,19 +343,19 @@ public sealed interface Command {
   }
 
   /** Uses a ticket up if it is new, and has its outcome told once there is one. */
-  record Settle(long ticket, long sinceVersion) implements Notice {}
+  record Settle(long ticket, long sinceVersion) implements ControlRecord {}
 
   /** A step of a build, or the end of a runaway. */
-  record Build(BuildOrder order) implements Notice {}
+  record Build(BuildOrder order) implements ControlRecord {}
 
   /**
    * From this epoch on, checkpoints keep the state of the rules in place of the notices that led to
    * it.
    */
-  record Recap() implements Notice {}
+  record CatalogSnapshot() implements ControlRecord {}
 
   /** Raises the level. One that is no higher than the present one does nothing. */
-  record Upgrade(Level level) implements Notice {}
+  record Upgrade(Level level) implements ControlRecord {}
 
   /**
    * Has versions skip ahead, from the next epoch on.
@@ -363,14 +363,14 @@ public sealed interface Command {
    * @param lastSharedEpoch the last one that a forced removal has surely left whole, if there was
    *     one
    */
-  record Renumber(long roster, long lastSharedEpoch, long firstVersion) implements Notice {}
+  record Renumber(long roster, long lastSharedEpoch, long firstVersion) implements ControlRecord {}
 
   /** Moves the time of versions forward, from the next epoch on. An earlier time does nothing. */
-  record Clock(long micros) implements Notice {}
+  record Clock(long micros) implements ControlRecord {}
 
   /** What one node wants of a relation's changes. */
   record Watch(NodeId node, long ticket, RelationId relation, Interest interest)
-      implements Notice {}
+      implements ControlRecord {}
 
   /** PUSH sends changes to the node and keeps them for those who resume. KEEP only keeps them. */
   enum Interest {
@@ -496,7 +496,7 @@ public sealed interface Command {
               .writeLong(forget.arc().from())
               .writeLong(forget.arc().to());
       case Cut _ -> out.writeByte(CUT);
-      case Recap _ -> out.writeByte(RECAP);
+      case CatalogSnapshot _ -> out.writeByte(RECAP);
       case Clock clock -> out.writeByte(CLOCK).writeLong(clock.micros());
       case Settle settle ->
           out.writeByte(SETTLE).writeLong(settle.ticket()).writeLong(settle.sinceVersion());
@@ -620,7 +620,7 @@ public sealed interface Command {
       case FORMAT_4_FORGET -> new Forget(in.readLong(), in.readInt(), Arc.WHOLE, false);
       case CUT -> new Cut();
       case CLOCK -> new Clock(in.readLong());
-      case RECAP -> new Recap();
+      case RECAP -> new CatalogSnapshot();
       case UPGRADE -> new Upgrade(Level.read(in));
       case SETTLE -> new Settle(in.readLong(), in.readLong());
       case RENUMBER -> new Renumber(in.readLong(), in.readLong(), in.readLong());

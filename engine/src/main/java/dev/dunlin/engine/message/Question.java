@@ -7,7 +7,7 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.RelCodec;
-import dev.dunlin.plan.Stage;
+import dev.dunlin.plan.StagingTable;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
@@ -102,7 +102,7 @@ public sealed interface Question {
    * that starts at {@code from}. Each shard ends it after about so many rows at most, and gives
    * that end as its tag.
    */
-  record StagedKeys(RelationId stage, List<Stage.Kind> kinds, long from, int rowsMax)
+  record StagedKeys(RelationId stage, List<StagingTable.Kind> kinds, long from, int rowsMax)
       implements Question {}
 
   /** The tombstones that some distinct keys of a table have now. */
@@ -158,7 +158,7 @@ public sealed interface Question {
       case 40 ->
           new StagedKeys(
               new RelationId(in.readInt()),
-              in.readList(from -> from.readEnum(Stage.Kind.class)),
+              in.readList(from -> from.readEnum(StagingTable.Kind.class)),
               in.readLong(),
               in.readInt());
       case 41 -> new Tombstones(new RelationId(in.readInt()), Tagged.read(in));

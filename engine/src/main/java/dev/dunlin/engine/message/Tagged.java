@@ -14,7 +14,8 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Rows of an answer. They stay encoded, so that the hub passes them on without touching a row.
+ * Rows of an answer. They stay encoded, so that the event loop passes them on without touching a
+ * row.
  *
  * @param maker the shard that they are of, if its halves may each answer with all of them
  */

@@ -4,9 +4,9 @@ import dev.dunlin.checkpoint.Checkpoints;
 import dev.dunlin.checkpoint.Sieve;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Loop;
-import dev.dunlin.engine.rules.Ledger;
-import dev.dunlin.engine.rules.Rules;
-import dev.dunlin.segment.Manifest;
+import dev.dunlin.engine.rules.CatalogHistory;
+import dev.dunlin.engine.rules.EpochCatalog;
+import dev.dunlin.segment.SegmentManifest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -16,12 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens residents from their checkpoints, and first the ledger, whose rules say what rows mean. */
 final class Loader {
-  /** Hears how a load ended, on the hub. */
+  /** Hears how a load ended, on the event loop. */
   interface Listener {
-    void loaded(Resident resident);
+    void loaded(LocalShard localShard);
 
     /** A later cut is needed than the one it has, or than the checkpoints can still give. */
-    void overtaken(Resident resident);
+    void overtaken(LocalShard localShard);
   }
 
   private static final long TURN_CHECK_MILLIS = 5;
@@ -29,25 +29,30 @@ final class Loader {
   /** A read may wait for files that are still being copied, and others then take their turns. */
   private static final long TURN_MILLIS_MAX = 2_000;
 
-  private final Ledger ledger;
+  private final CatalogHistory catalogHistory;
   private final Executor planning;
   private final Archive archive;
-  private final Loop hub;
+  private final Loop eventLoop;
   private final Listener listener;
 
   /** What waits for the ledger that is being prepared. Empty if none is. */
   private final List<Runnable> afterPreparing = new ArrayList<>();
 
   /** The resident whose notices are being read, and since when. */
-  private @Nullable Resident reading;
+  private @Nullable LocalShard reading;
 
   private long readingSinceMillis;
 
-  Loader(Ledger ledger, Executor planning, Archive archive, Loop hub, Listener listener) {
-    this.ledger = ledger;
+  Loader(
+      CatalogHistory catalogHistory,
+      Executor planning,
+      Archive archive,
+      Loop eventLoop,
+      Listener listener) {
+    this.catalogHistory = catalogHistory;
     this.planning = planning;
     this.archive = archive;
-    this.hub = hub;
+    this.eventLoop = eventLoop;
     this.listener = listener;
   }
 
@@ -55,84 +60,88 @@ final class Loader {
    * Brings the ledger past a safe cut, and an owned resident up to it unless it is there already. A
    * shadow is opened once, and then runs on from its owner's steps.
    */
-  void loadTo(Resident resident, long cut) {
-    resident.loadTarget = Math.max(resident.loadTarget, cut);
-    if (resident.loading) {
+  void loadTo(LocalShard localShard, long cut) {
+    localShard.loadTarget = Math.max(localShard.loadTarget, cut);
+    if (localShard.loading) {
       return;
     }
-    long target = resident.loadTarget;
-    if (ledger.current() <= target) {
-      loadNotices(resident, target);
-    } else if (resident.isOwned
-        ? resident.finished() >= target
-        : !resident.isShadow || resident.hasRun()) {
-      resident.hasCaughtUp = true;
-      listener.loaded(resident);
-    } else if (resident.hasRun()) {
-      listener.overtaken(resident);
+    long target = localShard.loadTarget;
+    if (catalogHistory.current() <= target) {
+      loadNotices(localShard, target);
+    } else if (localShard.isOwned
+        ? localShard.finished() >= target
+        : !localShard.isShadow || localShard.hasRun()) {
+      localShard.hasCaughtUp = true;
+      listener.loaded(localShard);
+    } else if (localShard.hasRun()) {
+      listener.overtaken(localShard);
     } else {
       // If the rules are forgotten, a later cut is safe, and will be asked for.
-      ledger.rulesAt(target).ifPresent(rules -> open(resident, target, rules));
+      catalogHistory
+          .rulesAt(target)
+          .ifPresent(epochCatalog -> open(localShard, target, epochCatalog));
     }
   }
 
-  /** Gives the files of a safe cut on the hub, unless they or the resident are gone. */
-  void open(Resident resident, long cut, Sieve sieve, Consumer<Manifest> take) {
+  /** Gives the files of a safe cut on the event loop, unless they or the resident are gone. */
+  void open(LocalShard localShard, long cut, Sieve sieve, Consumer<SegmentManifest> take) {
     archive.open(
-        resident.id(), cut, sieve, new Reading<>(resident, take, Loader::release, () -> {}));
+        localShard.id(), cut, sieve, new Reading<>(localShard, take, Loader::release, () -> {}));
   }
 
   /** Every shard has the same notices, which may be large. So they are read for one at a time. */
-  private void loadNotices(Resident resident, long cut) {
-    resident.loading = true;
+  private void loadNotices(LocalShard localShard, long cut) {
+    localShard.loading = true;
     if (!afterPreparing.isEmpty()
         || (reading != null
             && !reading.abandoned
-            && hub.nowMillis() - readingSinceMillis < TURN_MILLIS_MAX)) {
-      hub.schedule(
+            && eventLoop.nowMillis() - readingSinceMillis < TURN_MILLIS_MAX)) {
+      eventLoop.schedule(
           TURN_CHECK_MILLIS,
           () -> {
-            if (!resident.abandoned) {
-              goOn(resident);
+            if (!localShard.abandoned) {
+              goOn(localShard);
             }
           });
       return;
     }
-    reading = resident;
-    readingSinceMillis = hub.nowMillis();
+    reading = localShard;
+    readingSinceMillis = eventLoop.nowMillis();
     archive.read(
-        resident.id(),
+        localShard.id(),
         cut,
-        Ledger::isOfNotices,
+        CatalogHistory::isOfNotices,
         new Reading<>(
-            resident,
-            notices -> catchUp(resident, notices, cut),
+            localShard,
+            notices -> catchUp(localShard, notices, cut),
             _ -> {},
-            () -> listener.overtaken(resident)));
+            () -> listener.overtaken(localShard)));
   }
 
-  /** A node that has just started follows others' logs already, so its hub must not stall. */
-  private void catchUp(Resident resident, SortedMap<Long, List<Batch>> notices, long cut) {
+  /**
+   * A node that has just started follows others' logs already, so its event loop must not stall.
+   */
+  private void catchUp(LocalShard localShard, SortedMap<Long, List<Batch>> notices, long cut) {
     reading = null;
     Runnable finish =
         () -> {
-          if (!resident.abandoned) {
-            planning.execute(() -> ledger.catchUp(notices, cut));
-            goOn(resident);
+          if (!localShard.abandoned) {
+            planning.execute(() -> catalogHistory.catchUp(notices, cut));
+            goOn(localShard);
           }
         };
-    if (!ledger.isBlank()) {
+    if (!catalogHistory.isBlank()) {
       finish.run();
       return;
     }
     afterPreparing.add(finish);
     if (afterPreparing.size() == 1) {
-      resident.thread.execute(() ->
+      localShard.thread.execute(() ->
           planning.execute(() -> {
-            Runnable takeOver = ledger.prepareCatchUp(notices, cut);
-            hub.execute(() -> {
+            Runnable takeOver = catalogHistory.prepareCatchUp(notices, cut);
+            eventLoop.execute(() -> {
               // The roster that abandoned it may have begun another history.
-              if (!resident.abandoned) {
+              if (!localShard.abandoned) {
                 takeOver.run();
               }
               List<Runnable> waited = List.copyOf(afterPreparing);
@@ -143,46 +152,46 @@ final class Loader {
     }
   }
 
-  private void open(Resident resident, long cut, Rules rules) {
-    resident.loading = true;
+  private void open(LocalShard localShard, long cut, EpochCatalog epochCatalog) {
+    localShard.loading = true;
     archive.open(
-        resident.id(),
+        localShard.id(),
         cut,
-        resident.sieve(rules),
+        localShard.sieve(epochCatalog),
         new Reading<>(
-            resident,
+            localShard,
             manifest ->
-                resident
+                localShard
                     .worker()
                     .open(
                         manifest,
-                        rules,
+                        epochCatalog,
                         () -> {
-                          resident.loaded(cut);
-                          goOn(resident);
+                          localShard.loaded(cut);
+                          goOn(localShard);
                         }),
             Loader::release,
-            () -> listener.overtaken(resident)));
+            () -> listener.overtaken(localShard)));
   }
 
-  private void goOn(Resident resident) {
-    resident.loading = false;
-    loadTo(resident, resident.loadTarget);
+  private void goOn(LocalShard localShard) {
+    localShard.loading = false;
+    loadTo(localShard, localShard.loadTarget);
   }
 
-  private static void release(Manifest manifest) {
+  private static void release(SegmentManifest manifest) {
     manifest.release().run();
   }
 
-  /** Hands an outcome to the hub, which discards it if the resident has been abandoned. */
+  /** Hands an outcome to the event loop, which discards it if the resident has been abandoned. */
   private final class Reading<T> implements Checkpoints.Reader<T> {
-    private final Resident resident;
+    private final LocalShard localShard;
     private final Consumer<T> take;
     private final Consumer<T> discard;
     private final Runnable ifGone;
 
-    Reading(Resident resident, Consumer<T> take, Consumer<T> discard, Runnable ifGone) {
-      this.resident = resident;
+    Reading(LocalShard localShard, Consumer<T> take, Consumer<T> discard, Runnable ifGone) {
+      this.localShard = localShard;
       this.take = take;
       this.discard = discard;
       this.ifGone = ifGone;
@@ -190,13 +199,13 @@ final class Loader {
 
     @Override
     public void done(T outcome) {
-      hub.execute(() -> (resident.abandoned ? discard : take).accept(outcome));
+      eventLoop.execute(() -> (localShard.abandoned ? discard : take).accept(outcome));
     }
 
     @Override
     public void gone() {
-      hub.execute(() -> {
-        if (!resident.abandoned) {
+      eventLoop.execute(() -> {
+        if (!localShard.abandoned) {
           ifGone.run();
         }
       });
@@ -204,7 +213,7 @@ final class Loader {
 
     @Override
     public boolean isCancelled() {
-      return resident.abandoned;
+      return localShard.abandoned;
     }
   }
 }

@@ -5,8 +5,8 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Alteration;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.Stage;
 import dev.dunlin.plan.StagedName;
+import dev.dunlin.plan.StagingTable;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.plan.access.AccessChanges;
@@ -134,7 +134,7 @@ final class CatalogEdit {
     } else if (relation instanceof Relation.View) {
       throw SqlException.notSupported("a build as a step of a commit");
     }
-    Stage.of(relation).ifPresent(stage -> stage.checkMayBegin(catalog));
+    StagingTable.of(relation).ifPresent(stagingTable -> stagingTable.checkMayBegin(catalog));
     catalog = catalog.with(relation, version);
     return true;
   }

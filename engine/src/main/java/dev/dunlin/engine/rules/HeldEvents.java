@@ -7,12 +7,15 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps what a rulebook says while it is built on another thread, until it has a listener. */
-final class HeldEvents implements Rulebook.Listener {
-  private final List<Consumer<Rulebook.Listener>> held = new ArrayList<>();
-  private Rulebook.@Nullable Listener listener;
+/**
+ * Keeps what a catalog state machine says while it is built on another thread, until it has a
+ * listener.
+ */
+final class HeldEvents implements CatalogStateMachine.Listener {
+  private final List<Consumer<CatalogStateMachine.Listener>> held = new ArrayList<>();
+  private CatalogStateMachine.@Nullable Listener listener;
 
-  void release(Rulebook.Listener to) {
+  void release(CatalogStateMachine.Listener to) {
     listener = to;
     held.forEach(event -> event.accept(to));
     held.clear();
@@ -29,16 +32,16 @@ final class HeldEvents implements Rulebook.Listener {
   }
 
   @Override
-  public void published(Rules rules) {
-    pass(to -> to.published(rules));
+  public void published(EpochCatalog epochCatalog) {
+    pass(to -> to.published(epochCatalog));
   }
 
   @Override
-  public void applied(List<Command.Notice> notices, long version) {
-    pass(to -> to.applied(notices, version));
+  public void applied(List<Command.ControlRecord> controlRecords, long version) {
+    pass(to -> to.applied(controlRecords, version));
   }
 
-  private void pass(Consumer<Rulebook.Listener> event) {
+  private void pass(Consumer<CatalogStateMachine.Listener> event) {
     if (listener == null) {
       held.add(event);
     } else {

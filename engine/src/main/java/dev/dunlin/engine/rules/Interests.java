@@ -37,14 +37,14 @@ final class Interests {
   }
 
   /** One notice for each wish that stands. */
-  List<Rulebook.Dated> standing() {
-    List<Rulebook.Dated> standing = new ArrayList<>();
+  List<CatalogStateMachine.Dated> standing() {
+    List<CatalogStateMachine.Dated> standing = new ArrayList<>();
     audiences.forEach((relation, audience) ->
         audience
             .byNode()
             .forEach((node, interest) ->
                 standing.add(
-                    new Rulebook.Dated(
+                    new CatalogStateMachine.Dated(
                         audience.firstEpoch(), new Command.Watch(node, 0, relation, interest)))));
     return standing;
   }

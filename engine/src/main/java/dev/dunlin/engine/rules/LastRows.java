@@ -20,23 +20,24 @@ public record LastRows(RelationId view, long version, long until) {
   private static final int PAST_MAX = 4;
 
   /** Those of a live relation and of its past query versions, the oldest first. */
-  public static List<LastRows> of(Relation live, Rules rules) {
-    QueryVersions versions = rules.catalog().queryVersions(live);
+  public static List<LastRows> of(Relation live, EpochCatalog epochCatalog) {
+    QueryVersions versions = epochCatalog.catalog().queryVersions(live);
     int count = versions.entries().size();
     List<LastRows> kept = new ArrayList<>(0);
     for (int place = Math.max(0, count - 1 - PAST_MAX); place < count; place++) {
       QueryVersions.Entry entry = versions.entries().get(place);
       long until = versions.end(place);
       RelationId copy = Plan.copyOf(entry.id());
-      boolean isCopied = until != Long.MAX_VALUE && rules.plan().suspension(copy).isPresent();
-      RelationId keeper = isCopied ? copy : entry.id();
-      rules
+      boolean isCopied =
+          until != Long.MAX_VALUE && epochCatalog.plan().suspension(copy).isPresent();
+      RelationId checkpointThread = isCopied ? copy : entry.id();
+      epochCatalog
           .plan()
-          .suspension(keeper)
+          .suspension(checkpointThread)
           .filter(why -> why.keepsRows() && entry.origin().equals(live.origin()))
           .filter(why -> why.lastVersion() >= entry.firstVersion())
           .filter(why -> why.isPassing() || until != Long.MAX_VALUE)
-          .ifPresent(why -> kept.add(new LastRows(keeper, why.lastVersion(), until)));
+          .ifPresent(why -> kept.add(new LastRows(checkpointThread, why.lastVersion(), until)));
     }
     return kept;
   }

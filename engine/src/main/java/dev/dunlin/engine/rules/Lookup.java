@@ -34,7 +34,7 @@ public record Lookup(LongColumn homes, LongColumn hashes) {
   /** A key with more columns than this has too many ways to fail. */
   private static final int FALLIBLE_COLUMNS_MAX = 4;
 
-  public static Optional<Lookup> of(Rel fragment, Rules rules) {
+  public static Optional<Lookup> of(Rel fragment, EpochCatalog epochCatalog) {
     Rel step = fragment;
     Expr condition = Ops.TRUE;
     while (!(step instanceof Rel.Scan)) {
@@ -48,16 +48,16 @@ public record Lookup(LongColumn homes, LongColumn hashes) {
       step = Rels.inputs(step).getFirst();
     }
     Rel.Scan scan = (Rel.Scan) step;
-    return rules.catalog().require(scan.relation()) instanceof Relation.Table table
+    return epochCatalog.catalog().require(scan.relation()) instanceof Relation.Table table
         ? inTable(table, whereItHolds(condition), scan)
-        : inView(rules.plan().indexOf(scan.relation()), whereItHolds(condition), scan);
+        : inView(epochCatalog.plan().indexOf(scan.relation()), whereItHolds(condition), scan);
   }
 
   /** The points on the ring that a read needs, unless it needs them all. */
-  public static Optional<LongColumn> homes(List<Rel> fragments, Rules rules) {
+  public static Optional<LongColumn> homes(List<Rel> fragments, EpochCatalog epochCatalog) {
     List<Column> homes = new ArrayList<>();
     for (Rel fragment : fragments) {
-      Optional<Lookup> lookup = of(fragment, rules);
+      Optional<Lookup> lookup = of(fragment, epochCatalog);
       if (lookup.isEmpty()) {
         return Optional.empty();
       }

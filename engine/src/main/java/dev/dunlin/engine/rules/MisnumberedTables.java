@@ -20,33 +20,33 @@ import java.util.stream.Stream;
  * and compares the catalogs.
  */
 public final class MisnumberedTables {
-  private final Rulebook as4 = new Rulebook(new HeldEvents());
-  private final Rulebook as5 = new Rulebook(new HeldEvents());
+  private final CatalogStateMachine as4 = new CatalogStateMachine(new HeldEvents());
+  private final CatalogStateMachine as5 = new CatalogStateMachine(new HeldEvents());
 
   private MisnumberedTables() {}
 
   /**
    * Their names, from the stores of notices that format 5 has left. Tables that it created itself,
-   * before its first view, look like those of format 4 and are named too. After a recap none are
-   * found.
+   * before its first view, look like those of format 4 and are named too. After a catalog snapshot
+   * none are found.
    */
   public static List<String> in(SortedMap<Long, List<Batch>> stores) {
-    NavigableMap<Long, List<Command.Notice>> byEpoch = new TreeMap<>();
-    if (stores.keySet().stream().allMatch(store -> store <= Ledger.FIRST_LASTING_STORE)) {
-      Minutes.read(
-              Minutes.sum(stores.getOrDefault(Ledger.FIRST_LASTING_STORE, List.of())),
-              Minutes.Part.LASTING)
+    NavigableMap<Long, List<Command.ControlRecord>> byEpoch = new TreeMap<>();
+    if (stores.keySet().stream().allMatch(store -> store <= CatalogHistory.FIRST_LASTING_STORE)) {
+      CatalogDelta.read(
+              CatalogDelta.sum(stores.getOrDefault(CatalogHistory.FIRST_LASTING_STORE, List.of())),
+              CatalogDelta.Part.LASTING)
           .forEach((epoch, notices) ->
               byEpoch.put(
                   epoch,
                   notices.stream()
-                      .map(notice -> (Command.Notice) Command.decode(notice.array()))
+                      .map(notice -> (Command.ControlRecord) Command.decode(notice.array()))
                       .toList()));
     }
     return new MisnumberedTables().find(byEpoch);
   }
 
-  private List<String> find(NavigableMap<Long, List<Command.Notice>> byEpoch) {
+  private List<String> find(NavigableMap<Long, List<Command.ControlRecord>> byEpoch) {
     long firstOf5 =
         byEpoch.entrySet().stream()
             .filter(epoch -> epoch.getValue().stream().anyMatch(MisnumberedTables::isOfFormat5))
@@ -56,17 +56,19 @@ public final class MisnumberedTables {
     if (!skipsNumbers(byEpoch.headMap(firstOf5))) {
       return List.of();
     }
-    CatalogVersion right = as4.rules().catalog();
+    CatalogVersion right = as4.epochCatalog().catalog();
     List<RelationId> wrong =
-        as5.rules().catalog().relations().stream()
+        as5.epochCatalog().catalog().relations().stream()
             .filter(Relation.Table.class::isInstance)
             .filter(table ->
                 right.find(table.name()).filter(same -> same.id().equals(table.id())).isEmpty())
             .map(Relation::id)
             .toList();
-    byEpoch.tailMap(firstOf5).forEach((epoch, notices) -> as5.apply(notices, epoch + 1));
+    byEpoch
+        .tailMap(firstOf5)
+        .forEach((epoch, controlRecords) -> as5.apply(controlRecords, epoch + 1));
     return wrong.stream()
-        .flatMap(table -> as5.rules().catalog().find(table).stream())
+        .flatMap(table -> as5.epochCatalog().catalog().find(table).stream())
         .map(Relation::name)
         .toList();
   }
@@ -75,20 +77,21 @@ public final class MisnumberedTables {
    * Whether format 5 is the first to reject a definition that the other takes. If format 4 is, the
    * definition was format 5's own, over a view whose build it had finished.
    */
-  private boolean skipsNumbers(SortedMap<Long, List<Command.Notice>> byEpoch) {
+  private boolean skipsNumbers(SortedMap<Long, List<Command.ControlRecord>> byEpoch) {
     int firstGap = 0;
-    for (Map.Entry<Long, List<Command.Notice>> epoch : byEpoch.entrySet()) {
+    for (Map.Entry<Long, List<Command.ControlRecord>> epoch : byEpoch.entrySet()) {
       Format4Stages.keepIf(true, () -> as4.apply(epoch.getValue(), epoch.getKey() + 1));
       as5.apply(epoch.getValue(), epoch.getKey() + 1);
       if (firstGap == 0) {
-        firstGap = as4.rules().catalog().lastNumber() - as5.rules().catalog().lastNumber();
+        firstGap =
+            as4.epochCatalog().catalog().lastNumber() - as5.epochCatalog().catalog().lastNumber();
       }
     }
     return firstGap > 0;
   }
 
-  private static boolean isOfFormat5(Command.Notice notice) {
-    return switch (notice) {
+  private static boolean isOfFormat5(Command.ControlRecord controlRecord) {
+    return switch (controlRecord) {
       case Command.Define define ->
           relationsOf(define.definition())
               .anyMatch(relation ->
@@ -96,7 +99,7 @@ public final class MisnumberedTables {
                       && view.planVersion() > Relation.View.FIRST_PLAN_VERSION);
       case Command.Build(BuildOrder order) ->
           order instanceof BuildOrder.Uncopyable
-              || order instanceof BuildOrder.MoveThreshold
+              || order instanceof BuildOrder.MovePrefilter
               || order instanceof BuildOrder.SuspendView;
       default -> true;
     };

@@ -6,7 +6,7 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
-import dev.dunlin.plan.Stage;
+import dev.dunlin.plan.StagingTable;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -23,8 +23,8 @@ import java.util.stream.Collectors;
 
 /**
  * The epochs at which a relation may hold only part of a large write, and which no client is shown.
- * They run from the epoch that commits the write's {@link Stage}s through the one that drops them,
- * for each table of the write and each view over one. Relations are named by their origins.
+ * They run from the epoch that commits the write's {@link StagingTable}s through the one that drops
+ * them, for each table of the write and each view over one. Relations are named by their origins.
  *
  * <p>The rules after an epoch say finally whether it is partial. A node has those before it has the
  * epoch's rows, since its own shard applies a commit only once the barrier has come. Immutable.
@@ -119,11 +119,11 @@ public final class PartialVersions {
 
   /** Follows a change of the catalog, which governs from {@code epoch}. */
   PartialVersions after(CatalogVersion before, CatalogVersion catalog, long epoch) {
-    List<Stage> stages = Stage.allIn(catalog);
-    if (!catalog.level().isAtLeast(Level.V7) || (stages.isEmpty() && overStages.isEmpty())) {
+    List<StagingTable> stagingTables = StagingTable.allIn(catalog);
+    if (!catalog.level().isAtLeast(Level.V7) || (stagingTables.isEmpty() && overStages.isEmpty())) {
       return this;
     }
-    Set<RelationId> moving = targets(stages, Stage::hidesVersions);
+    Set<RelationId> moving = targets(stagingTables, StagingTable::hidesVersions);
     List<Span> next = new ArrayList<>(spans);
     Set<RelationId> read = new HashSet<>();
     // Writes that waited behind a commit may move some of its rows in the commit's own epoch.
@@ -136,7 +136,8 @@ public final class PartialVersions {
     Set<RelationId> partial = readersOf(moving, catalog);
     setFrom(epoch, partial, next);
     addInputs(partial, catalog, read);
-    return trimmed(next, readersOf(targets(stages, _ -> true), catalog), Set.copyOf(read), catalog);
+    return trimmed(
+        next, readersOf(targets(stagingTables, _ -> true), catalog), Set.copyOf(read), catalog);
   }
 
   /** Adds the ids of some relations, and of all that they read. */
@@ -146,8 +147,12 @@ public final class PartialVersions {
         catalog.findByOrigin(origin).ifPresent(live -> catalog.addWithInputs(live.id(), read)));
   }
 
-  private static Set<RelationId> targets(List<Stage> stages, Predicate<Stage> test) {
-    return stages.stream().filter(test).map(Stage::target).collect(Collectors.toSet());
+  private static Set<RelationId> targets(
+      List<StagingTable> stagingTables, Predicate<StagingTable> test) {
+    return stagingTables.stream()
+        .filter(test)
+        .map(StagingTable::target)
+        .collect(Collectors.toSet());
   }
 
   /** The origins of these tables, and of the views over them. */

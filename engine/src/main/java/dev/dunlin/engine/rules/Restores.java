@@ -25,8 +25,8 @@ public final class Restores {
   private Restores() {}
 
   /** Leaves out all that no client has been told of: staged, building and uncommitted relations. */
-  public static SavedCatalog saved(Rules rules) {
-    CatalogVersion catalog = rules.catalog().committed();
+  public static SavedCatalog saved(EpochCatalog epochCatalog) {
+    CatalogVersion catalog = epochCatalog.catalog().committed();
     List<Relation> relations =
         catalog.relations().stream()
             .filter(relation -> StagedName.of(relation).isEmpty())
@@ -34,7 +34,7 @@ public final class Restores {
             .toList();
     Map<RelationId, String> suspensions = new TreeMap<>();
     for (Relation relation : relations) {
-      rules
+      epochCatalog
           .plan()
           .suspension(relation.id())
           .filter(why -> !why.isPassing() && !why.isDeferred())

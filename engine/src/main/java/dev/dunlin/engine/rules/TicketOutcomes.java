@@ -14,11 +14,11 @@ import java.util.SequencedMap;
  * Remembers which definitions with a {@link Ticket} were made, as their outcomes pass to a
  * listener, and can tell it those again.
  */
-public final class TicketOutcomes implements Rulebook.Listener {
+public final class TicketOutcomes implements CatalogStateMachine.Listener {
   /** It keeps this many at least, however old. */
   static final int KEPT_MIN = 4096;
 
-  private final Rulebook.Listener listener;
+  private final CatalogStateMachine.Listener listener;
 
   /** With the epoch from which each governs, the oldest first. */
   private final SequencedMap<Long, Long> made = new LinkedHashMap<>();
@@ -26,7 +26,7 @@ public final class TicketOutcomes implements Rulebook.Listener {
   /** The last epoch of which one was forgotten, or 0. */
   private long forgottenThrough;
 
-  TicketOutcomes(Rulebook.Listener listener) {
+  TicketOutcomes(CatalogStateMachine.Listener listener) {
     this.listener = listener;
   }
 
@@ -63,7 +63,7 @@ public final class TicketOutcomes implements Rulebook.Listener {
     if (Ticket.isDrawn(ticket)) {
       made.put(ticket, version);
       while (made.size() > KEPT_MIN
-          && made.firstEntry().getValue() < version - Rulebook.TICKET_EPOCHS) {
+          && made.firstEntry().getValue() < version - CatalogStateMachine.TICKET_EPOCHS) {
         forgottenThrough = made.pollFirstEntry().getValue();
       }
     }
@@ -76,13 +76,13 @@ public final class TicketOutcomes implements Rulebook.Listener {
   }
 
   @Override
-  public void published(Rules rules) {
-    listener.published(rules);
+  public void published(EpochCatalog epochCatalog) {
+    listener.published(epochCatalog);
   }
 
   @Override
-  public void applied(List<Command.Notice> notices, long version) {
-    listener.applied(notices, version);
+  public void applied(List<Command.ControlRecord> controlRecords, long version) {
+    listener.applied(controlRecords, version);
   }
 
   void write(WireWriter out) {

@@ -78,8 +78,10 @@ public record VersionClock(long micros, long since, Set<RelationId> readers, Lis
   }
 
   /** A notice with the effect of all so far, which checkpoints keep in their place. */
-  List<Rulebook.Dated> standing() {
-    return micros == 0 ? List.of() : List.of(new Rulebook.Dated(since, new Command.Clock(micros)));
+  List<CatalogStateMachine.Dated> standing() {
+    return micros == 0
+        ? List.of()
+        : List.of(new CatalogStateMachine.Dated(since, new Command.Clock(micros)));
   }
 
   /** The catalog has changed, from this epoch on. A view's plan never changes under its id. */

@@ -40,7 +40,7 @@ import java.util.stream.Stream;
  */
 final class ViewChanges implements CatalogEdit.Builds {
   private final Planner planner;
-  private final Rulebook.Listener listener;
+  private final CatalogStateMachine.Listener listener;
   private final RowCopies copies;
   final PostponedReplaces postponed = new PostponedReplaces();
   private final SequencedMap<Long, ViewChange> byTicket = new LinkedHashMap<>();
@@ -55,7 +55,7 @@ final class ViewChanges implements CatalogEdit.Builds {
   /** Whether this epoch's notices have suspended views for a large correction, as in format 5. */
   private boolean isRebuildDue;
 
-  ViewChanges(Planner planner, Rulebook.Listener listener) {
+  ViewChanges(Planner planner, CatalogStateMachine.Listener listener) {
     this.planner = planner;
     this.listener = listener;
     copies = new RowCopies(planner);
@@ -135,7 +135,7 @@ final class ViewChanges implements CatalogEdit.Builds {
       case BuildOrder.Uncopyable large -> planner.markUncopyable(large.table());
       case BuildOrder.Move move -> moves.add(move);
       case BuildOrder.Spread spread -> planner.spread(spread.operator());
-      case BuildOrder.MoveThreshold move -> planner.moveThreshold(move.operator(), move.order());
+      case BuildOrder.MovePrefilter move -> planner.moveThreshold(move.operator(), move.order());
       case BuildOrder.Gather gather -> planner.gather(gather.operator());
       case BuildOrder.SuspendView one ->
           planner.suspendView(

@@ -23,9 +23,9 @@ public final class ViewVetting {
       addWithInputs(view, change, catalog, planner, added);
     }
     var _ = planner.plan();
-    WireWriter recap = new WireWriter();
-    planner.write(recap);
-    var _ = SharedPlanner.read(new WireReader(recap.toBytes()));
+    WireWriter catalogSnapshot = new WireWriter();
+    planner.write(catalogSnapshot);
+    var _ = SharedPlanner.read(new WireReader(catalogSnapshot.toBytes()));
   }
 
   private static void addWithInputs(

@@ -43,15 +43,15 @@ final class Mirror {
   }
 
   /** Ends a frame, which holds the rows of the owner's whole range. */
-  ShadowMessage.Frame takeFrame() {
+  MigrationMessage.Frame takeFrame() {
     List<Step> steps = gathered;
     gathered = new ArrayList<>();
-    return new ShadowMessage.Frame(range.id(), attempt, stream, after, sequence++, steps);
+    return new MigrationMessage.Frame(range.id(), attempt, stream, after, sequence++, steps);
   }
 
   /** The same frame, less the rows that are for the other half. Any thread may call. */
-  ShadowMessage.Frame narrow(ShadowMessage.Frame frame) {
-    return new ShadowMessage.Frame(
+  MigrationMessage.Frame narrow(MigrationMessage.Frame frame) {
+    return new MigrationMessage.Frame(
         frame.shard(),
         attempt,
         stream,

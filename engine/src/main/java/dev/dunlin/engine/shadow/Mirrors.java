@@ -3,8 +3,8 @@ package dev.dunlin.engine.shadow;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.api.Environment;
-import dev.dunlin.engine.resident.Resident;
-import dev.dunlin.engine.resident.Residents;
+import dev.dunlin.engine.resident.LocalShard;
+import dev.dunlin.engine.resident.LocalShards;
 import dev.dunlin.engine.resident.Step;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
@@ -15,24 +15,24 @@ import java.util.TreeMap;
 
 /**
  * Streams the steps of this node's shards to their shadows. Nothing here ever waits for a shadow,
- * and a stream may end at any time: the shadow then starts over. Used on the hub.
+ * and a stream may end at any time: the shadow then starts over. Used on the event loop.
  */
-final class Mirrors implements Residents.Tap {
+final class Mirrors implements LocalShards.Tap {
   /** A shadow that the roster allows: its range and node, and the owned shard that it copies. */
   private record Allowed(Shard range, NodeId node, ShardId source) {}
 
-  private record Stream(Allowed shadow, Resident source, Mirror mirror) {}
+  private record Stream(Allowed shadow, LocalShard source, Mirror mirror) {}
 
   private final Environment environment;
-  private final Residents residents;
-  private final Shadows.Post post;
+  private final LocalShards localShards;
+  private final MigrationReplicas.Post post;
   private final Map<ShardId, Allowed> allowed = new HashMap<>();
   private final Map<ShardId, Stream> streams = new TreeMap<>();
   private boolean flushQueued;
 
-  Mirrors(Environment environment, Residents residents, Shadows.Post post) {
+  Mirrors(Environment environment, LocalShards localShards, MigrationReplicas.Post post) {
     this.environment = environment;
-    this.residents = residents;
+    this.localShards = localShards;
     this.post = post;
   }
 
@@ -57,12 +57,12 @@ final class Mirrors implements Residents.Tap {
     streams.clear();
   }
 
-  void receive(NodeId from, ShadowMessage.Request request) {
+  void receive(NodeId from, MigrationMessage.Request request) {
     Allowed shadow = allowed.get(request.shard());
     if (shadow == null || !shadow.node().equals(from)) {
       return;
     }
-    Resident source = residents.resident(shadow.source());
+    LocalShard source = localShards.localShard(shadow.source());
     Stream old = streams.get(request.shard());
     if (old != null && old.source().equals(source) && old.mirror().attempt == request.attempt()) {
       return;
@@ -77,9 +77,9 @@ final class Mirrors implements Residents.Tap {
   }
 
   @Override
-  public void took(Resident resident, Step step) {
+  public void took(LocalShard localShard, Step step) {
     for (Stream stream : streams.values()) {
-      if (stream.source().equals(resident)) {
+      if (stream.source().equals(localShard)) {
         stream.mirror().add(step);
         queueFlush();
       }
@@ -108,7 +108,7 @@ final class Mirrors implements Residents.Tap {
   private void queueFlush() {
     if (!flushQueued) {
       flushQueued = true;
-      environment.hub().execute(this::flush);
+      environment.eventLoop().execute(this::flush);
     }
   }
 
@@ -126,7 +126,7 @@ final class Mirrors implements Residents.Tap {
   }
 
   private void send(Allowed shadow, Mirror mirror) {
-    ShadowMessage.Frame frame = mirror.takeFrame();
+    MigrationMessage.Frame frame = mirror.takeFrame();
     boolean isWhole = shadow.range().id().equals(shadow.source());
     environment
         .offload()

@@ -17,8 +17,8 @@ import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.message.Uses;
 import dev.dunlin.engine.rules.CatalogVersion;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.Lookup;
-import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rels;
@@ -37,7 +37,7 @@ final class Answers {
   private final KeySamples samples;
   private final Tables tables;
   private final ShardFlow flow;
-  private final History kept;
+  private final ChangeHistory kept;
   private final Footprint footprint;
   private final LongSupplier passBytesMax;
 
@@ -47,7 +47,7 @@ final class Answers {
       Shard shard,
       Tables tables,
       ShardFlow flow,
-      History kept,
+      ChangeHistory kept,
       KeySamples samples,
       Footprint footprint,
       LongSupplier passBytesMax) {
@@ -68,25 +68,26 @@ final class Answers {
   }
 
   /** Prepares a one-off query's fragments. Throws an error for the client. */
-  LongRead begin(Message.Ask ask, List<Rel> fragments, Rules rules, Allowance allowance) {
+  LongRead begin(
+      Message.Ask ask, List<Rel> fragments, EpochCatalog epochCatalog, Allowance allowance) {
     if (fragments.size() == 1
         && fragments.getFirst() instanceof Rel.Scan scan
-        && rules.catalog().find(scan.relation()).isEmpty()
+        && epochCatalog.catalog().find(scan.relation()).isEmpty()
         && flow.endsAt(scan.relation(), ask.version())) {
-      LongRead.Slices rows = lastRows(scan, ask.version(), rules.catalog());
+      LongRead.Slices rows = lastRows(scan, ask.version(), epochCatalog.catalog());
       return new LongRead(ask, List.of(), fragments, List.of(rows), allowance);
     }
     List<LongRead.Slices> inputs =
-        fragments.stream().map(fragment -> input(fragment, ask.version(), rules)).toList();
+        fragments.stream().map(fragment -> input(fragment, ask.version(), epochCatalog)).toList();
     List<RelationId> origins =
         fragments.stream()
-            .map(fragment -> rules.catalog().require(scanOf(fragment).relation()).origin())
+            .map(fragment -> epochCatalog.catalog().require(scanOf(fragment).relation()).origin())
             .toList();
     return new LongRead(ask, origins, fragments, inputs, allowance);
   }
 
   /** For all questions but those for {@link #begin}. {@code rules} are of a finished epoch. */
-  Message.Reply answer(Message.Ask ask, Rules rules, Allowance allowance) {
+  Message.Reply answer(Message.Ask ask, EpochCatalog epochCatalog, Allowance allowance) {
     long version = ask.version();
     try {
       return new Message.Answered(
@@ -96,9 +97,10 @@ final class Answers {
             case Question.Rows _, Question.More _, Question.Withdrawal _ ->
                 throw new IllegalArgumentException("it has no answer at once: " + ask);
             case Question.Samples _ ->
-                List.of(Tagged.of(0, HotKeys.ofShard(samples.recent(version), rules.plan())));
+                List.of(
+                    Tagged.of(0, HotKeys.ofShard(samples.recent(version), epochCatalog.plan())));
             case Question.OldUses old ->
-                tables.oldUses(old.names(), rules.endOfOldWrites()).stream()
+                tables.oldUses(old.names(), epochCatalog.endOfOldWrites()).stream()
                     .mapToObj(tag -> Tagged.of(tag, Batch.empty(List.of())))
                     .toList();
             case Question.StagedKeys keys -> stagedKeys(ask.gateway(), keys);
@@ -106,10 +108,10 @@ final class Answers {
             case Question.SourcePlace place ->
                 List.of(Tagged.of(tables.nextPlace(place), Batch.empty(List.of())));
             case Question.Uses _ -> List.of(Tagged.of(0, Uses.ofShard(flow.uses())));
-            // The hub has those.
+            // The event loop has those.
             case Question.Notes _, Question.Sessions _ -> List.of();
-            case Question.History history -> history(history, rules, allowance);
-            case Question.Difference difference -> difference(difference, version, rules);
+            case Question.History history -> history(history, epochCatalog, allowance);
+            case Question.Difference difference -> difference(difference, version, epochCatalog);
           });
     } catch (RuntimeException failure) {
       // A question changes no state, so even a bug in answering one only fails it.
@@ -119,7 +121,7 @@ final class Answers {
 
   /** Nothing, if the stage or its table is gone. The tag is where the arc ends. */
   private List<Tagged> stagedKeys(NodeId gateway, Question.StagedKeys question) {
-    StagedRows rows = tables.stages.find(question.stage()).orElse(null);
+    StagedRows rows = tables.stagingTables.find(question.stage()).orElse(null);
     if (rows == null) {
       return List.of();
     }
@@ -129,14 +131,14 @@ final class Answers {
     return List.of(Tagged.of(arc.to(), rows.keysOn(arc, question.kinds())));
   }
 
-  private LongRead.Slices input(Rel fragment, long version, Rules rules) {
+  private LongRead.Slices input(Rel fragment, long version, EpochCatalog epochCatalog) {
     Rel.Scan scan = scanOf(fragment);
-    if (canBeSliced(fragment, rules)) {
-      return slices(scan, version, rules.catalog());
+    if (canBeSliced(fragment, epochCatalog)) {
+      return slices(scan, version, epochCatalog.catalog());
     }
-    Optional<Probe> keys = Lookup.of(fragment, rules).map(lookup -> lookup.within(shard));
+    Optional<Probe> keys = Lookup.of(fragment, epochCatalog).map(lookup -> lookup.within(shard));
     if (keys.isPresent() && flow.isLive(scan.relation())) {
-      requireKept(scan.relation(), version, rules.catalog());
+      requireKept(scan.relation(), version, epochCatalog.catalog());
       Optional<SlicedScan> partitions =
           flow.lookUpInSlices(scan.relation(), scan.types().size(), version, keys.get());
       if (partitions.isPresent()) {
@@ -144,17 +146,18 @@ final class Answers {
       }
     }
     return rows -> {
-      scan(scan, version, keys, rules.catalog(), rows);
+      scan(scan, version, keys, epochCatalog.catalog(), rows);
       return false;
     };
   }
 
-  private List<Tagged> history(Question.History question, Rules rules, Allowance allowance) {
+  private List<Tagged> history(
+      Question.History question, EpochCatalog epochCatalog, Allowance allowance) {
     List<Tagged> answer = new ArrayList<>();
     for (int place = 0; place < question.ranges().size(); place++) {
       ChangeRange range = question.ranges().get(place);
       for (Tagged all :
-          kept.between(range.relation(), range.after(), range.through(), rules.watches())
+          kept.between(range.relation(), range.after(), range.through(), epochCatalog.watches())
               .orElseGet(() -> List.of(Tagged.of(ChangeRange.NOT_KEPT, Batch.empty(List.of()))))) {
         Tagged changes = range.select(all);
         allowance.take(changes);
@@ -164,11 +167,12 @@ final class Answers {
     return answer;
   }
 
-  private List<Tagged> difference(Question.Difference question, long version, Rules rules) {
-    CatalogVersion catalog = rules.catalog();
+  private List<Tagged> difference(
+      Question.Difference question, long version, EpochCatalog epochCatalog) {
+    CatalogVersion catalog = epochCatalog.catalog();
     Rel.Scan relation =
         catalog.findByOrigin(question.relation()).orElseThrow(Violations::dropped).scan();
-    if (canBeSliced(relation, rules)) {
+    if (canBeSliced(relation, epochCatalog)) {
       LongRead.Slices before = slices(relation, question.after(), catalog);
       LongRead.Slices after = slices(relation, version, catalog);
       return List.of(Tagged.of(version, before.changesTo(after, relation.types())));
@@ -203,10 +207,10 @@ final class Answers {
     }
   }
 
-  private boolean canBeSliced(Rel fragment, Rules rules) {
+  private boolean canBeSliced(Rel fragment, EpochCatalog epochCatalog) {
     RelationId relation = scanOf(fragment).relation();
-    return Lookup.of(fragment, rules).isEmpty()
-        && (rules.catalog().isTable(relation)
+    return Lookup.of(fragment, epochCatalog).isEmpty()
+        && (epochCatalog.catalog().isTable(relation)
             || flow.isLive(relation)
             || flow.isSuspended(relation));
   }

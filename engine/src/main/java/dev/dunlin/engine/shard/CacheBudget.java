@@ -2,7 +2,7 @@ package dev.dunlin.engine.shard;
 
 import dev.dunlin.dataflow.Eviction;
 import dev.dunlin.dataflow.ShardFlow;
-import dev.dunlin.segment.StateTree;
+import dev.dunlin.segment.LsmTree;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -34,19 +34,19 @@ public final class CacheBudget {
     return unevictableBytes.get();
   }
 
-  Account open(StateTree state, ShardFlow flow) {
+  Account open(LsmTree state, ShardFlow flow) {
     return new Account(state, flow);
   }
 
   /** One shard's part. Used on its worker. */
   final class Account {
-    private final StateTree state;
+    private final LsmTree state;
     private final ShardFlow flow;
     private long heldBytes;
     private long keptBytes;
     private volatile Optional<Eviction.Pinned> pinned = Optional.empty();
 
-    private Account(StateTree state, ShardFlow flow) {
+    private Account(LsmTree state, ShardFlow flow) {
       this.state = state;
       this.flow = flow;
     }

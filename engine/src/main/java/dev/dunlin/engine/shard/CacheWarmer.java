@@ -1,14 +1,14 @@
 package dev.dunlin.engine.shard;
 
 import dev.dunlin.dataflow.ShardFlow;
-import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Level;
 import dev.dunlin.segment.Increment;
 import dev.dunlin.segment.Layout;
-import dev.dunlin.segment.Manifest;
+import dev.dunlin.segment.LsmTree;
+import dev.dunlin.segment.SegmentManifest;
 import dev.dunlin.segment.SegmentSettings;
-import dev.dunlin.segment.StateTree;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -33,13 +33,14 @@ final class CacheWarmer {
 
   private static final int REST_CUTS_MAX = 512;
 
-  private record Goal(Manifest manifest, Rules rules, boolean isLast, Runnable done) {}
+  private record Goal(
+      SegmentManifest manifest, EpochCatalog epochCatalog, boolean isLast, Runnable done) {}
 
   /** The first increment, and what gives it to the operators. */
   private record UnderWay(Increment.Reader rows, BooleanSupplier steps) {}
 
   private final Shard shard;
-  private final StateTree state;
+  private final LsmTree state;
   private final ShardFlow flow;
   private final CacheBudget.Account caches;
   private final SegmentSettings settings;
@@ -55,14 +56,14 @@ final class CacheWarmer {
   private final SequencedMap<Long, Layout> writtenTables = new LinkedHashMap<>();
 
   /** That of the last goal. It is released here, since the tree extends it by each increment. */
-  private Manifest base = Manifest.EMPTY;
+  private SegmentManifest base = SegmentManifest.EMPTY;
 
   private int restCuts = REST_CUTS_MIN;
   private int restingCuts;
 
   CacheWarmer(
       Shard shard,
-      StateTree state,
+      LsmTree state,
       ShardFlow flow,
       CacheBudget.Account caches,
       SegmentSettings settings,
@@ -76,13 +77,13 @@ final class CacheWarmer {
   }
 
   /** Goes on to a cut that these rules govern, while the worker has nothing else to do. */
-  void warmTo(Manifest manifest, Rules rules, Runnable done) {
-    add(new Goal(manifest, rules, false, done));
+  void warmTo(SegmentManifest manifest, EpochCatalog epochCatalog, Runnable done) {
+    add(new Goal(manifest, epochCatalog, false, done));
   }
 
   /** Goes on to the cut at which the shard is to run, and leaves that manifest to the tree. */
-  void finishAt(Manifest manifest, Rules rules, Runnable done) {
-    add(new Goal(manifest, rules, true, done));
+  void finishAt(SegmentManifest manifest, EpochCatalog epochCatalog, Runnable done) {
+    add(new Goal(manifest, epochCatalog, true, done));
   }
 
   void close() {
@@ -101,8 +102,8 @@ final class CacheWarmer {
     List<Increment> way = goal.manifest().since(base.cut()).orElse(null);
     long bytesMax = INCREMENT_MEMTABLES_MAX * settings.memtableBytes();
     if (way == null
-        || goal.rules().catalog().level() != Level.NEWEST
-        || base.equals(Manifest.EMPTY)
+        || goal.epochCatalog().catalog().level() != Level.NEWEST
+        || base.equals(SegmentManifest.EMPTY)
         || way.stream().anyMatch(increment -> increment.segment().length() > bytesMax)) {
       flow.dropCaches();
     } else {
@@ -122,7 +123,7 @@ final class CacheWarmer {
   private void step() {
     boolean isAwaited = goals.getLast().isLast();
     if (!increments.isEmpty()) {
-      takeIncrement(goals.getFirst().rules());
+      takeIncrement(goals.getFirst().epochCatalog());
     } else if (isAwaited || writtenTables.isEmpty()) {
       reach(goals.getFirst());
       return;
@@ -138,10 +139,11 @@ final class CacheWarmer {
     queueStep();
   }
 
-  private void takeIncrement(Rules rules) {
+  private void takeIncrement(EpochCatalog epochCatalog) {
     if (underWay == null) {
       Increment.Reader rows = new Increment.Reader(increments.getFirst(), shard::holds, settings);
-      underWay = new UnderWay(rows, flow.warm(rules.plan(), rules.watches().views(), rows));
+      underWay =
+          new UnderWay(rows, flow.warm(epochCatalog.plan(), epochCatalog.watches().views(), rows));
       Arrays.stream(rows.stores())
           .filter(Store.TABLE::has)
           .forEach(store -> noteWrites(store, rows));
@@ -171,13 +173,13 @@ final class CacheWarmer {
 
   private void reach(Goal goal) {
     goals.removeFirst();
-    Manifest old = base;
+    SegmentManifest old = base;
     if (goal.isLast()) {
-      base = Manifest.EMPTY;
+      base = SegmentManifest.EMPTY;
       state.startFrom(goal.manifest());
     } else if (restingCuts > 0) {
       restingCuts--;
-      readFrom(Manifest.EMPTY);
+      readFrom(SegmentManifest.EMPTY);
       goal.manifest().release().run();
       var _ = caches.fitInSpareRoom();
     } else {
@@ -191,8 +193,8 @@ final class CacheWarmer {
   }
 
   /** This also throws away what the operators have stored, since the manifest has it. */
-  private void readFrom(Manifest manifest) {
+  private void readFrom(SegmentManifest manifest) {
     base = manifest;
-    state.startFrom(new Manifest(manifest.cut(), manifest.segments(), () -> {}));
+    state.startFrom(new SegmentManifest(manifest.cut(), manifest.segments(), () -> {}));
   }
 }

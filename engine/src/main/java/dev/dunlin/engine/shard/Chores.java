@@ -2,8 +2,8 @@ package dev.dunlin.engine.shard;
 
 import dev.dunlin.core.Offload;
 import dev.dunlin.dataflow.ShardFlow;
+import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.SegmentSettings;
-import dev.dunlin.segment.StateTree;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -27,10 +27,10 @@ final class Chores implements Offload {
   private final Turns turns;
   private final ShardFlow flow;
   private final Sent sent;
-  private final StateTree state;
+  private final LsmTree state;
   private final long briefBytesMax;
   private final Epochs epochs;
-  private final Consumer<StateTree.Checkpoint> onHub;
+  private final Consumer<LsmTree.Checkpoint> onEventLoop;
   private boolean isSweepQueued;
   private boolean isEncodingQueued;
 
@@ -38,16 +38,16 @@ final class Chores implements Offload {
       Turns turns,
       ShardFlow flow,
       Sent sent,
-      StateTree state,
+      LsmTree state,
       SegmentSettings settings,
       Epochs epochs,
-      Consumer<StateTree.Checkpoint> onHub) {
+      Consumer<LsmTree.Checkpoint> onEventLoop) {
     this.turns = turns;
     this.flow = flow;
     this.sent = sent;
     this.state = state;
     this.epochs = epochs;
-    this.onHub = onHub;
+    this.onEventLoop = onEventLoop;
     briefBytesMax = settings.memtableBytes() / BRIEF_WORK_DIVISOR;
   }
 
@@ -63,10 +63,10 @@ final class Chores implements Offload {
     }
   }
 
-  /** Hands the checkpoints that are complete to the hub. */
+  /** Hands the checkpoints that are complete to the event loop. */
   void reportCheckpoints() {
-    for (StateTree.Checkpoint checkpoint : state.takeCheckpoints()) {
-      turns.tellHub(() -> onHub.accept(checkpoint));
+    for (LsmTree.Checkpoint checkpoint : state.takeCheckpoints()) {
+      turns.tellEventLoop(() -> onEventLoop.accept(checkpoint));
     }
   }
 

@@ -10,7 +10,7 @@ import java.util.List;
 
 /** A shard's way to the others under one roster, and what each of them still needs. */
 final class Connection {
-  final ShardWorker.Trunk trunk;
+  final ShardWorker.ExchangeSender exchangeSender;
   final long firstFeedEpoch;
 
   /** No shard needs this epoch, or an earlier one. */
@@ -20,8 +20,12 @@ final class Connection {
   private final long[] neededAfter;
   private final long allNeedAfter;
 
-  Connection(ShardWorker.Trunk trunk, Ring ring, long[] neededAfter, long firstFeedEpoch) {
-    this.trunk = trunk;
+  Connection(
+      ShardWorker.ExchangeSender exchangeSender,
+      Ring ring,
+      long[] neededAfter,
+      long firstFeedEpoch) {
+    this.exchangeSender = exchangeSender;
     this.ring = ring;
     this.neededAfter = neededAfter;
     this.firstFeedEpoch = firstFeedEpoch;

@@ -6,8 +6,8 @@ import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Type;
 import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.expr.value.Timestamps;
+import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.RowSet;
-import dev.dunlin.segment.StateTree;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -50,7 +50,7 @@ public final class EpochDates {
   private final RowSet stored;
   private Dates dates;
 
-  EpochDates(StateTree state) {
+  EpochDates(LsmTree state) {
     stored = state.open(Store.DATES.number(0), Store.SMALL).withoutPastVersions();
     List<Dated> found = new ArrayList<>();
     stored

@@ -4,7 +4,8 @@ import dev.dunlin.core.RelationId;
 import java.util.List;
 
 /**
- * What a shard would like to let go of next. It only advises the hub: the log says what does go.
+ * What a shard would like to let go of next. It only advises the event loop: the log says what does
+ * go.
  *
  * @param tables the sweeps of its tables that have a retention
  * @param outcomes the sweep of its remembered writes

@@ -7,7 +7,10 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
-/** About how much memory one shard holds. Its worker keeps count, and the hub reads the totals. */
+/**
+ * About how much memory one shard holds. Its worker keeps count, and the event loop reads the
+ * totals.
+ */
 public final class Footprint {
   /** Weighing visits every operator, so it waits for changes of this part of the state. */
   private static final int CHANGED_PART = 100;
@@ -91,7 +94,7 @@ public final class Footprint {
     }
   }
 
-  /** The state tree counts these as recent for as long as it holds them. */
+  /** The LSM tree counts these as recent for as long as it holds them. */
   void addChanges(Batch rows) {
     newInputRows.addAndGet(rows.size());
     long bytes = RowBytes.onHeap(rows);

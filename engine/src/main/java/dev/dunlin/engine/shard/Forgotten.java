@@ -12,8 +12,8 @@ import dev.dunlin.core.Type;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.plan.Numbering;
+import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.RowSet;
-import dev.dunlin.segment.StateTree;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -57,7 +57,7 @@ final class Forgotten {
   private final RowSet stored;
   private final SpilledTraces spilled;
 
-  Forgotten(StateTree state) {
+  Forgotten(LsmTree state) {
     stored = state.open(Store.FORGOTTEN.number(0), Store.SMALL).withoutPastVersions();
     stored.latest().scan(Arc.WHOLE, this::load);
     spilled = new SpilledTraces(state);

@@ -7,17 +7,17 @@ import dev.dunlin.core.Lists;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Mutation;
-import dev.dunlin.plan.Stage;
+import dev.dunlin.plan.StagingTable;
 import dev.dunlin.plan.TableOptions;
-import dev.dunlin.segment.StateTree;
+import dev.dunlin.segment.LsmTree;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
 /** A stage whose table has a row for each key that its write changes. */
 final class ListedRows extends StagedRows {
-  ListedRows(Stage stage, Table staged, Table target, StateTree state) {
-    super(stage, staged, target, state);
+  ListedRows(StagingTable stagingTable, Table staged, Table target, LsmTree state) {
+    super(stagingTable, staged, target, state);
   }
 
   @Override
@@ -60,14 +60,17 @@ final class ListedRows extends StagedRows {
   private void put(long epoch, Judge judge, Batch all) {
     Batch written = all.where(row -> all.weights()[row] > 0);
     KnownRows.Found stored = judge.rows().lookup(written);
-    put(epoch, stored.missingOf(written), Stage.Kind.NEW);
-    put(epoch, written.gather(stored.places(), 0, stored.places().length), Stage.Kind.CHANGED);
+    put(epoch, stored.missingOf(written), StagingTable.Kind.NEW);
+    put(
+        epoch,
+        written.gather(stored.places(), 0, stored.places().length),
+        StagingTable.Kind.CHANGED);
     List<Integer> needed =
         Lists.concat(key, target.definition().options().revision().stream().boxed().toList());
     put(
         epoch,
         keepingOnly(needed, all.where(row -> all.weights()[row] < 0), target.definition()),
-        Stage.Kind.REMOVED);
+        StagingTable.Kind.REMOVED);
   }
 
   @Override
@@ -89,7 +92,7 @@ final class ListedRows extends StagedRows {
   private Batch takeOut(Batch rows, long epoch) {
     TableRows.Read read = staged.read(rows, Long.MAX_VALUE);
     if (read.rowCount() == 0) {
-      return Batch.empty(stage.table().types());
+      return Batch.empty(stagingTable.table().types());
     }
     Batch found = Batch.concat(read.found());
     staged.apply(epoch, staged.judgeFor(read), new Effects(found.negate(), Optional.empty()));
@@ -99,10 +102,10 @@ final class ListedRows extends StagedRows {
   /** What some of its own rows do in their table. */
   private Batch putsOf(Batch found) {
     long[] weights =
-        Arrays.stream(((LongColumn) found.column(stage.kindColumn())).values())
-            .map(kind -> kind == Stage.Kind.REMOVED.code ? -1 : 1)
+        Arrays.stream(((LongColumn) found.column(stagingTable.kindColumn())).values())
+            .map(kind -> kind == StagingTable.Kind.REMOVED.code ? -1 : 1)
             .toArray();
-    return new Batch(AddedColumns.first(found, stage.kindColumn()).columns(), weights);
+    return new Batch(AddedColumns.first(found, stagingTable.kindColumn()).columns(), weights);
   }
 
   private static Effects effectsOf(Batch puts, Judge judge) {
@@ -124,11 +127,11 @@ final class ListedRows extends StagedRows {
   }
 
   @Override
-  Batch keysOn(Arc arc, List<Stage.Kind> wanted) {
+  Batch keysOn(Arc arc, List<StagingTable.Kind> wanted) {
     return keysOn(
         arc,
         rows -> {
-          long[] kinds = ((LongColumn) rows.column(stage.kindColumn())).values();
+          long[] kinds = ((LongColumn) rows.column(stagingTable.kindColumn())).values();
           return rows.where(row -> wanted.stream().anyMatch(kind -> kinds[row] == kind.code));
         });
   }
@@ -138,11 +141,11 @@ final class ListedRows extends StagedRows {
     return rows.gather(places, 0, places.length);
   }
 
-  private void put(long epoch, Batch rows, Stage.Kind kind) {
+  private void put(long epoch, Batch rows, StagingTable.Kind kind) {
     long[] kinds = new long[rows.size()];
     Arrays.fill(kinds, kind.code);
     Batch marked =
         Batch.inserts(Lists.concat(rows.columns(), List.of(new LongColumn(kinds))), rows.size());
-    staged.apply(epoch, Judge.ofEmpty(stage.table()), new Effects(marked, Optional.empty()));
+    staged.apply(epoch, Judge.ofEmpty(stagingTable.table()), new Effects(marked, Optional.empty()));
   }
 }

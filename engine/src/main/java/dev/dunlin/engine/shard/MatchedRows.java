@@ -7,17 +7,17 @@ import dev.dunlin.core.Marks;
 import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Mutation;
-import dev.dunlin.plan.Stage;
+import dev.dunlin.plan.StagingTable;
 import dev.dunlin.plan.TableOptions;
-import dev.dunlin.segment.StateTree;
+import dev.dunlin.segment.LsmTree;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * A stage that deletes the rows which match its {@linkplain Stage#condition condition}, and so
- * needs no disk for their keys. Its table lists the exceptions: the keys that others have written
- * since it began.
+ * A stage that deletes the rows which match its {@linkplain StagingTable#condition condition}, and
+ * so needs no disk for their keys. Its table lists the exceptions: the keys that others have
+ * written since it began.
  *
  * <p>So a row that it deletes has either been unchanged since before its write's search, which has
  * then found it, or has been judged by one of that write's pieces after its last change. Those are
@@ -27,14 +27,14 @@ import java.util.Optional;
 final class MatchedRows extends StagedRows {
   private Evaluator condition;
 
-  MatchedRows(Stage stage, Table staged, Table target, StateTree state) {
-    super(stage, staged, target, state);
-    condition = Evaluator.compile(stage.condition().orElseThrow());
+  MatchedRows(StagingTable stagingTable, Table staged, Table target, LsmTree state) {
+    super(stagingTable, staged, target, state);
+    condition = Evaluator.compile(stagingTable.condition().orElseThrow());
   }
 
   /** An upgrade may give the condition the functions that keep its old results. */
   @Override
-  void follow(Stage now) {
+  void follow(StagingTable now) {
     super.follow(now);
     condition = Evaluator.compile(now.condition().orElseThrow());
   }
@@ -47,7 +47,7 @@ final class MatchedRows extends StagedRows {
   /** A listed key did match at the start if, and only if, its first write has overtaken it. */
   @Override
   Batch takenOf(Batch rows) {
-    if (!stage.isAsOfStart() || rows.isEmpty()) {
+    if (!stagingTable.isAsOfStart() || rows.isEmpty()) {
       return rows;
     }
     Batch listed = staged.judgeFor(rows).rows().lookup(rows).stored();
@@ -90,7 +90,7 @@ final class MatchedRows extends StagedRows {
   }
 
   @Override
-  Batch keysOn(Arc arc, List<Stage.Kind> kinds) {
+  Batch keysOn(Arc arc, List<StagingTable.Kind> kinds) {
     return unlisted(keysOn(arc, this::matching));
   }
 

@@ -3,7 +3,7 @@ package dev.dunlin.engine.shard;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.engine.message.Question;
-import dev.dunlin.plan.Stage;
+import dev.dunlin.plan.StagingTable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +42,7 @@ final class MovePace {
   }
 
   /** One node's way round the circle, for some kinds of rows. */
-  private record Pass(NodeId gateway, List<Stage.Kind> kinds) {}
+  private record Pass(NodeId gateway, List<StagingTable.Kind> kinds) {}
 
   /**
    * @param lengthMin that of the first step. A build's work counts as the move's, and must not stop

@@ -12,9 +12,9 @@ import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.RowSet;
 import dev.dunlin.segment.Snapshot;
-import dev.dunlin.segment.StateTree;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -45,8 +45,8 @@ final class OutcomeStore {
 
   private BatchBuilder changes = new BatchBuilder(TYPES, 0);
 
-  OutcomeStore(StateTree state, long number) {
-    stored = state.open(number, Producers.LAYOUT).withoutPastVersions();
+  OutcomeStore(LsmTree state, long number) {
+    stored = state.open(number, DeduplicationStore.LAYOUT).withoutPastVersions();
   }
 
   /** Without the pieces that are yet to be flushed. */

@@ -8,11 +8,11 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.meter.MeterHost;
-import dev.dunlin.engine.message.FeedParcels;
+import dev.dunlin.engine.message.FeedExchangeMessages;
 import dev.dunlin.engine.message.Replaces;
 import dev.dunlin.engine.message.Tagged;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.LastRows;
-import dev.dunlin.engine.rules.Rules;
 import dev.dunlin.engine.rules.Watches;
 import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
@@ -35,12 +35,13 @@ final class Outputs {
     final List<Bytes> packed = new ArrayList<>(1);
 
     /** Says how many bytes that has added to the packed ones. */
-    long pack(RelationId origin, long epoch, Rules rules) {
+    long pack(RelationId origin, long epoch, EpochCatalog epochCatalog) {
       if (unpacked.isEmpty()) {
         return 0;
       }
       List<Bytes> parts =
-          History.encode(shortened(Batch.concat(List.copyOf(unpacked)), origin, epoch, rules));
+          ChangeHistory.encode(
+              shortened(Batch.concat(List.copyOf(unpacked)), origin, epoch, epochCatalog));
       unpacked.clear();
       packed.addAll(parts);
       return parts.stream().mapToLong(part -> part.array().length).sum();
@@ -49,10 +50,10 @@ final class Outputs {
 
   private final Map<StageEpoch, SortedMap<RelationId, Gathered>> gathering = new HashMap<>();
 
-  private final History history;
+  private final ChangeHistory history;
   private volatile long pushBytesMax = PUSH_BYTES_MIN;
 
-  Outputs(History history) {
+  Outputs(ChangeHistory history) {
     this.history = history;
   }
 
@@ -64,9 +65,9 @@ final class Outputs {
     pushBytesMax = Math.max(PUSH_BYTES_MIN, bytes);
   }
 
-  void add(RelationId relation, long epoch, Batch changes, Rules rules) {
-    RelationId origin = originOf(relation, rules);
-    Watches.Watched watched = rules.watches().byRelation().get(origin);
+  void add(RelationId relation, long epoch, Batch changes, EpochCatalog epochCatalog) {
+    RelationId origin = originOf(relation, epochCatalog);
+    Watches.Watched watched = epochCatalog.watches().byRelation().get(origin);
     if (watched != null) {
       add(watched.stage(), origin, epoch, changes);
     }
@@ -82,36 +83,37 @@ final class Outputs {
    * Replaces are found only among those, so a key may have at most one old row and one new one in
    * the whole epoch.
    */
-  long pack(RelationId view, long epoch, Rules rules) {
-    RelationId origin = originOf(view, rules);
-    Watches.Watched watched = rules.watches().byRelation().get(origin);
+  long pack(RelationId view, long epoch, EpochCatalog epochCatalog) {
+    RelationId origin = originOf(view, epochCatalog);
+    Watches.Watched watched = epochCatalog.watches().byRelation().get(origin);
     return watched == null
         ? 0
-        : gathered(watched.stage(), origin, epoch).pack(origin, epoch, rules);
+        : gathered(watched.stage(), origin, epoch).pack(origin, epoch, epochCatalog);
   }
 
   /** Keeps what a stage gave in an epoch, and returns it addressed to the nodes that want it. */
-  List<Section> finish(int stage, long epoch, Rules rules) {
+  List<Section> finish(int stage, long epoch, EpochCatalog epochCatalog) {
     SortedMap<RelationId, Gathered> gathered = gathering.remove(new StageEpoch(stage, epoch));
     if (gathered == null) {
       return List.of();
     }
-    FeedParcels parcels = new FeedParcels();
+    FeedExchangeMessages exchangeMessages = new FeedExchangeMessages();
     gathered.forEach((relation, changes) -> {
-      changes.pack(relation, epoch, rules);
+      changes.pack(relation, epoch, epochCatalog);
       List<Tagged> kept = history.keep(relation, epoch, changes.packed);
       boolean areTooMany =
           kept.stream().mapToLong(Tagged::sizeBytes).sum()
               > MeterHost.current().pushBytesMax(pushBytesMax);
-      for (NodeId node : requireNonNull(rules.watches().byRelation().get(relation)).pushTo()) {
+      for (NodeId node :
+          requireNonNull(epochCatalog.watches().byRelation().get(relation)).pushTo()) {
         if (areTooMany) {
-          parcels.addTooMany(node, relation);
+          exchangeMessages.addTooMany(node, relation);
         } else {
-          kept.forEach(part -> parcels.add(node, relation, part));
+          kept.forEach(part -> exchangeMessages.add(node, relation, part));
         }
       }
     });
-    return parcels.sections();
+    return exchangeMessages.sections();
   }
 
   private Gathered gathered(int stage, RelationId origin, long epoch) {
@@ -121,10 +123,10 @@ final class Outputs {
   }
 
   /** Most views have never been replaced, and are their own origins. */
-  private static RelationId originOf(RelationId relation, Rules rules) {
-    return rules.watches().byRelation().containsKey(relation)
+  private static RelationId originOf(RelationId relation, EpochCatalog epochCatalog) {
+    return epochCatalog.watches().byRelation().containsKey(relation)
         ? relation
-        : rules.catalog().find(relation).map(Relation::origin).orElse(relation);
+        : epochCatalog.catalog().find(relation).map(Relation::origin).orElse(relation);
   }
 
   /**
@@ -132,13 +134,14 @@ final class Outputs {
    * So does a view with {@link LastRows}, since its later changes may have to be taken back, and
    * one whose changes may be summed with those of other epochs.
    */
-  private static Batch shortened(Batch changes, RelationId origin, long epoch, Rules rules) {
-    return rules
+  private static Batch shortened(
+      Batch changes, RelationId origin, long epoch, EpochCatalog epochCatalog) {
+    return epochCatalog
         .catalog()
         .findByOrigin(origin)
         .filter(Relation.View.class::isInstance)
-        .filter(view -> view.queryVersion() == 1 || LastRows.of(view, rules).isEmpty())
-        .filter(_ -> !rules.partialVersions().mayBeNetted(origin, epoch))
+        .filter(view -> view.queryVersion() == 1 || LastRows.of(view, epochCatalog).isEmpty())
+        .filter(_ -> !epochCatalog.partialVersions().mayBeNetted(origin, epoch))
         .flatMap(Relation::key)
         .map(key -> Replaces.mark(changes, key))
         .orElse(changes);

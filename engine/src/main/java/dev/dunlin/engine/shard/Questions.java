@@ -7,7 +7,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.message.Allowance;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Question;
-import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rels;
 import java.util.ArrayList;
@@ -27,11 +27,11 @@ final class Questions {
   private final Turns turns;
   private final BiConsumer<NodeId, Message.Reply> reply;
   private final LongReads reads;
-  private final BiFunction<List<RelationId>, Long, Optional<Rules>> rulesIfReadable;
+  private final BiFunction<List<RelationId>, Long, Optional<EpochCatalog>> rulesIfReadable;
   private final CatchUps catchUps = new CatchUps();
   private final List<Waiting> waiting = new ArrayList<>();
   private long finished;
-  private @Nullable Rules finishedRules;
+  private @Nullable EpochCatalog finishedRules;
 
   /** {@code rulesIfReadable} tells whether some relations have an epoch that others still lack. */
   Questions(
@@ -39,7 +39,7 @@ final class Questions {
       Answers answers,
       Turns turns,
       BiConsumer<NodeId, Message.Reply> reply,
-      BiFunction<List<RelationId>, Long, Optional<Rules>> rulesIfReadable) {
+      BiFunction<List<RelationId>, Long, Optional<EpochCatalog>> rulesIfReadable) {
     this.rulesIfReadable = rulesIfReadable;
     this.answers = answers;
     this.turns = turns;
@@ -48,12 +48,12 @@ final class Questions {
   }
 
   /** The shard has finished an epoch. Nothing is answered before {@link #answerWaiting}. */
-  void finished(long epoch, Rules rules) {
-    if (finishedRules != null && !finishedRules.catalog().equals(rules.catalog())) {
-      reads.failDropped(rules.catalog());
+  void finished(long epoch, EpochCatalog epochCatalog) {
+    if (finishedRules != null && !finishedRules.catalog().equals(epochCatalog.catalog())) {
+      reads.failDropped(epochCatalog.catalog());
     }
     finished = epoch;
-    finishedRules = rules;
+    finishedRules = epochCatalog;
   }
 
   /** Returns the version before which it has let go. Long reads and catch-ups hold that back. */
@@ -85,12 +85,12 @@ final class Questions {
 
   /** Answers at once if the version is finished, and otherwise asks from the back of the queue. */
   void lookUp(Message.Ask ask, Allowance allowance) {
-    Rules rules = finishedRules;
-    if (rules != null
+    EpochCatalog epochCatalog = finishedRules;
+    if (epochCatalog != null
         && ask.version() <= finished
         && !(ask.question() instanceof Question.Withdrawal
             || ask.question() instanceof Question.More)) {
-      answer(ask, rules, allowance);
+      answer(ask, epochCatalog, allowance);
     } else {
       turns.submit(() -> ask(ask, allowance));
     }
@@ -112,16 +112,16 @@ final class Questions {
   void answerWaiting() {
     for (Iterator<Waiting> asks = waiting.iterator(); asks.hasNext(); ) {
       Waiting next = asks.next();
-      Rules rules = rulesFor(next);
-      if (rules != null) {
+      EpochCatalog epochCatalog = rulesFor(next);
+      if (epochCatalog != null) {
         asks.remove();
-        answer(next.ask(), rules, next.allowance());
+        answer(next.ask(), epochCatalog, next.allowance());
       }
     }
   }
 
   /** The rules to answer by, once it can be answered. A read waits only for what it reads. */
-  private @Nullable Rules rulesFor(Waiting question) {
+  private @Nullable EpochCatalog rulesFor(Waiting question) {
     long version = question.ask().version();
     if (version <= finished) {
       return finishedRules;
@@ -136,9 +136,9 @@ final class Questions {
     reads.cancel(isMeant);
   }
 
-  private void answer(Message.Ask ask, Rules rules, Allowance allowance) {
+  private void answer(Message.Ask ask, EpochCatalog epochCatalog, Allowance allowance) {
     if (!(ask.question() instanceof Question.Rows rows)) {
-      Message.Reply answer = answers.answer(ask, rules, allowance);
+      Message.Reply answer = answers.answer(ask, epochCatalog, allowance);
       if (ask.question() instanceof Question.Difference && answer instanceof Message.Answered) {
         catchUps.keep(ask.version());
       }
@@ -147,7 +147,7 @@ final class Questions {
     }
     LongRead read;
     try {
-      read = answers.begin(ask, rows.fragments(), rules, allowance);
+      read = answers.begin(ask, rows.fragments(), epochCatalog, allowance);
     } catch (RuntimeException failure) {
       reply.accept(ask.gateway(), new Message.Failed(ask.ticket(), SqlException.of(failure)));
       return;

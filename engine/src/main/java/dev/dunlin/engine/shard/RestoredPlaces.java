@@ -8,8 +8,8 @@ import dev.dunlin.core.Hashing;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.connect.Connectors;
+import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.RowSet;
-import dev.dunlin.segment.StateTree;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -40,9 +40,9 @@ final class RestoredPlaces {
   /** By source, and then by the number of the partition. */
   private final Map<Long, Map<Integer, Set<Place>>> bySource = new TreeMap<>();
 
-  private final StateTree state;
+  private final LsmTree state;
 
-  RestoredPlaces(StateTree state) {
+  RestoredPlaces(LsmTree state) {
     this.state = state;
   }
 

@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
 final class Sender {
   private static final int RESEND_TURN_ROWS = 32_768;
 
-  /** What a parcel costs before its first row, counted in rows. */
+  /** What an exchange message costs before its first row, counted in rows. */
   private static final int PARCEL_COST_ROWS = 64;
 
-  /** Its bytes are those that the shard's {@link History} holds anyway. */
+  /** Its bytes are those that the shard's {@link ChangeHistory} holds anyway. */
   private record Feed(int route, long epoch, List<Section> sections) {}
 
   private final ShardId shard;
@@ -24,7 +24,7 @@ final class Sender {
   private final List<Feed> feeds = new ArrayList<>();
   private @Nullable Connection connection;
 
-  /** The newest connection, as the hub knows it. The worker's may lag. */
+  /** The newest connection, as the event loop knows it. The worker's may lag. */
   private volatile @Nullable Connection newest;
 
   Sender(ShardId shard, Sent sent, Turns turns) {
@@ -33,7 +33,7 @@ final class Sender {
     this.turns = turns;
   }
 
-  /** Earlier connections get nothing more. Call on the hub, ahead of {@link #connect}. */
+  /** Earlier connections get nothing more. Call on the event loop, ahead of {@link #connect}. */
   void announce(Connection next) {
     newest = next;
   }
@@ -79,23 +79,28 @@ final class Sender {
     }
   }
 
-  private void resend(Connection to, Iterator<Sent.Parcel> parcels) {
+  private void resend(Connection to, Iterator<Sent.ExchangeMessage> exchangeMessages) {
     long workRows = 0;
-    while (workRows < RESEND_TURN_ROWS && parcels.hasNext()) {
-      Sent.Parcel parcel = parcels.next();
-      List<Section> sections = parcel.sections();
-      send(to, parcel.route, parcel.epoch, to.needed(parcel.epoch, sections));
+    while (workRows < RESEND_TURN_ROWS && exchangeMessages.hasNext()) {
+      Sent.ExchangeMessage exchangeMessage = exchangeMessages.next();
+      List<Section> sections = exchangeMessage.sections();
+      send(
+          to,
+          exchangeMessage.route,
+          exchangeMessage.epoch,
+          to.needed(exchangeMessage.epoch, sections));
       workRows += PARCEL_COST_ROWS + sections.stream().mapToLong(each -> each.rows().size()).sum();
     }
-    if (parcels.hasNext() && to.equals(newest)) {
-      turns.tellHub(() -> to.trunk.whenClear(() -> turns.submit(() -> resend(to, parcels))));
+    if (exchangeMessages.hasNext() && to.equals(newest)) {
+      turns.tellEventLoop(() ->
+          to.exchangeSender.whenClear(() -> turns.submit(() -> resend(to, exchangeMessages))));
     }
   }
 
   private void send(Connection to, int route, long epoch, List<Section> sections) {
-    turns.tellHub(() -> {
+    turns.tellEventLoop(() -> {
       if (to.equals(newest)) {
-        to.trunk.send(shard, route, epoch, sections);
+        to.exchangeSender.send(shard, route, epoch, sections);
       }
     });
   }

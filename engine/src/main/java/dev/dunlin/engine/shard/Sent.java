@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Sent {
   /** One send on one route. */
-  static final class Parcel {
+  static final class ExchangeMessage {
     final int route;
     final long epoch;
 
@@ -28,7 +28,7 @@ final class Sent {
     private Tagged @Nullable [] encodedRows;
     private long encodedBytes;
 
-    Parcel(int route, long epoch, List<Section> sections) {
+    ExchangeMessage(int route, long epoch, List<Section> sections) {
       this.route = route;
       this.epoch = epoch;
       this.sections = sections;
@@ -67,16 +67,16 @@ final class Sent {
   /** What a section takes on top of its rows. */
   private static final int SECTION_BYTES = 96;
 
-  private final List<Parcel> parcels = new ArrayList<>();
-  private final Deque<Parcel> unencoded = new ArrayDeque<>();
+  private final List<ExchangeMessage> exchangeMessages = new ArrayList<>();
+  private final Deque<ExchangeMessage> unencoded = new ArrayDeque<>();
   private long forgottenThrough;
   private long bytes;
 
   void add(int route, long epoch, List<Section> sections) {
-    Parcel parcel = new Parcel(route, epoch, sections);
-    parcels.add(parcel);
+    ExchangeMessage exchangeMessage = new ExchangeMessage(route, epoch, sections);
+    exchangeMessages.add(exchangeMessage);
     if (!sections.isEmpty()) {
-      unencoded.addLast(parcel);
+      unencoded.addLast(exchangeMessage);
     }
   }
 
@@ -88,30 +88,35 @@ final class Sent {
     return !unencoded.isEmpty();
   }
 
-  /** Encodes some parcels. This is left until they are on their way, so it delays no row. */
+  /**
+   * Encodes some exchange messages. This is left until they are on their way, so it delays no row.
+   */
   void advance() {
     long workRows = 0;
     while (workRows < TURN_ROWS && hasWork()) {
-      Parcel parcel = unencoded.removeFirst();
-      workRows += parcel.encode();
-      bytes += parcel.encodedBytes;
+      ExchangeMessage exchangeMessage = unencoded.removeFirst();
+      workRows += exchangeMessage.encode();
+      bytes += exchangeMessage.encodedBytes;
     }
   }
 
-  /** The parcels of all later epochs, in the order in which they were sent. */
-  List<Parcel> after(long epoch) {
+  /** The exchange messages of all later epochs, in the order in which they were sent. */
+  List<ExchangeMessage> after(long epoch) {
     check(
         epoch >= forgottenThrough,
         "epoch %d is needed, but %d was safe",
         epoch + 1,
         forgottenThrough);
-    return parcels.stream().filter(parcel -> parcel.epoch > epoch).toList();
+    return exchangeMessages.stream()
+        .filter(exchangeMessage -> exchangeMessage.epoch > epoch)
+        .toList();
   }
 
   void forgetThrough(long cut) {
     forgottenThrough = Math.max(forgottenThrough, cut);
-    parcels.removeIf(parcel -> parcel.epoch <= cut);
-    unencoded.removeIf(parcel -> parcel.epoch <= cut);
-    bytes = parcels.stream().mapToLong(parcel -> parcel.encodedBytes).sum();
+    exchangeMessages.removeIf(exchangeMessage -> exchangeMessage.epoch <= cut);
+    unencoded.removeIf(exchangeMessage -> exchangeMessage.epoch <= cut);
+    bytes =
+        exchangeMessages.stream().mapToLong(exchangeMessage -> exchangeMessage.encodedBytes).sum();
   }
 }

@@ -15,14 +15,14 @@ import dev.dunlin.engine.message.BackupBlock;
 import dev.dunlin.engine.message.BackupBlock.Kind;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
-import dev.dunlin.engine.rules.Ledger;
+import dev.dunlin.engine.rules.CatalogHistory;
 import dev.dunlin.engine.shard.OutcomeStore.Piece;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Violations;
-import dev.dunlin.segment.Manifest;
+import dev.dunlin.segment.LsmTree;
+import dev.dunlin.segment.SegmentManifest;
 import dev.dunlin.segment.SegmentSettings;
 import dev.dunlin.segment.Snapshot;
-import dev.dunlin.segment.StateTree;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -42,14 +42,14 @@ public final class ShardExport {
   private static final long BLOCK_BYTES = 1 << 20;
 
   private final HashRange range;
-  private final Manifest files;
-  private final StateTree state;
+  private final SegmentManifest files;
+  private final LsmTree state;
 
   /** The caller keeps the files open meanwhile. */
-  public ShardExport(Shard shard, Manifest files, SegmentSettings settings) {
+  public ShardExport(Shard shard, SegmentManifest files, SegmentSettings settings) {
     this.files = files;
     range = HashRange.of(shard);
-    state = new StateTree(shard::holds, settings);
+    state = new LsmTree(shard::holds, settings);
     state.startFrom(files);
   }
 
@@ -95,7 +95,7 @@ public final class ShardExport {
 
   /** A new kind of store must be given its place here. */
   private static Optional<Kind> kindOf(long store) {
-    if (Ledger.isOfNotices(store)) {
+    if (CatalogHistory.isOfNotices(store)) {
       return Optional.empty();
     }
     return switch (Store.of(store)) {
@@ -117,7 +117,7 @@ public final class ShardExport {
     Set<WriteId> names = new LinkedHashSet<>();
     for (int row = 0; row < stored.size(); row++) {
       WriteId name = OutcomeStore.nameOf(stored, row);
-      if (!name.isOfGateway() && !Stages.isOwnName(name)) {
+      if (!name.isOfGateway() && !StagingTables.isOwnName(name)) {
         names.add(name);
       }
     }
@@ -163,7 +163,7 @@ public final class ShardExport {
   }
 
   private Outcome outcomeOf(WriteId name, Piece piece) {
-    return Producers.tableOf(piece)
+    return DeduplicationStore.tableOf(piece)
         .map(table -> new OutcomeStore(state, Store.ANSWERS.number(table.number())))
         .map(answers -> answers.piecesOf(name, 0))
         .orElse(List.of(piece))

@@ -2,22 +2,22 @@ package dev.dunlin.engine.shard;
 
 import dev.dunlin.checkpoint.Sieve;
 import dev.dunlin.core.Batch;
-import dev.dunlin.engine.rules.Ledger;
-import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.engine.rules.CatalogHistory;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.segment.Layout;
 import java.util.function.LongPredicate;
 
 /** What a shard needs of its checkpoints at a cut that {@code rules} govern. */
-public record ShardSieve(Shard shard, Rules rules) implements Sieve {
+public record ShardSieve(Shard shard, EpochCatalog epochCatalog) implements Sieve {
   /** The same on every shard. */
-  public static LongPredicate liveStores(Rules rules) {
-    return store -> Store.isLive(store, rules);
+  public static LongPredicate liveStores(EpochCatalog epochCatalog) {
+    return store -> Store.isLive(store, epochCatalog);
   }
 
   @Override
   public boolean isLive(long store) {
-    return Store.isLive(store, rules);
+    return Store.isLive(store, epochCatalog);
   }
 
   @Override
@@ -27,7 +27,7 @@ public record ShardSieve(Shard shard, Rules rules) implements Sieve {
 
   @Override
   public Layout layoutOf(long store) {
-    return Store.layoutOf(store, rules);
+    return Store.layoutOf(store, epochCatalog);
   }
 
   /** No operator of format 4 runs again. */
@@ -43,10 +43,12 @@ public record ShardSieve(Shard shard, Rules rules) implements Sieve {
 
   @Override
   public Batch convert(long format4Store, Batch rows) {
-    return isOldHistory(format4Store) ? History.fromFormat4(Store.idOf(format4Store), rows) : rows;
+    return isOldHistory(format4Store)
+        ? ChangeHistory.fromFormat4(Store.idOf(format4Store), rows)
+        : rows;
   }
 
   private static boolean isOldHistory(long store) {
-    return !Ledger.isOfNotices(store) && Store.of(store) == Store.HISTORY;
+    return !CatalogHistory.isOfNotices(store) && Store.of(store) == Store.HISTORY;
   }
 }

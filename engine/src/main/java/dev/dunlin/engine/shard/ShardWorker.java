@@ -23,15 +23,15 @@ import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Routes;
 import dev.dunlin.engine.rules.CatalogVersion;
-import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.Watches;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.segment.Manifest;
+import dev.dunlin.segment.LsmTree;
+import dev.dunlin.segment.SegmentManifest;
 import dev.dunlin.segment.SegmentSettings;
-import dev.dunlin.segment.StateTree;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -47,28 +47,29 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One shard on its worker thread. The hub calls the public methods, which only queue work, and
- * hears of the results through a {@link Hub} and a {@link Trunk}, on its own thread.
+ * One shard on its worker thread. The event loop calls the public methods, which only queue work,
+ * and hears of the results through an {@link EventLoop} and an {@link ExchangeSender}, on its own
+ * thread.
  *
  * <p>A shard starts at epoch 0 with nothing. It may be kept warm, be <em>opened</em> at a cut, and
  * then <em>runs</em> from its log. It lives across rosters, and connects under each.
  */
 public final class ShardWorker {
-  /** What a shard tells the hub. */
-  public interface Hub {
+  /** What a shard tells the event loop. */
+  public interface EventLoop {
     void reply(NodeId gateway, Message.Reply reply);
 
     void finished(ShardId shard, long epoch);
 
     /** What entered the shard's state between two cuts. No epoch waits for it. */
-    void cut(ShardId shard, StateTree.Checkpoint checkpoint);
+    void cut(ShardId shard, LsmTree.Checkpoint checkpoint);
 
     /** It has met a damaged block, and does nothing more. */
     void damaged(ShardId shard, String why);
   }
 
   /** The reducer trees of one roster. A shard sends each route and epoch to it once at most. */
-  public interface Trunk {
+  public interface ExchangeSender {
     void send(ShardId shard, int route, long epoch, List<Section> sections);
 
     /** Runs a task once little waits for the links, unless the roster ends first. */
@@ -80,17 +81,17 @@ public final class ShardWorker {
 
   private final Shard shard;
   private final Turns turns;
-  private final Hub hub;
-  private final StateTree state;
+  private final EventLoop eventLoop;
+  private final LsmTree state;
   private final SegmentSettings settings;
   private final Tables tables;
-  private final History history;
+  private final ChangeHistory history;
 
   /** The cuts that have been closed and have not finished. */
   private final Deque<Long> openCuts = new ArrayDeque<>();
 
-  /** From the hub. Those that no turn takes are released when the shard is abandoned. */
-  private final Queue<Manifest> manifests = new ConcurrentLinkedQueue<>();
+  /** From the event loop. Those that no turn takes are released when the shard is abandoned. */
+  private final Queue<SegmentManifest> manifests = new ConcurrentLinkedQueue<>();
 
   private final Sent sent = new Sent();
   private final Sender sender;
@@ -105,8 +106,8 @@ public final class ShardWorker {
   private final KeySamples samples = new KeySamples();
   private final Answers answers;
   private final Questions questions;
-  private final Map<Long, Rules> rulesOfOpenEpochs = new HashMap<>();
-  private @Nullable Rules finishedRules;
+  private final Map<Long, EpochCatalog> rulesOfOpenEpochs = new HashMap<>();
+  private @Nullable EpochCatalog finishedRules;
   private long finished;
 
   /**
@@ -115,7 +116,7 @@ public final class ShardWorker {
    */
   private long flowed;
 
-  private @Nullable Rules flowedRules;
+  private @Nullable EpochCatalog flowedRules;
 
   private boolean advanceQueued;
 
@@ -133,14 +134,14 @@ public final class ShardWorker {
       WorkerThread worker,
       CacheBudget budget,
       SegmentSettings settings,
-      Executor hubThread,
-      Hub hub) {
+      Executor eventLoopThread,
+      EventLoop eventLoop) {
     this.shard = shard;
-    this.hub = hub;
+    this.eventLoop = eventLoop;
     this.settings = settings;
-    turns = new Turns(worker, hubThread, why -> hub.damaged(shard.id(), why));
+    turns = new Turns(worker, eventLoopThread, why -> eventLoop.damaged(shard.id(), why));
     sender = new Sender(shard.id(), sent, turns);
-    state = new StateTree(shard::holds, settings);
+    state = new LsmTree(shard::holds, settings);
 
     tables = new Tables(shard, state);
     caches = budget.open(state, flow);
@@ -148,9 +149,15 @@ public final class ShardWorker {
     catchUp = new CatchUp(CATCH_UP_MEMTABLES_MAX * settings.memtableBytes());
     chores =
         new Chores(
-            turns, flow, sent, state, settings, new LiveWork(), cut -> hub.cut(shard.id(), cut));
+            turns,
+            flow,
+            sent,
+            state,
+            settings,
+            new LiveWork(),
+            cut -> eventLoop.cut(shard.id(), cut));
     footprint = new Footprint(() -> caches.settle(tables.bytes()));
-    history = new History(shard.id(), state);
+    history = new ChangeHistory(shard.id(), state);
     outputs = new Outputs(history);
     answers = new Answers(shard, tables, flow, history, samples, footprint, this::passBytesMax);
     questions = new Questions(shard.id(), answers, turns, this::reply, this::rulesIfReadable);
@@ -158,32 +165,38 @@ public final class ShardWorker {
 
   /**
    * Starts from a cut, which {@code rules} govern, in place of epoch 0. Nothing else may be asked
-   * of it until {@code done} has run, on the hub.
+   * of it until {@code done} has run, on the event loop.
    */
-  public void open(Manifest manifest, Rules rules, Runnable done) {
+  public void open(SegmentManifest manifest, EpochCatalog epochCatalog, Runnable done) {
     manifests.add(manifest);
     turns.submit(() ->
         warmer.finishAt(
             manifests.remove(),
-            rules,
+            epochCatalog,
             () -> {
-              readHalts(manifest, rules, (store, rows) -> flow.load(rules.plan(), store, rows));
-              loaded(manifest.cut(), rules);
-              turns.tellHub(done);
+              readHalts(
+                  manifest,
+                  epochCatalog,
+                  (store, rows) -> flow.load(epochCatalog.plan(), store, rows));
+              loaded(manifest.cut(), epochCatalog);
+              turns.tellEventLoop(done);
             }));
   }
 
-  /** Brings its caches up to a safe cut, before it is opened. {@code done} runs on the hub. */
-  public void warm(Manifest manifest, Rules rules, Runnable done) {
+  /**
+   * Brings its caches up to a safe cut, before it is opened. {@code done} runs on the event loop.
+   */
+  public void warm(SegmentManifest manifest, EpochCatalog epochCatalog, Runnable done) {
     manifests.add(manifest);
-    turns.submit(() -> warmer.warmTo(manifests.remove(), rules, () -> turns.tellHub(done)));
+    turns.submit(
+        () -> warmer.warmTo(manifests.remove(), epochCatalog, () -> turns.tellEventLoop(done)));
   }
 
   /** Gives it the files of a safe cut, to read in place of the rows that it holds. */
-  public void offer(Manifest manifest) {
+  public void offer(SegmentManifest manifest) {
     manifests.add(manifest);
     turns.submit(() -> {
-      Manifest offered = manifests.remove();
+      SegmentManifest offered = manifests.remove();
       if (offeredCut < firstOwnEpoch && finishedRules != null) {
         readHalts(offered, finishedRules, flow::inheritHalts);
       }
@@ -193,28 +206,29 @@ public final class ShardWorker {
   }
 
   /** Halts are the only stores that a shard keeps whole in memory. They are few, and small. */
-  private void readHalts(Manifest manifest, Rules rules, BiConsumer<Long, Batch> out) {
+  private void readHalts(
+      SegmentManifest manifest, EpochCatalog epochCatalog, BiConsumer<Long, Batch> out) {
     for (long store : manifest.stores()) {
-      if (Store.isLoaded(store, rules)) {
+      if (Store.isLoaded(store, epochCatalog)) {
         manifest.scan(store, settings, rows -> out.accept(Store.idOf(store), rows));
       }
     }
   }
 
-  private void loaded(long through, Rules rules) {
-    tables.opened(through, rules.catalog());
+  private void loaded(long through, EpochCatalog epochCatalog) {
+    tables.opened(through, epochCatalog.catalog());
     openEpoch = through + 1;
-    flow.setTime(rules.clock().micros());
-    flow.loaded(rules.plan(), through);
+    flow.setTime(epochCatalog.clock().micros());
+    flow.loaded(epochCatalog.plan(), through);
     history.opened(through);
     questions.forgetBefore(through);
 
     sent.forgetThrough(through);
     flowed = through;
-    flowedRules = rules;
+    flowedRules = epochCatalog;
     finished = through;
-    finishedRules = rules;
-    questions.finished(through, rules);
+    finishedRules = epochCatalog;
+    questions.finished(through, epochCatalog);
     footprint.weighState();
   }
 
@@ -227,8 +241,12 @@ public final class ShardWorker {
    * @param firstFeedEpoch the first epoch whose changes go to subscribers' nodes
    */
   public void connect(
-      Trunk trunk, Ring ring, long[] neededAfter, long firstLive, long firstFeedEpoch) {
-    Connection next = new Connection(trunk, ring, neededAfter, firstFeedEpoch);
+      ExchangeSender exchangeSender,
+      Ring ring,
+      long[] neededAfter,
+      long firstLive,
+      long firstFeedEpoch) {
+    Connection next = new Connection(exchangeSender, ring, neededAfter, firstFeedEpoch);
     sender.announce(next);
     turns.submit(() -> {
       questions.dropAll();
@@ -244,19 +262,19 @@ public final class ShardWorker {
    * Applies a write that all three replicas have synced. Nobody waits for one that is {@code
    * replayed}.
    */
-  public void apply(byte[] command, long epoch, Rules rules, boolean replayed) {
+  public void apply(byte[] command, long epoch, EpochCatalog epochCatalog, boolean replayed) {
     turns.submit(() -> {
       if (!(readable(command) instanceof Command.OfPiece write)) {
         return;
       }
       // A half cannot speak for the whole. Its gateway will ask each half again.
       boolean isAwaited = !replayed && write.shard().equals(shard.id());
-      Command.meaningOf(command, rules.catalog().level())
+      Command.meaningOf(command, epochCatalog.catalog().level())
           .run(() ->
               tables.take(
                   write,
                   epoch,
-                  rules.catalog(),
+                  epochCatalog.catalog(),
                   isAwaited
                       ? Optional.of(outcome ->
                           reply(write.gateway(), new Message.Written(write.ticket(), outcome)))
@@ -265,9 +283,9 @@ public final class ShardWorker {
   }
 
   /** Applies a logged {@link Command.Tick}. */
-  public void tick(byte[] command, Rules rules) {
-    turns.submit(
-        () -> tables.tick((Command.Tick) Command.decode(command), openEpoch, rules.catalog()));
+  public void tick(byte[] command, EpochCatalog epochCatalog) {
+    turns.submit(() ->
+        tables.tick((Command.Tick) Command.decode(command), openEpoch, epochCatalog.catalog()));
   }
 
   /** It queues nothing. */
@@ -276,31 +294,33 @@ public final class ShardWorker {
   }
 
   /** Whether a piece for this table may be logged with no trial. It queues nothing. */
-  public boolean takesUntried(RelationId table, long rowBytesMax, Rules rules) {
+  public boolean takesUntried(RelationId table, long rowBytesMax, EpochCatalog epochCatalog) {
     boolean isOld =
-        rules.catalog().find(table).isPresent()
-            && rules.catalog().firstVersion(table) < rules.endOfOldWrites();
+        epochCatalog.catalog().find(table).isPresent()
+            && epochCatalog.catalog().firstVersion(table) < epochCatalog.endOfOldWrites();
     return (!isOld || tables.isMeasured(table))
         && tables.widestRowBytes(table) <= rowBytesMax
-        && !tables.stages.isAnyOn(table);
+        && !tables.stagingTables.isAnyOn(table);
   }
 
-  public void tryOut(Message.Try trial, long clockMicros, Rules rules) {
+  public void tryOut(Message.Try trial, long clockMicros, EpochCatalog epochCatalog) {
     turns.submit(() -> {
       if (readable(trial.command().array()) instanceof Command.Write write) {
         reply(
             write.gateway(),
             new Message.Written(
                 trial.ticket(),
-                tables.tryOut(write, trial.aim(), trial.stage(), clockMicros, rules.catalog())));
+                tables.tryOut(
+                    write, trial.aim(), trial.stage(), clockMicros, epochCatalog.catalog())));
       }
     });
   }
 
   /** Lets go of the outcomes of the writes up to an epoch, as a record in its log says. */
-  public void forgetOutcomes(Command.Forget forget, Rules rules) {
-    turns.submit(
-        () -> tables.forgetOutcomes(forget, openEpoch, rules.catalog(), rules.endOfOldWrites()));
+  public void forgetOutcomes(Command.Forget forget, EpochCatalog epochCatalog) {
+    turns.submit(() ->
+        tables.forgetOutcomes(
+            forget, openEpoch, epochCatalog.catalog(), epochCatalog.endOfOldWrites()));
   }
 
   /** No subscriber need resume from before this version, if the changes take so many bytes. */
@@ -309,23 +329,24 @@ public final class ShardWorker {
   }
 
   /** Ends an epoch's inputs with the commits that have won, and starts its operators. */
-  public void close(long epoch, Rules rules, boolean isCut, List<Long> winners) {
+  public void close(long epoch, EpochCatalog epochCatalog, boolean isCut, List<Long> winners) {
     turns.submit(() -> {
-      tables.commit(winners, epoch, rules.catalog());
-      rulesOfOpenEpochs.put(epoch, rules);
+      tables.commit(winners, epoch, epochCatalog.catalog());
+      rulesOfOpenEpochs.put(epoch, epochCatalog);
       enterNextEpoch(epoch);
       if (isCut) {
         state.cutAt(epoch);
         openCuts.add(epoch);
       }
-      Map<RelationId, Batch> changes = tables.close(epoch, rules.catalog());
+      Map<RelationId, Batch> changes = tables.close(epoch, epochCatalog.catalog());
       openEpoch = epoch + 1;
-      changes.forEach((table, rows) -> outputs.add(table, epoch, tables.shown(table, rows), rules));
+      changes.forEach(
+          (table, rows) -> outputs.add(table, epoch, tables.shown(table, rows), epochCatalog));
       changes.values().forEach(footprint::addChanges);
 
       feed(Routes.TABLE_STAGE, epoch);
-      flow.setTime(rules.clock().micros());
-      flow.open(epoch, rules.plan(), rules.watches().views(), changes);
+      flow.setTime(epochCatalog.clock().micros());
+      flow.open(epoch, epochCatalog.plan(), epochCatalog.watches().views(), changes);
       queueAdvance();
     });
   }
@@ -359,12 +380,12 @@ public final class ShardWorker {
     });
   }
 
-  /** Tells the hub what the flow has found, and how many rows each table has here. */
-  public void survey(boolean measure, BiConsumer<Survey, Map<RelationId, Long>> onHub) {
+  /** Tells the event loop what the flow has found, and how many rows each table has here. */
+  public void survey(boolean measure, BiConsumer<Survey, Map<RelationId, Long>> onEventLoop) {
     turns.submit(() -> {
       Survey survey = flow.survey(measure);
       Map<RelationId, Long> sizes = tables.sizes();
-      turns.tellHub(() -> onHub.accept(survey, sizes));
+      turns.tellEventLoop(() -> onEventLoop.accept(survey, sizes));
     });
   }
 
@@ -496,12 +517,12 @@ public final class ShardWorker {
   }
 
   /** The rules of an unfinished version, if all that a read of these relations needs is done. */
-  private Optional<Rules> rulesIfReadable(List<RelationId> relations, long version) {
+  private Optional<EpochCatalog> rulesIfReadable(List<RelationId> relations, long version) {
     return Optional.ofNullable(rulesOfOpenEpochs.get(version))
-        .filter(rules -> finishedFor(relations, rules.catalog()) >= version);
+        .filter(epochCatalog -> finishedFor(relations, epochCatalog.catalog()) >= version);
   }
 
-  private Rules rulesOf(long epoch) {
+  private EpochCatalog rulesOf(long epoch) {
     return requireNonNull(rulesOfOpenEpochs.get(epoch));
   }
 
@@ -526,14 +547,15 @@ public final class ShardWorker {
 
   private void finishFlowed() {
     while (finished < flowed && !switches.areUnderWay(finished + 1)) {
-      Rules rules = requireNonNull(rulesOfOpenEpochs.remove(++finished));
-      if (finishedRules != null && finishedRules.building().size() > rules.building().size()) {
+      EpochCatalog epochCatalog = requireNonNull(rulesOfOpenEpochs.remove(++finished));
+      if (finishedRules != null
+          && finishedRules.building().size() > epochCatalog.building().size()) {
         // A build that was given up has freed its state all at once.
         footprint.weighState();
       }
-      finishedRules = rules;
-      questions.finished(finished, rules);
-      tables.removeDropped(rules.catalog());
+      finishedRules = epochCatalog;
+      questions.finished(finished, epochCatalog);
+      tables.removeDropped(epochCatalog.catalog());
       if (history.finished(finished)) {
         tables.needsDate(finished);
       }
@@ -543,12 +565,12 @@ public final class ShardWorker {
       }
       chores.queue();
       long epoch = finished;
-      turns.tellHub(() -> hub.finished(shard.id(), epoch));
+      turns.tellEventLoop(() -> eventLoop.finished(shard.id(), epoch));
     }
   }
 
   private void reply(NodeId gateway, Message.Reply reply) {
-    turns.tellHub(() -> hub.reply(gateway, reply));
+    turns.tellEventLoop(() -> eventLoop.reply(gateway, reply));
   }
 
   private final class LiveWork implements Chores.Epochs {
@@ -565,7 +587,7 @@ public final class ShardWorker {
 
   private final class FlowShard implements ShardFlow.Shard {
     @Override
-    public StateTree state() {
+    public LsmTree state() {
       return state;
     }
 

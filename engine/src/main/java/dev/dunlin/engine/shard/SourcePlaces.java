@@ -7,8 +7,8 @@ import dev.dunlin.core.Type;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.connect.Connectors;
+import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.RowSet;
-import dev.dunlin.segment.StateTree;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,9 +36,9 @@ final class SourcePlaces {
 
   private final Map<Long, BatchBuilder> changes = new TreeMap<>();
 
-  private final StateTree state;
+  private final LsmTree state;
 
-  SourcePlaces(StateTree state) {
+  SourcePlaces(LsmTree state) {
     this.state = state;
   }
 

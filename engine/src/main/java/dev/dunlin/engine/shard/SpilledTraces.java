@@ -4,9 +4,9 @@ import com.carrotsearch.hppc.LongLongHashMap;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.segment.Layout;
+import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.Placement;
 import dev.dunlin.segment.RowSet;
-import dev.dunlin.segment.StateTree;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,7 +19,7 @@ final class SpilledTraces {
   private final RowSet stored;
   private boolean isEmpty;
 
-  SpilledTraces(StateTree state) {
+  SpilledTraces(LsmTree state) {
     stored = state.open(Store.SPILLED_TRACES.number(0), LAYOUT).withoutPastVersions();
     isEmpty = stored.latest().rowCount() == 0;
   }

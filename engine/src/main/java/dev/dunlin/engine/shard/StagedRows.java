@@ -6,10 +6,10 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.Stage;
+import dev.dunlin.plan.StagingTable;
 import dev.dunlin.segment.Layout;
+import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.RowSet;
-import dev.dunlin.segment.StateTree;
 import dev.dunlin.segment.TimeRange;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,7 +18,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
- * One {@link Stage} on one shard.
+ * One {@link StagingTable} on one shard.
  *
  * <p>Other writes of its keys wait at their trials. One that is logged all the same must still be
  * applied. Before the commit it <em>overtakes</em> the staged row, and the stage can then never be
@@ -29,7 +29,7 @@ abstract sealed class StagedRows permits ListedRows, MatchedRows {
   /** Past this many keys, a stage holds all the rows that its table has instead. */
   private static final int HELD_KEYS_MAX = 1 << 17;
 
-  final Stage stage;
+  final StagingTable stagingTable;
   final Table target;
 
   /** A commit counts from the close of its epoch, and the catalog shows it only in the next. */
@@ -48,19 +48,21 @@ abstract sealed class StagedRows permits ListedRows, MatchedRows {
 
   private boolean holdsAllRows;
 
-  StagedRows(Stage stage, Table staged, Table target, StateTree state) {
-    this.stage = stage;
+  StagedRows(StagingTable stagingTable, Table staged, Table target, LsmTree state) {
+    this.stagingTable = stagingTable;
     this.staged = staged;
     this.target = target;
-    key = stage.table().primaryKey();
+    key = stagingTable.table().primaryKey();
     overtaken =
         state
-            .open(Store.OVERTAKEN.number(stage.id().number()), overtakenLayout(stage.table()))
+            .open(
+                Store.OVERTAKEN.number(stagingTable.id().number()),
+                overtakenLayout(stagingTable.table()))
             .withoutPastVersions();
   }
 
   /** Takes note of the stage as the catalog has it now. */
-  void follow(Stage now) {
+  void follow(StagingTable now) {
     isCommitted |= now.isCommitted();
   }
 
@@ -96,7 +98,7 @@ abstract sealed class StagedRows permits ListedRows, MatchedRows {
 
   /** A column that was added to the table since would lose its values. */
   boolean takesRows() {
-    return !isCommitted && target.definition().fields().size() == stage.kindColumn();
+    return !isCommitted && target.definition().fields().size() == stagingTable.kindColumn();
   }
 
   /** Keeps what a piece comes to, in place of applying it. */
@@ -117,17 +119,17 @@ abstract sealed class StagedRows permits ListedRows, MatchedRows {
   abstract Table searchedForKeys();
 
   /** The keys that are left to move, as rows of the stage's table. */
-  abstract Batch keysOn(Arc arc, List<Stage.Kind> kinds);
+  abstract Batch keysOn(Arc arc, List<StagingTable.Kind> kinds);
 
   Batch keysOn(Arc arc, UnaryOperator<Batch> filter) {
-    List<Batch> keys = new ArrayList<>(List.of(Batch.empty(stage.table().types())));
+    List<Batch> keys = new ArrayList<>(List.of(Batch.empty(stagingTable.table().types())));
     searchedForKeys().rows().scan(arc, TimeRange.ALL, rows -> keys.add(keysOf(filter.apply(rows))));
     return Batch.concat(keys);
   }
 
   /** As new rows of the stage's table. */
   Batch keysOf(Batch rows) {
-    return Batch.inserts(keepingOnly(key, rows, stage.table()).columns(), rows.size());
+    return Batch.inserts(keepingOnly(key, rows, stagingTable.table()).columns(), rows.size());
   }
 
   /** Those of the rows whose keys are not in the stage's table. */

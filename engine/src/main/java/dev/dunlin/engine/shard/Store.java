@@ -2,8 +2,8 @@ package dev.dunlin.engine.shard;
 
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.RelationId;
-import dev.dunlin.engine.rules.Ledger;
-import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.engine.rules.CatalogHistory;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
 import dev.dunlin.segment.Layout;
@@ -12,7 +12,7 @@ import java.util.List;
 
 /**
  * The kinds of a shard's stores. A store's number has its kind in the top byte, and an id below.
- * The numbers are part of the stored format. Kind 0 is the {@link Ledger}'s.
+ * The numbers are part of the stored format. Kind 0 is the {@link CatalogHistory}'s.
  */
 enum Store {
   /** The outcomes that producers' writes had. */
@@ -83,47 +83,48 @@ enum Store {
   }
 
   /** A store that these rules do not know yet is live. */
-  static boolean isLive(long number, Rules rules) {
-    return Ledger.isOfNotices(number)
-        ? Ledger.isLive(number, rules)
+  static boolean isLive(long number, EpochCatalog epochCatalog) {
+    return CatalogHistory.isOfNotices(number)
+        ? CatalogHistory.isLive(number, epochCatalog)
         : switch (of(number)) {
           case OUTCOMES, FORGOTTEN, CLOCK, HISTORY, CHANGES, DATES, SPILLED_TRACES -> true;
           case TABLE, TOMBSTONES, OVERTAKEN, WIDTHS, ANSWERS ->
-              !rules.catalog().isDropped(tableOf(number));
-          case OPERATOR -> !rules.plan().isDropped(idOf(number));
+              !epochCatalog.catalog().isDropped(tableOf(number));
+          case OPERATOR -> !epochCatalog.plan().isDropped(idOf(number));
           case SOURCE_PLACES, RESTORED_PLACES ->
-              !rules.catalog().connectors().isDropped(idOf(number));
+              !epochCatalog.catalog().connectors().isDropped(idOf(number));
         };
   }
 
   /** Whether a shard that is opened under these rules has to read the whole store into memory. */
-  static boolean isLoaded(long number, Rules rules) {
-    return !Ledger.isOfNotices(number)
+  static boolean isLoaded(long number, EpochCatalog epochCatalog) {
+    return !CatalogHistory.isOfNotices(number)
         && of(number) == OPERATOR
-        && isLive(number, rules)
-        && rules.plan().isLoaded(idOf(number));
+        && isLive(number, epochCatalog)
+        && epochCatalog.plan().isLoaded(idOf(number));
   }
 
   /** How a live store is kept, but for the number of its sums. */
-  static Layout layoutOf(long number, Rules rules) {
-    if (Ledger.isOfNotices(number)) {
-      return Ledger.LAYOUT;
+  static Layout layoutOf(long number, EpochCatalog epochCatalog) {
+    if (CatalogHistory.isOfNotices(number)) {
+      return CatalogHistory.LAYOUT;
     }
     return switch (of(number)) {
       case TABLE ->
-          TableRows.layout(storedTable(number, rules), (int) (idOf(number) >>> Integer.SIZE));
-      case TOMBSTONES -> Tombstones.layout(storedTable(number, rules));
-      case OVERTAKEN -> StagedRows.overtakenLayout(storedTable(number, rules));
-      case OPERATOR -> rules.plan().layoutOf(idOf(number));
-      case OUTCOMES, ANSWERS -> Producers.LAYOUT;
+          TableRows.layout(
+              storedTable(number, epochCatalog), (int) (idOf(number) >>> Integer.SIZE));
+      case TOMBSTONES -> Tombstones.layout(storedTable(number, epochCatalog));
+      case OVERTAKEN -> StagedRows.overtakenLayout(storedTable(number, epochCatalog));
+      case OPERATOR -> epochCatalog.plan().layoutOf(idOf(number));
+      case OUTCOMES, ANSWERS -> DeduplicationStore.LAYOUT;
       case SPILLED_TRACES -> SpilledTraces.LAYOUT;
-      case HISTORY, CHANGES -> History.LAYOUT;
+      case HISTORY, CHANGES -> ChangeHistory.LAYOUT;
       case FORGOTTEN, CLOCK, SOURCE_PLACES, RESTORED_PLACES, DATES, WIDTHS -> SMALL;
     };
   }
 
-  private static Relation.Table storedTable(long number, Rules rules) {
-    return RowIds.stored((Relation.Table) rules.catalog().require(tableOf(number)));
+  private static Relation.Table storedTable(long number, EpochCatalog epochCatalog) {
+    return RowIds.stored((Relation.Table) epochCatalog.catalog().require(tableOf(number)));
   }
 
   boolean has(long number) {

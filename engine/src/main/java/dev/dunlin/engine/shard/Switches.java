@@ -4,7 +4,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.dataflow.ShardFlow;
 import dev.dunlin.engine.message.Routes;
-import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -54,29 +54,30 @@ final class Switches {
   }
 
   /** Call between two epochs, while the flow still has the plan of the first. */
-  void enter(long epoch, Rules before, Rules rules) {
-    for (RelationId origin : replacedOrigins(before, rules)) {
-      Relation live = rules.catalog().findByOrigin(origin).orElseThrow();
+  void enter(long epoch, EpochCatalog before, EpochCatalog epochCatalog) {
+    for (RelationId origin : replacedOrigins(before, epochCatalog)) {
+      Relation live = epochCatalog.catalog().findByOrigin(origin).orElseThrow();
       Relation last = before.catalog().findByOrigin(origin).orElseThrow();
       OfEpoch switches = byEpoch.computeIfAbsent(epoch, _ -> new OfEpoch());
-      switches.all.add(new Switch(last, live, rules.plan().stageOf(live.id()), epoch, flow));
-      if (before.plan().readsLargeTable(last.id()) || rules.plan().readsLargeTable(live.id())) {
+      switches.all.add(new Switch(last, live, epochCatalog.plan().stageOf(live.id()), epoch, flow));
+      if (before.plan().readsLargeTable(last.id())
+          || epochCatalog.plan().readsLargeTable(live.id())) {
         switches.rounds = Routes.SWITCH_ROUNDS_MAX;
       }
     }
   }
 
   /** The watched views that get a new query version from one epoch's rules to the next. */
-  static List<RelationId> replacedOrigins(Rules before, Rules rules) {
-    if (before.catalog().equals(rules.catalog())) {
+  static List<RelationId> replacedOrigins(EpochCatalog before, EpochCatalog epochCatalog) {
+    if (before.catalog().equals(epochCatalog.catalog())) {
       return List.of();
     }
-    return rules.watches().byRelation().keySet().stream()
+    return epochCatalog.watches().byRelation().keySet().stream()
         .filter(origin ->
             before
                 .catalog()
                 .findByOrigin(origin)
-                .filter(last -> rules.catalog().find(last.id()).isEmpty())
+                .filter(last -> epochCatalog.catalog().find(last.id()).isEmpty())
                 .isPresent())
         .sorted()
         .toList();

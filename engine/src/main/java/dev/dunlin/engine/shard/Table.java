@@ -15,7 +15,7 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
 import dev.dunlin.plan.TableOptions;
 import dev.dunlin.segment.Layout;
-import dev.dunlin.segment.StateTree;
+import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.TimeRange;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,13 +25,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One table on one shard. It holds nothing but the open epoch's changes: its rows, of every version
- * that can be read, are in the state tree. It takes and gives them in their {@link RowIds#stored
+ * that can be read, are in the LSM tree. It takes and gives them in their {@link RowIds#stored
  * stored} form.
  */
 final class Table {
   private static final int MEASURED_ROWS = 4096;
 
-  private final StateTree state;
+  private final LsmTree state;
   private final @Nullable Tombstones tombstones;
   private final List<Batch> openChanges = new ArrayList<>();
   private Relation.Table definition;
@@ -49,7 +49,7 @@ final class Table {
   /** Present while it has a retention. */
   private @Nullable Sweep sweep;
 
-  Table(Relation.Table declared, Level level, StateTree state) {
+  Table(Relation.Table declared, Level level, LsmTree state) {
     this.level = level;
     this.state = state;
     definition = RowIds.stored(declared);

@@ -7,10 +7,10 @@ import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.TableOptions;
 import dev.dunlin.segment.Layout;
+import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.RowCursor;
 import dev.dunlin.segment.RowSet;
 import dev.dunlin.segment.Snapshot;
-import dev.dunlin.segment.StateTree;
 import dev.dunlin.segment.TimeRange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,9 +21,9 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * A table's rows in a shard's state tree. Each row is stored with the fewest added columns from
- * which it can be {@link AddedColumns#narrowest made again}, and each such width has a store. So a
- * new column rewrites nothing.
+ * A table's rows in a shard's LSM tree. Each row is stored with the fewest added columns from which
+ * it can be {@link AddedColumns#narrowest made again}, and each such width has a store. So a new
+ * column rewrites nothing.
  */
 final class TableRows {
   /** The stored rows of some keys. If they are over the limit of their read, some are missing. */
@@ -47,7 +47,7 @@ final class TableRows {
   private final Batch noRows;
 
   /** The table is in its {@link RowIds#stored stored} form. */
-  TableRows(Relation.Table table, StateTree state) {
+  TableRows(Relation.Table table, LsmTree state) {
     this.table = table;
     noRows = Batch.empty(table.types());
     byAddedColumns =

@@ -29,11 +29,11 @@ import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RestoreMarker;
 import dev.dunlin.plan.RowIds;
-import dev.dunlin.plan.Stage;
+import dev.dunlin.plan.StagingTable;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.connect.ConnectorTables;
+import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.RowSet;
-import dev.dunlin.segment.StateTree;
 import dev.dunlin.store.Probe;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,7 +50,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One shard's tables: applies each logged write once, and collects each epoch's changes. */
 final class Tables {
-  final Stages stages = new Stages();
+  final StagingTables stagingTables = new StagingTables();
 
   private final Map<RelationId, Table> tables = new TreeMap<>();
 
@@ -63,7 +63,7 @@ final class Tables {
   private final Set<RelationId> measured = ConcurrentHashMap.newKeySet();
 
   private final Shard shard;
-  private final StateTree state;
+  private final LsmTree state;
   private final SourcePlaces sourcePlaces;
   private final RestoredPlaces restoredPlaces;
 
@@ -71,7 +71,7 @@ final class Tables {
   private final RowSet clock;
 
   private PreparedPieces prepared = new PreparedPieces();
-  private Producers producers;
+  private DeduplicationStore deduplicationStore;
   private EpochDates dates;
   private CatalogVersion followed = CatalogVersion.EMPTY;
   private long clockMicros;
@@ -82,10 +82,10 @@ final class Tables {
   private volatile ExpiryPlan expiryPlan = ExpiryPlan.NONE;
 
   /** The tree is empty so far. */
-  Tables(Shard shard, StateTree state) {
+  Tables(Shard shard, LsmTree state) {
     this.shard = shard;
     this.state = state;
-    producers = new Producers(state);
+    deduplicationStore = new DeduplicationStore(state);
     dates = new EpochDates(state);
     sourcePlaces = new SourcePlaces(state);
     restoredPlaces = new RestoredPlaces(state);
@@ -94,19 +94,19 @@ final class Tables {
 
   /** The tree now starts from a cut that has this catalog. Only a few small stores are read. */
   void opened(long cut, CatalogVersion catalog) {
-    producers = new Producers(state);
+    deduplicationStore = new DeduplicationStore(state);
     dates = new EpochDates(state);
     clockMicros = 0;
     clock.latest().scan(Arc.WHOLE, rows -> clockMicros += Arrays.stream(rows.weights()).sum());
-    lastToDate = producers.isEmpty() ? 0 : cut;
+    lastToDate = deduplicationStore.isEmpty() ? 0 : cut;
     tables.clear();
     measured.clear();
-    stages.clear();
+    stagingTables.clear();
     followed = CatalogVersion.EMPTY;
     for (Relation relation : Lists.concat(catalog.relations(), List.of(ConnectorTables.PROGRESS))) {
       if (relation instanceof Relation.Table) {
         publishWidth(table(relation.id(), catalog));
-        producers.openAnswersOf(relation.id());
+        deduplicationStore.openAnswersOf(relation.id());
       }
     }
   }
@@ -150,8 +150,8 @@ final class Tables {
           } else if (!(piece instanceof Command.Register receipt)) {
             // Its gateway has had the outcome since it was prepared.
             var _ = apply(piece, epoch, catalog, false);
-          } else if (producers.earlier(receipt.id(), receipt.from()) == null) {
-            producers.remember(
+          } else if (deduplicationStore.earlier(receipt.id(), receipt.from()) == null) {
+            deduplicationStore.remember(
                 receipt.id(),
                 receipt.from(),
                 epoch,
@@ -180,7 +180,7 @@ final class Tables {
     if (command instanceof Command.Claim claim) {
       return orRejected(() -> {
         requireReached(claim.id(), epoch, catalog);
-        producers.claim(claim.id(), claim.token(), epoch);
+        deduplicationStore.claim(claim.id(), claim.token(), epoch);
         requireClaim(claim.id(), claim.token());
         return Outcome.Passed.NO_ROWS;
       });
@@ -205,11 +205,11 @@ final class Tables {
         };
     // Rejections are remembered too: a late copy must not succeed after the client was told no.
     if (!(command instanceof Command.Write write) || catalog.level() == Level.V5) {
-      producers.remember(command.id(), command.from(), epoch, outcome);
+      deduplicationStore.remember(command.id(), command.from(), epoch, outcome);
     } else if (write.id().isOfGateway()) {
-      producers.rememberUnnamed(write.id(), write.from(), epoch, outcome, isAwaited);
+      deduplicationStore.rememberUnnamed(write.id(), write.from(), epoch, outcome, isAwaited);
     } else {
-      producers.rememberNamed(write.id(), write.from(), epoch, outcome, write.table());
+      deduplicationStore.rememberNamed(write.id(), write.from(), epoch, outcome, write.table());
     }
     return outcome;
   }
@@ -218,7 +218,7 @@ final class Tables {
   private @Nullable Outcome earlier(Command.OfPiece command, int from, CatalogVersion catalog) {
     Command.OfPiece piece =
         command instanceof Command.StagedWrite staged ? staged.piece() : command;
-    return producers.earlier(
+    return deduplicationStore.earlier(
         piece.id(),
         from,
         restored ->
@@ -248,8 +248,8 @@ final class Tables {
         Batch own = Hashing.within(rows, rows.columns().subList(0, keyWidth), shard::holds);
         table(owner, catalog).loadTombstones(epoch, own.withColumns(0, keyWidth), own);
       }
-      case WRITES -> producers.loadWrites(rows, epoch);
-      case FORGOTTEN_WRITES -> producers.loadTraces(rows, epoch);
+      case WRITES -> deduplicationStore.loadWrites(rows, epoch);
+      case FORGOTTEN_WRITES -> deduplicationStore.loadTraces(rows, epoch);
       case SOURCE_POSITIONS -> restoredPlaces.load(block.owner(), rows, epoch);
     }
     return new Outcome.Applied(epoch, Command.Write.END, Optional.empty(), Optional.empty());
@@ -273,7 +273,7 @@ final class Tables {
       if (prepare.piece() instanceof Command.Write write) {
         KeyByKey piece = new KeyByKey(table(write.table(), catalog), write, clockMicros);
         if (earlier == null
-            && stages.on(write.table()).stream()
+            && stagingTables.on(write.table()).stream()
                 .anyMatch(stage -> stage.hasAny(write.mutation().rows()))) {
           return new Outcome.Postponed();
         }
@@ -294,16 +294,16 @@ final class Tables {
 
   /** Judges a piece as if it were applied, and keeps what it comes to in its stage. */
   private Outcome stage(Command.StagedWrite staged, long epoch, CatalogVersion catalog) {
-    WriteId pending = Stages.pendingName(staged.stage(), staged.id());
-    Outcome outcome = producers.earlier(pending, staged.from());
+    WriteId pending = StagingTables.pendingName(staged.stage(), staged.id());
+    Outcome outcome = deduplicationStore.earlier(pending, staged.from());
     if (outcome == null) {
       outcome = stageNew(staged, epoch, catalog);
       RelationId table = staged.piece().table();
       if (outcome instanceof Outcome.Applied && staged.id().isOfGateway()) {
         Outcome conflict = new Outcome.Rejected(Conflicts.in(table(table, catalog).definition()));
-        producers.rememberUnnamedOr(conflict, pending, staged.from(), epoch, outcome);
+        deduplicationStore.rememberUnnamedOr(conflict, pending, staged.from(), epoch, outcome);
       } else {
-        producers.rememberNamed(pending, staged.from(), epoch, outcome, table);
+        deduplicationStore.rememberNamed(pending, staged.from(), epoch, outcome, table);
       }
     }
     return outcome;
@@ -319,7 +319,7 @@ final class Tables {
       return new Outcome.Rejected(SqlException.of(failure));
     }
     Outcome conflict = new Outcome.Rejected(Conflicts.in(table.definition()));
-    StagedRows into = stages.find(staged.stage()).filter(StagedRows::takesRows).orElse(null);
+    StagedRows into = stagingTables.find(staged.stage()).filter(StagedRows::takesRows).orElse(null);
     if (into == null) {
       return conflict;
     }
@@ -330,7 +330,7 @@ final class Tables {
     ListedRows under =
         write.mutation() instanceof Mutation.Put && into instanceof ListedRows own ? own : null;
     Batch free = all;
-    for (StagedRows stage : stages.on(write.table())) {
+    for (StagedRows stage : stagingTables.on(write.table())) {
       free = stage.equals(under) ? free : stage.freeFor(into, free);
     }
     Outcome outcome =
@@ -357,8 +357,8 @@ final class Tables {
     for (int place = 0; place < seal.stages().size(); place++) {
       Table target = table(seal.targets().get(place), catalog);
       RelationId id = seal.stages().get(place);
-      if (stages.find(id).map(StagedRows::isOvertaken).orElse(true)
-          || !producers.canCopy(Stages.pendingName(id, seal.id()), seal.id())) {
+      if (stagingTables.find(id).map(StagedRows::isOvertaken).orElse(true)
+          || !deduplicationStore.canCopy(StagingTables.pendingName(id, seal.id()), seal.id())) {
         throw Conflicts.in(target.definition());
       }
     }
@@ -367,8 +367,8 @@ final class Tables {
   private void seal(Command.Seal seal, long epoch, CatalogVersion catalog) {
     follow(catalog);
     for (RelationId id : seal.stages()) {
-      stages.find(id).ifPresent(stage -> stage.isCommitted = true);
-      producers.copy(Stages.pendingName(id, seal.id()), seal.id(), epoch);
+      stagingTables.find(id).ifPresent(stage -> stage.isCommitted = true);
+      deduplicationStore.copy(StagingTables.pendingName(id, seal.id()), seal.id(), epoch);
     }
   }
 
@@ -384,7 +384,7 @@ final class Tables {
   }
 
   private void requireClaim(WriteId name, long token) {
-    if (!producers.isClaimedBy(name, token)) {
+    if (!deduplicationStore.isClaimedBy(name, token)) {
       throw Conflicts.takenOver();
     }
   }
@@ -413,12 +413,13 @@ final class Tables {
       return new Outcome.Rejected(SqlException.of(failure));
     }
     KeyByKey piece = new KeyByKey(table, write, clockMicros);
-    if (Stage.of(table.definition()).isPresent()) {
+    if (StagingTable.of(table.definition()).isPresent()) {
       // To delete a row from a committed stage is to move it to its table.
-      stages
+      stagingTables
           .find(write.table())
-          .ifPresent(
-              stage -> stage.move(piece.rowsOn(shard), epoch, stages.on(stage.stage.target())));
+          .ifPresent(stage ->
+              stage.move(
+                  piece.rowsOn(shard), epoch, stagingTables.on(stage.stagingTable.target())));
       return piece.untouched(epoch);
     }
     if (!(write.mutation() instanceof Mutation.Sourced sourced)) {
@@ -439,7 +440,7 @@ final class Tables {
   }
 
   private Outcome applyAfterStages(KeyByKey piece, RelationId table, long epoch) {
-    stages.on(table).forEach(stage -> stage.giveWay(piece.rowsOn(shard), epoch));
+    stagingTables.on(table).forEach(stage -> stage.giveWay(piece.rowsOn(shard), epoch));
     return piece.apply(shard, epoch);
   }
 
@@ -478,8 +479,8 @@ final class Tables {
             : OptionalLong.empty();
     return orRejected(() -> {
       Table table = table(write.table(), catalog);
-      Trials trials = new Trials(stages, prepared);
-      Optional<StagedRows> moved = stages.find(write.table());
+      Trials trials = new Trials(stagingTables, prepared);
+      Optional<StagedRows> moved = stagingTables.find(write.table());
       if (moved.isPresent()) {
         return trials.weighMove(write, table, moved.get().target);
       }
@@ -532,14 +533,19 @@ final class Tables {
       Table table = tables.get(slice.table());
       if (table != null && !catalog.isDropped(slice.table())) {
         table.expire(
-            epoch, slice, clockMicros, tick.time(), rows -> stages.unlisted(slice.table(), rows));
+            epoch,
+            slice,
+            clockMicros,
+            tick.time(),
+            rows -> stagingTables.unlisted(slice.table(), rows));
       }
     }
   }
 
   void forgetOutcomes(Command.Forget forget, long epoch, CatalogVersion catalog, long upgraded) {
     follow(catalog);
-    prepared.inTurn(forget, () -> producers.forget(forget, epoch, catalog.numbering(), upgraded));
+    prepared.inTurn(
+        forget, () -> deduplicationStore.forget(forget, epoch, catalog.numbering(), upgraded));
   }
 
   /** The shard has kept changes of an epoch for subscribers. */
@@ -557,7 +563,7 @@ final class Tables {
     follow(catalog);
 
     sourcePlaces.close(epoch);
-    if (producers.close(epoch)) {
+    if (deduplicationStore.close(epoch)) {
       needsDate(epoch);
     }
     Map<RelationId, Batch> changed = new TreeMap<>();
@@ -573,8 +579,8 @@ final class Tables {
     expiryPlan =
         new ExpiryPlan(
             sweeps,
-            producers.sweepProgress(),
-            producers.earliestEpoch(),
+            deduplicationStore.sweepProgress(),
+            deduplicationStore.earliestEpoch(),
             dates.dates(),
             lastToDate > dates.dates().lastEpoch());
     return changed;
@@ -637,11 +643,11 @@ final class Tables {
   }
 
   OptionalLong oldUses(List<WriteId> names, long upgraded) {
-    return producers.oldUses(names, upgraded);
+    return deduplicationStore.oldUses(names, upgraded);
   }
 
   long bytes() {
-    return producers.bytes();
+    return deduplicationStore.bytes();
   }
 
   void removeDropped(CatalogVersion catalog) {
@@ -656,10 +662,10 @@ final class Tables {
   private void follow(CatalogVersion catalog) {
     if (catalog != followed) {
       followed = catalog;
-      producers.removeAnswersOf(catalog::isDropped);
+      deduplicationStore.removeAnswersOf(catalog::isDropped);
       tables.forEach((id, table) ->
           catalog.find(id).ifPresent(now -> table.redefine((Relation.Table) now, catalog.level())));
-      stages.follow(catalog, id -> table(id, catalog), state);
+      stagingTables.follow(catalog, id -> table(id, catalog), state);
     }
   }
 

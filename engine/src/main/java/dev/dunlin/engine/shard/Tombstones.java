@@ -9,8 +9,8 @@ import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.expr.value.Timestamps;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.segment.Layout;
+import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.RowSet;
-import dev.dunlin.segment.StateTree;
 import dev.dunlin.segment.TimeRange;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,7 +39,7 @@ final class Tombstones {
   private final Batch noRows;
   private final int keyWidth;
 
-  Tombstones(Relation.Table table, StateTree state) {
+  Tombstones(Relation.Table table, LsmTree state) {
     keyWidth = table.primaryKey().size();
     noRows = Batch.empty(types(table));
     stored =

@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Says whether a piece may be logged now, given the large writes that are under way. */
-record Trials(Stages stages, PreparedPieces prepared) {
+record Trials(StagingTables stagingTables, PreparedPieces prepared) {
   /**
    * With no time to judge them at, the rows are only weighed. Throws if one must be rejected.
    *
@@ -26,7 +26,7 @@ record Trials(Stages stages, PreparedPieces prepared) {
       passed = trial.run();
     } catch (SqlException error) {
       // The row at fault may be one that a large write is about to change.
-      if (!stages.isAnyOn(write.table())) {
+      if (!stagingTables.isAnyOn(write.table())) {
         throw error;
       }
       Trial weighing = new Trial(table, write, OptionalLong.empty());
@@ -36,7 +36,7 @@ record Trials(Stages stages, PreparedPieces prepared) {
       }
       throw error;
     }
-    if (own.isEmpty() && !stages.isAnyOn(write.table())) {
+    if (own.isEmpty() && !stagingTables.isAnyOn(write.table())) {
       return passed;
     }
 
@@ -49,7 +49,7 @@ record Trials(Stages stages, PreparedPieces prepared) {
       if (prepared.wantsAny(write.table(), keys)) {
         return new Outcome.Postponed();
       }
-      stages
+      stagingTables
           .find(own.get())
           .orElseThrow(() -> Conflicts.in(table.definition()))
           .hold(rows, trial.hasFoundRows);
@@ -76,8 +76,8 @@ record Trials(Stages stages, PreparedPieces prepared) {
   private boolean mustWait(
       Command.Write write, Table table, Batch rows, boolean haveRows, Optional<RelationId> own) {
     List<StagedRows> inTheWay =
-        stages.on(write.table()).stream()
-            .filter(other -> !own.equals(Optional.of(other.stage.id())))
+        stagingTables.on(write.table()).stream()
+            .filter(other -> !own.equals(Optional.of(other.stagingTable.id())))
             .filter(other -> other.claimsAny(rows, haveRows))
             .toList();
     if (!inTheWay.isEmpty() && !mayWait(write, own, inTheWay)) {
@@ -94,7 +94,8 @@ record Trials(Stages stages, PreparedPieces prepared) {
       Command.Write write, Optional<RelationId> own, List<StagedRows> inTheWay) {
     return own.map(stage ->
             inTheWay.stream()
-                .allMatch(other -> other.isCommitted || stage.number() < other.stage.id().number()))
+                .allMatch(other ->
+                    other.isCommitted || stage.number() < other.stagingTable.id().number()))
         .orElse(!(write.mutation() instanceof Mutation.CompareAndSet));
   }
 }

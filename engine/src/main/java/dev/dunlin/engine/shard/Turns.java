@@ -8,21 +8,21 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * One shard's turns on its {@link WorkerThread}. What a turn has for the hub goes there in one task
- * when the turn ends.
+ * One shard's turns on its {@link WorkerThread}. What a turn has for the event loop goes there in
+ * one task when the turn ends.
  */
 final class Turns {
   private final WorkerThread worker;
-  private final Executor hubThread;
+  private final Executor eventLoopThread;
   private final Consumer<String> damaged;
-  private List<Runnable> forHub = new ArrayList<>();
+  private List<Runnable> forEventLoop = new ArrayList<>();
   private volatile boolean abandoned;
 
-  /** {@code damaged} hears, on the hub, of a damaged block. No turn runs after that. */
-  Turns(WorkerThread worker, Executor hubThread, Consumer<String> damaged) {
+  /** {@code damaged} hears, on the event loop, of a damaged block. No turn runs after that. */
+  Turns(WorkerThread worker, Executor eventLoopThread, Consumer<String> damaged) {
     this.damaged = damaged;
     this.worker = worker;
-    this.hubThread = hubThread;
+    this.eventLoopThread = eventLoopThread;
   }
 
   void submit(Runnable task) {
@@ -50,8 +50,8 @@ final class Turns {
   }
 
   /** Call in a turn. */
-  void tellHub(Runnable result) {
-    forHub.add(result);
+  void tellEventLoop(Runnable result) {
+    forEventLoop.add(result);
   }
 
   /** Skips every turn that has not begun, and then runs {@code last} on the worker. */
@@ -68,13 +68,13 @@ final class Turns {
       task.run();
     } catch (DamagedSegmentError damage) {
       abandoned = true;
-      forHub = new ArrayList<>();
-      tellHub(() -> damaged.accept(String.valueOf(damage.getMessage())));
+      forEventLoop = new ArrayList<>();
+      tellEventLoop(() -> damaged.accept(String.valueOf(damage.getMessage())));
     }
-    if (!forHub.isEmpty()) {
-      List<Runnable> results = forHub;
-      forHub = new ArrayList<>();
-      hubThread.execute(() -> results.forEach(Runnable::run));
+    if (!forEventLoop.isEmpty()) {
+      List<Runnable> results = forEventLoop;
+      forEventLoop = new ArrayList<>();
+      eventLoopThread.execute(() -> results.forEach(Runnable::run));
     }
   }
 }

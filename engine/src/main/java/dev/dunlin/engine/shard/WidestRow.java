@@ -5,8 +5,8 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.RowBytes;
+import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.RowSet;
-import dev.dunlin.segment.StateTree;
 import java.util.Arrays;
 import java.util.List;
 
@@ -21,7 +21,7 @@ final class WidestRow {
   private final RowSet stored;
   private long bytes = NARROW_BYTES;
 
-  WidestRow(RelationId table, StateTree state) {
+  WidestRow(RelationId table, LsmTree state) {
     stored = state.open(Store.WIDTHS.number(table.number()), Store.SMALL).withoutPastVersions();
     stored
         .latest()

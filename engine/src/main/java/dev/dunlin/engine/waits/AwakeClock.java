@@ -7,11 +7,11 @@ import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
- * A clock for the hub that stands still in pauses. An overdue tick shows a long pause of any cause.
- * Most garbage collections fall between two ticks, so the collector's own count is used too.
+ * A clock for the event loop that stands still in pauses. An overdue tick shows a long pause of any
+ * cause. Most garbage collections fall between two ticks, so the collector's own count is used too.
  */
 public final class AwakeClock implements LongSupplier {
-  private final Loop hub;
+  private final Loop eventLoop;
   private final LongSupplier onTimeMillis;
   private final LongSupplier collectorMillis;
   private long lastMillis;
@@ -20,15 +20,15 @@ public final class AwakeClock implements LongSupplier {
   private long awakeMillis;
 
   /** {@code onTimeMillis} stands still while a tick is overdue. */
-  public AwakeClock(Loop hub, LongSupplier onTimeMillis, LongSupplier collectorMillis) {
-    this.hub = hub;
+  public AwakeClock(Loop eventLoop, LongSupplier onTimeMillis, LongSupplier collectorMillis) {
+    this.eventLoop = eventLoop;
     this.onTimeMillis = onTimeMillis;
     this.collectorMillis = collectorMillis;
   }
 
   @Override
   public long getAsLong() {
-    long elapsed = hub.nowMillis() - lastMillis;
+    long elapsed = eventLoop.nowMillis() - lastMillis;
     // Most readings follow each other too closely for a pause, and need not ask the collector.
     if (elapsed != 0) {
       long onTime = onTimeMillis.getAsLong() - lastOnTimeMillis;

@@ -6,8 +6,8 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.api.VersionWaits.Step;
 import dev.dunlin.engine.api.VersionWaits.Wait;
-import dev.dunlin.engine.resident.Resident;
-import dev.dunlin.engine.resident.Residents;
+import dev.dunlin.engine.resident.LocalShard;
+import dev.dunlin.engine.resident.LocalShards;
 import dev.dunlin.log.InputLog;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,8 +18,9 @@ import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
 /**
- * Times the steps of each epoch on one node, in one routing term. It runs on the hub, and reads
- * only this node's clock. Time in which the node waits for another is in none of its own steps.
+ * Times the steps of each epoch on one node, in one routing term. It runs on the event loop, and
+ * reads only this node's clock. Time in which the node waits for another is in none of its own
+ * steps.
  */
 public final class StepTimer {
   /** Timers are late by less than this on a healthy machine. */
@@ -62,7 +63,7 @@ public final class StepTimer {
   private final NodeId self;
   private final Loop clock;
   private final LongSupplier awakeMillis;
-  private final Residents residents;
+  private final LocalShards localShards;
   private final InputLog log;
   private final Listener listener;
   private final NavigableMap<Long, Epoch> unfinished = new TreeMap<>();
@@ -77,18 +78,21 @@ public final class StepTimer {
   private long currentSinceAwakeMillis;
   private long asleepMillis;
 
-  /** {@code awakeMillis} stands still while the hub is paused, so no other step has that time. */
+  /**
+   * {@code awakeMillis} stands still while the event loop is paused, so no other step has that
+   * time.
+   */
   public StepTimer(
       NodeId self,
       Loop clock,
       LongSupplier awakeMillis,
-      Residents residents,
+      LocalShards localShards,
       InputLog log,
       Listener listener) {
     this.self = self;
     this.clock = clock;
     this.awakeMillis = awakeMillis;
-    this.residents = residents;
+    this.localShards = localShards;
     this.log = log;
     this.listener = listener;
   }
@@ -105,7 +109,7 @@ public final class StepTimer {
     }
   }
 
-  /** A node's parcel came this long after all others of its first hop. */
+  /** A node's exchange message came this long after all others of its first hop. */
   public void cameLast(NodeId sender, int route, long epoch, long millis) {
     note(epoch, new Wait(sender, Step.EXCHANGE, WaitReport.route(route), millis));
   }
@@ -158,15 +162,15 @@ public final class StepTimer {
       }
     }
     asleepMillis = asleep;
-    for (Resident resident : residents.owned()) {
-      timeFollowers(resident.id(), now);
-      long fed = closedByShard.put(resident.id().number(), resident.closed());
-      for (long epoch = resident.closed(); epoch > Math.max(fed, finished); epoch--) {
+    for (LocalShard localShard : localShards.owned()) {
+      timeFollowers(localShard.id(), now);
+      long fed = closedByShard.put(localShard.id().number(), localShard.closed());
+      for (long epoch = localShard.closed(); epoch > Math.max(fed, finished); epoch--) {
         tookInput(epoch);
       }
     }
-    if (current != residents.ledger().current()) {
-      current = residents.ledger().current();
+    if (current != localShards.catalogHistory().current()) {
+      current = localShards.catalogHistory().current();
       currentSinceAwakeMillis = now;
     }
     for (; open < nowOpen; open++) {
@@ -176,7 +180,7 @@ public final class StepTimer {
       }
     }
     // The barrier comes last if the plan has no routes. Its wait is not the workers'.
-    long done = Math.min(residents.finished(), nowFinished + 1);
+    long done = Math.min(localShards.finished(), nowFinished + 1);
     if (done > nowFinished && unfinished.containsKey(done)) {
       endWork(done);
     }

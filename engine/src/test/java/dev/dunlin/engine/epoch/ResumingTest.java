@@ -76,9 +76,9 @@ class ResumingTest {
     List<Entry> log =
         List.of(
             new Entry.Close(7),
-            new Entry.Input(8, Notices.toLog(WHOLE, CUT)),
+            new Entry.Input(8, ControlRecords.toLog(WHOLE, CUT)),
             new Entry.Close(8),
-            new Entry.Input(9, Notices.toLog(WHOLE, CUT)));
+            new Entry.Input(9, ControlRecords.toLog(WHOLE, CUT)));
     assertThat(barriers(WHOLE.halves().getFirst(), log, Long.MAX_VALUE))
         .isEqualTo(Map.of(7L, List.of(), 8L, List.of(new Bytes(CUT))));
     assertThat(barriers(WHOLE.halves().getLast(), log, Long.MAX_VALUE))

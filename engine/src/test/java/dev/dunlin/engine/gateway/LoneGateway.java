@@ -18,9 +18,9 @@ import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Shortage;
-import dev.dunlin.engine.rules.Ledger;
-import dev.dunlin.engine.rules.Rulebook;
-import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.engine.rules.CatalogHistory;
+import dev.dunlin.engine.rules.CatalogStateMachine;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.Member;
@@ -50,10 +50,10 @@ final class LoneGateway implements Cluster, Loop {
   final Deque<Message> sent = new ArrayDeque<>();
   final Writes writes;
   long nowMillis;
-  final Desk desk;
-  private final Rules rules =
-      new Ledger(
-              new Rulebook.Listener() {
+  final GatewayContext gatewayContext;
+  private final EpochCatalog epochCatalog =
+      new CatalogHistory(
+              new CatalogStateMachine.Listener() {
                 @Override
                 public void defined(long ticket, long version, boolean changed) {}
 
@@ -61,15 +61,15 @@ final class LoneGateway implements Cluster, Loop {
                 public void rejected(long ticket, SqlException error) {}
 
                 @Override
-                public void applied(List<Command.Notice> notices, long version) {}
+                public void applied(List<Command.ControlRecord> controlRecords, long version) {}
               },
               0)
-          .rules();
+          .epochCatalog();
 
   LoneGateway() {
     Memory memory = new Memory(1L << 30, () -> false);
-    desk =
-        new Desk(
+    gatewayContext =
+        new GatewayContext(
             new Environment(
                 this,
                 null,
@@ -91,9 +91,10 @@ final class LoneGateway implements Cluster, Loop {
         IntStream.rangeClosed(1, 3)
             .mapToObj(n -> new Member(new NodeId(n), "node" + n, "machine" + n, "zone"))
             .toList();
-    desk.setPlace(new Desk.Place(new NodeId(1), new Ring(Founding.roster(members, 1, 4, false))));
-    desk.setCluster(this);
-    writes = new Writes(desk);
+    gatewayContext.setPlace(
+        new GatewayContext.Place(new NodeId(1), new Ring(Founding.roster(members, 1, 4, false))));
+    gatewayContext.setCluster(this);
+    writes = new Writes(gatewayContext);
   }
 
   static Batch keys(int count) {
@@ -116,7 +117,8 @@ final class LoneGateway implements Cluster, Loop {
   CompletableFuture<Database.Saved> start(Database.Write write, Caller caller) {
     CompletableFuture<Database.Saved> result = new CompletableFuture<>();
     writes.start(
-        new PendingWrite(SplitWrite.of(write, new WriteId("p", 1)), false, caller, desk, result));
+        new PendingWrite(
+            SplitWrite.of(write, new WriteId("p", 1)), false, caller, gatewayContext, result));
     return result;
   }
 
@@ -131,8 +133,8 @@ final class LoneGateway implements Cluster, Loop {
   }
 
   @Override
-  public Rules rules() {
-    return rules;
+  public EpochCatalog epochCatalog() {
+    return epochCatalog;
   }
 
   @Override

@@ -187,10 +187,10 @@ class WritesTest {
     assertThatThrownBy(() ->
             gateway.start(forms, new Mutation.Insert(rows.build(), false), false, STAYING).isDone())
         .hasFieldOrPropertyWithValue("state", SqlState.LIMIT_EXCEEDED);
-    assertThat(gateway.desk.encoding.heldBytes()).isZero();
+    assertThat(gateway.gatewayContext.encoding.heldBytes()).isZero();
 
     // As if other threads were in the middle of such writes.
-    gateway.desk.encoding.set(gateway.desk.memory.oneWriteBytesMax());
+    gateway.gatewayContext.encoding.set(gateway.gatewayContext.memory.oneWriteBytesMax());
     Mutation few = new Mutation.Insert(rows.build().slice(0, 20), false);
     assertThatThrownBy(() -> gateway.start(forms, few, false, STAYING).isDone())
         .hasFieldOrPropertyWithValue("state", SqlState.OUT_OF_MEMORY);

@@ -30,16 +30,16 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** Definitions are judged where they are applied, whatever the node that logged them believed. */
-class AccessRulesTest implements Rulebook.Listener {
+class AccessRulesTest implements CatalogStateMachine.Listener {
   private static final long ANN = 1;
   private static final long BOB = 2;
 
   private final Map<Long, String> outcomes = new HashMap<>();
-  private Rulebook rulebook = new Rulebook(this);
+  private CatalogStateMachine catalogStateMachine = new CatalogStateMachine(this);
   private long version;
 
   @Test
-  void usersOwnersAndGrantsOutliveARecap() {
+  void usersOwnersAndGrantsOutliveACatalogSnapshot() {
     createUser("ann");
     createUser("bob");
     createUser("gone");
@@ -48,9 +48,9 @@ class AccessRulesTest implements Rulebook.Listener {
     change(new AccessChange.Grant(false, Set.of(Privilege.SELECT), List.of("v"), List.of("bob")));
     Access before = access();
 
-    Bytes recap = rulebook.recap();
-    rulebook = new Rulebook(this);
-    rulebook.resume(recap, ++version);
+    Bytes catalogSnapshot = catalogStateMachine.catalogSnapshot();
+    catalogStateMachine = new CatalogStateMachine(this);
+    catalogStateMachine.resume(catalogSnapshot, ++version);
 
     assertThat(access().users()).hasSize(3).isEqualTo(before.users());
     assertThat(access().rights("v"))
@@ -73,7 +73,7 @@ class AccessRulesTest implements Rulebook.Listener {
   }
 
   @Test
-  void onlyAnAdministratorChangesASourceAndItOutlivesARecap() {
+  void onlyAnAdministratorChangesASourceAndItOutlivesACatalogSnapshot() {
     createUser("ann");
     List<Field> fields = List.of(new Field("n", Type.INTEGER, true));
     define(
@@ -98,12 +98,12 @@ class AccessRulesTest implements Rulebook.Listener {
                 new Definition.ChangeConnector(
                     new ConnectorChange.Drop(source.kind(), "s", false))))
         .isEqualTo(SqlState.PERMISSION_DENIED);
-    Connectors before = rulebook.rules().catalog().connectors();
+    Connectors before = catalogStateMachine.epochCatalog().catalog().connectors();
 
-    Bytes recap = rulebook.recap();
-    rulebook = new Rulebook(this);
-    rulebook.resume(recap, ++version);
-    assertThat(rulebook.rules().catalog().connectors()).isEqualTo(before);
+    Bytes catalogSnapshot = catalogStateMachine.catalogSnapshot();
+    catalogStateMachine = new CatalogStateMachine(this);
+    catalogStateMachine.resume(catalogSnapshot, ++version);
+    assertThat(catalogStateMachine.epochCatalog().catalog().connectors()).isEqualTo(before);
     assertThat(before.all()).hasSize(1);
   }
 
@@ -118,7 +118,7 @@ class AccessRulesTest implements Rulebook.Listener {
   }
 
   @Override
-  public void applied(List<Command.Notice> notices, long at) {}
+  public void applied(List<Command.ControlRecord> controlRecords, long at) {}
 
   private static Relation.PlainView view() {
     return new Relation.PlainView(
@@ -132,7 +132,7 @@ class AccessRulesTest implements Rulebook.Listener {
   }
 
   private Access access() {
-    return rulebook.rules().catalog().access();
+    return catalogStateMachine.epochCatalog().catalog().access();
   }
 
   private void createUser(String name) {
@@ -147,7 +147,7 @@ class AccessRulesTest implements Rulebook.Listener {
 
   private String define(long author, Definition definition) {
     byte[] logged = new Command.Define(++version, author, definition).encode();
-    rulebook.apply(List.of((Command.Notice) Command.decode(logged)), version);
+    catalogStateMachine.apply(List.of((Command.ControlRecord) Command.decode(logged)), version);
     return outcomes.get(version);
   }
 }

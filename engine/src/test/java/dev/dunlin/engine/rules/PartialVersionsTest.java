@@ -11,8 +11,8 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.Stage;
 import dev.dunlin.plan.StagedName;
+import dev.dunlin.plan.StagingTable;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -52,12 +52,13 @@ class PartialVersionsTest {
 
   /** Its commit is logged in the epoch after this one, and its drop three epochs later. */
   private void writeFrom(long epoch) {
-    Stage stage =
-        Stage.of(create(Stage.tableFor(new StagedName(1, epoch), written), epoch)).orElseThrow();
+    StagingTable stagingTable =
+        StagingTable.of(create(StagingTable.tableFor(new StagedName(1, epoch), written), epoch))
+            .orElseThrow();
     Definition.ChangeTables commit =
-        new Definition.ChangeTables(List.of(), List.of(stage.committing(false)));
+        new Definition.ChangeTables(List.of(), List.of(stagingTable.committing(false)));
     follow(TableChange.of(commit, catalog, epoch + 2).catalog(), epoch + 2);
-    follow(catalog.without(List.of(catalog.require(stage.id()))), epoch + 5);
+    follow(catalog.without(List.of(catalog.require(stagingTable.id()))), epoch + 5);
   }
 
   private Relation.Table create(Relation.Table table, long epoch) {

@@ -13,9 +13,9 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class TicketOutcomesTest implements Rulebook.Listener {
+class TicketOutcomesTest implements CatalogStateMachine.Listener {
   private final SplittableRandom random = new SplittableRandom(1);
-  private Rulebook rulebook = new Rulebook(this);
+  private CatalogStateMachine catalogStateMachine = new CatalogStateMachine(this);
   private long epoch = 1;
   private String heard = "";
 
@@ -25,7 +25,7 @@ class TicketOutcomesTest implements Rulebook.Listener {
   }
 
   @Test
-  void outcomesOutlastARecap() {
+  void outcomesOutlastACatalogSnapshot() {
     Ticket made = ticket();
     Ticket refused = ticket();
     Ticket late = ticket();
@@ -33,9 +33,9 @@ class TicketOutcomesTest implements Rulebook.Listener {
     assertThat(drop(refused, false)).isEqualTo("42P01");
     assertThat(settle(late)).isEqualTo("40001");
 
-    Rulebook resumed = new Rulebook(this);
-    resumed.resume(rulebook.recap(), epoch);
-    rulebook = resumed;
+    CatalogStateMachine resumed = new CatalogStateMachine(this);
+    resumed.resume(catalogStateMachine.catalogSnapshot(), epoch);
+    catalogStateMachine = resumed;
     assertThat(settle(made)).isEqualTo("made");
     assertThat(settle(refused)).isEqualTo("40001");
     assertThat(drop(late, true)).isEqualTo("40001");
@@ -45,7 +45,7 @@ class TicketOutcomesTest implements Rulebook.Listener {
   void oneThatIsForgottenIsNeverTakenForOneThatWasNotMade() {
     Ticket old = ticket();
     drop(old, true);
-    epoch += Rulebook.TICKET_EPOCHS;
+    epoch += CatalogStateMachine.TICKET_EPOCHS;
     for (int count = 1; count < TicketOutcomes.KEPT_MIN; count++) {
       drop(ticket(), true);
     }
@@ -72,7 +72,8 @@ class TicketOutcomesTest implements Rulebook.Listener {
 
   private String apply(Command notice) {
     heard = "";
-    rulebook.apply(List.of((Command.Notice) Command.decode(notice.encode())), ++epoch);
+    catalogStateMachine.apply(
+        List.of((Command.ControlRecord) Command.decode(notice.encode())), ++epoch);
     return heard;
   }
 
@@ -87,5 +88,5 @@ class TicketOutcomesTest implements Rulebook.Listener {
   }
 
   @Override
-  public void applied(List<Command.Notice> notices, long version) {}
+  public void applied(List<Command.ControlRecord> controlRecords, long version) {}
 }

@@ -33,7 +33,7 @@ class StreamTest {
           true);
 
   private final Mirror mirror = new Mirror(WHOLE, 1, 2, 10);
-  private final Backlog backlog = new Backlog(2, mirror.after);
+  private final MigrationBacklog backlog = new MigrationBacklog(2, mirror.after);
 
   @Test
   void theEpochThatWasOpenIsLeftOutButNotItsBarrier() {
@@ -44,8 +44,8 @@ class StreamTest {
 
   @Test
   void framesThatComeLateOrTwiceAreTakenOnceAndInOrder() {
-    ShadowMessage.Frame first = frame(input(12));
-    ShadowMessage.Frame second = frame(new Step.Close(12, true, List.of(7L)), input(13));
+    MigrationMessage.Frame first = frame(input(12));
+    MigrationMessage.Frame second = frame(new Step.Close(12, true, List.of(7L)), input(13));
     add(second, 100);
     add(second, 200);
     assertThat(backlog.peekLogged()).isNull();
@@ -123,17 +123,17 @@ class StreamTest {
     return new Step.Input(epoch, new Bytes(new byte[] {(byte) epoch}));
   }
 
-  private ShadowMessage.Frame frame(Step... steps) {
+  private MigrationMessage.Frame frame(Step... steps) {
     List.of(steps).forEach(mirror::add);
     return sent(mirror.takeFrame());
   }
 
-  private static ShadowMessage.Frame sent(ShadowMessage.Frame frame) {
-    return (ShadowMessage.Frame)
-        ShadowMessage.read(new WireReader(WireWriter.encode(frame::write)));
+  private static MigrationMessage.Frame sent(MigrationMessage.Frame frame) {
+    return (MigrationMessage.Frame)
+        MigrationMessage.read(new WireReader(WireWriter.encode(frame::write)));
   }
 
-  private void add(ShadowMessage.Frame frame, long nowMillis) {
+  private void add(MigrationMessage.Frame frame, long nowMillis) {
     backlog.add(frame.sequence(), frame.steps(), nowMillis);
   }
 }

@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNullElse;
 import dev.dunlin.core.Batch;
 import dev.dunlin.segment.Increment;
 import dev.dunlin.segment.Layout;
-import dev.dunlin.segment.Manifest;
 import dev.dunlin.segment.Merge;
 import dev.dunlin.segment.MergePolicy;
 import dev.dunlin.segment.Segment;
+import dev.dunlin.segment.SegmentManifest;
 import dev.dunlin.segment.SegmentSettings;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +23,7 @@ final class Chains {
   private Chains() {}
 
   /** As saved, or with some neighbours merged. */
-  static Manifest open(
+  static SegmentManifest open(
       NavigableMap<Long, Segment> chain, long cut, LongPredicate isLive, Random random) {
     List<Segment> segments = new ArrayList<>(chain.headMap(cut, true).values());
     for (int left = segments.isEmpty() ? 0 : random.nextInt(3); left > 0; left--) {
@@ -31,7 +31,7 @@ final class Chains {
       int to = random.nextInt(from, segments.size()) + 1;
       Merge merge =
           new Merge(
-              new Manifest(cut, List.copyOf(segments), () -> {}),
+              new SegmentManifest(cut, List.copyOf(segments), () -> {}),
               new MergePolicy.Choice(from, to),
               isLive,
               _ -> true,
@@ -47,18 +47,18 @@ final class Chains {
       }
       mergedCount--;
     }
-    return new Manifest(
+    return new SegmentManifest(
         cut, segments, increments.subList(mergedCount, increments.size()), () -> {});
   }
 
-  static Manifest asSaved(NavigableMap<Long, Segment> chain, long cut) {
+  static SegmentManifest asSaved(NavigableMap<Long, Segment> chain, long cut) {
     List<Increment> increments = new ArrayList<>();
     chain
         .headMap(cut, true)
         .forEach((through, segment) ->
             increments.add(
                 new Increment(requireNonNullElse(chain.lowerKey(through), 0L), through, segment)));
-    return new Manifest(
+    return new SegmentManifest(
         cut, increments.stream().map(Increment::segment).toList(), increments, () -> {});
   }
 
@@ -82,7 +82,7 @@ final class Chains {
   }
 
   static void forEachStore(Segment segment, Visitor visitor) {
-    Manifest manifest = new Manifest(0, List.of(segment), () -> {});
+    SegmentManifest manifest = new SegmentManifest(0, List.of(segment), () -> {});
     for (long store : manifest.stores()) {
       List<Batch> rows = new ArrayList<>();
       manifest.scan(store, SegmentSettings.DEFAULT, rows::add);

@@ -6,7 +6,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.dataflow.ShuffledRows;
-import dev.dunlin.engine.message.FeedParcels;
+import dev.dunlin.engine.message.FeedExchangeMessages;
 import dev.dunlin.engine.message.Routes;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,7 +18,7 @@ import java.util.TreeMap;
 import java.util.function.IntFunction;
 
 /** The trees of one roster. It delivers in any order, and sometimes twice. */
-final class Exchange implements ShardWorker.Trunk {
+final class Exchange implements ShardWorker.ExchangeSender {
   private record Round(int route, long epoch) {}
 
   private final Script script;
@@ -133,9 +133,9 @@ final class Exchange implements ShardWorker.Trunk {
   }
 
   /** A feed's changes are encoded, and a replay may have their rows in another order. */
-  private static List<Section> opened(List<Section> parcels) {
+  private static List<Section> opened(List<Section> exchangeMessages) {
     List<Section> sections = new ArrayList<>();
-    FeedParcels.open(0, parcels)
+    FeedExchangeMessages.open(0, exchangeMessages)
         .forEach((relation, parts) ->
             parts.forEach(part ->
                 sections.add(

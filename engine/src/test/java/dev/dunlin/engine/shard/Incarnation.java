@@ -17,16 +17,16 @@ import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Tagged;
-import dev.dunlin.engine.rules.Ledger;
-import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.engine.rules.CatalogHistory;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.Watches;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.segment.Layout;
-import dev.dunlin.segment.Manifest;
+import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.Segment;
+import dev.dunlin.segment.SegmentManifest;
 import dev.dunlin.segment.SegmentSettings;
-import dev.dunlin.segment.StateTree;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -39,8 +39,8 @@ import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** One life of one shard, with the little of a hub that drives it and asks it questions. */
-final class Incarnation implements ShardWorker.Hub {
+/** One life of one shard, with the little of an event loop that drives it and asks it questions. */
+final class Incarnation implements ShardWorker.EventLoop {
   private static final int UNFINISHED_MAX = 4;
 
   final ShardWorker worker;
@@ -52,9 +52,9 @@ final class Incarnation implements ShardWorker.Hub {
   private final Random random;
   private final Observations observations;
   private final NavigableMap<Long, Segment> chain;
-  private final Ledger ledger;
+  private final CatalogHistory catalogHistory;
   private final Deque<Runnable> workerTasks = new ArrayDeque<>();
-  private final Deque<Runnable> hubTasks = new ArrayDeque<>();
+  private final Deque<Runnable> eventLoopTasks = new ArrayDeque<>();
   private final Map<Long, Consumer<Message.Reply>> asked = new HashMap<>();
   private long lastAsk;
   private int inputsTaken;
@@ -74,14 +74,14 @@ final class Incarnation implements ShardWorker.Hub {
     this.random = random;
     this.observations = observations;
     this.chain = chain;
-    ledger = script.newLedger();
+    catalogHistory = script.newLedger();
     worker =
         new ShardWorker(
             script.ring.roster().shards().get(index),
             new WorkerThread(workerTasks::add, workerTasks::add),
             new CacheBudget(() -> index % 2 == 0 ? 1 : Long.MAX_VALUE / 2),
             SegmentSettings.TINY,
-            hubTasks::add,
+            eventLoopTasks::add,
             this);
   }
 
@@ -95,12 +95,12 @@ final class Incarnation implements ShardWorker.Hub {
     if (inputsTaken < writes.size()) {
       byte[] command = writes.get(inputsTaken++);
       if (Command.decode(command) instanceof Command.Forget forget) {
-        worker.forgetOutcomes(forget, rules(epoch));
+        worker.forgetOutcomes(forget, epochCatalog(epoch));
       } else {
-        worker.apply(command, epoch, rules(epoch), false);
+        worker.apply(command, epoch, epochCatalog(epoch), false);
       }
     } else {
-      worker.close(++closed, rules(epoch), ledger.isCut(epoch), List.of());
+      worker.close(++closed, epochCatalog(epoch), catalogHistory.isCut(epoch), List.of());
       inputsTaken = 0;
     }
     return true;
@@ -115,11 +115,11 @@ final class Incarnation implements ShardWorker.Hub {
     return saved() >= lastCut;
   }
 
-  /** Runs a task of the worker or the hub, if there is any. */
+  /** Runs a task of the worker or the event loop, if there is any. */
   boolean runTask() {
     Runnable task =
-        (workerTasks.isEmpty() || (!hubTasks.isEmpty() && random.nextBoolean())
-                ? hubTasks
+        (workerTasks.isEmpty() || (!eventLoopTasks.isEmpty() && random.nextBoolean())
+                ? eventLoopTasks
                 : workerTasks)
             .poll();
     if (task != null) {
@@ -130,10 +130,10 @@ final class Incarnation implements ShardWorker.Hub {
 
   /** Asks for roughly one in {@code rarity} of a version's relations. */
   void askAbout(long version, int rarity) {
-    for (Relation relation : rules(version).catalog().relations()) {
+    for (Relation relation : epochCatalog(version).catalog().relations()) {
       if (version >= loaded && random.nextInt(rarity) == 0) {
         // The relation may have been dropped by now.
-        assertThat(worker.finishedFor(List.of(relation.id()), rules(closed).catalog()))
+        assertThat(worker.finishedFor(List.of(relation.id()), epochCatalog(closed).catalog()))
             .isLessThanOrEqualTo(closed);
         askRows(relation, version);
         askHistory(relation.id(), rarity == 1 ? version - 1 : random.nextLong(version), version);
@@ -156,7 +156,7 @@ final class Incarnation implements ShardWorker.Hub {
   @Override
   public void finished(ShardId shard, long epoch) {
     assertThat(epoch).isEqualTo(++finished);
-    lastCut = ledger.isCut(epoch) ? epoch : lastCut;
+    lastCut = catalogHistory.isCut(epoch) ? epoch : lastCut;
   }
 
   @Override
@@ -165,14 +165,14 @@ final class Incarnation implements ShardWorker.Hub {
   }
 
   @Override
-  public void cut(ShardId shard, StateTree.Checkpoint checkpoint) {
+  public void cut(ShardId shard, LsmTree.Checkpoint checkpoint) {
     long through = checkpoint.through();
-    assertThat(ledger.isCut(through)).isTrue();
+    assertThat(catalogHistory.isCut(through)).isTrue();
     assertThat(checkpoint.after()).isEqualTo(saved());
     assertThat(through).isLessThanOrEqualTo(finished + 1);
     savedThrough = through;
     Segment segment = Segment.inMemory(checkpoint.runs());
-    LongPredicate isLive = store -> Store.isLive(store, rules(through));
+    LongPredicate isLive = store -> Store.isLive(store, epochCatalog(through));
     observations.see(
         List.of(checkpoint.after(), Chains.sum(segment, isLive)), "delta", index, through);
     chain.put(through, segment);
@@ -182,8 +182,8 @@ final class Incarnation implements ShardWorker.Hub {
           if (List.of(Store.TABLE, Store.TOMBSTONES, Store.OPERATOR).contains(Store.of(store))
               && isLive.test(store)) {
             assertThat(layout.placement())
-                .isEqualTo(Store.layoutOf(store, rules(through)).placement());
-            requireOneHome(store, layout, rows, rules(through));
+                .isEqualTo(Store.layoutOf(store, epochCatalog(through)).placement());
+            requireOneHome(store, layout, rows, epochCatalog(through));
           }
         });
     if (random.nextBoolean()) {
@@ -195,9 +195,9 @@ final class Incarnation implements ShardWorker.Hub {
    * A split could not place a row that another shard would take too, or that its own would not. A
    * halt is for all, and so is a join's copied side.
    */
-  private void requireOneHome(long store, Layout layout, Batch rows, Rules rules) {
+  private void requireOneHome(long store, Layout layout, Batch rows, EpochCatalog epochCatalog) {
     boolean isForAll =
-        Store.of(store) == Store.OPERATOR && rules.plan().isOnEveryShard(Store.idOf(store));
+        Store.of(store) == Store.OPERATOR && epochCatalog.plan().isOnEveryShard(Store.idOf(store));
     for (Shard shard : script.ring.roster().shards()) {
       assertThat(layout.placement().select(rows, shard::holds).size())
           .isEqualTo(isForAll || script.ring.indexOf(shard.first()) == index ? rows.size() : 0);
@@ -210,7 +210,7 @@ final class Incarnation implements ShardWorker.Hub {
   void warmBefore(long cut, LongPredicate follows) {
     for (long earlier : chain.headMap(cut, false).keySet()) {
       if (follows.test(earlier)) {
-        worker.warm(Chains.asSaved(chain, earlier), rules(earlier), () -> {});
+        worker.warm(Chains.asSaved(chain, earlier), epochCatalog(earlier), () -> {});
         for (int tasks = random.nextInt(200); tasks > 0; tasks--) {
           runTask();
         }
@@ -227,15 +227,15 @@ final class Incarnation implements ShardWorker.Hub {
     observations.changesForgotten.merge(index, expiredThrough, Math::max);
     open(
         random.nextInt(4) == 0
-            ? Chains.open(chain, cut, store -> Store.isLive(store, rules(cut)), random)
+            ? Chains.open(chain, cut, store -> Store.isLive(store, epochCatalog(cut)), random)
             : Chains.asSaved(chain, cut));
     worker.forgetChanges(expiredThrough, 0);
     askAbout(cut, 3);
     runAllTasks();
   }
 
-  void open(Manifest manifest) {
-    worker.open(manifest, rules(manifest.cut()), () -> {});
+  void open(SegmentManifest manifest) {
+    worker.open(manifest, epochCatalog(manifest.cut()), () -> {});
     loaded = manifest.cut();
     closed = loaded;
     finished = loaded;
@@ -243,7 +243,7 @@ final class Incarnation implements ShardWorker.Hub {
   }
 
   private void runAllTasks() {
-    while (!workerTasks.isEmpty() || !hubTasks.isEmpty()) {
+    while (!workerTasks.isEmpty() || !eventLoopTasks.isEmpty()) {
       runTask();
     }
   }
@@ -258,7 +258,9 @@ final class Incarnation implements ShardWorker.Hub {
           } else if (((Message.Failed) reply).error().state().equals(SqlState.SUSPENDED)) {
             observations.see(true, "halted", index, relation.id(), version);
           } else {
-            assertThat(rules(closed).catalog().isDropped(relation.id())).as("%s", reply).isTrue();
+            assertThat(epochCatalog(closed).catalog().isDropped(relation.id()))
+                .as("%s", reply)
+                .isTrue();
           }
         });
   }
@@ -294,7 +296,7 @@ final class Incarnation implements ShardWorker.Hub {
   }
 
   private boolean isWatched(RelationId relation, long after, long version) {
-    Watches.Watched watched = rules(version).watches().byRelation().get(relation);
+    Watches.Watched watched = epochCatalog(version).watches().byRelation().get(relation);
     return watched != null && watched.firstEpoch() <= after + 1;
   }
 
@@ -315,7 +317,7 @@ final class Incarnation implements ShardWorker.Hub {
     return Observations.sum(parts.map(Tagged::rows).toList(), 0);
   }
 
-  private Rules rules(long epoch) {
-    return ledger.rulesAt(epoch).orElseThrow();
+  private EpochCatalog epochCatalog(long epoch) {
+    return catalogHistory.rulesAt(epoch).orElseThrow();
   }
 }

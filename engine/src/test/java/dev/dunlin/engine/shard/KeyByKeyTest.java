@@ -39,7 +39,7 @@ class KeyByKeyTest {
   }
 
   private List<Long> replay(Shard shard) {
-    CatalogVersion catalog = script.newLedger().rules().catalog();
+    CatalogVersion catalog = script.newLedger().epochCatalog().catalog();
     Tables tables = new Tables(shard, SavedTree.empty());
     tables.apply(insert(1, LongStream.of(TAKEN_KEY), "first"), 2, catalog);
     Outcome outcome = tables.apply(insert(2, keys(), "second"), 2, catalog);

@@ -21,8 +21,8 @@ import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.OldChecks;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.Stage;
 import dev.dunlin.plan.StagedName;
+import dev.dunlin.plan.StagingTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -51,7 +51,7 @@ class MatchedRowsTest {
           .toArray();
 
   private final Relation.Table table;
-  private final Stage stage;
+  private final StagingTable stagingTable;
   private CatalogVersion catalog;
   private Tables tables = new Tables(shard, saved.tree());
   private long sequence;
@@ -59,11 +59,11 @@ class MatchedRowsTest {
   MatchedRowsTest() {
     script.createTable("t");
     script.closeEpoch();
-    catalog = script.newLedger().rules().catalog();
+    catalog = script.newLedger().epochCatalog().catalog();
     table = (Relation.Table) catalog.require(TABLE);
     put(0, "old");
     put(1, "kept");
-    stage = create(Stage.tableFor(new StagedName(1, 1), table, IS_OLD));
+    stagingTable = create(StagingTable.tableFor(new StagedName(1, 1), table, IS_OLD));
   }
 
   @Test
@@ -75,8 +75,8 @@ class MatchedRowsTest {
     tables = new Tables(shard, saved.reopenAt(EPOCH));
     tables.opened(EPOCH, catalog);
 
-    assertThat(seal(stage, EPOCH + 1)).isInstanceOf(Outcome.Prepared.class);
-    finish(stage, EPOCH + 1);
+    assertThat(seal(stagingTable, EPOCH + 1)).isInstanceOf(Outcome.Prepared.class);
+    finish(stagingTable, EPOCH + 1);
     assertThat(storedKeys(EPOCH + 1)).containsExactlyInAnyOrder(keys[1], keys[2]);
   }
 
@@ -84,7 +84,7 @@ class MatchedRowsTest {
   void aWriteOfACountedRowSpoilsTheStage() {
     stageDeleteOf(0);
     put(0, "new");
-    assertThat(seal(stage, EPOCH)).isInstanceOf(Outcome.Rejected.class);
+    assertThat(seal(stagingTable, EPOCH)).isInstanceOf(Outcome.Rejected.class);
   }
 
   @Test
@@ -92,8 +92,8 @@ class MatchedRowsTest {
     put(0, "new");
     put(0, "old");
     assertThat(stageDeleteOf(0)).isTrue();
-    assertThat(seal(stage, EPOCH)).isInstanceOf(Outcome.Prepared.class);
-    finish(stage, EPOCH);
+    assertThat(seal(stagingTable, EPOCH)).isInstanceOf(Outcome.Prepared.class);
+    finish(stagingTable, EPOCH);
     assertThat(storedKeys(EPOCH)).containsExactly(keys[1]);
   }
 
@@ -103,16 +103,16 @@ class MatchedRowsTest {
     put(1, "old");
     put(2, "old");
     assertThat(IntStream.range(0, 3).filter(this::stageDeleteOf).toArray()).containsExactly(0);
-    assertThat(seal(stage, EPOCH)).isInstanceOf(Outcome.Prepared.class);
-    finish(stage, EPOCH);
+    assertThat(seal(stagingTable, EPOCH)).isInstanceOf(Outcome.Prepared.class);
+    finish(stagingTable, EPOCH);
     assertThat(storedKeys(EPOCH)).containsExactlyInAnyOrder(keys[1], keys[2]);
   }
 
   @Test
   void noneBeginsWhileTheRowsOfACommittedWriteMove() {
-    Stage load = create(Stage.tableFor(new StagedName(1, 2), table));
+    StagingTable load = create(StagingTable.tableFor(new StagedName(1, 2), table));
     define(new Definition.ChangeTables(List.of(), List.of(load.committing(false))));
-    Relation.Table next = Stage.tableFor(new StagedName(1, 3), table, IS_OLD);
+    Relation.Table next = StagingTable.tableFor(new StagedName(1, 3), table, IS_OLD);
     define(new Definition.Create(next, false));
     assertThat(catalog.find(next.name())).isEmpty();
 
@@ -125,22 +125,22 @@ class MatchedRowsTest {
   @Test
   void aRowThatIsWrittenAfterTheSealStays() {
     stageDeleteOf(0);
-    assertThat(seal(stage, EPOCH)).isInstanceOf(Outcome.Prepared.class);
+    assertThat(seal(stagingTable, EPOCH)).isInstanceOf(Outcome.Prepared.class);
     tables.apply(piece(TABLE, new Mutation.Insert(row(keys[0], "old"), true)), EPOCH, catalog);
-    finish(stage, EPOCH);
+    finish(stagingTable, EPOCH);
     assertThat(storedKeys(EPOCH)).containsExactlyInAnyOrder(keys[0], keys[1]);
   }
 
   @Test
   void aRowThatAnotherLargeWriteBringsStays() {
     stageDeleteOf(0);
-    assertThat(seal(stage, EPOCH)).isInstanceOf(Outcome.Prepared.class);
-    Stage load = create(Stage.tableFor(new StagedName(1, 2), table));
+    assertThat(seal(stagingTable, EPOCH)).isInstanceOf(Outcome.Prepared.class);
+    StagingTable load = create(StagingTable.tableFor(new StagedName(1, 2), table));
     Command.Write rows = piece(TABLE, new Mutation.Put(row(keys[2], "old")));
     tables.apply(new Command.StagedWrite(load.id(), rows), EPOCH, catalog);
     assertThat(seal(load, EPOCH)).isInstanceOf(Outcome.Prepared.class);
     finish(load, EPOCH);
-    finish(stage, EPOCH);
+    finish(stagingTable, EPOCH);
     assertThat(storedKeys(EPOCH)).containsExactlyInAnyOrder(keys[1], keys[2]);
   }
 
@@ -163,14 +163,15 @@ class MatchedRowsTest {
   void aDeleteThatIsUnderWayAtAnUpgradeGoesOnWithItsOldFunctions() {
     put(2, "É");
     StagedName name = new StagedName(1, 2);
-    Stage lower = create(Stage.tableFor(name, table, isLower()));
+    StagingTable lower = create(StagingTable.tableFor(name, table, isLower()));
     put(3, "X");
     // The catalog as an upgrade leaves it.
     MatchedRowsTest upgraded = new MatchedRowsTest();
-    upgraded.create(OldChecks.keptInC(Stage.tableFor(name, table, isLower())));
+    upgraded.create(OldChecks.keptInC(StagingTable.tableFor(name, table, isLower())));
     catalog = upgraded.catalog;
     put(4, "X");
-    assertThat(tables.stages.find(lower.id()).orElseThrow().hasAny(row(keys[2], ""))).isTrue();
+    assertThat(tables.stagingTables.find(lower.id()).orElseThrow().hasAny(row(keys[2], "")))
+        .isTrue();
   }
 
   private static Expr isLower() {
@@ -178,15 +179,15 @@ class MatchedRowsTest {
     return Functions.call(Ops.EQUAL, List.of(text, Functions.call("lower", List.of(text))));
   }
 
-  private Stage create(Relation.Table hidden) {
+  private StagingTable create(Relation.Table hidden) {
     define(new Definition.Create(hidden, false));
-    return Stage.of(catalog.find(hidden.name()).orElseThrow()).orElseThrow();
+    return StagingTable.of(catalog.find(hidden.name()).orElseThrow()).orElseThrow();
   }
 
   private void define(Definition definition) {
     script.notice(new Command.Define(1000 + ++sequence, definition));
     script.closeEpoch();
-    catalog = script.newLedger().rules().catalog();
+    catalog = script.newLedger().epochCatalog().catalog();
   }
 
   private void put(int key, String text) {
@@ -197,12 +198,13 @@ class MatchedRowsTest {
   private boolean stageDeleteOf(int key) {
     Command.Write delete = piece(TABLE, new Mutation.Delete(row(keys[key], ""), IS_OLD));
     Outcome.Applied applied =
-        (Outcome.Applied) tables.apply(new Command.StagedWrite(stage.id(), delete), EPOCH, catalog);
+        (Outcome.Applied)
+            tables.apply(new Command.StagedWrite(stagingTable.id(), delete), EPOCH, catalog);
     return applied.touched().map(hashes -> hashes.size() > 0).orElse(true);
   }
 
   /** Commits it too, if it passes. */
-  private Outcome seal(Stage sealed, long epoch) {
+  private Outcome seal(StagingTable sealed, long epoch) {
     WriteId id = new WriteId("p", ++sequence);
     Command.Seal seal =
         new Command.Seal(Script.GATEWAY, 9, id, shard.id(), List.of(sealed.id()), List.of(TABLE));
@@ -217,10 +219,10 @@ class MatchedRowsTest {
     return answers.getFirst();
   }
 
-  private void finish(Stage committed, long epoch) {
-    for (Stage.Kind kind : List.of(Stage.Kind.NEW, Stage.Kind.REMOVED)) {
+  private void finish(StagingTable committed, long epoch) {
+    for (StagingTable.Kind kind : List.of(StagingTable.Kind.NEW, StagingTable.Kind.REMOVED)) {
       Batch left =
-          tables.stages.find(committed.id()).orElseThrow().keysOn(Arc.WHOLE, List.of(kind));
+          tables.stagingTables.find(committed.id()).orElseThrow().keysOn(Arc.WHOLE, List.of(kind));
       tables.apply(piece(committed.id(), new Mutation.Delete(left, Ops.TRUE)), epoch, catalog);
     }
   }

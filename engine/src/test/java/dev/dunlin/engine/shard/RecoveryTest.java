@@ -144,17 +144,17 @@ class RecoveryTest {
   }
 
   @Test
-  void aWarmHeirReadsFarLessThanAColdOne() {
+  void aWarmStandbyReadsFarLessThanAColdOne() {
     ScriptedRun run = runWithGroups(_ -> Command.Interest.KEEP);
-    long coldReads = run.readsOfHeir(1, false);
-    assertThat(run.readsOfHeir(1, true)).isLessThan(coldReads / 8);
+    long coldReads = run.readsOfStandby(1, false);
+    assertThat(run.readsOfStandby(1, true)).isLessThan(coldReads / 8);
   }
 
   @Test
-  void aWarmHeirForgetsWhatItCachedBeforeAViewLostItsSubscribers() {
+  void aWarmStandbyForgetsWhatItCachedBeforeAViewLostItsSubscribers() {
     ScriptedRun run =
         runWithGroups(epoch -> epoch == 4 ? Command.Interest.NONE : Command.Interest.KEEP);
-    assertThat(run.readsOfHeir(1, true)).isLessThan(run.readsOfHeir(1, false));
+    assertThat(run.readsOfStandby(1, true)).isLessThan(run.readsOfStandby(1, false));
   }
 
   /** Every epoch changes all groups of one view. The last few come after the last cut. */

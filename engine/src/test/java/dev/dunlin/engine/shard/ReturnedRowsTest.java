@@ -12,7 +12,7 @@ import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.plan.Numbering;
-import dev.dunlin.segment.StateTree;
+import dev.dunlin.segment.LsmTree;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -24,28 +24,28 @@ class ReturnedRowsTest {
   private static final String TEXT = "x".repeat(10_000);
 
   private final SavedTree saved = new SavedTree();
-  private StateTree tree = saved.tree();
-  private Producers producers = new Producers(tree);
+  private LsmTree tree = saved.tree();
+  private DeduplicationStore deduplicationStore = new DeduplicationStore(tree);
 
   @Test
   void aNamedAnswerOutlastsARestartAndGoesWithItsOutcome() {
-    WriteId pending = Stages.pendingName(new RelationId(8), NAME);
-    producers.rememberNamed(pending, 0, 1, answer(), TABLE);
-    producers.copy(pending, NAME, 1);
+    WriteId pending = StagingTables.pendingName(new RelationId(8), NAME);
+    deduplicationStore.rememberNamed(pending, 0, 1, answer(), TABLE);
+    deduplicationStore.copy(pending, NAME, 1);
     restartAfter(1);
     assertThat(textOf(NAME)).isEqualTo(TEXT);
 
-    producers.forget(new Command.Forget(1, 100, Arc.WHOLE), 2, Numbering.PLAIN, 0);
+    deduplicationStore.forget(new Command.Forget(1, 100, Arc.WHOLE), 2, Numbering.PLAIN, 0);
     assertThat(stateOf(NAME)).isEqualTo(SqlState.VERSION_TOO_OLD);
     assertThat(rowsIn(Store.ANSWERS.number(TABLE.number()))).isZero();
   }
 
   @Test
   void aNamedAnswerGoesWithItsTable() {
-    producers.rememberNamed(NAME, 0, 1, answer(), TABLE);
+    deduplicationStore.rememberNamed(NAME, 0, 1, answer(), TABLE);
     restartAfter(1);
     assertThat(rowsIn(Store.OUTCOMES.number(0))).isOne();
-    producers.removeAnswersOf(TABLE::equals);
+    deduplicationStore.removeAnswersOf(TABLE::equals);
     assertThat(stateOf(NAME)).isEqualTo(SqlState.UNDEFINED_TABLE);
   }
 
@@ -53,11 +53,11 @@ class ReturnedRowsTest {
   void anUnnamedAnswerIsKeptOnlyInBoundedMemoryAndItsPieceNeverCountsAgain() {
     int count = 1000;
     for (int sequence = 1; sequence <= count; sequence++) {
-      producers.rememberUnnamed(unnamed(sequence), 0, 1, answer(), true);
+      deduplicationStore.rememberUnnamed(unnamed(sequence), 0, 1, answer(), true);
     }
     assertThat(textOf(unnamed(count))).isEqualTo(TEXT);
     assertThat(stateOf(unnamed(1))).isEqualTo(SqlState.OUTCOME_UNKNOWN);
-    assertThat(producers.bytes()).isLessThan(3 << 20);
+    assertThat(deduplicationStore.bytes()).isLessThan(3 << 20);
 
     restartAfter(1);
     assertThat(rowsIn(Store.OUTCOMES.number(0))).isEqualTo(count);
@@ -74,23 +74,29 @@ class ReturnedRowsTest {
   }
 
   private void restartAfter(long epoch) {
-    var _ = producers.close(epoch);
+    var _ = deduplicationStore.close(epoch);
     tree = saved.reopenAt(epoch);
-    producers = new Producers(tree);
-    producers.openAnswersOf(TABLE);
+    deduplicationStore = new DeduplicationStore(tree);
+    deduplicationStore.openAnswersOf(TABLE);
   }
 
   private int rowsIn(long store) {
     int[] count = {0};
-    tree.open(store, Producers.LAYOUT).latest().scan(Arc.WHOLE, rows -> count[0] += rows.size());
+    tree.open(store, DeduplicationStore.LAYOUT)
+        .latest()
+        .scan(Arc.WHOLE, rows -> count[0] += rows.size());
     return count[0];
   }
 
   private Object textOf(WriteId id) {
-    return ((Outcome.Applied) producers.earlier(id, 0)).returned().orElseThrow().column(0).cell(0);
+    return ((Outcome.Applied) deduplicationStore.earlier(id, 0))
+        .returned()
+        .orElseThrow()
+        .column(0)
+        .cell(0);
   }
 
   private String stateOf(WriteId id) {
-    return ((Outcome.Rejected) producers.earlier(id, 0)).error().state();
+    return ((Outcome.Rejected) deduplicationStore.earlier(id, 0)).error().state();
   }
 }

@@ -1,27 +1,27 @@
 package dev.dunlin.engine.shard;
 
-import dev.dunlin.segment.Manifest;
+import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.Segment;
+import dev.dunlin.segment.SegmentManifest;
 import dev.dunlin.segment.SegmentSettings;
-import dev.dunlin.segment.StateTree;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A state tree whose checkpoints are kept in memory, and which can be opened again from them. */
+/** An LSM tree whose checkpoints are kept in memory, and which can be opened again from them. */
 final class SavedTree {
   private final List<Segment> segments = new ArrayList<>();
-  private StateTree tree = empty();
+  private LsmTree tree = empty();
 
-  static StateTree empty() {
-    return new StateTree(_ -> true, SegmentSettings.DEFAULT);
+  static LsmTree empty() {
+    return new LsmTree(_ -> true, SegmentSettings.DEFAULT);
   }
 
-  StateTree tree() {
+  LsmTree tree() {
     return tree;
   }
 
   /** Makes an epoch a cut, and gives a new tree that starts from it. */
-  StateTree reopenAt(long cut) {
+  LsmTree reopenAt(long cut) {
     tree.cutAt(cut);
     tree.seal(cut);
     while (tree.hasWork()) {
@@ -30,7 +30,7 @@ final class SavedTree {
     segments.add(Segment.inMemory(tree.takeCheckpoints().getFirst().runs()));
 
     tree = empty();
-    tree.startFrom(new Manifest(cut, List.copyOf(segments), () -> {}));
+    tree.startFrom(new SegmentManifest(cut, List.copyOf(segments), () -> {}));
     return tree;
   }
 }

@@ -15,9 +15,9 @@ import dev.dunlin.dataflow.RandomPlans;
 import dev.dunlin.dataflow.Scan;
 import dev.dunlin.engine.message.BuildOrder;
 import dev.dunlin.engine.message.Command;
-import dev.dunlin.engine.rules.Ledger;
-import dev.dunlin.engine.rules.Rulebook;
-import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.engine.rules.CatalogHistory;
+import dev.dunlin.engine.rules.CatalogStateMachine;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.ViewChange;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.overlay.Founding;
@@ -45,7 +45,7 @@ final class Script {
   private final List<List<List<byte[]>>> writes = new ArrayList<>();
 
   private final List<List<Bytes>> notices = new ArrayList<>();
-  private final Ledger ledger = emptyLedger();
+  private final CatalogHistory catalogHistory = emptyLedger();
   private List<Bytes> openNotices = new ArrayList<>();
   private long nextTicket = 1;
 
@@ -99,7 +99,7 @@ final class Script {
   }
 
   Plan planAt(long epoch) {
-    return ledger.rulesAt(epoch).orElseThrow().plan();
+    return catalogHistory.rulesAt(epoch).orElseThrow().plan();
   }
 
   List<byte[]> writes(long epoch, int shard) {
@@ -107,8 +107,8 @@ final class Script {
   }
 
   /** All the epochs' rules, with plans of their own, as another node would have them. */
-  Ledger newLedger() {
-    Ledger fresh = emptyLedger();
+  CatalogHistory newLedger() {
+    CatalogHistory fresh = emptyLedger();
     notices.forEach(fresh::close);
     return fresh;
   }
@@ -166,7 +166,7 @@ final class Script {
   }
 
   void closeEpoch() {
-    ledger.close(openNotices);
+    catalogHistory.close(openNotices);
     notices.add(openNotices);
     openNotices = new ArrayList<>();
     openEpoch();
@@ -185,11 +185,11 @@ final class Script {
   }
 
   private List<Relation> relations() {
-    return ledger.rules().catalog().relations();
+    return catalogHistory.epochCatalog().catalog().relations();
   }
 
   private void steerBuilds(Random random) {
-    Rules rules = ledger.rules();
+    EpochCatalog epochCatalog = catalogHistory.epochCatalog();
     if (random.nextInt(15) == 0) {
       order(
           new BuildOrder.Large(RandomPlans.TABLES.get(random.nextInt(RandomPlans.TABLES.size()))));
@@ -201,10 +201,10 @@ final class Script {
               ? new BuildOrder.Gather(operator)
               : new BuildOrder.Spread(operator));
     }
-    for (Scan scan : rules.plan().scans()) {
+    for (Scan scan : epochCatalog.plan().scans()) {
       order(new BuildOrder.Move(scan.operator(), scan.cursor() + random.nextLong(Scan.TURN)));
     }
-    for (ViewChange change : rules.building()) {
+    for (ViewChange change : epochCatalog.building()) {
       change.views().forEach(view -> order(new BuildOrder.Pass(view.id())));
     }
   }
@@ -257,9 +257,9 @@ final class Script {
         .toList();
   }
 
-  private static Ledger emptyLedger() {
-    return new Ledger(
-        new Rulebook.Listener() {
+  private static CatalogHistory emptyLedger() {
+    return new CatalogHistory(
+        new CatalogStateMachine.Listener() {
           @Override
           public void defined(long ticket, long version, boolean changed) {}
 
@@ -267,7 +267,7 @@ final class Script {
           public void rejected(long ticket, SqlException error) {}
 
           @Override
-          public void applied(List<Command.Notice> notices, long version) {}
+          public void applied(List<Command.ControlRecord> controlRecords, long version) {}
         },
         0);
   }

@@ -80,8 +80,8 @@ final class ScriptedRun {
     settle(script.epochCount());
   }
 
-  /** After a calm run, loses one shard. Says how often its heir reads a file in the replay. */
-  long readsOfHeir(int index, boolean isWarm) {
+  /** After a calm run, loses one shard. Says how often its standby reads a file in the replay. */
+  long readsOfStandby(int index, boolean isWarm) {
     long[] reads = {0};
     NavigableMap<Long, Segment> chain = new TreeMap<>(chains.get(index));
     chain.replaceAll((_, segment) ->
@@ -92,19 +92,19 @@ final class ScriptedRun {
             },
             segment.directory(),
             false));
-    Incarnation heir = new Incarnation(script, index, random, observations, chain);
+    Incarnation standby = new Incarnation(script, index, random, observations, chain);
     if (isWarm) {
-      heir.warmBefore(chain.lastKey(), _ -> true);
+      standby.warmBefore(chain.lastKey(), _ -> true);
     }
-    heir.open(Chains.asSaved(chain, chain.lastKey()));
+    standby.open(Chains.asSaved(chain, chain.lastKey()));
     reads[0] = 0;
     exchange.end();
     connected.clear();
-    shards.set(index, heir);
+    shards.set(index, standby);
     exchange = newExchange();
     settle(script.epochCount());
     long replayReads = reads[0];
-    heir.askAbout(heir.finished, 1);
+    standby.askAbout(standby.finished, 1);
     settle(script.epochCount());
     return replayReads;
   }

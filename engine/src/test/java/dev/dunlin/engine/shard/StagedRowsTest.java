@@ -17,8 +17,8 @@ import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.Stage;
 import dev.dunlin.plan.StagedName;
+import dev.dunlin.plan.StagingTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -48,12 +48,14 @@ class StagedRowsTest {
   StagedRowsTest() {
     script.createTable("t");
     script.closeEpoch();
-    Relation.Table table = (Relation.Table) script.newLedger().rules().catalog().require(TABLE);
-    Definition create = new Definition.Create(Stage.tableFor(new StagedName(1, 1), table), false);
+    Relation.Table table =
+        (Relation.Table) script.newLedger().epochCatalog().catalog().require(TABLE);
+    Definition create =
+        new Definition.Create(StagingTable.tableFor(new StagedName(1, 1), table), false);
     script.notice(new Command.Define(1000, create));
     script.closeEpoch();
-    catalog = script.newLedger().rules().catalog();
-    stage = Stage.allIn(catalog).getFirst().id();
+    catalog = script.newLedger().epochCatalog().catalog();
+    stage = StagingTable.allIn(catalog).getFirst().id();
     assertThat(tables.apply(new Command.StagedWrite(stage, piece(1, "staged")), EPOCH, catalog))
         .isInstanceOf(Outcome.Applied.class);
   }

@@ -14,13 +14,13 @@ import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.rules.CatalogVersion;
-import dev.dunlin.engine.rules.Rules;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.SegmentSettings;
-import dev.dunlin.segment.StateTree;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -47,7 +47,7 @@ class WeighingTest {
   WeighingTest() {
     script.createTable("t");
     script.closeEpoch();
-    catalog = script.newLedger().rules().catalog();
+    catalog = script.newLedger().epochCatalog().catalog();
   }
 
   @Test
@@ -57,7 +57,7 @@ class WeighingTest {
     assertThat(tables.widestRowBytes(TABLE)).isGreaterThan(ROW_BYTES);
     assertStopsInTime();
 
-    StateTree reopened = saved.reopenAt(2);
+    LsmTree reopened = saved.reopenAt(2);
     tables = new Tables(shard, reopened);
     tables.opened(2, catalog);
     assertThat(tables.widestRowBytes(TABLE)).isGreaterThan(ROW_BYTES);
@@ -97,18 +97,18 @@ class WeighingTest {
     assertThat(worker.takesUntried(TABLE, ROW_BYTES, upgradedAt(created + 1))).isFalse();
   }
 
-  private Rules upgradedAt(long epoch) {
-    Rules rules = script.newLedger().rules();
-    return new Rules(
+  private EpochCatalog upgradedAt(long epoch) {
+    EpochCatalog epochCatalog = script.newLedger().epochCatalog();
+    return new EpochCatalog(
         catalog,
-        rules.plan(),
-        rules.watches(),
+        epochCatalog.plan(),
+        epochCatalog.watches(),
         List.of(),
         Map.of(),
         0,
         epoch,
-        rules.partialVersions(),
-        rules.clock());
+        epochCatalog.partialVersions(),
+        epochCatalog.clock());
   }
 
   @Test

@@ -21,12 +21,12 @@ import dev.dunlin.operators.Faults;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.segment.Manifest;
+import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.Merge;
 import dev.dunlin.segment.MergePolicy;
 import dev.dunlin.segment.Segment;
+import dev.dunlin.segment.SegmentManifest;
 import dev.dunlin.segment.SegmentSettings;
-import dev.dunlin.segment.StateTree;
 import dev.dunlin.sql.BindContext;
 import dev.dunlin.sql.Binder;
 import dev.dunlin.sql.Sql;
@@ -131,7 +131,7 @@ final class LoopedShards {
       switch (order) {
         case BuildOrder.Spread spread -> planner.spread(spread.operator());
         case BuildOrder.Gather gather -> planner.gather(gather.operator());
-        case BuildOrder.MoveThreshold move -> planner.moveThreshold(move.operator(), move.order());
+        case BuildOrder.MovePrefilter move -> planner.moveThreshold(move.operator(), move.order());
         default -> throw new IllegalStateException("not an order for a root: " + order);
       }
     }
@@ -209,7 +209,7 @@ final class LoopedShards {
 
   private final class Shard implements ShardFlow.Shard {
     private final int index = shards.size();
-    private final StateTree state = new StateTree(this::holds, SegmentSettings.DEFAULT);
+    private final LsmTree state = new LsmTree(this::holds, SegmentSettings.DEFAULT);
     private final ShardFlow flow = new SharedPlanner().plan().newFlow(this);
 
     private final List<Segment> segments = new ArrayList<>();
@@ -230,11 +230,12 @@ final class LoopedShards {
     }
 
     /** Keeps the segments in memory, and merges them as a node would. */
-    private void save(StateTree.Checkpoint checkpoint) {
+    private void save(LsmTree.Checkpoint checkpoint) {
       segments.add(Segment.inMemory(checkpoint.runs()));
       savedBytes += segments.getLast().length();
       while (true) {
-        Manifest manifest = new Manifest(checkpoint.through(), List.copyOf(segments), () -> {});
+        SegmentManifest manifest =
+            new SegmentManifest(checkpoint.through(), List.copyOf(segments), () -> {});
         MergePolicy.Choice choice =
             MergePolicy.DEFAULT.choose(manifest, _ -> true, _ -> true).orElse(null);
         if (choice == null) {
@@ -253,7 +254,7 @@ final class LoopedShards {
     }
 
     @Override
-    public StateTree state() {
+    public LsmTree state() {
       return state;
     }
 

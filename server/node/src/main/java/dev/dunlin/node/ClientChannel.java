@@ -48,7 +48,7 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
   private final Channel channel;
   private final InputStream input = new Input();
   private final Optional<byte[]> certificateHash;
-  private final Lobby lobby;
+  private final PendingConnections pendingConnections;
   private final Tenure tenure;
   private final UnreadInput unread;
   private final Buffer output = new Buffer();
@@ -63,13 +63,13 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
   ClientChannel(
       Channel channel,
       Optional<byte[]> certificateHash,
-      Lobby lobby,
+      PendingConnections pendingConnections,
       Tenure tenure,
       UnreadInput unread) {
     this.unread = unread;
     this.tenure = tenure;
     this.certificateHash = certificateHash;
-    this.lobby = lobby;
+    this.pendingConnections = pendingConnections;
     this.channel = channel;
     // A client that has sent its last byte may still want its answers.
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
@@ -125,7 +125,7 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
     }
     output.begin();
     if (channel.isOpen()) {
-      channel.eventLoop().execute(() -> lobby.leave(channel));
+      channel.eventLoop().execute(() -> pendingConnections.leave(channel));
     }
   }
 

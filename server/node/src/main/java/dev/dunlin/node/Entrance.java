@@ -81,8 +81,8 @@ final class Entrance {
   }
 
   /** Waits for as long as it takes. */
-  Identity enter(Optional<Tls> tls, Doorway doorway) throws InterruptedException {
-    EventLoop loop = doorway.loop();
+  Identity enter(Optional<Tls> tls, LinkListener linkListener) throws InterruptedException {
+    EventLoop loop = linkListener.loop();
     Greeting.Question question = new Greeting.Question(options.advertise().toString());
     Map<Address, Answer.Founder> heard = new HashMap<>();
     Map<Address, String> missing = new TreeMap<>();
@@ -91,7 +91,7 @@ final class Entrance {
     while (true) {
       missing.clear();
       Answer.Founder own = introduction();
-      doorway.introduceAs(() -> own);
+      linkListener.introduceAs(() -> own);
       heard.put(options.advertise(), own);
       List<Address> due = toAsk().stream().filter(address -> !heard.containsKey(address)).toList();
       List<FutureTask<Answer>> answers =
@@ -121,9 +121,9 @@ final class Entrance {
           missing.put(address, Objects.requireNonNullElse(e.getMessage(), "no answer"));
         }
       }
-      Optional<Address> caller = doorway.memberCalling().filter(_ -> isFounder);
+      Optional<Address> caller = linkListener.memberCalling().filter(_ -> isFounder);
       Optional<Roster> claimant =
-          caller.isPresent() ? rosterOf(caller.get(), tls, doorway) : Optional.empty();
+          caller.isPresent() ? rosterOf(caller.get(), tls, linkListener) : Optional.empty();
       if (claimant.filter(this::hasMostFounders).isPresent()) {
         seeds = Stream.concat(caller.stream(), seeds.stream()).toList();
         return identityIn(claimant.get());
@@ -163,16 +163,16 @@ final class Entrance {
   }
 
   /** The roster of a node that has called, if it answers and has a member at this address. */
-  private Optional<Roster> rosterOf(Address caller, Optional<Tls> tls, Doorway doorway)
+  private Optional<Roster> rosterOf(Address caller, Optional<Tls> tls, LinkListener linkListener)
       throws InterruptedException {
     String address = options.advertise().toString();
     try {
-      if (Inquiry.ask(caller, new Greeting.Question(address), tls, doorway.loop())
+      if (Inquiry.ask(caller, new Greeting.Question(address), tls, linkListener.loop())
               instanceof Answer.Founded(Roster roster)
           && roster.memberAt(address).isPresent()) {
         return Optional.of(roster);
       }
-      doorway.forgetCall();
+      linkListener.forgetCall();
     } catch (IOException e) {
       LOG.log(Level.DEBUG, "no answer from a member that has called", e);
     }

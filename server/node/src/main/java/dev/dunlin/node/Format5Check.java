@@ -2,7 +2,7 @@ package dev.dunlin.node;
 
 import dev.dunlin.checkpoint.StoredRows;
 import dev.dunlin.core.disk.Disk;
-import dev.dunlin.engine.rules.Ledger;
+import dev.dunlin.engine.rules.CatalogHistory;
 import dev.dunlin.engine.rules.MisnumberedTables;
 import dev.dunlin.membership.Membership;
 import java.io.IOException;
@@ -35,7 +35,8 @@ final class Format5Check {
             found.complete(
                 keepsNumbers(rosters, format)
                     ? List.of()
-                    : MisnumberedTables.in(StoredRows.peek(disk, loop, Ledger::isOfNotices))));
+                    : MisnumberedTables.in(
+                        StoredRows.peek(disk, loop, CatalogHistory::isOfNotices))));
         tables = found.join();
       }
       if (!tables.isEmpty()) {

@@ -3,7 +3,7 @@ package dev.dunlin.node;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
-import dev.dunlin.engine.Lane;
+import dev.dunlin.engine.TrafficClass;
 import java.nio.ByteBuffer;
 import java.time.zone.ZoneRulesProvider;
 
@@ -43,10 +43,11 @@ public sealed interface Greeting {
    * @param id a random number that all of the link's connections share
    * @param confirmed the number of the first message that the caller still holds
    */
-  record Link(String from, String to, long cluster, Lane lane, long id, long confirmed)
+  record Link(
+      String from, String to, long cluster, TrafficClass trafficClass, long id, long confirmed)
       implements Greeting {
     Link resumingAt(long message) {
-      return new Link(from, to, cluster, lane, id, message);
+      return new Link(from, to, cluster, trafficClass, id, message);
     }
   }
 
@@ -55,7 +56,7 @@ public sealed interface Greeting {
         new WireWriter().writeInt(WIRE_VERSION).writeString(ZONE_RULES).writeString(from());
     out.writeBoolean(this instanceof Link);
     if (this instanceof Link link) {
-      out.writeString(link.to()).writeLong(link.cluster()).writeString(link.lane().name());
+      out.writeString(link.to()).writeLong(link.cluster()).writeString(link.trafficClass().name());
       out.writeLong(link.id()).writeLong(link.confirmed());
     }
     int length = HEAD_BYTES + out.size();
@@ -84,7 +85,7 @@ public sealed interface Greeting {
               from,
               in.readString(),
               in.readLong(),
-              Lane.valueOf(in.readString()),
+              TrafficClass.valueOf(in.readString()),
               in.readLong(),
               in.readLong())
           : new Question(from);

@@ -10,8 +10,8 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.function.BiConsumer;
 
 /**
- * The receiving end of one of a link's connections, on the hub. All that it sends back is how many
- * of the link's messages have come.
+ * The receiving end of one of a link's connections, on the event loop. All that it sends back is
+ * how many of the link's messages have come.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends the channel.
 final class InLink extends ChannelInboundHandlerAdapter {

@@ -7,32 +7,35 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 
-/** Links on a thread of their own, which spares the hub their TLS and their system calls. */
+/** Links on a thread of their own, which spares the event loop their TLS and their system calls. */
 final class LinkThread implements Environment.Network, AutoCloseable {
-  /** Once this much waits for the hub, the thread stops reading, as a busy hub itself would. */
+  /**
+   * Once this much waits for the event loop, the thread stops reading, as a busy event loop itself
+   * would.
+   */
   private static final int UNREAD_BYTES_MAX = 4 << 20;
 
   final Links links;
-  private final LoopThread hub;
+  private final LoopThread eventLoop;
   private final LoopThread thread;
   private final Semaphore room = new Semaphore(UNREAD_BYTES_MAX);
   private List<Runnable> sends = new ArrayList<>();
 
   LinkThread(
       String name,
-      LoopThread hub,
-      Links.Receiver onHub,
+      LoopThread eventLoop,
+      Links.Receiver onEventLoop,
       BiFunction<LoopThread, Links.Receiver, Links> newLinks) {
-    this.hub = hub;
-    thread = new LoopThread(name, hub.guard());
-    links = newLinks.apply(thread, new ToHub(onHub));
+    this.eventLoop = eventLoop;
+    thread = new LoopThread(name, eventLoop.guard());
+    links = newLinks.apply(thread, new ToEventLoop(onEventLoop));
   }
 
-  /** What the hub sends in one turn goes over together. */
+  /** What the event loop sends in one turn goes over together. */
   @Override
   public void send(String to, byte[] message) {
     if (sends.isEmpty()) {
-      hub.atEndOfTurn(this::handOver);
+      eventLoop.atEndOfTurn(this::handOver);
     }
     sends.add(() -> links.send(to, message));
   }
@@ -49,7 +52,7 @@ final class LinkThread implements Environment.Network, AutoCloseable {
 
   @Override
   public void close() {
-    // A hub that has stopped makes no more room.
+    // An event loop that has stopped makes no more room.
     room.release(Integer.MAX_VALUE - 2 * UNREAD_BYTES_MAX);
     thread.close();
   }
@@ -60,36 +63,36 @@ final class LinkThread implements Environment.Network, AutoCloseable {
     thread.execute(() -> due.forEach(Runnable::run));
   }
 
-  private final class ToHub implements Links.Receiver {
-    private final Links.Receiver onHub;
+  private final class ToEventLoop implements Links.Receiver {
+    private final Links.Receiver onEventLoop;
 
-    ToHub(Links.Receiver onHub) {
-      this.onHub = onHub;
+    ToEventLoop(Links.Receiver onEventLoop) {
+      this.onEventLoop = onEventLoop;
     }
 
     @Override
     public void receive(String from, byte[] message) {
       int bytes = Math.min(message.length, UNREAD_BYTES_MAX);
       room.acquireUninterruptibly(bytes);
-      hub.execute(() -> {
+      eventLoop.execute(() -> {
         room.release(bytes);
-        onHub.receive(from, message);
+        onEventLoop.receive(from, message);
       });
     }
 
     @Override
     public void linkDown(String peer) {
-      onHub.linkDown(peer);
+      onEventLoop.linkDown(peer);
     }
 
     @Override
     public void linkBroken(String peer) {
-      onHub.linkBroken(peer);
+      onEventLoop.linkBroken(peer);
     }
 
     @Override
     public void linkStalled(String peer) {
-      onHub.linkStalled(peer);
+      onEventLoop.linkStalled(peer);
     }
   }
 }

@@ -4,7 +4,7 @@ import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.MalformedException;
-import dev.dunlin.engine.Lane;
+import dev.dunlin.engine.TrafficClass;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Memory;
 import io.netty.channel.Channel;
@@ -21,10 +21,11 @@ import java.util.concurrent.ThreadLocalRandom;
 /**
  * A node's links to its peers. Each carries one lane's messages one way, in order and once, and is
  * made by the sender when it first has one. It outlives its connections. A message has one possible
- * path, and its loss is always the sender's to report. What is sent in a turn of the hub leaves
- * together at its end.
+ * path, and its loss is always the sender's to report. What is sent in a turn of the event loop
+ * leaves together at its end.
  *
- * <p>Each thread that carries links has an instance, and is its "hub": see {@link Switchboard}.
+ * <p>Each thread that carries links has an instance, and is its "event loop": see {@link
+ * LinkRouter}.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed close ends in channelInactive.
 final class Links implements Environment.Network, OutLink.Listener {
@@ -38,7 +39,7 @@ final class Links implements Environment.Network, OutLink.Listener {
    */
   private static final int FEW_LINKS = 32;
 
-  /** Gets what comes from the peers, on the hub. */
+  /** Gets what comes from the peers, on the event loop. */
   interface Receiver {
     void receive(String from, byte[] message);
 
@@ -65,11 +66,11 @@ final class Links implements Environment.Network, OutLink.Listener {
 
   private final String address;
   private final long cluster;
-  private final LoopThread hub;
+  private final LoopThread eventLoop;
   private final Optional<Tls> tls;
   private final Limits limits;
   private final Receiver receiver;
-  private final Map<Lane, Map<String, OutLink>> outgoing = new HashMap<>();
+  private final Map<TrafficClass, Map<String, OutLink>> outgoing = new HashMap<>();
   private final LinkBudget budget;
 
   /** The newest connection of each link that leads here, by the link's id. */
@@ -87,22 +88,22 @@ final class Links implements Environment.Network, OutLink.Listener {
       String address,
       long cluster,
       Optional<Tls> tls,
-      LoopThread hub,
+      LoopThread eventLoop,
       Limits limits,
       Receiver receiver) {
     this.address = address;
     this.cluster = cluster;
     this.tls = tls;
-    this.hub = hub;
+    this.eventLoop = eventLoop;
     this.limits = limits;
     this.receiver = receiver;
     budget = limits.budget();
-    hub.schedule(limits.sweepMillis(), this::sweep);
+    eventLoop.schedule(limits.sweepMillis(), this::sweep);
   }
 
   @Override
   public void send(String to, byte[] message) {
-    send(to, Lane.of(message), message);
+    send(to, TrafficClass.of(message), message);
   }
 
   @Override
@@ -118,15 +119,20 @@ final class Links implements Environment.Network, OutLink.Listener {
     return budget.waitingBytes();
   }
 
-  /** Call on the hub. */
-  void send(String to, Lane lane, byte[] message) {
+  /** Call on the event loop. */
+  void send(String to, TrafficClass trafficClass, byte[] message) {
     check(message.length <= InLink.MESSAGE_BYTES_MAX, "a message is over 1 GB");
-    Map<String, OutLink> links = outgoing.computeIfAbsent(lane, _ -> new HashMap<>());
+    Map<String, OutLink> links = outgoing.computeIfAbsent(trafficClass, _ -> new HashMap<>());
     OutLink link = links.get(to);
     if (link == null) {
       long id = ThreadLocalRandom.current().nextLong();
       link =
-          new OutLink(new Greeting.Link(address, to, cluster, lane, id, 0), tls, hub, this, budget);
+          new OutLink(
+              new Greeting.Link(address, to, cluster, trafficClass, id, 0),
+              tls,
+              eventLoop,
+              this,
+              budget);
       links.put(to, link);
       link.dial();
     }
@@ -135,7 +141,7 @@ final class Links implements Environment.Network, OutLink.Listener {
     }
     if (link.add(message)) {
       if (unflushed.isEmpty()) {
-        hub.atEndOfTurn(this::flush);
+        eventLoop.atEndOfTurn(this::flush);
       }
       unflushed.add(link);
     }
@@ -149,7 +155,7 @@ final class Links implements Environment.Network, OutLink.Listener {
               .formatted(greeting.from(), address));
     }
     // --join may call a node by any name. Only data must never reach a node that it is not for.
-    if (!greeting.to().equals(address) && greeting.lane() != Lane.CONTROL) {
+    if (!greeting.to().equals(address) && greeting.trafficClass() != TrafficClass.CONTROL) {
       return Optional.of(
           "%s leads to the node known as %s: check its --advertise"
               .formatted(greeting.to(), address));
@@ -159,12 +165,15 @@ final class Links implements Environment.Network, OutLink.Listener {
 
   /** Takes over a caller's channel, which is on no loop. Any thread may call. */
   void adopt(Greeting.Link link, Channel channel) {
-    // By way of the guard, since the port still takes calls for a moment after the hub has stopped.
-    hub.execute(() ->
-        hub.loop()
+    // By way of the guard, since the port still takes calls for a moment after the event loop has
+    // stopped.
+    eventLoop.execute(() ->
+        eventLoop
+            .loop()
             .register(channel)
             .addListener(registered ->
-                hub.guard()
+                eventLoop
+                    .guard()
                     .run(() -> {
                       if (registered.isSuccess() && channel.isActive()) {
                         resume(link, channel);
@@ -180,14 +189,14 @@ final class Links implements Environment.Network, OutLink.Listener {
 
   @Override
   public void retired(OutLink link) {
-    requireNonNull(outgoing.get(link.lane())).remove(link.peer());
+    requireNonNull(outgoing.get(link.trafficClass())).remove(link.peer());
   }
 
   @Override
   public void broke(OutLink link, String reason) {
     retired(link);
     notice(link.peer(), reason);
-    if (link.lane() == Lane.CONTROL) {
+    if (link.trafficClass() == TrafficClass.CONTROL) {
       // The membership repeats whatever matters, so it only needs to know that the way is bad.
       receiver.linkDown(link.peer());
     } else {
@@ -210,11 +219,11 @@ final class Links implements Environment.Network, OutLink.Listener {
     }
     incoming.put(
         link.id(),
-        new InLink(link.from(), received, channel, hub.guard(), receiver, this::complain));
+        new InLink(link.from(), received, channel, eventLoop.guard(), receiver, this::complain));
   }
 
   private void notice(String peer, String reason) {
-    if (noticedAtMillis.putIfAbsent(peer, hub.nowMillis()) == null) {
+    if (noticedAtMillis.putIfAbsent(peer, eventLoop.nowMillis()) == null) {
       LOG.log(
           Level.WARNING,
           "no link to "
@@ -237,8 +246,8 @@ final class Links implements Environment.Network, OutLink.Listener {
   }
 
   private void complain(String peer, MalformedException why) {
-    if (hub.nowMillis() - complainedAtMillis >= COMPLAINT_GAP_MILLIS) {
-      complainedAtMillis = hub.nowMillis();
+    if (eventLoop.nowMillis() - complainedAtMillis >= COMPLAINT_GAP_MILLIS) {
+      complainedAtMillis = eventLoop.nowMillis();
       LOG.log(
           Level.WARNING,
           "closed the link from "
@@ -261,9 +270,9 @@ final class Links implements Environment.Network, OutLink.Listener {
     for (Map<String, OutLink> links : outgoing.values()) {
       List.copyOf(links.values()).forEach(link -> link.sweep(limits.idleSweeps()));
     }
-    long now = hub.nowMillis();
+    long now = eventLoop.nowMillis();
 
     noticedAtMillis.values().removeIf(millis -> now - millis > NOTICE_MILLIS);
-    hub.schedule(limits.sweepMillis(), this::sweep);
+    eventLoop.schedule(limits.sweepMillis(), this::sweep);
   }
 }

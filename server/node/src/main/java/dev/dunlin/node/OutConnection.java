@@ -22,7 +22,7 @@ final class OutConnection extends ChannelInboundHandlerAdapter {
   private static final WriteBufferWaterMark NATIVE_BYTES =
       new WriteBufferWaterMark(256 << 10, 512 << 10);
 
-  /** Hears of the connection on the hub, until it has failed or is closed. */
+  /** Hears of the connection on the event loop, until it has failed or is closed. */
   interface Listener {
     /** It is up, and the receiver has so many of the link's messages already. */
     void welcomed(long received);
@@ -36,7 +36,7 @@ final class OutConnection extends ChannelInboundHandlerAdapter {
 
   private final Greeting.Link greeting;
   private final Optional<Tls> tls;
-  private final LoopThread hub;
+  private final LoopThread eventLoop;
   private final Listener listener;
   private final MessageReader reader = new MessageReader();
   private final MessageWriter writer = new MessageWriter();
@@ -44,10 +44,11 @@ final class OutConnection extends ChannelInboundHandlerAdapter {
   private boolean isWelcomed;
   private boolean isClosed;
 
-  OutConnection(Greeting.Link greeting, Optional<Tls> tls, LoopThread hub, Listener listener) {
+  OutConnection(
+      Greeting.Link greeting, Optional<Tls> tls, LoopThread eventLoop, Listener listener) {
     this.greeting = greeting;
     this.tls = tls;
-    this.hub = hub;
+    this.eventLoop = eventLoop;
     this.listener = listener;
   }
 
@@ -56,9 +57,9 @@ final class OutConnection extends ChannelInboundHandlerAdapter {
     Thread.startVirtualThread(() -> {
       try {
         InetSocketAddress resolved = Address.parse(greeting.to()).resolve();
-        hub.execute(() -> connect(resolved));
+        eventLoop.execute(() -> connect(resolved));
       } catch (IllegalArgumentException e) {
-        hub.execute(() -> fail(String.valueOf(e.getMessage())));
+        eventLoop.execute(() -> fail(String.valueOf(e.getMessage())));
       }
     });
   }
@@ -80,7 +81,7 @@ final class OutConnection extends ChannelInboundHandlerAdapter {
   void fail(String reason) {
     if (!isClosed) {
       close();
-      hub.execute(() -> listener.failed(isWelcomed, reason));
+      eventLoop.execute(() -> listener.failed(isWelcomed, reason));
     }
   }
 
@@ -99,7 +100,7 @@ final class OutConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    hub.guard().run(listener::hasRoom);
+    eventLoop.guard().run(listener::hasRoom);
   }
 
   @Override
@@ -127,7 +128,8 @@ final class OutConnection extends ChannelInboundHandlerAdapter {
     if (cause instanceof MalformedException) {
       fail(String.valueOf(cause.getMessage()));
     } else {
-      Tls.failureOfConnection(cause).ifPresentOrElse(this::fail, () -> hub.guard().fail(cause));
+      Tls.failureOfConnection(cause)
+          .ifPresentOrElse(this::fail, () -> eventLoop.guard().fail(cause));
     }
   }
 
@@ -140,7 +142,7 @@ final class OutConnection extends ChannelInboundHandlerAdapter {
     }
     ChannelFuture connecting =
         new Bootstrap()
-            .group(hub.loop())
+            .group(eventLoop.loop())
             .channelFactory(Transport::newChannel)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
             .option(ChannelOption.WRITE_BUFFER_WATER_MARK, NATIVE_BYTES)
@@ -166,6 +168,6 @@ final class OutConnection extends ChannelInboundHandlerAdapter {
       case Answer.Refused refused -> fail("it refused: " + refused.reason());
       case Answer.Founder _, Answer.Founded _ -> fail("it is still starting");
     }
-    hub.guard().run(listener::hasRoom);
+    eventLoop.guard().run(listener::hasRoom);
   }
 }

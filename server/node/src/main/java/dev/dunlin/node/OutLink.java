@@ -1,14 +1,14 @@
 package dev.dunlin.node;
 
-import dev.dunlin.engine.Lane;
+import dev.dunlin.engine.TrafficClass;
 import dev.dunlin.engine.api.SendWindow;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sending end of a link, on the hub, from its first message to its end. When a connection fails
- * it makes another, and sends again what the receiver lacks. It ends as broken only if it has to
- * drop messages that the peer has not confirmed.
+ * The sending end of a link, on the event loop, from its first message to its end. When a
+ * connection fails it makes another, and sends again what the receiver lacks. It ends as broken
+ * only if it has to drop messages that the peer has not confirmed.
  */
 final class OutLink implements OutConnection.Listener {
   /** TCP would try for a quarter of an hour, and be slow to notice that a partition has healed. */
@@ -16,7 +16,10 @@ final class OutLink implements OutConnection.Listener {
 
   static final int SILENT_SWEEPS_MAX = 6;
 
-  /** Hears of a link on the hub, and never from within a send. It ends as retired or as broken. */
+  /**
+   * Hears of a link on the event loop, and never from within a send. It ends as retired or as
+   * broken.
+   */
   interface Listener {
     /** A call has failed, so the peer may be gone. */
     void unreachable(String peer, String reason);
@@ -28,7 +31,7 @@ final class OutLink implements OutConnection.Listener {
 
   private final Greeting.Link greeting;
   private final Optional<Tls> tls;
-  private final LoopThread hub;
+  private final LoopThread eventLoop;
   private final Listener listener;
   private final SendWindow window = new SendWindow();
   private final LinkBudget.Share share;
@@ -43,12 +46,12 @@ final class OutLink implements OutConnection.Listener {
   OutLink(
       Greeting.Link greeting,
       Optional<Tls> tls,
-      LoopThread hub,
+      LoopThread eventLoop,
       Listener listener,
       LinkBudget budget) {
     this.greeting = greeting;
     this.tls = tls;
-    this.hub = hub;
+    this.eventLoop = eventLoop;
     this.listener = listener;
     share = budget.new Share(window);
   }
@@ -57,8 +60,8 @@ final class OutLink implements OutConnection.Listener {
     return greeting.to();
   }
 
-  Lane lane() {
-    return greeting.lane();
+  TrafficClass trafficClass() {
+    return greeting.trafficClass();
   }
 
   /** Whether it was given up for its silence, and not for overload or a refusal. */
@@ -68,7 +71,7 @@ final class OutLink implements OutConnection.Listener {
 
   void dial() {
     if (!hasEnded) {
-      connection = new OutConnection(greeting.resumingAt(window.confirmed()), tls, hub, this);
+      connection = new OutConnection(greeting.resumingAt(window.confirmed()), tls, eventLoop, this);
       connection.dial();
     }
   }
@@ -153,13 +156,13 @@ final class OutLink implements OutConnection.Listener {
     connection = null;
     if (wasWelcomed) {
       // Also with nothing to send, since a refused call is the first sign of a peer's death.
-      hub.schedule(hasRedialledAtOnce ? SendWindow.REDIAL_MILLIS : 0, this::dial);
+      eventLoop.schedule(hasRedialledAtOnce ? SendWindow.REDIAL_MILLIS : 0, this::dial);
       hasRedialledAtOnce = true;
       return;
     }
     listener.unreachable(peer(), reason);
     switch (window.callFailed()) {
-      case CALL_AGAIN -> hub.schedule(SendWindow.REDIAL_MILLIS, this::dial);
+      case CALL_AGAIN -> eventLoop.schedule(SendWindow.REDIAL_MILLIS, this::dial);
       case RETIRE -> retire();
       case GIVE_UP -> giveUp(reason);
     }
@@ -167,7 +170,7 @@ final class OutLink implements OutConnection.Listener {
 
   void giveUp(String reason) {
     if (end()) {
-      hub.execute(() -> listener.broke(this, reason));
+      eventLoop.execute(() -> listener.broke(this, reason));
     }
   }
 

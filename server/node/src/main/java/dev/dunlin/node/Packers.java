@@ -6,7 +6,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 
-/** The threads that fold, split, encode and decode large parcels, so that the hub need not. */
+/**
+ * The threads that fold, split, encode and decode large exchange messages, so that the event loop
+ * need not.
+ */
 final class Packers implements Offload, AutoCloseable {
   /** Less than this takes about as long as waking a thread, and being woken by it. */
   private static final long BYTES_MIN = 128 << 10;
@@ -15,10 +18,10 @@ final class Packers implements Offload, AutoCloseable {
 
   private final ExecutorService pool;
   private final Executor guarded;
-  private final Executor hub;
+  private final Executor eventLoop;
 
-  Packers(int cores, Executor hub, Guard guard) {
-    this.hub = hub;
+  Packers(int cores, Executor eventLoop, Guard guard) {
+    this.eventLoop = eventLoop;
     pool =
         Executors.newFixedThreadPool(
             Math.ceilDiv(cores, CORES_FOR_EACH_THREAD),
@@ -31,7 +34,7 @@ final class Packers implements Offload, AutoCloseable {
     if (bytes < BYTES_MIN) {
       work.get().run();
     } else {
-      guarded.execute(() -> hub.execute(work.get()));
+      guarded.execute(() -> eventLoop.execute(work.get()));
     }
   }
 

@@ -4,8 +4,8 @@ import java.time.Duration;
 import java.util.concurrent.ThreadFactory;
 
 /**
- * The threads that give way to the hub, the disks and the clients. Those do little work each time,
- * but every write and every epoch waits for them several times over.
+ * The threads that give way to the event loop, the disks and the clients. Those do little work each
+ * time, but every write and every epoch waits for them several times over.
  */
 enum Priority {
   /**

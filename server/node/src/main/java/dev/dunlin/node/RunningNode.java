@@ -183,15 +183,15 @@ public final class RunningNode implements AutoCloseable {
     stored.ifPresent(entrance::checkOptions);
     Answer introduction =
         stored.isPresent() ? new Answer.Founded(stored.get().first()) : entrance.introduction();
-    Doorway doorway = keep(new Doorway(options.listen(), tls, introduction));
-    Identity identity = stored.isPresent() ? stored.get() : entrance.enter(tls, doorway);
+    LinkListener linkListener = keep(new LinkListener(options.listen(), tls, introduction));
+    Identity identity = stored.isPresent() ? stored.get() : entrance.enter(tls, linkListener);
     if (stored.isEmpty()) {
       entrance.checkOptions(identity);
       folder.writeIdentity(identity);
     }
     FoundingOrder.useUp(options.directory());
     boolean isCopy = FolderCopies.noteStart(options.directory());
-    doorway.introduceAs(() -> new Answer.Founded(newestRoster(identity)));
+    linkListener.introduceAs(() -> new Answer.Founded(newestRoster(identity)));
     LOG.log(
         Level.INFO,
         "%s of cluster %016x listens on %s (%s), with %d cores and its data in %s"
@@ -210,7 +210,7 @@ public final class RunningNode implements AutoCloseable {
             .cachingAtMost(Long.getLong(HOT_BYTES_PROPERTY, Long.MAX_VALUE));
     FreeSpace space = keep(new FreeSpace(options.directory(), options.diskReserveBytes(), guard));
     FileScratch scratch = keep(new FileScratch(folder.cold(), space::isFull));
-    Switchboard links =
+    LinkRouter links =
         startEngine(
             identity.origin(entrance.seeds(), isCopy),
             identity.first().cluster(),
@@ -241,10 +241,11 @@ public final class RunningNode implements AutoCloseable {
             "dunlin.credentials.expiry.timestamp.seconds",
             "When the credentials end",
             own.end()::getEpochSecond));
-    doorway.dateConnectionsBy(database()::tenure);
-    doorway.serve(links, new ClientServer(monitor, memory, scratch, admin, options.hosts())::serve);
+    linkListener.dateConnectionsBy(database()::tenure);
+    linkListener.serve(
+        links, new ClientServer(monitor, memory, scratch, admin, options.hosts())::serve);
     keep(new ConnectorHost(monitor.database(), scratch, monitor::countRejects));
-    keep(doorway::stopListening);
+    keep(linkListener::stopListening);
   }
 
   /** A copy is as good as an original once the cluster has brought it up to date. */
@@ -265,7 +266,7 @@ public final class RunningNode implements AutoCloseable {
     return known.number() > identity.first().number() ? known : identity.first();
   }
 
-  private Switchboard startEngine(
+  private LinkRouter startEngine(
       Origin origin,
       long cluster,
       Optional<Tls> tls,
@@ -274,39 +275,39 @@ public final class RunningNode implements AutoCloseable {
       FileScratch scratch,
       Memory memory)
       throws IOException, InterruptedException {
-    LoopThread hub = new LoopThread("hub", guard);
-    LoopThread sentry = new LoopThread("sentry", guard);
-    LoopThread keeper = new LoopThread("keeper", guard);
+    LoopThread eventLoop = new LoopThread("hub", guard);
+    LoopThread membershipThread = new LoopThread("sentry", guard);
+    LoopThread checkpointThread = new LoopThread("keeper", guard);
     Environment.Disks disks;
     try {
       disks =
           new Environment.Disks(
-              keep(new FileDisk(folder.roster(), sentry, guard)),
-              keep(new FileDisk(folder.inputs(), hub, guard)),
-              keep(new FileDisk(folder.checkpoints(), keeper, guard)),
+              keep(new FileDisk(folder.roster(), membershipThread, guard)),
+              keep(new FileDisk(folder.inputs(), eventLoop, guard)),
+              keep(new FileDisk(folder.checkpoints(), checkpointThread, guard)),
               scratch,
               space.room());
     } finally {
       // Kept after the disks, so that they end before them.
-      keep(keeper);
-      keep(hub);
-      keep(sentry);
+      keep(checkpointThread);
+      keep(eventLoop);
+      keep(membershipThread);
     }
     Workers workers =
         keep(new Workers(options.cores(), options.directory(), memory.requests(), guard));
-    Switchboard links = connect(origin.address(), cluster, tls, memory, hub, sentry);
-    Commentary commentary = new Commentary(() -> database().status(), hub);
+    LinkRouter links = connect(origin.address(), cluster, tls, memory, eventLoop, membershipThread);
+    Commentary commentary = new Commentary(() -> database().status(), eventLoop);
     OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     Environment environment =
         new Environment(
-            hub,
-            new Environment.Control(sentry, links.control()),
-            keeper,
+            eventLoop,
+            new Environment.Control(membershipThread, links.control()),
+            checkpointThread,
             keep(new Mergers(options.cores(), guard)),
             workers.forShards(),
             workers.forChores(),
             workers.forQueries(),
-            keep(new Packers(options.cores(), hub, guard)),
+            keep(new Packers(options.cores(), eventLoop, guard)),
             links,
             disks,
             memory,
@@ -314,12 +315,12 @@ public final class RunningNode implements AutoCloseable {
             InstantSource.system(),
             () -> system.getProcessCpuTime() / 1_000_000 / options.cores(),
             CollectorPauses::totalMillis,
-            new ToOperator(folder, hub, commentary));
-    hub.execute(() -> {
+            new ToOperator(folder, eventLoop, commentary));
+    eventLoop.execute(() -> {
       Engine made = new Engine(origin, environment, options.settings());
       engine.complete(made);
       made.start();
-      hub.execute(commentary::look);
+      eventLoop.execute(commentary::look);
     });
     try {
       engine.get();
@@ -330,37 +331,43 @@ public final class RunningNode implements AutoCloseable {
     }
     askHandover =
         done ->
-            hub.execute(() -> engine.join().handOver(() -> hub.schedule(LAST_WORDS_MILLIS, done)));
+            eventLoop.execute(
+                () -> engine.join().handOver(() -> eventLoop.schedule(LAST_WORDS_MILLIS, done)));
     return links;
   }
 
-  private Switchboard connect(
+  private LinkRouter connect(
       String address,
       long cluster,
       Optional<Tls> tls,
       Memory memory,
-      LoopThread hub,
-      LoopThread sentry) {
-    int dataThreadCount = Switchboard.dataThreadCount(options.cores());
+      LoopThread eventLoop,
+      LoopThread membershipThread) {
+    int dataThreadCount = LinkRouter.dataThreadCount(options.cores());
     Links.Limits limits = Links.Limits.within(memory, 1 + Math.max(1, dataThreadCount));
     BiFunction<LoopThread, Links.Receiver, Links> newLinks =
         (loop, receiver) -> new Links(address, cluster, tls, loop, limits, receiver);
-    Function<String, Switchboard.Carrier> newThread =
+    Function<String, LinkRouter.Carrier> newThread =
         name -> {
-          LinkThread thread = keep(new LinkThread(name, hub, new ToEngine(false), newLinks));
-          return new Switchboard.Carrier(thread.links, thread);
+          LinkThread thread = keep(new LinkThread(name, eventLoop, new ToEngine(false), newLinks));
+          return new LinkRouter.Carrier(thread.links, thread);
         };
-    List<Switchboard.Carrier> data = new ArrayList<>();
+    List<LinkRouter.Carrier> data = new ArrayList<>();
     while (data.size() < dataThreadCount) {
       data.add(newThread.apply("links"));
     }
     if (data.isEmpty()) {
-      Links onHub = newLinks.apply(hub, new ToEngine(false));
-      data.add(new Switchboard.Carrier(onHub, onHub));
+      Links onEventLoop = newLinks.apply(eventLoop, new ToEngine(false));
+      data.add(new LinkRouter.Carrier(onEventLoop, onEventLoop));
     }
-    return new Switchboard(
+    return new LinkRouter(
         new Links(
-            address, cluster, tls, sentry, Links.Limits.within(memory, 1), new ToEngine(true)),
+            address,
+            cluster,
+            tls,
+            membershipThread,
+            Links.Limits.within(memory, 1),
+            new ToEngine(true)),
         newThread.apply("bulk-links"),
         List.copyOf(data));
   }
@@ -404,13 +411,13 @@ public final class RunningNode implements AutoCloseable {
 
   private final class ToOperator implements Environment.Observer {
     private final DataFolder folder;
-    private final LoopThread hub;
+    private final LoopThread eventLoop;
     private final Commentary commentary;
 
-    ToOperator(DataFolder folder, LoopThread hub, Commentary commentary) {
+    ToOperator(DataFolder folder, LoopThread eventLoop, Commentary commentary) {
       this.commentary = commentary;
       this.folder = folder;
-      this.hub = hub;
+      this.eventLoop = eventLoop;
     }
 
     @Override
@@ -430,7 +437,7 @@ public final class RunningNode implements AutoCloseable {
                 + e
                 + ". Empty the folder before you use it again");
       }
-      hub.schedule(FAREWELL_MILLIS, left::countDown);
+      eventLoop.schedule(FAREWELL_MILLIS, left::countDown);
     }
   }
 }

@@ -32,7 +32,7 @@ final class Tls {
   private static final System.Logger LOG = System.getLogger(Tls.class.getName());
   private static final Duration EXPIRY_NOTICE = Duration.ofDays(90);
 
-  /** Checking a certificate takes a millisecond or more, which the hub must not spend. */
+  /** Checking a certificate takes a millisecond or more, which the event loop must not spend. */
   private static final Executor CHECKS = Thread::startVirtualThread;
 
   private final SslContext calling;
@@ -149,7 +149,7 @@ final class Tls {
         .build();
   }
 
-  /** The lobby, or the link's own count of silence, bounds the handshake. */
+  /** The pending connections, or the link's own count of silence, bounds the handshake. */
   private static SslHandler handler(SslContext context, Channel channel) {
     SslHandler handler = context.newHandler(channel.alloc(), CHECKS);
     handler.setHandshakeTimeoutMillis(0);

@@ -62,7 +62,7 @@ class CredentialsTest {
                     .trustManager(ours.roots())
                     .build())
             .context();
-    try (Doorway _ = new Doorway(address, tls(ours), FOUNDED);
+    try (LinkListener _ = new LinkListener(address, tls(ours), FOUNDED);
         Socket socket = client.getSocketFactory().createSocket(address.host(), address.port())) {
       socket.getOutputStream().write(new Greeting.Question("client:1").packet());
       DataInputStream in = new DataInputStream(socket.getInputStream());
@@ -117,7 +117,8 @@ class CredentialsTest {
   @Test
   void aNodeWithoutCredentialsDoesNotListenBeyondLoopback() {
     assertThatThrownBy(() ->
-            new Doorway(new Address("0.0.0.0", address.port()), Optional.empty(), FOUNDED).close())
+            new LinkListener(new Address("0.0.0.0", address.port()), Optional.empty(), FOUNDED)
+                .close())
         .hasMessageContaining("dunlin init");
   }
 
@@ -132,8 +133,8 @@ class CredentialsTest {
   }
 
   private Answer ask(Optional<Tls> caller, Optional<Tls> called) throws Exception {
-    try (Doorway doorway = new Doorway(address, called, FOUNDED)) {
-      return Inquiry.ask(address, new Greeting.Question("caller:1"), caller, doorway.loop());
+    try (LinkListener linkListener = new LinkListener(address, called, FOUNDED)) {
+      return Inquiry.ask(address, new Greeting.Question("caller:1"), caller, linkListener.loop());
     }
   }
 }

@@ -1,7 +1,7 @@
 package dev.dunlin.node;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.dunlin.engine.Lane;
+import dev.dunlin.engine.TrafficClass;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -50,9 +50,9 @@ final class LinkCost implements Links.Receiver {
   }
 
   private void run(Optional<Tls> tls) throws Exception {
-    try (Doorway doorway = new Doorway(address, tls, new Answer.Welcome(0))) {
+    try (LinkListener linkListener = new LinkListener(address, tls, new Answer.Welcome(0))) {
       Links links = links(tls, receiving);
-      doorway.serve(Peer.switchboard(links), _ -> {});
+      linkListener.serve(Peer.linkRouter(links), _ -> {});
       report("start", 1, 0);
       List<Links> senders = List.of();
       for (int batch = 0; batch < 5; batch++) {
@@ -66,8 +66,8 @@ final class LinkCost implements Links.Receiver {
     }
   }
 
-  private Links links(Optional<Tls> tls, LoopThread hub) {
-    return new Links(address.toString(), Peer.CLUSTER, tls, hub, Peer.PATIENT, this);
+  private Links links(Optional<Tls> tls, LoopThread eventLoop) {
+    return new Links(address.toString(), Peer.CLUSTER, tls, eventLoop, Peer.PATIENT, this);
   }
 
   /** A round puts one message on each link, so each is a frame of its own. */
@@ -75,8 +75,8 @@ final class LinkCost implements Links.Receiver {
     byte[] message = new byte[bytes];
     long before = cpuNanos();
     for (int round = 0; round < rounds; round++) {
-      sending.execute(
-          () -> senders.forEach(links -> links.send(address.toString(), Lane.DATA, message)));
+      sending.execute(() ->
+          senders.forEach(links -> links.send(address.toString(), TrafficClass.DATA, message)));
       arrived.acquire(LINKS);
     }
     report(what, rounds * LINKS, before);

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.WireWriter;
-import dev.dunlin.engine.Lane;
+import dev.dunlin.engine.TrafficClass;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -107,10 +107,10 @@ class LinksTest {
         Peer sender = peer(here, Peer.limits(1 << 20, 500, 60))) {
       sender.send(there, new byte[] {1});
       sender.send(there, new byte[] {2});
-      try (Socket silent = welcome(server, Lane.DATA)) {
+      try (Socket silent = welcome(server, TrafficClass.DATA)) {
         assertThat(silent.getInputStream().readNBytes(10))
             .containsExactly(0, 0, 0, 1, 1, 0, 0, 0, 1, 2);
-        try (Socket next = welcome(server, Lane.DATA, 1)) {
+        try (Socket next = welcome(server, TrafficClass.DATA, 1)) {
           assertThat(next.getInputStream().readNBytes(5)).containsExactly(0, 0, 0, 1, 2);
           assertThat(sender.events).isEmpty();
         }
@@ -125,7 +125,7 @@ class LinksTest {
         Peer stuck = peer(there, Peer.PATIENT)) {
       sender.send(there, new byte[1]);
       stuck.next();
-      stuck.hub.execute(unstuck::join);
+      stuck.eventLoop.execute(unstuck::join);
       byte[] message = new byte[100_000];
       IntStream.range(0, 5000).forEach(_ -> sender.send(there, message));
       try {
@@ -141,8 +141,8 @@ class LinksTest {
     try (ServerSocket _ = listen();
         Peer sender = peer(here, small)) {
       // Nothing leaves before the welcome. Neither link alone has more than the bound.
-      IntStream.range(0, 9).forEach(_ -> sender.send(there, Lane.BULK, new byte[100_000]));
-      IntStream.range(0, 5).forEach(_ -> sender.send(there, Lane.DATA, new byte[100_000]));
+      IntStream.range(0, 9).forEach(_ -> sender.send(there, TrafficClass.BULK, new byte[100_000]));
+      IntStream.range(0, 5).forEach(_ -> sender.send(there, TrafficClass.DATA, new byte[100_000]));
       assertThat(sender.next()).isSameAs(Peer.BROKEN);
       assertThat(sender.waitingBytes()).isEqualTo(5 * 100_000L);
     }
@@ -153,7 +153,7 @@ class LinksTest {
     try (ServerSocket server = listen();
         Peer sender = peer(here, Peer.limits(1 << 20, 100, 1))) {
       sender.send(there, new byte[] {1});
-      try (Socket _ = welcome(server, Lane.DATA)) {
+      try (Socket _ = welcome(server, TrafficClass.DATA)) {
         assertThat(sender.next()).isSameAs(Peer.BROKEN);
       }
     }
@@ -164,14 +164,14 @@ class LinksTest {
     try (ServerSocket server = listen();
         Peer sender = peer(here, Peer.limits(1 << 20, 500, 1))) {
       sender.send(there, new byte[] {9});
-      try (Socket link = welcome(server, Lane.DATA)) {
+      try (Socket link = welcome(server, TrafficClass.DATA)) {
         assertThat(link.getInputStream().readNBytes(5)).containsExactly(0, 0, 0, 1, 9);
         link.getOutputStream().write(new Answer.Received(1).packet());
         assertThat(link.getInputStream().read()).isEqualTo(-1);
       }
       assertThat(sender.events.poll(200, TimeUnit.MILLISECONDS)).isNull();
       sender.send(there, new byte[] {8});
-      try (Socket link = welcome(server, Lane.DATA)) {
+      try (Socket link = welcome(server, TrafficClass.DATA)) {
         assertThat(link.getInputStream().readNBytes(5)).containsExactly(0, 0, 0, 1, 8);
       }
     }
@@ -181,10 +181,10 @@ class LinksTest {
   void aHeartbeatPassesBulkThatIsStuck() throws Exception {
     try (ServerSocket server = listen();
         Peer sender = peer(here, Peer.PATIENT)) {
-      sender.send(there, Lane.BULK, new byte[64 << 20]);
-      try (Socket _ = welcome(server, Lane.BULK)) {
-        sender.send(there, Lane.CONTROL, new byte[] {5});
-        try (Socket control = welcome(server, Lane.CONTROL)) {
+      sender.send(there, TrafficClass.BULK, new byte[64 << 20]);
+      try (Socket _ = welcome(server, TrafficClass.BULK)) {
+        sender.send(there, TrafficClass.CONTROL, new byte[] {5});
+        try (Socket control = welcome(server, TrafficClass.CONTROL)) {
           assertThat(control.getInputStream().readNBytes(5)).containsExactly(0, 0, 0, 1, 5);
         }
       }
@@ -213,18 +213,20 @@ class LinksTest {
   }
 
   private byte[] greeting(Address to, long cluster) {
-    return new Greeting.Link(here.toString(), to.toString(), cluster, Lane.DATA, 1, 0).packet();
+    return new Greeting.Link(here.toString(), to.toString(), cluster, TrafficClass.DATA, 1, 0)
+        .packet();
   }
 
   private ServerSocket listen() throws IOException {
     return new ServerSocket(there.port(), 10, InetAddress.getLoopbackAddress());
   }
 
-  private Socket welcome(ServerSocket server, Lane lane) throws IOException {
-    return welcome(server, lane, 0);
+  private Socket welcome(ServerSocket server, TrafficClass trafficClass) throws IOException {
+    return welcome(server, trafficClass, 0);
   }
 
-  private Socket welcome(ServerSocket server, Lane lane, long received) throws IOException {
+  private Socket welcome(ServerSocket server, TrafficClass trafficClass, long received)
+      throws IOException {
     Socket socket = server.accept();
     DataInputStream in = new DataInputStream(socket.getInputStream());
     int length = in.readInt();
@@ -232,7 +234,8 @@ class LinksTest {
     Greeting.Link link = (Greeting.Link) Greeting.read(in.readNBytes(length - Greeting.HEAD_BYTES));
     assertThat(link)
         .isEqualTo(
-            new Greeting.Link(here.toString(), there.toString(), Peer.CLUSTER, lane, link.id(), 0));
+            new Greeting.Link(
+                here.toString(), there.toString(), Peer.CLUSTER, trafficClass, link.id(), 0));
     socket.getOutputStream().write(new Answer.Welcome(received).packet());
     return socket;
   }

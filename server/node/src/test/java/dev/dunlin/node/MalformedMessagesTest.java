@@ -3,7 +3,7 @@ package dev.dunlin.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.WireWriter;
-import dev.dunlin.engine.Lane;
+import dev.dunlin.engine.TrafficClass;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
 import java.io.DataInputStream;
@@ -97,14 +97,15 @@ class MalformedMessagesTest {
       throws IOException {
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.port(0))) {
       List<String> addresses = cluster.addresses();
-      Lane lane = message[0] == MEMBERSHIP ? Lane.CONTROL : Lane.DATA;
+      TrafficClass trafficClass =
+          message[0] == MEMBERSHIP ? TrafficClass.CONTROL : TrafficClass.DATA;
       DataOutputStream out = new DataOutputStream(socket.getOutputStream());
       out.write(
           new Greeting.Link(
                   addresses.get(peer),
                   addresses.getFirst(),
                   roster.cluster(),
-                  lane,
+                  trafficClass,
                   ThreadLocalRandom.current().nextLong(),
                   0)
               .packet());

@@ -3,7 +3,7 @@ package dev.dunlin.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.NodeId;
-import dev.dunlin.engine.Lane;
+import dev.dunlin.engine.TrafficClass;
 import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
@@ -28,22 +28,22 @@ final class Peer implements Links.Receiver, AutoCloseable {
 
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private final Guard guard = new Guard(failure::complete);
-  private final Doorway doorway;
+  private final LinkListener linkListener;
   private final Links links;
   final BlockingQueue<ByteBuffer> events = new LinkedBlockingQueue<>();
   final Semaphore failedCalls = new Semaphore(0);
-  final LoopThread hub = new LoopThread("hub", guard);
+  final LoopThread eventLoop = new LoopThread("hub", guard);
 
   Peer(Address address, Links.Limits limits, Consumer<ClientConnection> clients) {
     this(address, address, limits, clients);
   }
 
   Peer(Address address, Address listen, Links.Limits limits, Consumer<ClientConnection> clients) {
-    links = new Links(address.toString(), CLUSTER, Optional.empty(), hub, limits, this);
-    doorway =
-        new Doorway(
+    links = new Links(address.toString(), CLUSTER, Optional.empty(), eventLoop, limits, this);
+    linkListener =
+        new LinkListener(
             listen, Optional.empty(), new Answer.Founded(roster(Address.loopbackRange(1, 3))));
-    doorway.serve(switchboard(links), clients);
+    linkListener.serve(linkRouter(links), clients);
   }
 
   static Links.Limits limits(long waitingBytesMax, long sweepMillis, int idleSweeps) {
@@ -51,9 +51,9 @@ final class Peer implements Links.Receiver, AutoCloseable {
   }
 
   /** All lanes on one thread. */
-  static Switchboard switchboard(Links links) {
-    Switchboard.Carrier direct = new Switchboard.Carrier(links, links);
-    return new Switchboard(links, direct, List.of(direct));
+  static LinkRouter linkRouter(Links links) {
+    LinkRouter.Carrier direct = new LinkRouter.Carrier(links, links);
+    return new LinkRouter(links, direct, List.of(direct));
   }
 
   static Roster roster(List<Address> addresses) {
@@ -65,15 +65,15 @@ final class Peer implements Links.Receiver, AutoCloseable {
   }
 
   void send(Address to, byte[] message) {
-    send(to, Lane.DATA, message);
+    send(to, TrafficClass.DATA, message);
   }
 
-  void send(Address to, Lane lane, byte[] message) {
-    hub.execute(() -> links.send(to.toString(), lane, message));
+  void send(Address to, TrafficClass trafficClass, byte[] message) {
+    eventLoop.execute(() -> links.send(to.toString(), trafficClass, message));
   }
 
   long waitingBytes() {
-    return CompletableFuture.supplyAsync(links::waitingBytes, hub).join();
+    return CompletableFuture.supplyAsync(links::waitingBytes, eventLoop).join();
   }
 
   ByteBuffer next() throws InterruptedException {
@@ -98,11 +98,12 @@ final class Peer implements Links.Receiver, AutoCloseable {
   @Override
   public void close() {
     guard.stop();
-    // First, as a node does. A call that came after the hub's end would be neither answered nor
+    // First, as a node does. A call that came after the event loop's end would be neither answered
+    // nor
     // cut.
-    doorway.stopListening();
-    hub.close();
-    doorway.close();
+    linkListener.stopListening();
+    eventLoop.close();
+    linkListener.close();
     assertThat(failure).isNotDone();
   }
 }

@@ -147,8 +147,8 @@ class StartingTest {
     List<Address> all = Address.freeLoopbackRange(4);
     NodeOptions options = options("n", all.getFirst(), all.subList(0, 3), "");
     Answer.Founder own = new Entrance(options).introduction();
-    try (Doorway _ =
-        new Doorway(
+    try (LinkListener _ =
+        new LinkListener(
             all.get(1),
             Optional.empty(),
             new Answer.Founder(own.founders(), new Layout(9, 32, false), "", "", false))) {
@@ -163,7 +163,8 @@ class StartingTest {
     assertRefused(options("n", all.getFirst(), List.of(), ""), "at least 3");
     assertRefused(options("n", all.getFirst(), all.subList(0, 1), ""), "at least 3");
     NodeOptions two = options("n", all.getFirst(), all.subList(0, 2), "");
-    try (Doorway _ = new Doorway(all.get(1), Optional.empty(), new Entrance(two).introduction())) {
+    try (LinkListener _ =
+        new LinkListener(all.get(1), Optional.empty(), new Entrance(two).introduction())) {
       assertRefused(two, "at least 3");
     }
   }

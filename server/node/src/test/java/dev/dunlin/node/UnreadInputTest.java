@@ -38,9 +38,9 @@ class UnreadInputTest {
   }
 
   private ClientChannel admitted(EmbeddedChannel channel) {
-    Lobby lobby = new Lobby(1, Duration.ofMinutes(1));
+    PendingConnections pendingConnections = new PendingConnections(1, Duration.ofMinutes(1));
     ClientChannel client =
-        new ClientChannel(channel, Optional.empty(), lobby, Tenure.FIRST, unread);
+        new ClientChannel(channel, Optional.empty(), pendingConnections, Tenure.FIRST, unread);
     channel.pipeline().addLast(client);
     client.admit();
     return client;

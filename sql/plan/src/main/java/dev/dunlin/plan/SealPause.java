@@ -30,10 +30,12 @@ public final class SealPause {
   }
 
   /** Those that the commit of these stages is to wait for. */
-  public static List<RelationId> before(List<Stage> stages, Catalog catalog) {
+  public static List<RelationId> before(List<StagingTable> stagingTables, Catalog catalog) {
     return catalog.relations().stream()
         .filter(one -> StagedName.of(one).isPresent() && one.name().contains(MARK))
-        .filter(one -> stages.stream().anyMatch(stage -> one.name().contains(word(stage.target()))))
+        .filter(one ->
+            stagingTables.stream()
+                .anyMatch(stagingTable -> one.name().contains(word(stagingTable.target()))))
         .map(Relation::id)
         .toList();
   }

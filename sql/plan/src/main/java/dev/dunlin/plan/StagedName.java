@@ -8,7 +8,7 @@ import java.util.Optional;
 /**
  * The name of a <em>staged</em> table: one that CREATE TABLE AS is filling, or that waits for its
  * transaction's commit. It is longer than any name in SQL, so no statement can reach the table.
- * That of a {@link Stage} starts with one. It also names the holder of a {@link
+ * That of a {@link StagingTable} starts with one. It also names the holder of a {@link
  * Definition.Uncommitted} relation.
  *
  * @param process the run of the node that makes it. Once that is over, nobody will finish the table

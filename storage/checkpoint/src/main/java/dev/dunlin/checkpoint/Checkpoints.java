@@ -12,7 +12,7 @@ import dev.dunlin.core.disk.Disk;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.segment.EncodedRun;
-import dev.dunlin.segment.Manifest;
+import dev.dunlin.segment.SegmentManifest;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,8 +28,8 @@ import java.util.function.LongPredicate;
 
 /**
  * One node's checkpoints: for each shard, a chain of deltas that tile the epochs from 0 to a cut.
- * Each is a segment of the state tree. All calls are made on its loop. The caller passes on only
- * the messages of the adopted roster, and starts a new roster if one is lost.
+ * Each is a segment of the LSM tree. All calls are made on its loop. The caller passes on only the
+ * messages of the adopted roster, and starts a new roster if one is lost.
  */
 public final class Checkpoints {
   /** Hears one of {@code done} and {@code gone}, unless it cancels. */
@@ -64,7 +64,7 @@ public final class Checkpoints {
   }
 
   private final Host host;
-  private final Map<ShardId, Replica> replicas = new TreeMap<>();
+  private final Map<ShardId, CheckpointReplica> replicas = new TreeMap<>();
 
   private final Merges merges;
 
@@ -113,8 +113,8 @@ public final class Checkpoints {
       }
     }
     gone.forEach(this::discard);
-    long ownedCount = replicas.values().stream().filter(Replica::isOwner).count();
-    long keptCount = replicas.values().stream().filter(Replica::isKept).count();
+    long ownedCount = replicas.values().stream().filter(CheckpointReplica::isOwner).count();
+    long keptCount = replicas.values().stream().filter(CheckpointReplica::isKept).count();
     host.spread.adopt(ownedCount, keptCount - ownedCount);
     merges.keep(keptCount);
     if (isStart) {
@@ -125,12 +125,13 @@ public final class Checkpoints {
 
   /** To be called about once a second, since room comes and goes with no event. */
   public void review() {
-    List<Replica> kept = replicas.values().stream().filter(Replica::isKept).toList();
+    List<CheckpointReplica> kept =
+        replicas.values().stream().filter(CheckpointReplica::isKept).toList();
     host.room.review(
         kept.stream().mapToLong(replica -> replica.liveBytes).max().orElse(0),
         merges.takeIsMergingGarbage(),
         host.loop.nowMillis());
-    kept.forEach(Replica::review);
+    kept.forEach(CheckpointReplica::review);
   }
 
   /** Holds up merges, and the copies of history that no shard waits for, for this long. */
@@ -141,7 +142,7 @@ public final class Checkpoints {
 
   /** This node is not up in the newest roster. It sends nothing until it adopts another. */
   public void suspend() {
-    replicas.values().forEach(Replica::suspend);
+    replicas.values().forEach(CheckpointReplica::suspend);
   }
 
   /** The node's live work is late, so copies that nobody waits for are to slow down. */
@@ -150,7 +151,7 @@ public final class Checkpoints {
   }
 
   public void receive(NodeId from, WireReader message) {
-    Replica replica = replicas.get(new ShardId(message.readInt()));
+    CheckpointReplica replica = replicas.get(new ShardId(message.readInt()));
     if (replica != null) {
       replica.receive(from, Message.read(message));
     }
@@ -158,7 +159,7 @@ public final class Checkpoints {
 
   /** Deletes the files of a shard that this node is no holder of. */
   public void discard(ShardId shard) {
-    Replica replica = replicas.remove(shard);
+    CheckpointReplica replica = replicas.remove(shard);
     if (replica != null) {
       replica.discard();
     }
@@ -188,14 +189,16 @@ public final class Checkpoints {
    */
   public void safe(long cut, LongPredicate isLive) {
     merges.noteLive(cut, isLive);
-    replicas.values().stream().filter(Replica::isOwner).forEach(replica -> replica.safe(cut));
+    replicas.values().stream()
+        .filter(CheckpointReplica::isOwner)
+        .forEach(replica -> replica.safe(cut));
   }
 
   /**
    * Gives the segments of a shard's state at a safe cut. What is missing or damaged is fetched
    * first, at full speed, under this roster or later ones.
    */
-  public void open(ShardId shard, long cut, Sieve sieve, Reader<Manifest> reader) {
+  public void open(ShardId shard, long cut, Sieve sieve, Reader<SegmentManifest> reader) {
     loadFiles();
     nearestReplica(shard)
         .ifPresentOrElse(
@@ -209,7 +212,7 @@ public final class Checkpoints {
   /**
    * The same on any replica, for a backup. It leaves deltas of format 4 for the owner to convert.
    */
-  public void hold(ShardId shard, long cut, Reader<Manifest> reader) {
+  public void hold(ShardId shard, long cut, Reader<SegmentManifest> reader) {
     loadFiles();
     Reading<?> reading =
         new Reading<>(
@@ -237,7 +240,7 @@ public final class Checkpoints {
   }
 
   /** A half that is yet to be split off reads the files of the whole. */
-  private Optional<Replica> nearestReplica(ShardId shard) {
+  private Optional<CheckpointReplica> nearestReplica(ShardId shard) {
     return shard.lineage().stream().map(replicas::get).filter(Objects::nonNull).findFirst();
   }
 
@@ -249,7 +252,7 @@ public final class Checkpoints {
     unloaded.clear();
   }
 
-  private Replica replica(ShardId shard) {
-    return replicas.computeIfAbsent(shard, _ -> new Replica(host, merges, shard));
+  private CheckpointReplica replica(ShardId shard) {
+    return replicas.computeIfAbsent(shard, _ -> new CheckpointReplica(host, merges, shard));
   }
 }

@@ -13,7 +13,7 @@ final class Compaction {
   private static final int UNSYNCED_PIECES_MAX = 4;
 
   private final Host host;
-  private final Replica replica;
+  private final CheckpointReplica replica;
   private final Span span;
   private final int history;
   private final RunStream runs;
@@ -40,7 +40,7 @@ final class Compaction {
   /** {@code thread} runs the steps of {@code runs}. The rest is done on the host's loop. */
   Compaction(
       Host host,
-      Replica replica,
+      CheckpointReplica replica,
       List<Delta> inputs,
       long safeCut,
       RunStream runs,

@@ -2,9 +2,9 @@ package dev.dunlin.checkpoint;
 
 import dev.dunlin.core.ShardId;
 import dev.dunlin.segment.DamagedSegmentError;
-import dev.dunlin.segment.Manifest;
 import dev.dunlin.segment.Merge;
 import dev.dunlin.segment.MergePolicy;
+import dev.dunlin.segment.SegmentManifest;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -61,7 +61,7 @@ final class Merges {
   private final NavigableMap<Long, LongPredicate> liveStores = new TreeMap<>();
 
   /** The replicas to look at, in their turn. Each comes back with a safe cut or its merge's end. */
-  private final SequencedSet<Replica> unjudged = new LinkedHashSet<>();
+  private final SequencedSet<CheckpointReplica> unjudged = new LinkedHashSet<>();
 
   private long replicaCount;
   private boolean hasMergedGarbage;
@@ -90,7 +90,7 @@ final class Merges {
   }
 
   /** The replica has learned of a later safe cut. */
-  void consider(Replica replica) {
+  void consider(CheckpointReplica replica) {
     unjudged.add(replica);
     startDue();
   }
@@ -99,14 +99,14 @@ final class Merges {
    * Weighs what a start has found, since merges are first judged some cuts later. On a disk with
    * room to spare that is soon enough, and the start need not read more.
    */
-  void weighAtStart(Replica replica) {
+  void weighAtStart(CheckpointReplica replica) {
     List<Delta> tiling = replica.chain.tiling(replica.chain.inventory().end()).orElse(List.of());
     if (bytesOf(tiling) <= host.room.spareBytes() / SPARE_PART_UNWEIGHED
         || !Format4.nextInputs(tiling).isEmpty()) {
       return;
     }
     try {
-      Manifest manifest =
+      SegmentManifest manifest =
           host.open.open(replica.chain.files.shard, tiling.getLast().span().through(), tiling);
       replica.liveBytes =
           host.settings.merges().weigh(manifest, _ -> true).outcomeBytes(0, tiling.size());
@@ -140,7 +140,7 @@ final class Merges {
 
   private void startDue() {
     while (running.size() < Math.max(RUNNING_MIN, replicaCount / 4) && !unjudged.isEmpty()) {
-      Replica replica = unjudged.removeFirst();
+      CheckpointReplica replica = unjudged.removeFirst();
       long cut = replica.cutForMerges();
       if (cut > 0 && replica.chain.inventory().safeCut() <= cut) {
         try {
@@ -156,9 +156,9 @@ final class Merges {
     }
   }
 
-  private void startIfDue(Replica replica, long cut, List<Delta> tiling) {
+  private void startIfDue(CheckpointReplica replica, long cut, List<Delta> tiling) {
     ShardId shard = replica.chain.files.shard;
-    Manifest manifest = host.open.open(shard, cut, tiling);
+    SegmentManifest manifest = host.open.open(shard, cut, tiling);
     // A store that is dropped stays so, and therefore the word of an earlier cut is safe.
     Map.Entry<Long, LongPredicate> known = liveStores.floorEntry(cut);
     LongPredicate isLive = known == null ? _ -> true : known.getValue();
@@ -256,9 +256,9 @@ final class Merges {
   }
 
   private final class Running implements Compaction.Schedule {
-    final Replica replica;
+    final CheckpointReplica replica;
     final List<Delta> inputs;
-    final Manifest manifest;
+    final SegmentManifest manifest;
     final Room.Claim claim;
     final boolean isForGarbage;
 
@@ -271,9 +271,9 @@ final class Merges {
     boolean holdsUpGarbage;
 
     Running(
-        Replica replica,
+        CheckpointReplica replica,
         List<Delta> inputs,
-        Manifest manifest,
+        SegmentManifest manifest,
         Room.Claim claim,
         boolean isForGarbage) {
       this.claim = claim;

@@ -8,8 +8,8 @@ import dev.dunlin.segment.ByteSource;
 import dev.dunlin.segment.DamagedSegmentError;
 import dev.dunlin.segment.Directory;
 import dev.dunlin.segment.Increment;
-import dev.dunlin.segment.Manifest;
 import dev.dunlin.segment.Segment;
+import dev.dunlin.segment.SegmentManifest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -41,7 +41,7 @@ final class OpenDeltas {
   }
 
   /** Reads the directories that are new to it, and so may throw {@link DamagedSegmentError}. */
-  Manifest open(ShardId shard, long cut, List<Delta> tiling) {
+  SegmentManifest open(ShardId shard, long cut, List<Delta> tiling) {
     List<Key> keys = new ArrayList<>();
     List<Segment> opened = new ArrayList<>();
     List<Increment> increments = new ArrayList<>();
@@ -61,7 +61,7 @@ final class OpenDeltas {
       keys.forEach(this::release);
       throw damage;
     }
-    return new Manifest(
+    return new SegmentManifest(
         cut, opened, increments, () -> host.loop.execute(() -> keys.forEach(this::release)));
   }
 

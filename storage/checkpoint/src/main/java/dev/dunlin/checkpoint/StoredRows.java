@@ -9,7 +9,7 @@ import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.disk.Disk;
 import dev.dunlin.segment.DamagedSegmentError;
-import dev.dunlin.segment.Manifest;
+import dev.dunlin.segment.SegmentManifest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -63,7 +63,7 @@ public final class StoredRows {
     tiling.stream()
         .filter(delta -> delta.span().isFormat4())
         .forEach(delta -> Format4.read(host, delta, stores, keep));
-    Manifest manifest =
+    SegmentManifest manifest =
         host.open.open(
             shard, cut, tiling.stream().filter(delta -> !delta.span().isFormat4()).toList());
     try {

@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Loop;
 import dev.dunlin.segment.DamagedSegmentError;
-import dev.dunlin.segment.Manifest;
+import dev.dunlin.segment.SegmentManifest;
 import dev.dunlin.segment.SegmentSettings;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
 /** Opens a shard, and a little later adds up some of its stores. After damage it opens it again. */
-final class Collector implements Checkpoints.Reader<Manifest> {
+final class Collector implements Checkpoints.Reader<SegmentManifest> {
   enum Outcome {
     READING,
     DONE,
@@ -37,7 +37,7 @@ final class Collector implements Checkpoints.Reader<Manifest> {
   }
 
   @Override
-  public void done(Manifest manifest) {
+  public void done(SegmentManifest manifest) {
     assertThat(outcome).isEqualTo(Outcome.READING);
     process.execute(() -> process.schedule(delayMillis, () -> scan(manifest)));
   }
@@ -58,7 +58,7 @@ final class Collector implements Checkpoints.Reader<Manifest> {
     return outcome;
   }
 
-  private void scan(Manifest manifest) {
+  private void scan(SegmentManifest manifest) {
     try {
       Arrays.stream(manifest.stores())
           .filter(stores)

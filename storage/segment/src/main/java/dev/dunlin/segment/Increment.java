@@ -13,14 +13,14 @@ public record Increment(long after, long through, Segment segment) {
   /** Reads an increment's stores, on one thread. */
   public static final class Reader {
     private final Increment increment;
-    private final Manifest manifest;
-    private final StateTree tree;
+    private final SegmentManifest manifest;
+    private final LsmTree tree;
 
     /** It gives only the rows of the shard that holds some points of the ring. */
     public Reader(Increment increment, LongPredicate shardHolds, SegmentSettings settings) {
       this.increment = increment;
-      manifest = new Manifest(increment.through(), List.of(increment.segment()), () -> {});
-      tree = new StateTree(shardHolds, settings);
+      manifest = new SegmentManifest(increment.through(), List.of(increment.segment()), () -> {});
+      tree = new LsmTree(shardHolds, settings);
       tree.startFrom(manifest);
     }
 

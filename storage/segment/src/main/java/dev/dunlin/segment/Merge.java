@@ -32,7 +32,7 @@ public final class Merge implements RunStream {
   /** The outcome will be read for about this many times as long as the inputs have been. */
   private static final int LIFE_FACTOR = 16;
 
-  private final Manifest manifest;
+  private final SegmentManifest manifest;
   private final List<Segment> inputs;
 
   /** Whether each retraction among the inputs is sure to meet its row. */
@@ -214,7 +214,7 @@ public final class Merge implements RunStream {
   }
 
   public Merge(
-      Manifest manifest,
+      SegmentManifest manifest,
       MergePolicy.Choice choice,
       LongPredicate isLive,
       LongPredicate shardHolds,
@@ -247,7 +247,7 @@ public final class Merge implements RunStream {
   @Override
   public List<byte[]> advance() {
     if (stores == null) {
-      stores = new Manifest(manifest.cut(), buffered, () -> {}).stores();
+      stores = new SegmentManifest(manifest.cut(), buffered, () -> {}).stores();
     }
     for (long budgetRows = 4L * settings.stepRows(); budgetRows > 0 && !isDone(); ) {
       if (current == null && !isLive.test(stores[storesDone])) {

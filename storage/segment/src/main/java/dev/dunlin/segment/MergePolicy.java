@@ -96,7 +96,7 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
     }
   }
 
-  public Weights weigh(Manifest manifest, LongPredicate isLive) {
+  public Weights weigh(SegmentManifest manifest, LongPredicate isLive) {
     return new Weights(usages(manifest, isLive));
   }
 
@@ -106,7 +106,8 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
   }
 
   /** {@code isFree} says whether the segment at a place is in no merge yet. */
-  public Optional<Choice> choose(Manifest manifest, LongPredicate isLive, IntPredicate isFree) {
+  public Optional<Choice> choose(
+      SegmentManifest manifest, LongPredicate isLive, IntPredicate isFree) {
     return choose(weigh(manifest, isLive), isFree, (_, _) -> true, (_, _) -> true);
   }
 
@@ -248,7 +249,7 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
         .findFirst();
   }
 
-  private List<Usage> usages(Manifest manifest, LongPredicate isLive) {
+  private List<Usage> usages(SegmentManifest manifest, LongPredicate isLive) {
     LongLongHashMap discardedBefore = new LongLongHashMap();
     for (Segment segment : manifest.segments()) {
       Directory runs = segment.directory();

@@ -9,25 +9,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongPredicate;
 
-/** The manifest that a state tree reads, and the runs of it that have been needed. */
+/** The manifest that an LSM tree reads, and the runs of it that have been needed. */
 final class OpenSegments {
   private final LongPredicate shardHolds;
   private final PageCache cache;
   private final Map<Segment, IntObjectHashMap<Run>> opened = new HashMap<>();
   private final LongObjectHashMap<List<Run>> byStore = new LongObjectHashMap<>();
-  private Manifest manifest = Manifest.EMPTY;
+  private SegmentManifest manifest = SegmentManifest.EMPTY;
 
   OpenSegments(LongPredicate shardHolds, PageCache cache) {
     this.shardHolds = shardHolds;
     this.cache = cache;
   }
 
-  Manifest manifest() {
+  SegmentManifest manifest() {
     return manifest;
   }
 
   /** Runs of the segments that stay keep their cached pages. */
-  void switchTo(Manifest next) {
+  void switchTo(SegmentManifest next) {
     for (Segment segment : manifest.segments()) {
       IntObjectHashMap<Run> runs =
           next.segments().contains(segment) ? null : opened.remove(segment);

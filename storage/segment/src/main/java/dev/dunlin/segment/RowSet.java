@@ -5,16 +5,16 @@ import static dev.dunlin.core.Invariants.check;
 import dev.dunlin.core.Batch;
 
 /**
- * One store of a {@link StateTree}: the sum of all weighted rows that were ever added to it. This
- * is only a handle, so it need not be closed, and a store may have several.
+ * One store of an {@link LsmTree}: the sum of all weighted rows that were ever added to it. This is
+ * only a handle, so it need not be closed, and a store may have several.
  */
 public final class RowSet {
-  private final StateTree tree;
+  private final LsmTree tree;
   private final long store;
   private final Layout layout;
   private final boolean keepsVersions;
 
-  RowSet(StateTree tree, long store, Layout layout, boolean keepsVersions) {
+  RowSet(LsmTree tree, long store, Layout layout, boolean keepsVersions) {
     this.tree = tree;
     this.store = store;
     this.layout = layout;

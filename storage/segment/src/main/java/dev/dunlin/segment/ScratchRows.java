@@ -18,13 +18,13 @@ public final class ScratchRows implements AutoCloseable {
   private static final SegmentSettings SETTINGS = SegmentSettings.DEFAULT;
 
   private final Scratch disk;
-  private final StateTree tree = new StateTree(_ -> true, SETTINGS);
+  private final LsmTree tree = new LsmTree(_ -> true, SETTINGS);
   private final RowSet rows;
   private final List<Segment> segments = new ArrayList<>();
   private final List<Scratch.File> files = new ArrayList<>();
 
   /** What is sealed, and has found no room on the disk so far. */
-  private final Deque<StateTree.Checkpoint> unsaved = new ArrayDeque<>();
+  private final Deque<LsmTree.Checkpoint> unsaved = new ArrayDeque<>();
 
   private long epoch = 1;
 
@@ -75,7 +75,7 @@ public final class ScratchRows implements AutoCloseable {
     files.clear();
   }
 
-  private boolean save(StateTree.Checkpoint checkpoint) {
+  private boolean save(LsmTree.Checkpoint checkpoint) {
     Writer writer = new Writer();
     return writer.write(checkpoint.runs().stream().map(run -> run.bytes().array()).toList())
         && writer.finish(
@@ -108,8 +108,8 @@ public final class ScratchRows implements AutoCloseable {
     }
   }
 
-  private Manifest manifest(long cut) {
-    return new Manifest(cut, List.copyOf(segments), () -> {});
+  private SegmentManifest manifest(long cut) {
+    return new SegmentManifest(cut, List.copyOf(segments), () -> {});
   }
 
   /** Writes one segment. If the disk has no room, it deletes its file and returns false. */

@@ -1,7 +1,7 @@
 package dev.dunlin.segment;
 
 /**
- * The sizes of a state tree's parts. Nodes need not agree on them.
+ * The sizes of an LSM tree's parts. Nodes need not agree on them.
  *
  * @param blockRows the most rows in a block, which is what a lookup reads
  * @param memtableRows a store's recent rows are sorted and encoded once there are this many

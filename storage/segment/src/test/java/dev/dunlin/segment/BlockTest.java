@@ -27,9 +27,9 @@ class BlockTest {
     for (int seed = 0; seed < 300; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
       Batch written = draw(random);
-      StateTree tree = new StateTree(_ -> true, SegmentSettings.DEFAULT);
+      LsmTree tree = new LsmTree(_ -> true, SegmentSettings.DEFAULT);
       EncodedRun run = EncodedRun.of(1, LAYOUT, written, SegmentSettings.DEFAULT);
-      tree.startFrom(new Manifest(1, List.of(Segment.inMemory(List.of(run))), () -> {}));
+      tree.startFrom(new SegmentManifest(1, List.of(Segment.inMemory(List.of(run))), () -> {}));
       Snapshot rows = tree.open(1, LAYOUT).latest();
       Batch expected = Folding.fold(written, LAYOUT.sumCount());
 

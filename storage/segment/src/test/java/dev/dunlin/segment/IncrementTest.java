@@ -16,8 +16,8 @@ class IncrementTest {
   private static final int CUT_KEYS = 200;
   private static final int CUTS = 12;
 
-  private final StateTree owner = new StateTree(_ -> true, SegmentSettings.TINY);
-  private final StateTree replica = new StateTree(_ -> true, SegmentSettings.TINY);
+  private final LsmTree owner = new LsmTree(_ -> true, SegmentSettings.TINY);
+  private final LsmTree replica = new LsmTree(_ -> true, SegmentSettings.TINY);
   private final List<Segment> segments = new ArrayList<>();
   private long reads;
 
@@ -25,7 +25,7 @@ class IncrementTest {
   void aTreeThatFollowsIncrementsFindsAllTheirKeysAndReadsNothingForNewOnes() {
     for (long cut = 1; cut <= CUTS; cut++) {
       replica.extend(new Increment.Reader(save(cut), _ -> true, SegmentSettings.TINY));
-      replica.startFrom(new Manifest(cut, List.copyOf(segments), () -> {}));
+      replica.startFrom(new SegmentManifest(cut, List.copyOf(segments), () -> {}));
       // The last increment comes after the filter has been built.
       for (int round = 0; round < 100 && cut < CUTS; round++) {
         replica.noteNewKeys(STORE, LAYOUT, CUT_KEYS);

@@ -16,7 +16,7 @@ final class MemorySegments {
       SegmentSettings settings) {
     long writtenBytes = 0;
     while (true) {
-      Manifest manifest = new Manifest(0, List.copyOf(segments), () -> {});
+      SegmentManifest manifest = new SegmentManifest(0, List.copyOf(segments), () -> {});
       MergePolicy.Choice choice = policy.choose(manifest, isLive, _ -> true).orElse(null);
       if (choice == null) {
         return writtenBytes;

@@ -38,8 +38,8 @@ class WideScanTest {
           };
       segments.add(new Segment(counted, saved.directory(), false));
     }
-    StateTree tree = new StateTree(_ -> true, SegmentSettings.DEFAULT);
-    tree.startFrom(new Manifest(1, segments, () -> {}));
+    LsmTree tree = new LsmTree(_ -> true, SegmentSettings.DEFAULT);
+    tree.startFrom(new SegmentManifest(1, segments, () -> {}));
 
     // The second scan begins with what the first has left behind.
     for (int scan = 0; scan < 2; scan++) {

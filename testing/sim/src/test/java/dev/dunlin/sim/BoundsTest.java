@@ -200,7 +200,7 @@ class BoundsTest {
     }
   }
 
-  /** Each roster lets some 500 parcels go before it looks at the links. */
+  /** Each roster lets some 500 exchange messages go before it looks at the links. */
   @Test
   void whatIsSentAgainAfterAFailoverWaitsForRoomOnTheLinks() {
     start(5, Settings.DEFAULT.withEpochMillis(1).withCheckpointMillis(600_000));

@@ -161,7 +161,7 @@ class BuildCasesTest {
         console.cluster.stop(victim, Cluster.Ending.KILL);
         console.cluster.start(victim);
         if (round == 0) {
-          // The heirs halt while they replay, when they log no suspension yet.
+          // The standbys halt while they replay, when they log no suspension yet.
           console.cluster.processes().forEach(process -> process.bar(operator));
           console.scheduler.runFor(random.nextLong(1L << random.nextInt(14, 21)));
           List<Machine> all = List.copyOf(console.cluster.machines());

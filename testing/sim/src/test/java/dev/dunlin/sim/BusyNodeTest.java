@@ -10,23 +10,23 @@ class BusyNodeTest {
   private static final long SECOND = 1_000_000;
 
   @Test
-  void longTasksOnTheHubChangeNoRoster() {
+  void longTasksOnTheEventLoopChangeNoRoster() {
     assertNoNewRosterAfter(3, 3 * SECOND);
   }
 
-  /** Each sync's answer then waits for the hub, as long as it would for a slow disk. */
+  /** Each sync's answer then waits for the event loop, as long as it would for a slow disk. */
   @Test
-  void aBusyHubIsNotTakenForASlowDisk() {
+  void aBusyEventLoopIsNotTakenForASlowDisk() {
     assertNoNewRosterAfter(30, SECOND * 4 / 10);
   }
 
   @Test
-  void aStuckHubIsVotedOutAndComesBack() {
+  void aStuckEventLoopIsVotedOutAndComesBack() {
     FaultCasesTest.play(
         5,
         stage -> {
           NodeProcess stuck = stage.cluster.processes().getFirst();
-          stuck.stallHub(9 * SECOND);
+          stuck.stallEventLoop(9 * SECOND);
           assertThat(
                   stage.scheduler.runUntil(
                       () -> !stuck.isNamedIn(stage.cluster.rosters().newest()), 8 * SECOND))
@@ -44,7 +44,7 @@ class BusyNodeTest {
           long roster = stage.cluster.rosters().newest().number();
           NodeProcess busy = stage.cluster.processes().getFirst();
           for (int task = 0; task < tasks; task++) {
-            busy.stallHub(taskMicros);
+            busy.stallEventLoop(taskMicros);
             stage.scheduler.runFor(taskMicros);
           }
           stage.scheduler.runFor(2 * SECOND);

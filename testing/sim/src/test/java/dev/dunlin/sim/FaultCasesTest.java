@@ -287,7 +287,7 @@ class FaultCasesTest {
         });
   }
 
-  /** Only after six minutes does a node begin to forget old epochs' parcels. */
+  /** Only after six minutes does a node begin to forget old epochs' exchange messages. */
   @Test
   void rostersStillStartOnNodesThatHaveRunForLong() {
     play(

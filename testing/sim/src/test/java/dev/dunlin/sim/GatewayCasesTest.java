@@ -80,7 +80,7 @@ class GatewayCasesTest {
     if (isVotedOut) {
       console.cluster.processes().getLast().pause();
     } else {
-      console.cluster.processes().getLast().stallHub(3 * SECOND);
+      console.cluster.processes().getLast().stallEventLoop(3 * SECOND);
     }
     List<CompletableFuture<Database.Saved>> writes = new ArrayList<>();
     for (int step = 0; step < 40; step++) {

@@ -33,7 +33,7 @@ class GivenUpHolderTest {
           Settings.DEFAULT.log(),
           Settings.DEFAULT.checkpoints(),
           Settings.DEFAULT.builds(),
-          Settings.DEFAULT.recapBytesMin(),
+          Settings.DEFAULT.catalogSnapshotBytesMin(),
           Lifetimes.DEFAULT);
 
   private final Console console = Console.quick(7, LONG_EPOCHS, 1L << 30);

@@ -50,12 +50,12 @@ class LocalFailureTest {
     cluster.stop(troubled, Cluster.Ending.KILL);
     console.scheduler.runUntil(() -> !member().isUp(), SECOND);
     Ring earlier = new Ring(before);
-    List<NodeProcess> heirs =
+    List<NodeProcess> standbys =
         roster().shards().stream()
             .filter(shard -> !shard.owner().equals(earlier.shard(shard.id()).owner()))
             .map(shard -> cluster.machine(roster(), shard.owner()).process().orElseThrow())
             .toList();
-    heirs.forEach(heir -> heir.stallWorkers(5 * SECOND));
+    standbys.forEach(standby -> standby.stallWorkers(5 * SECOND));
     int earlierCount = writes.size();
     writeFor(2);
     List<CompletableFuture<Database.Saved>> meanwhile = writes.subList(earlierCount, writes.size());

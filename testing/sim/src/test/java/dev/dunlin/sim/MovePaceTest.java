@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dunlin.core.Batch;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
-import dev.dunlin.plan.Stage;
+import dev.dunlin.plan.StagingTable;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Machine;
 import dev.dunlin.sql.Statement;
@@ -53,7 +53,7 @@ class MovePaceTest {
 
     shop.console.cluster.stop(author, Cluster.Ending.KILL);
     shop.console.cluster.start(author);
-    shop.console.awaitUntil(() -> Stage.allIn(shop.database().catalog()).isEmpty());
+    shop.console.awaitUntil(() -> StagingTable.allIn(shop.database().catalog()).isEmpty());
     assertNoViewWasFlooded();
   }
 

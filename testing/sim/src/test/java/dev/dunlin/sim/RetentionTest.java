@@ -43,7 +43,7 @@ class RetentionTest {
               new Limits(20_000, 4_000),
               CheckpointSettings.TINY,
               Settings.DEFAULT.builds(),
-              Settings.DEFAULT.recapBytesMin(),
+              Settings.DEFAULT.catalogSnapshotBytesMin(),
               Lifetimes.DEFAULT),
           1L << 30);
   private final Database database = console.cluster.processes().getFirst().database();

@@ -10,7 +10,7 @@ import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Subscription;
-import dev.dunlin.plan.Stage;
+import dev.dunlin.plan.StagingTable;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sql.Statement;
 import java.time.Instant;
@@ -368,7 +368,7 @@ class WholeVersionsTest {
   }
 
   private boolean isMoving() {
-    return Stage.allIn(node(2).catalog()).stream().anyMatch(Stage::isCommitted);
+    return StagingTable.allIn(node(2).catalog()).stream().anyMatch(StagingTable::isCommitted);
   }
 
   private long write(String sql) {

@@ -72,7 +72,8 @@ public final class AggregateLayout {
     isPlain =
         operands.stream().allMatch(Operand::isPlain)
             && totals.stream()
-                .allMatch(total -> total.term() == Term.COUNT || total.term() == Term.LONG)
+                .allMatch(total ->
+                    total.term() == AdditiveTerm.COUNT || total.term() == AdditiveTerm.LONG)
             && bags.stream()
                 .allMatch(bag ->
                     bag.content == Bag.Content.ERRORS
@@ -192,7 +193,7 @@ public final class AggregateLayout {
     Type argumentType = call.argument().type();
     CallReader value =
         switch (call.kind()) {
-          case COUNT -> new CallReader.Counter(total(call, Term.COUNT).place());
+          case COUNT -> new CallReader.Counter(total(call, AdditiveTerm.COUNT).place());
           case SUM -> sumReader(call);
           case ORDERED -> orderedReader(call);
           case MIN, MAX ->
@@ -225,7 +226,7 @@ public final class AggregateLayout {
     return new SumReader(
         argumentType,
         call.type(),
-        total(call, Term.COUNT),
+        total(call, AdditiveTerm.COUNT),
         SumReader.terms(argumentType).stream().map(term -> total(call, term)).toList(),
         variesInScale ? extreme(operand(call), Bag.Content.SCALES, Type.BIGINT, true) : null);
   }
@@ -240,7 +241,7 @@ public final class AggregateLayout {
     return operands.size() - 1;
   }
 
-  private Total total(AggregateCall call, Term term) {
+  private Total total(AggregateCall call, AdditiveTerm term) {
     int operand = operand(call);
     List<Total> home =
         call.distinct()
@@ -252,8 +253,10 @@ public final class AggregateLayout {
       }
     }
     int place =
-        term.form == Term.Form.DECIMAL ? newObject(call.distinct()) : newNumber(call.distinct());
-    int high = term.form == Term.Form.WIDE ? newRare(call.distinct()) : Floor.NARROW;
+        term.form == AdditiveTerm.Form.DECIMAL
+            ? newObject(call.distinct())
+            : newNumber(call.distinct());
+    int high = term.form == AdditiveTerm.Form.WIDE ? newRare(call.distinct()) : Floor.NARROW;
     home.add(new Total(operand, term, place, high));
     return home.getLast();
   }

@@ -74,7 +74,7 @@ final class Bag {
   boolean isOnlyCounted() {
     return pickers.isEmpty()
         && distinctTotals.size() == 1
-        && distinctTotals.getFirst().term() == Term.COUNT;
+        && distinctTotals.getFirst().term() == AdditiveTerm.COUNT;
   }
 
   /**

@@ -74,7 +74,7 @@ public final class SelectionFolder {
         selection.weights().magnitudeBits()
             + (Integer.SIZE - Integer.numberOfLeadingZeros(selection.rows().length));
     for (Total total : layout.totals) {
-      if (total.term() == Term.LONG
+      if (total.term() == AdditiveTerm.LONG
           && bits
                   + requireNonNull(layout.operands.get(total.operand()).argumentIn(selection))
                       .magnitudeBits()
@@ -142,7 +142,7 @@ public final class SelectionFolder {
     Column zeros = null;
     for (int index = 0; index < sums.length; index++) {
       long[] sum = sums[index];
-      boolean isWide = layout.totals.get(index).term() == Term.LONG;
+      boolean isWide = layout.totals.get(index).term() == AdditiveTerm.LONG;
       if (zeros == null && (isWide || sum == null)) {
         zeros = new LongColumn(new long[groups.groupCount]);
       }
@@ -189,9 +189,9 @@ public final class SelectionFolder {
     return values.retain(copies);
   }
 
-  private long[] contributions(Term term, Operand operand, Selection selection) {
+  private long[] contributions(AdditiveTerm term, Operand operand, Selection selection) {
     long[] counts = counts(operand, selection);
-    if (term == Term.COUNT) {
+    if (term == AdditiveTerm.COUNT) {
       return counts;
     }
     SharedColumn argument = requireNonNull(operand.argumentIn(selection));

@@ -44,13 +44,17 @@ final class SumReader implements CallReader {
   }
 
   /** What a sum of this type adds up. */
-  static List<Term> terms(Type argumentType) {
+  static List<AdditiveTerm> terms(Type argumentType) {
     return switch (argumentType.kind()) {
       case REAL, DOUBLE ->
           List.of(
-              Term.DECIMAL, Term.NAN, Term.INFINITY, Term.NEGATIVE_INFINITY, Term.NEGATIVE_ZERO);
-      case INTERVAL -> List.of(Term.MONTHS, Term.DAYS, Term.MICROS);
-      default -> List.of(argumentType.heldAsLong() ? Term.LONG : Term.DECIMAL);
+              AdditiveTerm.DECIMAL,
+              AdditiveTerm.NAN,
+              AdditiveTerm.INFINITY,
+              AdditiveTerm.NEGATIVE_INFINITY,
+              AdditiveTerm.NEGATIVE_ZERO);
+      case INTERVAL -> List.of(AdditiveTerm.MONTHS, AdditiveTerm.DAYS, AdditiveTerm.MICROS);
+      default -> List.of(argumentType.heldAsLong() ? AdditiveTerm.LONG : AdditiveTerm.DECIMAL);
     };
   }
 
@@ -74,7 +78,7 @@ final class SumReader implements CallReader {
   @Override
   public Optional<Floor> floor(BigDecimal least) {
     Total total = totals.getFirst();
-    return total.term() == Term.LONG && scaleOf(argumentType) == scaleOf(type)
+    return total.term() == AdditiveTerm.LONG && scaleOf(argumentType) == scaleOf(type)
         ? Optional.of(Floor.of(total.place(), total.high(), least, scaleOf(type)))
         : Optional.empty();
   }
@@ -83,7 +87,7 @@ final class SumReader implements CallReader {
     Total total = totals.getFirst();
     int argumentScale = scaleOf(argumentType);
     if (type.heldAsLong()
-        && total.term() == Term.LONG
+        && total.term() == AdditiveTerm.LONG
         && argumentScale == scaleOf(type)
         && total.fitsLong(groups, id)) {
       addInRange(total.asLong(groups, id), column);

@@ -15,8 +15,11 @@ import java.util.List;
  * @param place where a group holds it: an object if it is decimal, or else a number
  * @param high the rare number that has its high half, if it is wide
  */
-record Total(int operand, Term term, int place, int high) {
-  /** Adds to the groups what {@link Term#contribute} gave for each total, from some column on. */
+record Total(int operand, AdditiveTerm term, int place, int high) {
+  /**
+   * Adds to the groups what {@link AdditiveTerm#contribute} gave for each total, from some column
+   * on.
+   */
   static void addAll(
       List<Total> totals, KeyTable groups, int[] ids, List<Column> columns, int first) {
     int at = first;
@@ -40,7 +43,7 @@ record Total(int operand, Term term, int place, int high) {
 
   /** Gives a decimal total the one form that does not depend on which values have come and gone. */
   void normalize(KeyTable groups, int[] ids) {
-    for (int at = 0; term.form == Term.Form.DECIMAL && at < ids.length; at++) {
+    for (int at = 0; term.form == AdditiveTerm.Form.DECIMAL && at < ids.length; at++) {
       if (groups.object(ids[at], place) instanceof BigDecimal total) {
         groups.setObject(ids[at], place, total.stripTrailingZeros());
       }
@@ -58,7 +61,7 @@ record Total(int operand, Term term, int place, int high) {
 
   /** A decimal total, or a wide one taken as unscaled. */
   BigDecimal asDecimal(KeyTable groups, int id, int scale) {
-    if (term.form == Term.Form.DECIMAL) {
+    if (term.form == AdditiveTerm.Form.DECIMAL) {
       return groups.object(id, place) instanceof BigDecimal total ? total : BigDecimal.ZERO;
     }
     long low = asLong(groups, id);

@@ -12,8 +12,8 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
 /**
- * One operator's stores in its shard's state tree, one for each part. Reads are folded, and see
- * what has been added here.
+ * One operator's stores in its shard's LSM tree, one for each part. Reads are folded, and see what
+ * has been added here.
  */
 public interface Stores {
   /** A part's rows, apart from those of a {@link Draft}. */

@@ -1,2 +1,2 @@
-/** What stateful operators share: their stores in the state tree, and the caches above those. */
+/** What stateful operators share: their stores in the LSM tree, and the caches above those. */
 package dev.dunlin.operators.state;

@@ -36,7 +36,11 @@ public final class Fanout<D> {
   private static final int COPIED_CELLS = 1 << 17;
 
   /** All the paths to one destination have columns that are held alike. */
-  public record Path<D>(D destination, int operator, List<Term> conditions, List<Term> columns) {}
+  public record Path<D>(
+      D destination,
+      int operator,
+      List<CompiledExpression> conditions,
+      List<CompiledExpression> columns) {}
 
   /** Takes a destination's rows. */
   public interface Sink<D> {
@@ -62,7 +66,7 @@ public final class Fanout<D> {
 
   private final List<D> destinations;
   private final PredicateIndex index;
-  private final Term[] terms;
+  private final CompiledExpression[] compiledExpressions;
   private final int[] usersByTerm;
   private final int[][] termsByPath;
   private final int[] operatorByPath;
@@ -97,8 +101,8 @@ public final class Fanout<D> {
     }
     pathEnds = new int[destinations.size()];
     termsByPath = new int[paths.size()][];
-    Map<Term, Integer> termNumbers = new LinkedHashMap<>();
-    Map<List<Term>, List<Integer>> filters = new LinkedHashMap<>();
+    Map<CompiledExpression, Integer> termNumbers = new LinkedHashMap<>();
+    Map<List<CompiledExpression>, List<Integer>> filters = new LinkedHashMap<>();
     int number = 0;
     for (int destination = 0; destination < pathEnds.length; destination++) {
       for (int place : requireNonNull(byDestination.get(destinations.get(destination)))) {
@@ -108,13 +112,14 @@ public final class Fanout<D> {
         filters.computeIfAbsent(path.conditions(), _ -> new ArrayList<>()).add(number);
         termsByPath[number++] =
             path.columns().stream()
-                .mapToInt(term -> termNumbers.computeIfAbsent(term, _ -> termNumbers.size()))
+                .mapToInt(compiledExpression ->
+                    termNumbers.computeIfAbsent(compiledExpression, _ -> termNumbers.size()))
                 .toArray();
       }
       pathEnds[destination] = number;
     }
-    terms = termNumbers.keySet().toArray(Term[]::new);
-    usersByTerm = new int[terms.length];
+    compiledExpressions = termNumbers.keySet().toArray(CompiledExpression[]::new);
+    usersByTerm = new int[compiledExpressions.length];
     Arrays.stream(termsByPath).flatMapToInt(Arrays::stream).forEach(term -> usersByTerm[term]++);
     index = new PredicateIndex(List.copyOf(filters.keySet()));
     pathsByFilter =
@@ -126,7 +131,7 @@ public final class Fanout<D> {
   private Fanout(Fanout<D> base, BitSet gone, @Nullable Fanout<D> added) {
     destinations = base.destinations;
     index = base.index;
-    terms = base.terms;
+    compiledExpressions = base.compiledExpressions;
     usersByTerm = base.usersByTerm;
     termsByPath = base.termsByPath;
     operatorByPath = base.operatorByPath;
@@ -207,7 +212,7 @@ public final class Fanout<D> {
     private final Batch batch;
     private final SharedColumn weights;
     private final int[][] rowsByPath = new int[termsByPath.length][];
-    private final @Nullable SharedColumn[] evaluated = new SharedColumn[terms.length];
+    private final @Nullable SharedColumn[] evaluated = new SharedColumn[compiledExpressions.length];
     private final IntArrayList paths = new IntArrayList();
     private int rowCount;
 
@@ -267,7 +272,8 @@ public final class Fanout<D> {
       }
       for (int place = 0; place < firstTerms.length; place++) {
         ColumnFiller filler =
-            new ColumnFiller(terms[firstTerms[place]].expression().type().heldAsLong(), size);
+            new ColumnFiller(
+                compiledExpressions[firstTerms[place]].expression().type().heldAsLong(), size);
         for (int at = from; at < to; at++) {
           fill(filler, termsByPath[paths.get(at)][place], rowsByPath[paths.get(at)]);
         }
@@ -292,7 +298,7 @@ public final class Fanout<D> {
           int term = termsByPath[path][skippedColumns + place];
           columns[place] =
               isCheaperOnSome(term, rows)
-                  ? SharedColumn.selected(terms[term].evaluate(batch, rows))
+                  ? SharedColumn.selected(compiledExpressions[term].evaluate(batch, rows))
                   : whole(term);
         }
         selections.add(new Selection(operatorByPath[path], columns, weights, rows));
@@ -301,24 +307,25 @@ public final class Fanout<D> {
     }
 
     private void fill(ColumnFiller filler, int term, int[] rows) {
-      Expr expression = terms[term].expression();
+      Expr expression = compiledExpressions[term].expression();
       if (expression instanceof Expr.Literal literal) {
         filler.repeat(literal.cell(), rows.length);
       } else if (expression instanceof Expr.Call && isCheaperOnSome(term, rows)) {
-        filler.append(terms[term].evaluate(batch, rows));
+        filler.append(compiledExpressions[term].evaluate(batch, rows));
       } else {
         filler.gather(whole(term).column(), rows, 0, rows.length);
       }
     }
 
     private boolean isCheaperOnSome(int term, int[] rows) {
-      return evaluated[term] == null && Term.isCheaperOnSome(rows.length, usersByTerm[term], batch);
+      return evaluated[term] == null
+          && CompiledExpression.isCheaperOnSome(rows.length, usersByTerm[term], batch);
     }
 
     private SharedColumn whole(int term) {
       SharedColumn column = evaluated[term];
       if (column == null) {
-        column = SharedColumn.whole(terms[term].evaluate(batch));
+        column = SharedColumn.whole(compiledExpressions[term].evaluate(batch));
         evaluated[term] = column;
       }
       return column;

@@ -20,10 +20,10 @@ public final class Filters {
   private final long[] matchCounts;
 
   /** A filter is a list of conditions that must all be true. */
-  public Filters(List<List<Term>> filters) {
+  public Filters(List<List<CompiledExpression>> filters) {
     filterCount = filters.size();
     words = Math.ceilDiv(filters.size(), Long.SIZE);
-    Map<List<Term>, long[]> distinct = new LinkedHashMap<>();
+    Map<List<CompiledExpression>, long[]> distinct = new LinkedHashMap<>();
     for (int place = 0; place < filters.size(); place++) {
       distinct.computeIfAbsent(filters.get(place), _ -> new long[words])[place / Long.SIZE] |=
           1L << place;

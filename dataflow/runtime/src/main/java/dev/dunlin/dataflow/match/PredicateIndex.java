@@ -34,7 +34,8 @@ final class PredicateIndex {
 
   private record Bounded(int index, long bound, int level, boolean below) implements Check {}
 
-  private record Evaluated(int condition, Term term, int users) implements Check {}
+  private record Evaluated(int condition, CompiledExpression compiledExpression, int users)
+      implements Check {}
 
   /**
    * An index computes its value for all rows. With fewer conditions on it than this, each does
@@ -55,17 +56,19 @@ final class PredicateIndex {
   private final IntArrayList alwaysAwake = new IntArrayList();
 
   /** A filter is a list of conditions that must all be true. */
-  PredicateIndex(List<List<Term>> filters) {
-    Map<Term, Integer> users = new LinkedHashMap<>();
-    filters.forEach(filter -> filter.forEach(term -> users.merge(term, 1, Integer::sum)));
-    Map<Term, Check> checks = plan(users);
+  PredicateIndex(List<List<CompiledExpression>> filters) {
+    Map<CompiledExpression, Integer> users = new LinkedHashMap<>();
+    filters.forEach(filter ->
+        filter.forEach(compiledExpression -> users.merge(compiledExpression, 1, Integer::sum)));
+    Map<CompiledExpression, Check> checks = plan(users);
     woken = new IntArrayList[users.size()];
     Arrays.setAll(woken, _ -> new IntArrayList(1));
     checksByFilter = new Check[filters.size()][];
     // Of a filter's equalities, the one that fewest filters have is likely the rarest in the rows.
-    Comparator<Term> order =
-        Comparator.<Term>comparingInt(term -> cost(requireNonNull(checks.get(term))))
-            .thenComparingInt(term -> requireNonNull(users.get(term)));
+    Comparator<CompiledExpression> order =
+        Comparator.<CompiledExpression>comparingInt(
+                compiledExpression -> cost(requireNonNull(checks.get(compiledExpression))))
+            .thenComparingInt(compiledExpression -> requireNonNull(users.get(compiledExpression)));
     for (int filter = 0; filter < filters.size(); filter++) {
       Check[] own =
           filters.get(filter).stream().sorted(order).map(checks::get).toArray(Check[]::new);
@@ -91,17 +94,21 @@ final class PredicateIndex {
     probe.test(alwaysAwake);
   }
 
-  private Map<Term, Check> plan(Map<Term, Integer> users) {
-    Map<Term, Check> checks = new HashMap<>();
-    Map<Expr, Map<Term, Comparison.OneOf>> oneOfs = new LinkedHashMap<>();
-    Map<Expr, Map<Term, Comparison.Bound>> bounds = new LinkedHashMap<>();
-    for (Term term : users.keySet()) {
-      switch (term.comparison()) {
+  private Map<CompiledExpression, Check> plan(Map<CompiledExpression, Integer> users) {
+    Map<CompiledExpression, Check> checks = new HashMap<>();
+    Map<Expr, Map<CompiledExpression, Comparison.OneOf>> oneOfs = new LinkedHashMap<>();
+    Map<Expr, Map<CompiledExpression, Comparison.Bound>> bounds = new LinkedHashMap<>();
+    for (CompiledExpression compiledExpression : users.keySet()) {
+      switch (compiledExpression.comparison()) {
         case null -> {}
         case Comparison.OneOf oneOf ->
-            oneOfs.computeIfAbsent(oneOf.value(), _ -> new LinkedHashMap<>()).put(term, oneOf);
+            oneOfs
+                .computeIfAbsent(oneOf.value(), _ -> new LinkedHashMap<>())
+                .put(compiledExpression, oneOf);
         case Comparison.Bound bound ->
-            bounds.computeIfAbsent(bound.value(), _ -> new LinkedHashMap<>()).put(term, bound);
+            bounds
+                .computeIfAbsent(bound.value(), _ -> new LinkedHashMap<>())
+                .put(compiledExpression, bound);
       }
     }
     // An index on a value that only one condition reads would be slower than that condition.
@@ -113,9 +120,9 @@ final class PredicateIndex {
     bounds.values().removeIf(group -> group.size() == 1);
     oneOfs.forEach((value, group) -> {
       EqualityIndex index = new EqualityIndex(value);
-      group.forEach((term, oneOf) -> {
+      group.forEach((compiledExpression, oneOf) -> {
         index.add(checks.size(), oneOf.cells());
-        checks.put(term, new Hashed(checks.size()));
+        checks.put(compiledExpression, new Hashed(checks.size()));
       });
       equalities.add(index);
     });
@@ -123,15 +130,16 @@ final class PredicateIndex {
       RangeIndex index =
           new RangeIndex(
               value, group.values().stream().mapToLong(Comparison.Bound::bound).toArray());
-      group.forEach((term, bound) ->
+      group.forEach((compiledExpression, bound) ->
           checks.put(
-              term,
+              compiledExpression,
               new Bounded(
                   ranges.size(), bound.bound(), index.level(bound.bound()), bound.below())));
       ranges.add(index);
     });
-    users.forEach(
-        (term, count) -> checks.putIfAbsent(term, new Evaluated(checks.size(), term, count)));
+    users.forEach((compiledExpression, count) ->
+        checks.putIfAbsent(
+            compiledExpression, new Evaluated(checks.size(), compiledExpression, count)));
     return checks;
   }
 
@@ -217,11 +225,12 @@ final class PredicateIndex {
       if (known != null) {
         return known;
       }
-      if (Term.isCheaperOnSome(RowSets.count(candidates), check.users(), batch)) {
+      if (CompiledExpression.isCheaperOnSome(RowSets.count(candidates), check.users(), batch)) {
         return RowSets.of(
-            check.term().evaluator().select(batch, RowSets.rows(candidates)), batch.size());
+            check.compiledExpression().evaluator().select(batch, RowSets.rows(candidates)),
+            batch.size());
       }
-      known = RowSets.of(check.term().evaluator().select(batch), batch.size());
+      known = RowSets.of(check.compiledExpression().evaluator().select(batch), batch.size());
       rowsByCondition[check.condition()] = known;
       return known;
     }

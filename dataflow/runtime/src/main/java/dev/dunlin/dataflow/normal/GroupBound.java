@@ -7,8 +7,8 @@ import dev.dunlin.plan.RelCodec;
 import java.util.List;
 
 /**
- * What a group of one aggregate behind a {@link Step.Threshold} must reach before any view shows
- * it.
+ * What a group of one aggregate behind a {@link Step.HavingPrefilter} must reach before any view
+ * shows it.
  *
  * @param conditions the aggregate's filter, over the threshold's input
  * @param strideMicros the length of its windows, which divides that of the threshold's

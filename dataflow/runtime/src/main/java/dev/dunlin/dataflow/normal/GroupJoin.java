@@ -35,7 +35,7 @@ final class GroupJoin {
    * @param rows its filters and projections, over the groups
    * @param keyPlaces for each of the join's keys, its place in the aggregate's key
    */
-  private record Side(Rel.Aggregate groups, Arm rows, List<Integer> keyPlaces) {}
+  private record Side(Rel.Aggregate groups, FilterProject rows, List<Integer> keyPlaces) {}
 
   private GroupJoin(Rel.Join join, List<Side> sides) {
     this.join = join;
@@ -61,7 +61,8 @@ final class GroupJoin {
         .flatMap(side -> {
           List<Expr> groupKeys = Ops.identity(Ops.types(side.groups().keys()));
           List<Expr> joinKeys =
-              Arm.through(join.keys().stream().map(keyOf).toList(), side.rows().columns());
+              FilterProject.through(
+                  join.keys().stream().map(keyOf).toList(), side.rows().columns());
           return joinKeys.size() == groupKeys.size() && joinKeys.containsAll(groupKeys)
               ? Optional.of(
                   new Side(
@@ -76,7 +77,8 @@ final class GroupJoin {
   private static Optional<Side> overGroups(Rel rel) {
     return switch (rel) {
       case Rel.Aggregate groups ->
-          Optional.of(new Side(groups, Arm.of(0, Ops.identity(groups.types())), List.of()));
+          Optional.of(
+              new Side(groups, FilterProject.of(0, Ops.identity(groups.types())), List.of()));
       case Rel.Filter filter ->
           overGroups(filter.input())
               .flatMap(below -> with(below, below.rows().filter(List.of(filter.condition()))));
@@ -87,7 +89,7 @@ final class GroupJoin {
     };
   }
 
-  private static Optional<Side> with(Side side, Arm rows) {
+  private static Optional<Side> with(Side side, FilterProject rows) {
     boolean isSmall =
         Stream.concat(Stream.of(Ops.and(List.copyOf(rows.conditions()))), rows.columns().stream())
             .allMatch(each -> Normaliser.nodeCount(each) <= EXPRESSION_NODES_MAX);
@@ -103,8 +105,8 @@ final class GroupJoin {
       // Both sides show their group of such a key, so those two groups must stay apart.
       keys.add(column(matchesNothing(inputs.getFirst()), Ops.FALSE));
     }
-    Arm left = add(0);
-    Arm right = add(1);
+    FilterProject left = add(0);
+    FilterProject right = add(1);
     Rel groups =
         new Rel.Aggregate(
             new Rel.Union(
@@ -137,7 +139,7 @@ final class GroupJoin {
   }
 
   /** Adds a side's calls, and gives its rows as those of the one aggregate. */
-  private Arm add(int index) {
+  private FilterProject add(int index) {
     Side side = sides.get(index);
     List<Expr> columns = new ArrayList<>();
     for (int place = 0; place < side.keyPlaces().size(); place++) {
@@ -149,7 +151,7 @@ final class GroupJoin {
             new AggregateCall(AggregateCall.Kind.COUNT, Ops.TRUE, false, Ops.TRUE, Type.BIGINT));
     side.groups().calls().forEach(call -> columns.add(add(index, call)));
     Expr hasGroup = test(Ops.GREATER, List.of(rowCount, new Expr.Literal(Type.BIGINT, 0L)));
-    return new Arm(0, Set.of(hasGroup), columns)
+    return new FilterProject(0, Set.of(hasGroup), columns)
         .filter(side.rows().conditions())
         .project(side.rows().columns());
   }
@@ -212,7 +214,7 @@ final class GroupJoin {
         : Ops.and(List.of(not(test(Ops.IS_ERROR, List.of(condition))), condition));
   }
 
-  private static List<Expr> padded(Arm side, Expr isThere) {
+  private static List<Expr> padded(FilterProject side, Expr isThere) {
     return side.columns().stream()
         .map(column -> LookupJoin.when(isThere, column, new Expr.Literal(column.type(), null)))
         .toList();

@@ -34,7 +34,8 @@ final class JoinSharing {
    * @param lifted the conditions that are still to apply, over the stored columns
    * @param columns the input's own columns, over the stored columns
    */
-  record Side(List<Arm> stored, List<Integer> key, List<Expr> lifted, List<Expr> columns) {}
+  record Side(
+      List<FilterProject> stored, List<Integer> key, List<Expr> lifted, List<Expr> columns) {}
 
   JoinSharing(
       Normaliser.Operators operators,
@@ -49,7 +50,7 @@ final class JoinSharing {
     this.conditions = conditions;
   }
 
-  Arm join(List<Arm> leftInput, List<Arm> rightInput) {
+  FilterProject join(List<FilterProject> leftInput, List<FilterProject> rightInput) {
     // With no key, or a source joined to itself, pairs are likely to be many to many. There the
     // filters are all that keeps the output small, so they stay below.
     boolean lifts =
@@ -71,7 +72,8 @@ final class JoinSharing {
         .orElseGet(() -> join(leftInput, rightInput, lifts && kind == Rel.JoinKind.INNER));
   }
 
-  private Arm join(List<Arm> leftInput, List<Arm> rightInput, boolean lifts) {
+  private FilterProject join(
+      List<FilterProject> leftInput, List<FilterProject> rightInput, boolean lifts) {
     List<Rel.JoinKey> keys = conditions.keys();
     boolean inner = kind == Rel.JoinKind.INNER;
     boolean full = kind == Rel.JoinKind.FULL;
@@ -79,9 +81,9 @@ final class JoinSharing {
         side(leftInput, Rel.JoinKey::left, lifts && !full, inner || kind == Rel.JoinKind.SEMI);
     Side right = side(rightInput, Rel.JoinKey::right, lifts && inner, !full);
 
-    int leftWidth = Arm.types(left.stored()).size();
+    int leftWidth = FilterProject.types(left.stored()).size();
     List<Expr> both = Step.concat(left.columns(), shift(right.columns(), leftWidth));
-    List<Expr> within = Arm.through(conditions.within(), both);
+    List<Expr> within = FilterProject.through(conditions.within(), both);
     List<Expr> after = Step.concat(left.lifted(), shift(right.lifted(), leftWidth));
     if (lifts && inner) {
       after = Step.concat(after, within);
@@ -111,17 +113,24 @@ final class JoinSharing {
   }
 
   private Side side(
-      List<Arm> input, Function<Rel.JoinKey, Expr> keyOf, boolean lifts, boolean dropsUnmatched) {
-    List<Arm> stored = input;
+      List<FilterProject> input,
+      Function<Rel.JoinKey, Expr> keyOf,
+      boolean lifts,
+      boolean dropsUnmatched) {
+    List<FilterProject> stored = input;
     List<Expr> lifted = List.of();
-    List<Expr> columns = Ops.identity(Arm.types(input));
+    List<Expr> columns = Ops.identity(FilterProject.types(input));
     if (lifts && canBeLifted(input)) {
-      Arm arm = input.getFirst();
-      stored = List.of(Arm.of(arm.source(), Ops.identity(operators.step(arm.source()).types())));
-      lifted = List.copyOf(arm.conditions());
-      columns = arm.columns();
+      FilterProject filterProject = input.getFirst();
+      stored =
+          List.of(
+              FilterProject.of(
+                  filterProject.source(),
+                  Ops.identity(operators.step(filterProject.source()).types())));
+      lifted = List.copyOf(filterProject.conditions());
+      columns = filterProject.columns();
     }
-    List<Expr> withKeys = new ArrayList<>(Ops.identity(Arm.types(stored)));
+    List<Expr> withKeys = new ArrayList<>(Ops.identity(FilterProject.types(stored)));
     List<Integer> places = new ArrayList<>();
     List<Expr> canMatch = new ArrayList<>();
     for (Rel.JoinKey key : conditions.keys()) {
@@ -131,13 +140,17 @@ final class JoinSharing {
       }
       places.add(withKeys.indexOf(value));
       if (dropsUnmatched && !key.nullsMatch()) {
-        canMatch.add(Arm.isNotNull(value));
+        canMatch.add(FilterProject.isNotNull(value));
       }
     }
-    return new Side(Arm.project(Arm.filter(stored, canMatch), withKeys), places, lifted, columns);
+    return new Side(
+        FilterProject.project(FilterProject.filter(stored, canMatch), withKeys),
+        places,
+        lifted,
+        columns);
   }
 
-  private boolean canBeLifted(List<Arm> input) {
+  private boolean canBeLifted(List<FilterProject> input) {
     Step source = operators.step(input.getFirst().source());
     return input.size() == 1
         && (source instanceof Step.Table || source instanceof Step.Join)
@@ -145,7 +158,7 @@ final class JoinSharing {
   }
 
   /** A key with a CASE has a query's own conditions in it, so no other query would have it. */
-  private boolean canBeShared(List<Arm> input, Function<Rel.JoinKey, Expr> keyOf) {
+  private boolean canBeShared(List<FilterProject> input, Function<Rel.JoinKey, Expr> keyOf) {
     return canBeLifted(input)
         && conditions.keys().stream()
             .noneMatch(key -> hasCase(keyOf.apply(key).through(input.getFirst().columns())));
@@ -158,9 +171,9 @@ final class JoinSharing {
   }
 
   /** The operators whose rows reach these arms, looking through joins. */
-  private Set<Integer> origins(List<Arm> arms) {
+  private Set<Integer> origins(List<FilterProject> filterProjects) {
     Set<Integer> found = new HashSet<>();
-    Deque<Arm> unvisited = new ArrayDeque<>(arms);
+    Deque<FilterProject> unvisited = new ArrayDeque<>(filterProjects);
     while (!unvisited.isEmpty()) {
       int source = unvisited.pop().source();
       if (found.add(source) && operators.step(source) instanceof Step.Join join) {

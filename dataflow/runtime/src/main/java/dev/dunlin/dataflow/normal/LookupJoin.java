@@ -33,7 +33,7 @@ final class LookupJoin {
   }
 
   /** The join of two whole sources, if it is of this sort. */
-  Optional<Arm> plan(JoinSharing.Side left, JoinSharing.Side right) {
+  Optional<FilterProject> plan(JoinSharing.Side left, JoinSharing.Side right) {
     if (kind == Rel.JoinKind.INNER
         || kind == Rel.JoinKind.FULL
         || conditions.keys().stream().anyMatch(Rel.JoinKey::nullsMatch)
@@ -41,17 +41,17 @@ final class LookupJoin {
       return Optional.empty();
     }
     Step.Join join = onKey(left, right);
-    int leftWidth = Arm.types(join.left()).size();
+    int leftWidth = FilterProject.types(join.left()).size();
     List<Expr> rightColumns = JoinSharing.shift(right.columns(), leftWidth);
     List<Expr> own =
         Step.concat(
             JoinSharing.shift(right.lifted(), leftWidth),
-            Arm.through(conditions.within(), Step.concat(left.columns(), rightColumns)));
+            FilterProject.through(conditions.within(), Step.concat(left.columns(), rightColumns)));
     if (Normaliser.nodeCount(Ops.and(own)) > CONDITION_NODES_MAX) {
       return Optional.empty();
     }
-    Arm rows = operators.share(join).filter(left.lifted());
-    Expr found = Arm.isNotNull(rows.columns().get(leftWidth + right.key().getFirst()));
+    FilterProject rows = operators.share(join).filter(left.lifted());
+    Expr found = FilterProject.isNotNull(rows.columns().get(leftWidth + right.key().getFirst()));
     List<Expr> matches = Step.concat(List.of(found), own);
     Expr matched = withoutErrors(Ops.and(matches), join);
     return Optional.of(
@@ -77,7 +77,7 @@ final class LookupJoin {
    * the key is replaced in those by a hash of the row, and the condition keeps them unmatched.
    */
   private Step.Join onKey(JoinSharing.Side left, JoinSharing.Side right) {
-    List<Expr> columns = Ops.identity(Arm.types(left.stored()));
+    List<Expr> columns = Ops.identity(FilterProject.types(left.stored()));
     List<Integer> key = new ArrayList<>(left.key());
     Expr condition = Ops.TRUE;
     Expr first = columns.get(key.getFirst());
@@ -92,11 +92,11 @@ final class LookupJoin {
               Type.BIGINT);
       key.set(0, columns.size());
       columns = Step.concat(columns, List.of(scattered));
-      condition = Arm.isNotNull(first);
+      condition = FilterProject.isNotNull(first);
     }
     return new Step.Join(
         Rel.JoinKind.LEFT,
-        Arm.project(left.stored(), columns),
+        FilterProject.project(left.stored(), columns),
         right.stored(),
         List.copyOf(key),
         right.key(),

@@ -11,11 +11,13 @@ import java.util.List;
  * @param operands for each arm of the aggregate's input, what the call reads of that arm's source
  */
 public record Measure(CallShape shape, List<List<Expr>> operands) {
-  static Measure of(AggregateCall written, List<Arm> input) {
+  static Measure of(AggregateCall written, List<FilterProject> input) {
     AggregateCall call = asFilteredCount(written);
     CallShape shape = CallShape.of(call);
     List<Expr> operands = shape.operands(call.argument(), call.filter());
-    return new Measure(shape, Arm.project(input, operands).stream().map(Arm::columns).toList());
+    return new Measure(
+        shape,
+        FilterProject.project(input, operands).stream().map(FilterProject::columns).toList());
   }
 
   /** {@code count(x)} counts the rows where x is not NULL, so it needs no shape of its own. */
@@ -27,6 +29,6 @@ public record Measure(CallShape shape, List<List<Expr>> operands) {
       return call;
     }
     return new AggregateCall(
-        call.kind(), Ops.TRUE, false, Arm.isNotNull(call.argument()), call.type());
+        call.kind(), Ops.TRUE, false, FilterProject.isNotNull(call.argument()), call.type());
   }
 }

@@ -24,16 +24,16 @@ public final class Normaliser {
   /** The operators and views that exist. */
   public interface Operators {
     /** All the rows of a step's operator, which is made if it is new. */
-    Arm share(Step step);
+    FilterProject share(Step step);
 
     /**
      * The rows of an aggregate that a reader makes of all its groups. It may lack the groups that
      * the reader drops.
      */
-    Arm share(Step.Aggregate step, UnaryOperator<Arm> reader);
+    FilterProject share(Step.Aggregate step, UnaryOperator<FilterProject> reader);
 
     /** All the rows of a table or view. */
-    List<Arm> read(Rel.Scan scan);
+    List<FilterProject> read(Rel.Scan scan);
 
     Step step(int operator);
 
@@ -43,10 +43,10 @@ public final class Normaliser {
     Stream<Step.Join> multiplyingJoins();
 
     /** Whether some columns tell an input's rows apart. */
-    boolean hasKeyIn(List<Arm> input, List<Integer> columns);
+    boolean hasKeyIn(List<FilterProject> input, List<Integer> columns);
 
     /** Columns that tell an input's rows apart, or else all its columns. */
-    List<Integer> rowKey(List<Arm> input);
+    List<Integer> rowKey(List<FilterProject> input);
   }
 
   private final Operators operators;
@@ -63,42 +63,48 @@ public final class Normaliser {
     this.operators = operators;
   }
 
-  public List<Arm> arms(Rel rel) {
-    return arms(rel, List.of());
+  public List<FilterProject> filterProjects(Rel rel) {
+    return filterProjects(rel, List.of());
   }
 
   /** The rows of a plan that meet some conditions, which go down as far as the joins. */
-  private List<Arm> arms(Rel rel, List<Expr> conditions) {
+  private List<FilterProject> filterProjects(Rel rel, List<Expr> conditions) {
     return switch (rel) {
       case Rel.Filter filter ->
-          arms(filter.input(), Step.concat(Ops.conjuncts(filter.condition()), conditions));
+          filterProjects(
+              filter.input(), Step.concat(Ops.conjuncts(filter.condition()), conditions));
       case Rel.Join join ->
           GroupJoin.of(join)
               .filter(_ -> planVersion > Relation.View.FIRST_PLAN_VERSION)
-              .map(groups -> arms(groups, conditions))
+              .map(groups -> filterProjects(groups, conditions))
               .orElseGet(() -> List.of(join(join, conditions)));
-      case Rel.Scan scan -> Arm.filter(bounded(operators.read(scan)), conditions);
+      case Rel.Scan scan -> FilterProject.filter(bounded(operators.read(scan)), conditions);
       case Rel.Values values ->
           List.of(operators.share(new Step.Constants(values)).filter(conditions));
       case Rel.Project project ->
-          Arm.filter(bounded(Arm.project(arms(project.input()), project.columns())), conditions);
+          FilterProject.filter(
+              bounded(FilterProject.project(filterProjects(project.input()), project.columns())),
+              conditions);
       case Rel.Aggregate aggregate -> List.of(aggregate(aggregate, conditions));
       case Rel.Timed timed -> List.of(timed(timed).filter(conditions));
       case Rel.Partitioned step -> List.of(partitioned(step).filter(conditions));
       case Rel.Union union ->
-          Arm.filter(
-              bounded(union.inputs().stream().flatMap(input -> arms(input).stream()).toList()),
+          FilterProject.filter(
+              bounded(
+                  union.inputs().stream()
+                      .flatMap(input -> filterProjects(input).stream())
+                      .toList()),
               conditions);
     };
   }
 
-  private List<Arm> bounded(List<Arm> arms) {
+  private List<FilterProject> bounded(List<FilterProject> filterProjects) {
     boolean small =
-        arms.size() <= ARMS_MAX
-            && arms.stream()
-                .flatMap(arm -> arm.columns().stream())
+        filterProjects.size() <= ARMS_MAX
+            && filterProjects.stream()
+                .flatMap(filterProject -> filterProject.columns().stream())
                 .allMatch(column -> nodeCount(column) <= COLUMN_NODES_MAX);
-    return small ? arms : List.of(operators.share(new Step.Keep(arms)));
+    return small ? filterProjects : List.of(operators.share(new Step.Materialize(filterProjects)));
   }
 
   static int nodeCount(Expr expression) {
@@ -107,23 +113,23 @@ public final class Normaliser {
         : 1;
   }
 
-  private Arm join(Rel.Join join, List<Expr> above) {
+  private FilterProject join(Rel.Join join, List<Expr> above) {
     JoinConditions conditions = JoinConditions.of(join, above);
-    List<Arm> left = arms(join.left(), conditions.left());
-    List<Arm> right = arms(join.right(), conditions.right());
+    List<FilterProject> left = filterProjects(join.left(), conditions.left());
+    List<FilterProject> right = filterProjects(join.right(), conditions.right());
     return new JoinSharing(operators, mayFilterAfter, join.kind(), conditions, planVersion)
         .join(left, right)
         .filter(conditions.after());
   }
 
   /** Keys are sorted by how they are held, so that more aggregates look alike on the wire. */
-  private Arm aggregate(Rel.Aggregate aggregate, List<Expr> having) {
+  private FilterProject aggregate(Rel.Aggregate aggregate, List<Expr> having) {
     List<Expr> keys =
         aggregate.keys().stream()
             .distinct()
             .sorted(Comparator.comparing(key -> Step.heldAs(key.type()).kind()))
             .toList();
-    List<Arm> input = arms(aggregate.input());
+    List<FilterProject> input = filterProjects(aggregate.input());
     List<Measure> written =
         aggregate.calls().stream().map(call -> Measure.of(call, input)).toList();
     List<Measure> measures = written.stream().distinct().toList();
@@ -135,30 +141,32 @@ public final class Normaliser {
           new Expr.Input(keys.size() + measures.indexOf(measure), measure.shape().type()));
     }
     return operators.share(
-        new Step.Aggregate(Arm.project(input, keys), measures),
+        new Step.Aggregate(FilterProject.project(input, keys), measures),
         groups -> groups.project(asWritten).filter(having));
   }
 
   /** The index does not depend on the bounds, so views that differ only in those share it. */
-  private Arm timed(Rel.Timed timed) {
+  private FilterProject timed(Rel.Timed timed) {
     List<Expr> own = timed.partition();
     List<Expr> lead = List.of(TimeBounds.bucket(timed.value(), timed.bucketWidth()), timed.value());
     List<Expr> stored = Step.concat(lead, own).stream().distinct().toList();
-    Arm index = operators.share(new Step.TimeIndex(Arm.project(arms(timed.input()), stored)));
+    FilterProject index =
+        operators.share(
+            new Step.TimeIndex(FilterProject.project(filterProjects(timed.input()), stored)));
     List<Expr> tests = new ArrayList<>();
     for (Expr test : timed.tests()) {
       List<Expr> sides = List.of(index.columns().get(1), Rel.Timed.boundOf(test));
       tests.add(new Expr.Call(((Expr.Call) test).function(), sides, test.type()));
     }
-    Arm rows = operators.share(new Step.TimeTest(index, tests, timed.bucketWidth()));
-    return Arm.of(
+    FilterProject rows = operators.share(new Step.TimeTest(index, tests, timed.bucketWidth()));
+    return FilterProject.of(
         rows.source(),
         Step.concat(
             own.stream().map(column -> rows.columns().get(stored.indexOf(column))).toList(),
             rows.columns().subList(stored.size(), rows.columns().size())));
   }
 
-  private Arm partitioned(Rel.Partitioned step) {
+  private FilterProject partitioned(Rel.Partitioned step) {
     List<Expr> own = Ops.identity(step.input().types());
     List<Expr> columns = step.partition().equals(own) ? own : Step.concat(step.partition(), own);
     int offset = columns.size() - own.size();
@@ -168,8 +176,10 @@ public final class Normaliser {
             new Rel.Values(Ops.types(columns), List.of()),
             offset,
             IntStream.range(0, step.partition().size()).boxed().toList());
-    Arm rows =
-        operators.share(new Step.Partitioned(Arm.project(arms(step.input()), columns), keyed));
-    return Arm.of(rows.source(), rows.columns().subList(offset, rows.columns().size()));
+    FilterProject rows =
+        operators.share(
+            new Step.Partitioned(
+                FilterProject.project(filterProjects(step.input()), columns), keyed));
+    return FilterProject.of(rows.source(), rows.columns().subList(offset, rows.columns().size()));
   }
 }

@@ -29,7 +29,7 @@ final class SharedArrangements {
   }
 
   /** All rows of a join, whose right rows may be those of a shared arrangement. */
-  Arm share(Step.Join join) {
+  FilterProject share(Step.Join join) {
     if (!canShare(join)) {
       return operators.share(join);
     }
@@ -37,7 +37,7 @@ final class SharedArrangements {
     if (wider == null || !isArranged(wider)) {
       return operators.share(arranged(join));
     }
-    int leftWidth = Arm.types(join.left()).size();
+    int leftWidth = FilterProject.types(join.left()).size();
     return operators
         .share(arranged(wider))
         .project(
@@ -67,19 +67,20 @@ final class SharedArrangements {
     if (!BandJoins.isBucket(bucket)) {
       return null;
     }
-    List<Expr> left = Ops.identity(Arm.types(join.left()));
-    List<Expr> right = Ops.identity(Arm.types(join.right()));
+    List<Expr> left = Ops.identity(FilterProject.types(join.left()));
+    List<Expr> right = Ops.identity(FilterProject.types(join.right()));
     Expr leftBucket = left.get(join.leftKey().getLast());
     Expr rightBucket = right.get(join.rightKey().getLast()).shifted(left.size() + 1);
-    Arm rows = join.right().getFirst();
+    FilterProject rows = join.right().getFirst();
     Expr wideBucket = BandJoins.widened(bucket);
     return wideBucket == null
         ? null
         : new Step.Join(
             join.kind(),
-            Arm.project(join.left(), Step.concat(left, List.of(BandJoins.widerThan(leftBucket)))),
+            FilterProject.project(
+                join.left(), Step.concat(left, List.of(BandJoins.widerThan(leftBucket)))),
             List.of(
-                new Arm(
+                new FilterProject(
                     rows.source(),
                     rows.conditions(),
                     Step.concat(rows.columns(), List.of(wideBucket)))),
@@ -106,8 +107,8 @@ final class SharedArrangements {
    * The join with its right rows in a shared arrangement, unless it is among the first of its kind.
    */
   private Step.Join arranged(Step.Join join) {
-    Arm right = join.right().getFirst();
-    Arm whole = whole(join);
+    FilterProject right = join.right().getFirst();
+    FilterProject whole = whole(join);
     List<Step.Join> alike = alike(join).toList();
     if (!whole.conditions().containsAll(right.conditions())
         && alike.size() < FILTERED_COPIES_MAX
@@ -115,7 +116,7 @@ final class SharedArrangements {
       return join;
     }
     List<Type> keyTypes = Ops.types(keyOf(join));
-    Arm arranged =
+    FilterProject arranged =
         operators.share(
             new Step.Join(
                 Rel.JoinKind.ANTI,
@@ -129,7 +130,7 @@ final class SharedArrangements {
     return new Step.Join(
         join.kind(),
         join.left(),
-        List.of(new Arm(arranged.source(), right.conditions(), right.columns())),
+        List.of(new FilterProject(arranged.source(), right.conditions(), right.columns())),
         join.leftKey(),
         join.rightKey(),
         join.nullsMatch(),
@@ -142,13 +143,13 @@ final class SharedArrangements {
    * be slow stays with the table, where it can be stopped by itself.
    */
   private boolean canShare(Step.Join join) {
-    Arm right = join.right().getFirst();
+    FilterProject right = join.right().getFirst();
     return join.kind() != Rel.JoinKind.FULL
         && !join.rightKey().isEmpty()
         && !join.nullsMatch().contains(true)
         && join.right().size() == 1
         && Step.concat(join.left(), join.right()).stream()
-            .allMatch(arm -> operators.step(arm.source()) instanceof Step.Table)
+            .allMatch(filterProject -> operators.step(filterProject.source()) instanceof Step.Table)
         && right.readsWithin(operators.step(right.source()).types().size())
         && Stream.concat(right.conditions().stream(), right.columns().stream())
             .noneMatch(OpenEnded::isIn)
@@ -157,11 +158,11 @@ final class SharedArrangements {
   }
 
   /** All of the right table's rows that have a key, with the parts of it that are computed. */
-  private Arm whole(Step.Join join) {
+  private FilterProject whole(Step.Join join) {
     int table = tableOf(join);
     List<Expr> columns = Ops.identity(operators.step(table).types());
-    return Arm.of(table, columns)
-        .filter(keyOf(join).stream().map(Arm::isNotNull).toList())
+    return FilterProject.of(table, columns)
+        .filter(keyOf(join).stream().map(FilterProject::isNotNull).toList())
         .project(Step.concat(columns, keyOf(join)).stream().distinct().toList());
   }
 

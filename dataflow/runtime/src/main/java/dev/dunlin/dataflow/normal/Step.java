@@ -10,14 +10,14 @@ import java.util.stream.Stream;
 /** What an operator computes. Steps are values, and views whose steps are equal share one state. */
 public sealed interface Step {
   /** The arms whose union is each input. */
-  default List<List<Arm>> inputs() {
+  default List<List<FilterProject>> inputs() {
     return switch (this) {
       case Table _, Constants _ -> List.of();
       case Join join -> List.of(join.left(), join.right());
       case Aggregate aggregate -> List.of(aggregate.input());
       case Partitioned step -> List.of(step.input());
-      case Keep keep -> List.of(keep.input());
-      case Threshold threshold -> List.of(threshold.input());
+      case Materialize materialize -> List.of(materialize.input());
+      case HavingPrefilter havingPrefilter -> List.of(havingPrefilter.input());
       case TimeIndex index -> List.of(index.input());
       case TimeTest test -> List.of(List.of(test.index()));
     };
@@ -30,14 +30,15 @@ public sealed interface Step {
       case Constants constants -> constants.values().types();
       case Join join ->
           join.kind() == Rel.JoinKind.SEMI || join.kind() == Rel.JoinKind.ANTI
-              ? Arm.types(join.left())
-              : concat(Arm.types(join.left()), Arm.types(join.right()));
+              ? FilterProject.types(join.left())
+              : concat(FilterProject.types(join.left()), FilterProject.types(join.right()));
       case Aggregate aggregate ->
           concat(aggregate.keyTypes(), aggregate.calls().stream().map(CallShape::type).toList());
       case Partitioned step -> step.rel().types();
-      case Keep keep -> Arm.types(keep.input());
-      case Threshold threshold -> concat(Arm.types(threshold.input()), List.of(Type.BIGINT));
-      case TimeIndex index -> Arm.types(index.input());
+      case Materialize materialize -> FilterProject.types(materialize.input());
+      case HavingPrefilter havingPrefilter ->
+          concat(FilterProject.types(havingPrefilter.input()), List.of(Type.BIGINT));
+      case TimeIndex index -> FilterProject.types(index.input());
       case TimeTest test -> concat(Ops.types(test.index().columns()), Ops.types(test.tests()));
     };
   }
@@ -46,11 +47,14 @@ public sealed interface Step {
   default List<Type> keyTypes() {
     return switch (this) {
       case Table _, Constants _, Join _ -> List.of();
-      case Aggregate aggregate -> Arm.types(aggregate.input());
-      case Partitioned step -> Arm.types(step.input()).subList(0, step.rel().partition().size());
-      case Keep keep -> Arm.types(keep.input()).subList(0, keep.keyCount());
-      case Threshold threshold -> Arm.types(threshold.input()).subList(0, threshold.keyCount());
-      case TimeIndex index -> Arm.types(index.input());
+      case Aggregate aggregate -> FilterProject.types(aggregate.input());
+      case Partitioned step ->
+          FilterProject.types(step.input()).subList(0, step.rel().partition().size());
+      case Materialize materialize ->
+          FilterProject.types(materialize.input()).subList(0, materialize.keyCount());
+      case HavingPrefilter havingPrefilter ->
+          FilterProject.types(havingPrefilter.input()).subList(0, havingPrefilter.keyCount());
+      case TimeIndex index -> FilterProject.types(index.input());
       case TimeTest test -> Ops.types(test.index().columns());
     };
   }
@@ -58,9 +62,9 @@ public sealed interface Step {
   /** Whether views are read from its state. That of a whole table or join would be too much. */
   default boolean canBeScanned() {
     return switch (this) {
-      case Table _, Constants _, Join _, Threshold _, TimeIndex _, TimeTest _ -> false;
+      case Table _, Constants _, Join _, HavingPrefilter _, TimeIndex _, TimeTest _ -> false;
       case Partitioned step -> !(step.rel() instanceof Rel.Repeat);
-      case Aggregate _, Keep _ -> true;
+      case Aggregate _, Materialize _ -> true;
     };
   }
 
@@ -85,8 +89,8 @@ public sealed interface Step {
   /** A join on columns of its inputs. */
   record Join(
       Rel.JoinKind kind,
-      List<Arm> left,
-      List<Arm> right,
+      List<FilterProject> left,
+      List<FilterProject> right,
       List<Integer> leftKey,
       List<Integer> rightKey,
       List<Boolean> nullsMatch,
@@ -123,7 +127,7 @@ public sealed interface Step {
   }
 
   /** The input's columns are the group key. */
-  record Aggregate(List<Arm> input, List<Measure> measures) implements Step {
+  record Aggregate(List<FilterProject> input, List<Measure> measures) implements Step {
 
     public List<CallShape> calls() {
       return measures.stream().map(Measure::shape).toList();
@@ -140,7 +144,7 @@ public sealed interface Step {
    *
    * @param rel what it computes, over no rows of the input's types
    */
-  record Partitioned(List<Arm> input, Rel.Partitioned rel) implements Step {}
+  record Partitioned(List<FilterProject> input, Rel.Partitioned rel) implements Step {}
 
   /**
    * Stores rows once for some aggregates that are placed by one key, and gives each the rows of
@@ -154,7 +158,8 @@ public sealed interface Step {
    * @param givenCount the columns before those that only filters read. Those are NULL in the rows
    *     that it gives to one aggregate
    */
-  record Threshold(List<Arm> input, int keyCount, int givenCount, List<GroupBound> bounds)
+  record HavingPrefilter(
+      List<FilterProject> input, int keyCount, int givenCount, List<GroupBound> bounds)
       implements Step {
     public static final long ALL_ROWS = -1;
   }
@@ -165,7 +170,7 @@ public sealed interface Step {
    *
    * @param input the bucket of a value, that value, and the other columns
    */
-  record TimeIndex(List<Arm> input) implements Step {}
+  record TimeIndex(List<FilterProject> input) implements Step {}
 
   /**
    * Gives the rows of a {@link TimeIndex}, each with the results of some tests as in {@link
@@ -173,16 +178,16 @@ public sealed interface Step {
    *
    * @param index all rows and columns of that operator
    */
-  record TimeTest(Arm index, List<Expr> tests, long bucketWidth) implements Step {}
+  record TimeTest(FilterProject index, List<Expr> tests, long bucketWidth) implements Step {}
 
   /**
    * Stores its input and passes it on. Each row lives where the hash of its first {@code keyCount}
    * columns does, so a split can place it and a lookup can find it.
    */
-  record Keep(List<Arm> input, int keyCount) implements Step {
+  record Materialize(List<FilterProject> input, int keyCount) implements Step {
     /** One whose rows are placed by all their columns. */
-    public Keep(List<Arm> input) {
-      this(input, Arm.types(input).size());
+    public Materialize(List<FilterProject> input) {
+      this(input, FilterProject.types(input).size());
     }
   }
 }

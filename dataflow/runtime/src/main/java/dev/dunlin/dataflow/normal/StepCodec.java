@@ -51,16 +51,16 @@ public final class StepCodec {
         writeArm(test.index(), out.writeByte(TIME_TEST));
         out.writeList(test.tests(), ExprCodec::write).writeLong(test.bucketWidth());
       }
-      case Step.Keep keep ->
+      case Step.Materialize materialize ->
           out.writeByte(KEEP)
-              .writeList(keep.input(), StepCodec::writeArm)
-              .writeInt(keep.keyCount());
-      case Step.Threshold threshold ->
+              .writeList(materialize.input(), StepCodec::writeArm)
+              .writeInt(materialize.keyCount());
+      case Step.HavingPrefilter havingPrefilter ->
           out.writeByte(THRESHOLD)
-              .writeList(threshold.input(), StepCodec::writeArm)
-              .writeInt(threshold.keyCount())
-              .writeInt(threshold.givenCount())
-              .writeList(threshold.bounds(), GroupBound::write);
+              .writeList(havingPrefilter.input(), StepCodec::writeArm)
+              .writeInt(havingPrefilter.keyCount())
+              .writeInt(havingPrefilter.givenCount())
+              .writeList(havingPrefilter.bounds(), GroupBound::write);
     }
   }
 
@@ -86,9 +86,9 @@ public final class StepCodec {
               in.readList(StepCodec::readArm), (Rel.Partitioned) RelCodec.read(in));
       case TIME_INDEX -> new Step.TimeIndex(in.readList(StepCodec::readArm));
       case TIME_TEST -> new Step.TimeTest(readArm(in), in.readList(ExprCodec::read), in.readLong());
-      case KEEP -> new Step.Keep(in.readList(StepCodec::readArm), in.readInt());
+      case KEEP -> new Step.Materialize(in.readList(StepCodec::readArm), in.readInt());
       case THRESHOLD ->
-          new Step.Threshold(
+          new Step.HavingPrefilter(
               in.readList(StepCodec::readArm),
               in.readInt(),
               in.readInt(),
@@ -97,14 +97,14 @@ public final class StepCodec {
     };
   }
 
-  public static void writeArm(Arm arm, WireWriter out) {
-    out.writeInt(arm.source())
-        .writeList(arm.conditions(), ExprCodec::write)
-        .writeList(arm.columns(), ExprCodec::write);
+  public static void writeArm(FilterProject filterProject, WireWriter out) {
+    out.writeInt(filterProject.source())
+        .writeList(filterProject.conditions(), ExprCodec::write)
+        .writeList(filterProject.columns(), ExprCodec::write);
   }
 
-  public static Arm readArm(WireReader in) {
-    return new Arm(
+  public static FilterProject readArm(WireReader in) {
+    return new FilterProject(
         in.readInt(),
         new LinkedHashSet<>(in.readList(ExprCodec::read)),
         in.readList(ExprCodec::read));

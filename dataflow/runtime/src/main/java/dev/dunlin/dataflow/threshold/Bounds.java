@@ -4,10 +4,10 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Type;
+import dev.dunlin.dataflow.match.CompiledExpression;
+import dev.dunlin.dataflow.match.CompiledExpressions;
 import dev.dunlin.dataflow.match.Filters;
-import dev.dunlin.dataflow.match.Term;
-import dev.dunlin.dataflow.match.Terms;
-import dev.dunlin.dataflow.normal.Arm;
+import dev.dunlin.dataflow.normal.FilterProject;
 import dev.dunlin.dataflow.normal.GroupBound;
 import dev.dunlin.dataflow.normal.Step;
 import java.util.ArrayList;
@@ -29,15 +29,15 @@ final class Bounds {
 
   private final Filters filters;
 
-  Bounds(Step.Threshold step) {
-    types = Arm.types(step.input());
+  Bounds(Step.HavingPrefilter step) {
+    types = FilterProject.types(step.input());
     keyCount = step.keyCount();
     givenCount = step.givenCount();
     members = step.bounds();
     maskWords = Math.ceilDiv(members.size(), Long.SIZE);
 
-    Terms terms = new Terms();
-    List<List<Term>> conditions = new ArrayList<>();
+    CompiledExpressions compiledExpressions = new CompiledExpressions();
+    List<List<CompiledExpression>> conditions = new ArrayList<>();
     for (GroupBound member : members) {
       for (GroupBound.Total total : member.totals()) {
         int sort = sortOf(total);
@@ -47,7 +47,7 @@ final class Bounds {
           lowest.set(sort, total);
         }
       }
-      conditions.add(terms.acquire(member.conditions()));
+      conditions.add(compiledExpressions.acquire(member.conditions()));
     }
 
     filters = new Filters(conditions);

@@ -21,8 +21,8 @@ import dev.dunlin.node.TestCluster;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.Stage;
 import dev.dunlin.plan.StagedName;
+import dev.dunlin.plan.StagingTable;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.serve.ClientServer;
 import dev.dunlin.serve.monitor.Monitor;
@@ -152,8 +152,8 @@ class LargeWritesTest {
             @Override
             public CompletableFuture<Saved> write(Write write, Caller caller) {
               if (write.staging().stream()
-                  .allMatch(staging -> staging.stages().getFirst().condition().isEmpty())) {
-                return CompletableFuture.failedFuture(Stage.noRoom());
+                  .allMatch(staging -> staging.stagingTables().getFirst().condition().isEmpty())) {
+                return CompletableFuture.failedFuture(StagingTable.noRoom());
               }
               return super.write(write, caller);
             }
@@ -409,7 +409,7 @@ class LargeWritesTest {
           assertThat(rows(other, "SHOW last_version")).isEqualTo(rows(small, "SHOW last_version"));
         }
         assertThat(rows(plain, counts)).containsExactly("2000|2000|1");
-        assertThat(Stage.allIn(cluster.database(1).catalog())).isEmpty();
+        assertThat(StagingTable.allIn(cluster.database(1).catalog())).isEmpty();
       }
     }
   }
@@ -556,7 +556,8 @@ class LargeWritesTest {
       Database database = cluster.database(1);
       Relation.Table table = (Relation.Table) database.catalog().find("t").orElseThrow();
       // Only the session sees this stage, and its rows reach the table when that waits for them.
-      Relation.Table stage = Stage.tableFor(new StagedName(0, 1), table).withId(new RelationId(99));
+      Relation.Table stage =
+          StagingTable.tableFor(new StagedName(0, 1), table).withId(new RelationId(99));
       Relation.Table committed = stage.named(stage.name() + ", committed");
       CompletableFuture<Long> moved = new CompletableFuture<>();
       AtomicBoolean isStuck = new AtomicBoolean();
@@ -606,7 +607,8 @@ class LargeWritesTest {
       Database database = cluster.database(1);
       Relation.Table table = (Relation.Table) database.catalog().find("t").orElseThrow();
       // Only the session sees this stage, and its rows reach the table when a trial waits for them.
-      Relation.Table stage = Stage.tableFor(new StagedName(0, 1), table).withId(new RelationId(99));
+      Relation.Table stage =
+          StagingTable.tableFor(new StagedName(0, 1), table).withId(new RelationId(99));
       Relation.Table committed = stage.named(stage.name() + ", committed");
       Database moving =
           new ForwardingDatabase(database) {

@@ -17,16 +17,16 @@ import java.util.stream.IntStream;
 /** Turns some rows of a COPY FROM into checked cells. Each chunk may have a thread of its own. */
 final class CopyChunk {
   /** The cells that were made, with the count of their memory. */
-  record Converted(Batch rows, Cells cells) {}
+  record Converted(Batch rows, TextCells cells) {}
 
   private final Relation.Table table;
   private final List<Field> columns;
   private final CopyOptions options;
-  private final Cells cells;
+  private final TextCells cells;
   private final RawRow row;
 
   CopyChunk(
-      Relation.Table table, List<Field> columns, CopyOptions options, Cells cells, RawRow row) {
+      Relation.Table table, List<Field> columns, CopyOptions options, TextCells cells, RawRow row) {
     this.table = table;
     this.columns = columns;
     this.options = options;

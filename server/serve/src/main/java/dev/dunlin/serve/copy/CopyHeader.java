@@ -29,7 +29,8 @@ record CopyHeader(Relation.Table table, List<Field> columns, CopyOptions options
     if (found.equals(expected)) {
       return;
     }
-    String detail = "It has %s, and the columns are %s.".formatted(Cells.shorten(found), expected);
+    String detail =
+        "It has %s, and the columns are %s.".formatted(TextCells.shorten(found), expected);
     if (options.header() == CopyOptions.Header.MATCH) {
       throw badFormat("the header line does not match the columns").withDetail(detail);
     }
@@ -37,7 +38,7 @@ record CopyHeader(Relation.Table table, List<Field> columns, CopyOptions options
       if (namesAnother(found.get(place), expected.get(place))) {
         throw badFormat(
                 "the header names the columns in another order: \"%s\" would go into \"%s\""
-                    .formatted(Cells.shorten(found.get(place)), expected.get(place)))
+                    .formatted(TextCells.shorten(found.get(place)), expected.get(place)))
             .withDetail(detail + " COPY goes by place, so list the columns after the table.");
       }
     }

@@ -40,7 +40,7 @@ public final class CopyLoader {
   private final Deque<Paid> chunks = new ArrayDeque<>();
   private final Overflow overflow;
   private List<Field> columns;
-  private Cells cells;
+  private TextCells cells;
   private Projection toTableRow;
   private BooleanSupplier mayBeRepeat = () -> false;
   private boolean hasRow;
@@ -64,7 +64,7 @@ public final class CopyLoader {
     places = copy.columns();
     columns = places.stream().map(table.fields()::get).toList();
     options = CopyOptions.of(copy.options(), columns, true);
-    cells = new Cells(table, columns, options.encoding(), zone);
+    cells = new TextCells(table, columns, options.encoding(), zone);
     toTableRow = withDefaults();
   }
 
@@ -83,7 +83,7 @@ public final class CopyLoader {
         && places.equals(IntStream.range(0, table.fields().size()).boxed().toList())
         && mayBeRepeat.getAsBoolean()) {
       columns = columns.subList(0, row.count());
-      cells = new Cells(table, columns, options.encoding(), zone);
+      cells = new TextCells(table, columns, options.encoding(), zone);
       toTableRow = withDefaults();
     }
     hasRow = true;
@@ -124,7 +124,7 @@ public final class CopyLoader {
                 full.paidBytes()));
         row = full.another();
         // Several wide rows at once would take more than one COPY may.
-        collect(full.keptBytes() > 2 * Cells.CHUNK_BYTES ? 0 : CONVERTING_MAX, memory);
+        collect(full.keptBytes() > 2 * TextCells.CHUNK_BYTES ? 0 : CONVERTING_MAX, memory);
         row.chargeTo(memory, RawRow.WITH_TEXT);
       }
       finish(memory);
@@ -157,8 +157,8 @@ public final class CopyLoader {
   /** Says whether more may follow. */
   private boolean fillChunk(RowReader reader, ClientMemory.Share memory) throws IOException {
     try {
-      int rowsMax = Cells.chunkRows(table.fields().size());
-      while (row.keptCount() < rowsMax && row.keptBytes() < Cells.CHUNK_BYTES) {
+      int rowsMax = TextCells.chunkRows(table.fields().size());
+      while (row.keptCount() < rowsMax && row.keptBytes() < TextCells.CHUNK_BYTES) {
         if (!reader.next(row)) {
           return false;
         }

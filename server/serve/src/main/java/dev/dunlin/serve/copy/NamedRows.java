@@ -65,7 +65,7 @@ public abstract sealed class NamedRows permits CsvRows, JsonRows {
     if (column == null) {
       throw new SqlException(
               SqlState.UNDEFINED_COLUMN,
-              "column \"%s\" does not exist".formatted(Cells.shorten(name)))
+              "column \"%s\" does not exist".formatted(TextCells.shorten(name)))
           .withDetail("The names are " + String.join(", ", columns.keySet()) + ".");
     }
     if (fields[column] != ABSENT) {

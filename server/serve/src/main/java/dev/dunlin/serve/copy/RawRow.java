@@ -59,7 +59,7 @@ final class RawRow {
 
   /** An empty one, with room for as much as this holds, short of a wide row. */
   RawRow another() {
-    int usual = Math.min(size, Cells.CHUNK_BYTES);
+    int usual = Math.min(size, TextCells.CHUNK_BYTES);
     return new RawRow(usual + usual / 8 + 1, end + 2, keptCount + 1);
   }
 

@@ -75,8 +75,8 @@ public final class RowLoader {
   }
 
   public Loaded load(NamedRows source, ClientMemory.Share memory) throws IOException {
-    Cells cells =
-        new Cells(table, table.fields(), source.encoding(), zone, source instanceof JsonRows);
+    TextCells cells =
+        new TextCells(table, table.fields(), source.encoding(), zone, source instanceof JsonRows);
     // Each row has its line and its shape in two more columns.
     List<Type> types = Lists.concat(table.types(), List.of(Type.BIGINT, Type.TEXT));
     List<Batch> chunks = new ArrayList<>(List.of(Batch.empty(types)));
@@ -119,7 +119,8 @@ public final class RowLoader {
   }
 
   /** A row that is refused gets no weight. */
-  private void add(NamedRows source, Cells cells, BatchBuilder chunk, ClientMemory.Share memory) {
+  private void add(
+      NamedRows source, TextCells cells, BatchBuilder chunk, ClientMemory.Share memory) {
     long weight;
     int c = 0;
     try {

@@ -6,7 +6,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.Stage;
+import dev.dunlin.plan.StagingTable;
 import dev.dunlin.serve.json.JsonCells;
 import dev.dunlin.serve.session.Attempt;
 import dev.dunlin.serve.session.Command;
@@ -185,7 +185,7 @@ final class Events implements Replies {
   private boolean mayAwaitLargeWrite() {
     Database database = sessions.database();
     return database.status().ready()
-        && Stage.allIn(database.catalog()).stream().anyMatch(Stage::hidesVersions);
+        && StagingTable.allIn(database.catalog()).stream().anyMatch(StagingTable::hidesVersions);
   }
 
   private void send() throws IOException {

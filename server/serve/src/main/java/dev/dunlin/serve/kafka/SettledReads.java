@@ -4,7 +4,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.Stage;
+import dev.dunlin.plan.StagingTable;
 import dev.dunlin.serve.session.HeldRows;
 import java.util.List;
 import java.util.Optional;
@@ -36,17 +36,21 @@ record SettledReads(
 
   Batch scan(Query query) {
     return settled(
-        query, stages -> stages.forEach(stage -> waiter.accept(database.awaitStaged(stage.id()))));
+        query,
+        stagingTables ->
+            stagingTables.forEach(
+                stagingTable -> waiter.accept(database.awaitStaged(stagingTable.id()))));
   }
 
   /** The catalog of the read's own version tells which writes that version may have in part. */
-  private Batch settled(Query query, Consumer<List<Stage>> wait) {
-    List<Stage> awaited = List.of();
+  private Batch settled(Query query, Consumer<List<StagingTable>> wait) {
+    List<StagingTable> awaited = List.of();
     while (true) {
       Database.Answer answer = reader.apply(query);
-      List<Stage> committed =
-          answer.catalog().map(Stage::allIn).orElse(List.of()).stream()
-              .filter(stage -> stage.isCommitted() && stage.target().equals(table.id()))
+      List<StagingTable> committed =
+          answer.catalog().map(StagingTable::allIn).orElse(List.of()).stream()
+              .filter(stagingTable ->
+                  stagingTable.isCommitted() && stagingTable.target().equals(table.id()))
               .toList();
       if (awaited.containsAll(committed)) {
         return answer.rows();

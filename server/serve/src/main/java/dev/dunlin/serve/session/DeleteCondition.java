@@ -6,7 +6,7 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Rel;
-import dev.dunlin.plan.Stage;
+import dev.dunlin.plan.StagingTable;
 import dev.dunlin.sql.Statement;
 import java.util.Optional;
 import java.util.Set;
@@ -54,7 +54,7 @@ final class DeleteCondition {
 
   /** Throws the error itself, unless a condition can get the write past it. */
   static Expr inPlaceOf(SqlException error, Statement.Write write) {
-    if (!Stage.isNoRoom(error)
+    if (!StagingTable.isNoRoom(error)
         || !(write.mutation() instanceof Mutation.Delete)
         || write.returning().isPresent()) {
       throw error;

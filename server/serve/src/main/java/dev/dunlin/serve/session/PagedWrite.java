@@ -20,7 +20,7 @@ import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.RowIds;
-import dev.dunlin.plan.Stage;
+import dev.dunlin.plan.StagingTable;
 import dev.dunlin.plan.TextGrowth;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
@@ -219,7 +219,7 @@ final class PagedWrite {
           action.take(found, stretch);
         });
     if (!digest.map(KeyDigest::isMatched).orElse(true)) {
-      throw Stage.noRoom();
+      throw StagingTable.noRoom();
     }
   }
 

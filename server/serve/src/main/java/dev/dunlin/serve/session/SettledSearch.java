@@ -12,8 +12,8 @@ import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.SealPause;
-import dev.dunlin.plan.Stage;
 import dev.dunlin.plan.StagedName;
+import dev.dunlin.plan.StagingTable;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.User;
 import java.io.IOException;
@@ -48,7 +48,7 @@ record SettledSearch(Session session, Query query) {
 
   /** Returns once all that the query wants of a committed stage is in its table. */
   private interface Wait {
-    void on(List<Stage> committed) throws IOException;
+    void on(List<StagingTable> committed) throws IOException;
   }
 
   /** For a query of some keys, which need not wait for the other rows of a large write. */
@@ -67,8 +67,8 @@ record SettledSearch(Session session, Query query) {
   Database.Answer run(Read read) throws IOException {
     return settled(
         committed -> {
-          for (Stage stage : committed) {
-            await(stage);
+          for (StagingTable stagingTable : committed) {
+            await(stagingTable);
           }
         },
         _ -> read.run());
@@ -90,7 +90,7 @@ record SettledSearch(Session session, Query query) {
         if (pause.isPresent()) {
           begin(pause.get());
         }
-        List<Stage> awaited = committedIn(database.catalog());
+        List<StagingTable> awaited = committedIn(database.catalog());
         if (!awaited.isEmpty()) {
           wait.on(awaited);
         }
@@ -116,9 +116,9 @@ record SettledSearch(Session session, Query query) {
         session.waiter().await(database.define(create, User.ADMIN.id()).handle((_, _) -> pause));
   }
 
-  private void await(Stage stage) throws IOException {
+  private void await(StagingTable stagingTable) throws IOException {
     try {
-      var _ = session.waiter().await(session.database().awaitStaged(stage.id()));
+      var _ = session.waiter().await(session.database().awaitStaged(stagingTable.id()));
     } catch (SqlException error) {
       if (!error.state().equals(SqlState.OUTCOME_UNKNOWN)) {
         throw error;
@@ -137,10 +137,11 @@ record SettledSearch(Session session, Query query) {
         : new SqlException(SqlState.UNAVAILABLE, why).withDetail("Nothing was saved. " + remedy);
   }
 
-  private List<Stage> committedIn(Catalog catalog) {
-    List<Stage> all = Stage.allIn(catalog).stream().filter(Stage::isCommitted).toList();
+  private List<StagingTable> committedIn(Catalog catalog) {
+    List<StagingTable> all =
+        StagingTable.allIn(catalog).stream().filter(StagingTable::isCommitted).toList();
     Set<RelationId> read = all.isEmpty() ? Set.of() : inputs(catalog);
-    return all.stream().filter(stage -> read.contains(stage.target())).toList();
+    return all.stream().filter(stagingTable -> read.contains(stagingTable.target())).toList();
   }
 
   /** What the query reads, by itself or through views. */

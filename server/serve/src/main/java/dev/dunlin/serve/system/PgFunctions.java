@@ -4,7 +4,7 @@ import static dev.dunlin.sql.inspect.SystemCatalog.Routine.strict;
 
 import dev.dunlin.expr.value.Types;
 import dev.dunlin.serve.wire.PgType;
-import dev.dunlin.sql.inspect.Cells;
+import dev.dunlin.sql.inspect.CatalogCells;
 import dev.dunlin.sql.inspect.Sort;
 import dev.dunlin.sql.inspect.SystemCatalog.Routine;
 import dev.dunlin.sql.syntax.Literals;
@@ -39,8 +39,8 @@ record PgFunctions(PostgresCatalog of) {
         switch (name) {
           case "format_type" -> new Routine(Sort.TEXT, PgFunctions::formatType);
           case "pg_cancel_backend" ->
-              unary(Sort.BOOLEAN, id -> of.backends().cancel(Cells.number(id)));
-          case "pg_get_expr" -> unary(Sort.TEXT, Cells::text);
+              unary(Sort.BOOLEAN, id -> of.backends().cancel(CatalogCells.number(id)));
+          case "pg_get_expr" -> unary(Sort.TEXT, CatalogCells::text);
           case "pg_get_userbyid" -> unary(Sort.TEXT, _ -> Describing.OWNER);
           case "pg_encoding_to_char" -> unary(Sort.TEXT, _ -> "UTF8");
           case "pg_get_viewdef" ->
@@ -63,14 +63,15 @@ record PgFunctions(PostgresCatalog of) {
                           ? List.of(Names.CATALOG_SCHEMA, Describing.SCHEMA)
                           : List.of(Describing.SCHEMA));
           case "current_setting" ->
-              unary(Sort.TEXT, setting -> of.session().settings().get(Cells.text(setting)));
+              unary(Sort.TEXT, setting -> of.session().settings().get(CatalogCells.text(setting)));
           case "quote_literal" ->
               unary(
                   Sort.TEXT,
                   value ->
                       Literals.quote(
-                          value instanceof Boolean ? value.toString() : Cells.text(value)));
-          case "quote_ident" -> unary(Sort.TEXT, text -> Names.quoteIfNeeded(Cells.text(text)));
+                          value instanceof Boolean ? value.toString() : CatalogCells.text(value)));
+          case "quote_ident" ->
+              unary(Sort.TEXT, text -> Names.quoteIfNeeded(CatalogCells.text(text)));
           default -> null;
         });
   }
@@ -86,15 +87,16 @@ record PgFunctions(PostgresCatalog of) {
     if (oid == null) {
       return null;
     }
-    int modifier = (int) Cells.number(Objects.requireNonNullElse(arguments.getLast(), -1L));
-    return PgType.find((int) Cells.number(oid))
+    int modifier = (int) CatalogCells.number(Objects.requireNonNullElse(arguments.getLast(), -1L));
+    return PgType.find((int) CatalogCells.number(oid))
         .map(type -> Types.fullName(type.modified(modifier)))
-        .or(() -> PgType.elementOf((int) Cells.number(oid)).map(type -> type.sqlName() + "[]"))
+        .or(() ->
+            PgType.elementOf((int) CatalogCells.number(oid)).map(type -> type.sqlName() + "[]"))
         .orElse("-");
   }
 
   private @Nullable String constraintDefinition(Object oid) {
-    return Optional.ofNullable(of.checks().get(Cells.number(oid)))
+    return Optional.ofNullable(of.checks().get(CatalogCells.number(oid)))
         .map(PostgresCatalog.Check::text)
         .or(() -> of.owner(oid).map(table -> "PRIMARY KEY " + Describing.keyList(table)))
         .orElse(null);
@@ -102,7 +104,7 @@ record PgFunctions(PostgresCatalog of) {
 
   /** With a column's number, just that column. */
   private @Nullable String indexDefinition(List<Object> arguments) {
-    long column = arguments.size() > 1 ? Cells.number(arguments.get(1)) : 0;
+    long column = arguments.size() > 1 ? CatalogCells.number(arguments.get(1)) : 0;
     return arguments.stream()
         .findFirst()
         .flatMap(of::owner)

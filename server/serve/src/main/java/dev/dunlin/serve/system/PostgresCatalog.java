@@ -7,7 +7,7 @@ import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.TableOptions;
 import dev.dunlin.sql.BindContext;
-import dev.dunlin.sql.inspect.Cells;
+import dev.dunlin.sql.inspect.CatalogCells;
 import dev.dunlin.sql.inspect.SystemCatalog;
 import dev.dunlin.sql.syntax.Names;
 import java.util.LinkedHashMap;
@@ -112,7 +112,7 @@ public final class PostgresCatalog implements SystemCatalog {
 
   /** The relation that an OID stands for, or whose key's index or constraint it does. */
   Optional<Relation> owner(Object oid) {
-    return Describing.id(Cells.number(oid)).flatMap(id -> catalog().find(id));
+    return Describing.id(CatalogCells.number(oid)).flatMap(id -> catalog().find(id));
   }
 
   /** Every CHECK constraint, by its OID. */

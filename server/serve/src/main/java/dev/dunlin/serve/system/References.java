@@ -3,7 +3,7 @@ package dev.dunlin.serve.system;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.serve.wire.PgType;
-import dev.dunlin.sql.inspect.Cells;
+import dev.dunlin.sql.inspect.CatalogCells;
 import dev.dunlin.sql.inspect.SystemCatalog.Reference;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Names;
@@ -43,7 +43,9 @@ record References(PostgresCatalog of) {
   /** As in PostgreSQL, an unknown OID stands for itself, but an unknown name is an error. */
   private static Reference missing(String type, Object given) {
     if (isOid(given)) {
-      return new Reference(Cells.number(given), Cells.number(given) == 0 ? "-" : Cells.text(given));
+      return new Reference(
+          CatalogCells.number(given),
+          CatalogCells.number(given) == 0 ? "-" : CatalogCells.text(given));
     }
     throw type.equals("regclass")
         ? new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + given + "\" does not exist")
@@ -54,7 +56,7 @@ record References(PostgresCatalog of) {
 
   private Optional<Reference> relation(Object given) {
     if (isOid(given)) {
-      long oid = Cells.number(given);
+      long oid = CatalogCells.number(given);
       return of.owner(oid)
           .map(owner ->
               new Reference(
@@ -62,7 +64,7 @@ record References(PostgresCatalog of) {
                   Names.quoteIfNeeded(
                       oid == Describing.oid(owner) ? owner.name() : Describing.keyName(owner))));
     }
-    List<String> parts = Names.split(Cells.text(given));
+    List<String> parts = Names.split(CatalogCells.text(given));
     String name = parts.getLast();
     int system =
         Layouts.names()
@@ -91,7 +93,8 @@ record References(PostgresCatalog of) {
 
   private static Optional<Reference> among(List<Reference> all, Object given) {
     return all.stream()
-        .filter(one -> isOid(given) ? one.oid() == Cells.number(given) : one.name().equals(given))
+        .filter(one ->
+            isOid(given) ? one.oid() == CatalogCells.number(given) : one.name().equals(given))
         .findFirst();
   }
 

@@ -267,7 +267,7 @@ public final class PendingDefinitions {
             case AccessChange.DropUsers drop -> drop.users();
             case AccessChange.SetUser set -> List.of(set.name());
             case AccessChange.Reassign reassign ->
-                Lists.concat(reassign.users(), List.of(reassign.heir()));
+                Lists.concat(reassign.users(), List.of(reassign.standby()));
           };
     }
     Map<String, Object> meant = new HashMap<>();

@@ -14,8 +14,8 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.Stage;
 import dev.dunlin.plan.StagedName;
+import dev.dunlin.plan.StagingTable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -84,7 +84,7 @@ class SettledReadsTest {
   }
 
   private static Relation.Table stageFor(Relation.Table table) {
-    return Stage.tableFor(new StagedName(1, 1), table).withId(new RelationId(9));
+    return StagingTable.tableFor(new StagedName(1, 1), table).withId(new RelationId(9));
   }
 
   private static Relation.Table committed(Relation.Table stage) {

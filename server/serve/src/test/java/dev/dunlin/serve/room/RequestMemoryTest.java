@@ -56,7 +56,7 @@ class RequestMemoryTest {
         long requestBytes = fill(copy::grow) + fill(query::charge);
         assertThat(
                 fixedBytes
-                    + memory.parcelsBytesMax()
+                    + memory.exchangeMessagesBytesMax()
                     + firmBytes
                     + requestBytes
                     + memory.cacheBytes())

@@ -32,7 +32,10 @@ final class ArrayRoutines {
           case "array_element/2" ->
               strict(
                   first.element(),
-                  cells -> element(Cells.list(cells.getFirst()), Cells.number(cells.getLast())));
+                  cells ->
+                      element(
+                          CatalogCells.list(cells.getFirst()),
+                          CatalogCells.number(cells.getLast())));
           case "array_length/2", "array_upper/2" ->
               strict(Sort.INTEGER, cells -> size(cells) == 0 ? null : size(cells));
           case "array_lower/2" -> strict(Sort.INTEGER, cells -> size(cells) == 0 ? null : 1L);
@@ -40,22 +43,25 @@ final class ArrayRoutines {
               strict(
                   first,
                   cells ->
-                      Cells.list(cells.getFirst()).stream()
+                      CatalogCells.list(cells.getFirst()).stream()
                           .filter(element ->
-                              element == null || Cells.compare(element, cells.getLast()) != 0)
+                              element == null
+                                  || CatalogCells.compare(element, cells.getLast()) != 0)
                           .toList());
           case "cardinality/1" -> strict(Sort.INTEGER, ArrayRoutines::size);
           case "array_to_string/2" ->
               strict(
                   Sort.TEXT,
-                  cells -> join(Cells.list(cells.getFirst()), Cells.text(cells.getLast())));
+                  cells ->
+                      join(
+                          CatalogCells.list(cells.getFirst()), CatalogCells.text(cells.getLast())));
           case "string_to_array/2" ->
               strict(
                   Sort.TEXT.array(),
                   cells ->
                       List.of(
-                          Cells.text(cells.getFirst())
-                              .split(Pattern.quote(Cells.text(cells.getLast())), -1)));
+                          CatalogCells.text(cells.getFirst())
+                              .split(Pattern.quote(CatalogCells.text(cells.getLast())), -1)));
           case "||/2" ->
               first.isArray() && sorts.getLast().isArray()
                   ? new Routine(first, ArrayRoutines::concatenate)
@@ -82,11 +88,14 @@ final class ArrayRoutines {
           case "generate_series/2" ->
               strict(
                   Sort.INTEGER.array(),
-                  cells -> series(Cells.number(cells.getFirst()), Cells.number(cells.getLast())));
+                  cells ->
+                      series(
+                          CatalogCells.number(cells.getFirst()),
+                          CatalogCells.number(cells.getLast())));
           case "generate_subscripts/2" ->
               strict(Sort.INTEGER.array(), cells -> series(1, size(cells)));
           case "_pg_expandarray/1" ->
-              strict(Sort.TEXT.array(), cells -> numbered(Cells.list(cells.getFirst())));
+              strict(Sort.TEXT.array(), cells -> numbered(CatalogCells.list(cells.getFirst())));
           // No table is a partition.
           case "pg_partition_ancestors/1" -> strict(Sort.INTEGER.array(), _ -> List.of());
           default -> null;
@@ -100,7 +109,8 @@ final class ArrayRoutines {
    */
   static Value field(Value pair, String name) {
     return pair.map(
-            Sort.INTEGER, cell -> element(Cells.list(cell), List.of("x", "n").indexOf(name) + 1L))
+            Sort.INTEGER,
+            cell -> element(CatalogCells.list(cell), List.of("x", "n").indexOf(name) + 1L))
         .as(Sort.INTEGER);
   }
 
@@ -108,14 +118,14 @@ final class ArrayRoutines {
     StringJoiner joined = new StringJoiner(separator);
     for (Object element : elements) {
       if (element != null) {
-        Texts.checkMadeLength(joined.add(Cells.text(element)).length());
+        Texts.checkMadeLength(joined.add(CatalogCells.text(element)).length());
       }
     }
     return joined.toString();
   }
 
   private static long size(List<Object> arguments) {
-    return Cells.list(arguments.getFirst()).size();
+    return CatalogCells.list(arguments.getFirst()).size();
   }
 
   private static @Nullable Object element(List<@Nullable Object> elements, long number) {
@@ -123,8 +133,8 @@ final class ArrayRoutines {
   }
 
   private static List<@Nullable Object> concatenate(List<@Nullable Object> arrays) {
-    List<@Nullable Object> all = Cells.list(arrays.getFirst());
-    all.addAll(Cells.list(arrays.getLast()));
+    List<@Nullable Object> all = CatalogCells.list(arrays.getFirst());
+    all.addAll(CatalogCells.list(arrays.getLast()));
     return all;
   }
 

@@ -127,13 +127,16 @@ record Conditions(Expressions values) {
         Sort.BOOLEAN,
         elements -> {
           Object cell = value.get();
-          return decide(any, Cells.list(elements), element -> test(comparison, cell, element));
+          return decide(
+              any, CatalogCells.list(elements), element -> test(comparison, cell, element));
         });
   }
 
   private static @Nullable Boolean test(
       Comparison comparison, @Nullable Object left, @Nullable Object right) {
-    return (left == null || right == null) ? null : comparison.holds(Cells.compare(left, right));
+    return (left == null || right == null)
+        ? null
+        : comparison.holds(CatalogCells.compare(left, right));
   }
 
   /** OR if {@code decisive} is true, and AND if it is false. */
@@ -141,7 +144,7 @@ record Conditions(Expressions values) {
       boolean decisive, List<T> terms, Function<T, @Nullable Object> truth) {
     Boolean result = !decisive;
     for (T term : terms) {
-      Object value = Cells.as(Sort.BOOLEAN, truth.apply(term));
+      Object value = CatalogCells.as(Sort.BOOLEAN, truth.apply(term));
       if (value == null) {
         result = null;
       } else if (value.equals(decisive)) {

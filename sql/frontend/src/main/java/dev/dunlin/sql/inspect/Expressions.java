@@ -97,7 +97,7 @@ record Expressions(Frame frame) {
       case CaseContext choice -> choice(choice);
       case ExistsContext exists ->
           column(QueryBinder.inside(exists.subquery()))
-              .map(Sort.BOOLEAN, rows -> !Cells.list(rows).isEmpty());
+              .map(Sort.BOOLEAN, rows -> !CatalogCells.list(rows).isEmpty());
       case ScalarQueryContext scalar -> scalar(scalar.query());
       case ArrayContext array -> array(array);
       case SubscriptContext subscript when subscript.expression(1) == null ->
@@ -181,7 +181,9 @@ record Expressions(Frame frame) {
   private static Value literal(Expr constant) {
     Type type = constant.type();
     Object cell =
-        constant instanceof Expr.Literal literal ? Cells.ofStored(type, literal.cell()) : null;
+        constant instanceof Expr.Literal literal
+            ? CatalogCells.ofStored(type, literal.cell())
+            : null;
     return Value.constant(type.equals(Type.TEXT) ? Sort.UNKNOWN : Sort.of(type), cell);
   }
 
@@ -237,7 +239,8 @@ record Expressions(Frame frame) {
       case "oid" -> value.as(Sort.OID);
       case "name", "char", "bpchar", "character", "json" -> value.as(Sort.TEXT);
       case "regproc" ->
-          value.map(Sort.TEXT, cell -> Cells.text(cell).replace(Names.CATALOG_SCHEMA + ".", ""));
+          value.map(
+              Sort.TEXT, cell -> CatalogCells.text(cell).replace(Names.CATALOG_SCHEMA + ".", ""));
       default -> {
         try {
           yield value.as(Sort.of(Type.of(TypeNames.of(type).kind())));

@@ -117,7 +117,7 @@ public final class Inspection {
     BatchBuilder batch = new BatchBuilder(types, 0);
     for (List<@Nullable Object> row : result.rows().get()) {
       for (int c = 0; c < types.size(); c++) {
-        batch.column(c).add(Cells.stored(types.get(c), row.get(c)));
+        batch.column(c).add(CatalogCells.stored(types.get(c), row.get(c)));
       }
       batch.endRow(1);
     }

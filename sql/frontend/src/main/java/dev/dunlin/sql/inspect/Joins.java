@@ -208,7 +208,7 @@ final class Joins {
         () -> {
           List<List<@Nullable Object>> rows = new ArrayList<>();
           for (Object cell :
-              set.isPresent() ? Cells.list(values.get()) : Value.getAll(List.of(values))) {
+              set.isPresent() ? CatalogCells.list(values.get()) : Value.getAll(List.of(values))) {
             rows.add(inspection.keep(Arrays.<@Nullable Object>asList(cell, rows.size() + 1L)));
           }
           return rows;

@@ -21,7 +21,7 @@ record Order(List<Value> keys, Comparator<List<@Nullable Object>> comparator) {
       int place = keys.size();
       Limits.checkDepth(place, Limits.EXPRESSION_DEPTH_MAX, "ORDER BY");
       keys.add(bind.apply(key.expression()));
-      Comparator<Object> rising = Cells::compare;
+      Comparator<Object> rising = CatalogCells::compare;
       Comparator<Object> values = key.DESC() != null ? rising.reversed() : rising;
       boolean nullsFirst = key.NULLS() == null ? key.DESC() != null : key.FIRST() != null;
       Comparator<@Nullable Object> cells =

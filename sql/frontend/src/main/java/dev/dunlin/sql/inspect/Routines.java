@@ -84,14 +84,14 @@ record Routines(Frame frame) {
         () -> {
           BatchBuilder row = new BatchBuilder(types, 1);
           for (int at = 0; at < types.size(); at++) {
-            row.column(at).add(Cells.stored(types.get(at), arguments.get(at).get()));
+            row.column(at).add(CatalogCells.stored(types.get(at), arguments.get(at).get()));
           }
           row.endRow(1);
           Column result = evaluator.evaluate(row.build());
           if (Marks.isError(result.mark(0))) {
             throw Marks.exception(result.mark(0));
           }
-          return Cells.ofStored(call.type(), result.cell(0));
+          return CatalogCells.ofStored(call.type(), result.cell(0));
         });
   }
 }

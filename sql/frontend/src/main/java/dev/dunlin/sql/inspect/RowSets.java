@@ -103,7 +103,7 @@ final class RowSets {
     for (Runnable row : rows) {
       row.run();
       Map<Cursor, Iterator<@Nullable Object>> rests = new LinkedHashMap<>();
-      sets.forEach((cursor, set) -> rests.put(cursor, Cells.list(set.get()).iterator()));
+      sets.forEach((cursor, set) -> rests.put(cursor, CatalogCells.list(set.get()).iterator()));
       while (rests.values().stream().anyMatch(Iterator::hasNext)) {
         Map<Cursor, @Nullable Object> elements = new LinkedHashMap<>();
         rests.forEach((cursor, rest) -> elements.put(cursor, rest.hasNext() ? rest.next() : null));
@@ -160,11 +160,12 @@ final class RowSets {
     }
     return switch (name) {
       case "array_agg" -> cells;
-      case "sum" -> present.stream().mapToLong(Cells::number).sum();
+      case "sum" -> present.stream().mapToLong(CatalogCells::number).sum();
       case "string_agg" ->
-          ArrayRoutines.join(cells, Cells.text(Objects.requireNonNullElse(separator.get(), "")));
-      case "min", "bool_and" -> Collections.min(present, Cells::compare);
-      default -> Collections.max(present, Cells::compare);
+          ArrayRoutines.join(
+              cells, CatalogCells.text(Objects.requireNonNullElse(separator.get(), "")));
+      case "min", "bool_and" -> Collections.min(present, CatalogCells::compare);
+      default -> Collections.max(present, CatalogCells::compare);
     };
   }
 

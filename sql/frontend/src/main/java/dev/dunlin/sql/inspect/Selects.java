@@ -139,7 +139,7 @@ final class Selects {
     List<List<@Nullable Object>> rows = new ArrayList<>();
     for (List<@Nullable Object> row : table.rows().get()) {
       List<@Nullable Object> cells = new ArrayList<>();
-      columns.forEach(column -> cells.add(Cells.as(column.sort(), row.get(cells.size()))));
+      columns.forEach(column -> cells.add(CatalogCells.as(column.sort(), row.get(cells.size()))));
       rows.add(frame.inspection.keep(cells));
     }
     return rows;
@@ -187,7 +187,7 @@ final class Selects {
 
   private static long count(Value value, long ifNull) {
     Object cell = value.get();
-    long count = cell == null ? ifNull : Cells.number(cell);
+    long count = cell == null ? ifNull : CatalogCells.number(cell);
     if (count < 0) {
       throw new SqlException(Errors.INVALID_ROW_COUNT, "LIMIT and OFFSET must not be negative");
     }

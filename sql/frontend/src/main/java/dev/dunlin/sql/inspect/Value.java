@@ -30,7 +30,7 @@ record Value(Sort sort, Supplier<@Nullable Object> supplier) {
   }
 
   boolean holds() {
-    return Boolean.TRUE.equals(Cells.as(Sort.BOOLEAN, get()));
+    return Boolean.TRUE.equals(CatalogCells.as(Sort.BOOLEAN, get()));
   }
 
   /** A function of this value, which is NULL where this is. */
@@ -44,7 +44,7 @@ record Value(Sort sort, Supplier<@Nullable Object> supplier) {
   }
 
   Value as(Sort other) {
-    return map(other, cell -> Cells.as(other, cell));
+    return map(other, cell -> CatalogCells.as(other, cell));
   }
 
   Value negatedIf(boolean negated) {

@@ -188,7 +188,7 @@ public final class Access {
     return new Access(users, relations, lastId, more);
   }
 
-  /** As a recap of format 5 has it. */
+  /** As a catalog snapshot of format 5 has it. */
   public Access forgettingDropped() {
     return new Access(users, relations, lastId, new TreeSet<>());
   }

@@ -33,7 +33,7 @@ public sealed interface AccessChange {
       implements AccessChange {}
 
   /** REASSIGN OWNED. */
-  record Reassign(List<String> users, String heir) implements AccessChange {}
+  record Reassign(List<String> users, String standby) implements AccessChange {}
 
   /** PostgreSQL's command tag. */
   default String tag() {
@@ -66,7 +66,7 @@ public sealed interface AccessChange {
         writeTexts(grant.users(), writeTexts(grant.relations(), out));
       }
       case Reassign reassign ->
-          writeTexts(reassign.users(), out.writeByte('R')).writeString(reassign.heir());
+          writeTexts(reassign.users(), out.writeByte('R')).writeString(reassign.standby());
     }
   }
 

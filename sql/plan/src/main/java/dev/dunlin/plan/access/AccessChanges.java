@@ -34,7 +34,7 @@ public final class AccessChanges {
           empower.users().forEach(name -> draft.empower(name, empower));
       case AccessChange.Grant grant -> draft.grant(grant);
       case AccessChange.Reassign reassign ->
-          reassign.users().forEach(name -> draft.reassign(name, reassign.heir()));
+          reassign.users().forEach(name -> draft.reassign(name, reassign.standby()));
     }
     return catalog.level().isAtLeast(Level.V6)
         ? draft.access.dated(catalog.access(), version)
@@ -104,8 +104,8 @@ public final class AccessChanges {
     }
   }
 
-  private void reassign(String name, String heir) {
-    long id = existing(heir).id();
+  private void reassign(String name, String standby) {
+    long id = existing(standby).id();
     access =
         access.withRights(
             ownedBy(changeable(name)),

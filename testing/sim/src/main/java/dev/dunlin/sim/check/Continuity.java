@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * members and groups, and not from the terms that are under test.
  */
 final class Continuity {
-  /** A node's membership may be this many rosters ahead of what any hub has adopted. */
+  /** A node's membership may be this many rosters ahead of what any event loop has adopted. */
   private static final int UNSEEN_ROSTERS_MAX = 3;
 
   private record Seen(NodeProcess process, Roster roster, Underway work) {}

@@ -6,11 +6,11 @@ import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.segment.Layout;
-import dev.dunlin.segment.Manifest;
+import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.Placement;
 import dev.dunlin.segment.Segment;
+import dev.dunlin.segment.SegmentManifest;
 import dev.dunlin.segment.SegmentSettings;
-import dev.dunlin.segment.StateTree;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -40,9 +40,9 @@ public final class CutAudit {
   private final Set<Long> haltedOperators = new HashSet<>();
   private final Set<Long> storesOnEveryShard = new HashSet<>();
 
-  public void add(ShardId shard, StateTree.Checkpoint delta) {
-    Manifest files =
-        new Manifest(delta.through(), List.of(Segment.inMemory(delta.runs())), () -> {});
+  public void add(ShardId shard, LsmTree.Checkpoint delta) {
+    SegmentManifest files =
+        new SegmentManifest(delta.through(), List.of(Segment.inMemory(delta.runs())), () -> {});
     Map<Long, Long> digests = new HashMap<>();
     for (long store : files.stores()) {
       Layout layout = files.layoutOf(store).orElseThrow();

@@ -10,7 +10,7 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.shard.Conflicts;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.Stage;
+import dev.dunlin.plan.StagingTable;
 import dev.dunlin.sim.check.Invariant;
 import dev.dunlin.sql.Statement;
 import java.util.Arrays;
@@ -106,7 +106,7 @@ final class Payroll {
                   finish.run();
                 });
     Users.Visit visit = users.visitReady();
-    if (!Stage.allIn(visit.catalog()).isEmpty() || !readers.haveReached(lastSavedAt)) {
+    if (!StagingTable.allIn(visit.catalog()).isEmpty() || !readers.haveReached(lastSavedAt)) {
       again.run();
       return;
     }

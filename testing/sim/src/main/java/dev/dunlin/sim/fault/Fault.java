@@ -20,7 +20,7 @@ public enum Fault {
   /** Nodes' links are blocked one by one, and freed in random order. */
   BLOCK_LINKS,
   PAUSE,
-  /** A worker or the keeper falls seconds behind its hub. */
+  /** A worker or the checkpoint thread falls seconds behind its event loop. */
   STALL_THREAD,
   CLOCK_JUMP,
   SLOW_DISK,

@@ -2,7 +2,7 @@ package dev.dunlin.sim.fault;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.dunlin.engine.Lane;
+import dev.dunlin.engine.TrafficClass;
 import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.sim.world.Cluster;
@@ -123,9 +123,9 @@ public final class Faults {
         last(LASTING, loseMessages(one, message -> message.length > bytesMax));
       }
       case LOSE_LANE -> {
-        List<Lane> lanes = List.of(Lane.values());
-        Lane lane = lanes.get(random.nextInt(lanes.size()));
-        last(LASTING, loseMessages(one, message -> Lane.of(message) == lane));
+        List<TrafficClass> trafficClasses = List.of(TrafficClass.values());
+        TrafficClass trafficClass = trafficClasses.get(random.nextInt(trafficClasses.size()));
+        last(LASTING, loseMessages(one, message -> TrafficClass.of(message) == trafficClass));
       }
       case WRONG_CALENDARS -> setCalendarsWrong(all);
       case FLIP_BIT, BAD_SECTOR, WIPE, ROLL_BACK, DESTROY -> {

@@ -9,7 +9,7 @@ import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Origin;
 import dev.dunlin.overlay.Roster;
-import dev.dunlin.segment.StateTree;
+import dev.dunlin.segment.LsmTree;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -48,7 +48,7 @@ public final class Cluster {
   private long cacheBytesMax = Long.MAX_VALUE;
   private Consumer<Machine> watcher = _ -> {};
 
-  BiConsumer<ShardId, StateTree.Checkpoint> cutWatcher = (_, _) -> {};
+  BiConsumer<ShardId, LsmTree.Checkpoint> cutWatcher = (_, _) -> {};
 
   /** Founds a cluster. Its nodes start one by one. */
   public Cluster(Scheduler scheduler, Layout layout, SplittableRandom random) {
@@ -113,7 +113,7 @@ public final class Cluster {
   }
 
   /** {@code each} hears what any copy of a shard has stored between two cuts. */
-  public void watchCuts(BiConsumer<ShardId, StateTree.Checkpoint> each) {
+  public void watchCuts(BiConsumer<ShardId, LsmTree.Checkpoint> each) {
     cutWatcher = each;
   }
 

@@ -75,7 +75,7 @@ public record Layout(
             : new Limits(random.nextLong(2_000, 40_000), random.nextInt(500, 8_000)),
         random.nextInt(3) == 0 ? CheckpointSettings.DEFAULT : drawSmall(random),
         random.nextInt(4) == 0 ? BuildSettings.DEFAULT : BuildSettings.slow(random.nextInt(1, 30)),
-        random.nextInt(4) == 0 ? Settings.DEFAULT.recapBytesMin() : 0,
+        random.nextInt(4) == 0 ? Settings.DEFAULT.catalogSnapshotBytesMin() : 0,
         Lifetimes.DEFAULT);
   }
 

@@ -18,7 +18,7 @@ import dev.dunlin.log.UnusableLogException;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Origin;
 import dev.dunlin.overlay.Roster;
-import dev.dunlin.segment.StateTree;
+import dev.dunlin.segment.LsmTree;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -102,8 +102,8 @@ public final class NodeProcess {
   private final Cluster cluster;
   private final Scheduler scheduler;
   private final RandomGenerator random;
-  private final Lane hub;
-  private final Lane sentry;
+  private final Lane eventLoop;
+  private final Lane membershipThread;
   private final MemoryScratch cold;
   private final Engine engine;
   private Set<ShardId> damagedShards = new TreeSet<>();
@@ -135,24 +135,24 @@ public final class NodeProcess {
     scheduler = cluster.scheduler();
     clockOffsetMillis = random.nextLong(1_000_000);
     Layout layout = cluster.layout();
-    hub = thread();
-    sentry = thread();
-    Lane keeper = thread();
-    background.add(keeper);
+    eventLoop = thread();
+    membershipThread = thread();
+    Lane checkpointThread = thread();
+    background.add(checkpointThread);
     List<Executor> workers = new ArrayList<>();
     for (int count = random.nextInt(layout.workersMax()) + 1; count > 0; count--) {
       background.add(new Worker());
       workers.add(background.getLast());
     }
     cold = new MemoryScratch(machine::isNearlyFull);
-    mount(machine.roster(), sentry);
-    mount(machine.log(), hub);
-    mount(machine.checkpoints(), keeper);
+    mount(machine.roster(), membershipThread);
+    mount(machine.log(), eventLoop);
+    mount(machine.checkpoints(), checkpointThread);
     Environment environment =
         new Environment(
-            hub,
-            new Environment.Control(sentry, new Wires()),
-            keeper,
+            eventLoop,
+            new Environment.Control(membershipThread, new Wires()),
+            checkpointThread,
             task -> after(layout.task().draw(random), task),
             workers,
             task -> after(layout.task().draw(random), task),
@@ -168,7 +168,7 @@ public final class NodeProcess {
             () -> collectorMillis,
             new Observer());
     engine = new Engine(origin, environment, layout.settings());
-    hub.execute(engine::start);
+    eventLoop.execute(engine::start);
   }
 
   public Machine machine() {
@@ -212,7 +212,7 @@ public final class NodeProcess {
 
   /** As on SIGTERM. {@code done} runs when the process would end. */
   public void handOver(Runnable done) {
-    hub.execute(() -> engine.handOver(() -> after(0, done)));
+    eventLoop.execute(() -> engine.handOver(() -> after(0, done)));
   }
 
   public boolean isNamedIn(Roster roster) {
@@ -245,7 +245,9 @@ public final class NodeProcess {
     return membershipMail;
   }
 
-  /** A worker or the keeper takes no new task for a while, and the hub goes on. */
+  /**
+   * A worker or the checkpoint thread takes no new task for a while, and the event loop goes on.
+   */
   public void stallOneThread(long micros) {
     background.get(random.nextInt(background.size())).stall(micros);
   }
@@ -292,9 +294,9 @@ public final class NodeProcess {
     workerTaskMicros = micros;
   }
 
-  /** As in one long task of the hub. The other threads go on. */
-  public void stallHub(long micros) {
-    hub.stall(micros);
+  /** As in one long task of the event loop. The other threads go on. */
+  public void stallEventLoop(long micros) {
+    eventLoop.stall(micros);
   }
 
   /** Each task of a worker comes this much later, so work of many turns takes long. */
@@ -336,18 +338,18 @@ public final class NodeProcess {
   void receive(Machine from, byte[] message) {
     if (message[0] == MEMBERSHIP_TAG) {
       membershipMail.pass(
-          () -> sentry.execute(() -> engine.receiveControl(from.address(), message)));
+          () -> membershipThread.execute(() -> engine.receiveControl(from.address(), message)));
     } else {
-      hub.execute(() -> engine.receive(from.address(), message));
+      eventLoop.execute(() -> engine.receive(from.address(), message));
     }
   }
 
   void linkDown(Machine peer) {
-    sentry.execute(() -> engine.linkDown(peer.address()));
+    membershipThread.execute(() -> engine.linkDown(peer.address()));
   }
 
   void linkBroken(Machine peer) {
-    sentry.execute(() -> {
+    membershipThread.execute(() -> {
       noteLoss(peer);
       engine.linkBroken(peer.address());
     });
@@ -362,12 +364,12 @@ public final class NodeProcess {
     List.copyOf(connections).forEach(Runnable::run);
   }
 
-  /** A real node offloads only large parcels, and the simulator has none. */
+  /** A real node offloads only large exchange messages, and the simulator has none. */
   private void offload(long bytes, Supplier<Runnable> work) {
     if (bytes == 0 || random.nextInt(4) > 0) {
       work.get().run();
     } else {
-      after(cluster.layout().task().draw(random), () -> hub.execute(work.get()));
+      after(cluster.layout().task().draw(random), () -> eventLoop.execute(work.get()));
     }
   }
 
@@ -446,7 +448,7 @@ public final class NodeProcess {
     }
 
     @Override
-    public void cut(ShardId shard, StateTree.Checkpoint delta) {
+    public void cut(ShardId shard, LsmTree.Checkpoint delta) {
       cluster.cutWatcher.accept(shard, delta);
     }
 

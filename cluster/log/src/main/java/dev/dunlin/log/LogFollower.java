@@ -1,0 +1,78 @@
+package dev.dunlin.log;
+
+import static dev.dunlin.core.Invariants.check;
+
+import dev.dunlin.core.NodeId;
+import dev.dunlin.overlay.Shard;
+
+/**
+ * Keeps a copy of a shard for its owner: reports it, lends it, trims it, and adds to it. A former
+ * member of the group is the same, but is sent no records.
+ */
+final class LogFollower implements Role {
+  private final NodeId owner;
+  private final int shard;
+  private final Storage storage;
+  private final RecordIndex recordIndex;
+  private final Post post;
+  private final Runnable advanced;
+  private final Intake intake;
+  private boolean isLevel;
+
+  /**
+   * Reports at once. Some of that may not be synced, which does no harm: nothing rests on it until
+   * the group has synced the opening record that follows.
+   */
+  LogFollower(Shard shard, Storage storage, Post post, Runnable advanced) {
+    owner = shard.owner();
+    this.shard = shard.id().number();
+    this.storage = storage;
+    recordIndex = storage.recordIndex(this.shard);
+    this.post = post;
+    this.advanced = advanced;
+    intake = new Intake(storage, this.shard);
+    post.send(owner, new Note.Report(this.shard, recordIndex.summary()));
+  }
+
+  @Override
+  public boolean isLevel() {
+    return isLevel;
+  }
+
+  @Override
+  public void receive(NodeId from, Note note) {
+    check(from.equals(owner), "node %d does not own shard %d", from.number(), shard);
+    switch (note) {
+      case Note.Fetch fetch -> lend(fetch.first());
+      case Note.Records records -> acknowledgeIf(intake.take(records.records()));
+      case Note.Trim trim -> acknowledgeIf(intake.take(trim.base()));
+      case Note.Report _, Note.Synced _ ->
+          throw new IllegalStateException("a note for an owner came to a replica");
+    }
+  }
+
+  private void lend(long first) {
+    // A repeated fetch may come after a trim.
+    if (first > recordIndex.base().index()) {
+      post.sendRecords(owner, shard, storage.readPiece(shard, first, recordIndex.last()));
+    }
+  }
+
+  private void acknowledgeIf(boolean hasMore) {
+    if (!hasMore) {
+      return;
+    }
+    long matched = intake.matched();
+    boolean hasOpening = recordIndex.stampAt(recordIndex.last()) == storage.term(shard);
+    storage.whenSynced(
+        shard,
+        () -> {
+          post.send(owner, new Note.Synced(shard, matched));
+          recordIndex.release(matched);
+          if (hasOpening && !isLevel) {
+            isLevel = true;
+            advanced.run();
+          }
+        });
+  }
+}

@@ -1,0 +1,228 @@
+package dev.dunlin.dataflow;
+
+import com.carrotsearch.hppc.IntObjectHashMap;
+import dev.dunlin.core.Offload;
+import dev.dunlin.operators.state.InputPart;
+import dev.dunlin.segment.LsmTree;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The input of the operators whose changes nobody takes. An epoch brings most operators only a few
+ * rows, and reaching an operator costs more than those rows do. So their input waits in a {@link
+ * DeferredBatch} for each stage, and is folded and stored many epochs at a time, while the shard is
+ * idle. A read of a version inside a stretch adds the effect of the stretch's rows up to that
+ * version.
+ */
+final class DeferredInput {
+  /**
+   * A stretch may be as large as this many memtables, whose size follows the heap. A cut mostly
+   * comes first, so each store takes one batch for each checkpoint.
+   */
+  private static final int STRETCH_MEMTABLES_MAX = 4;
+
+  /** An epoch with this many rows for a stage is a large batch by itself. */
+  private static final int EPOCH_ROWS_MAX = 1 << 16;
+
+  /** A stretch that has waited for this many epochs is stored even if the shard is never idle. */
+  private static final int PATIENCE_EPOCHS = 8;
+
+  /**
+   * An operator that is read this often in one age takes its input at once, which makes reads
+   * cheap.
+   */
+  private static final int READS_MAX = 16;
+
+  private final IntObjectHashMap<Running> operators;
+  private final Supplier<LsmTree> state;
+
+  /** By stage, the operators that may wait unless an epoch says otherwise. */
+  private final Map<Integer, BitSet> candidates = new HashMap<>();
+
+  private final BitSet oftenRead = new BitSet();
+  private final BitSet waitingNow = new BitSet();
+
+  /** The operators that may have rows in a stretch that is not stored. */
+  private final BitSet behind = new BitSet();
+
+  private final Map<Integer, DeferredBatch> openByStage = new TreeMap<>();
+  private final Deque<DeferredBatch> due = new ArrayDeque<>();
+  private final Deque<DeferredBatch> stored = new ArrayDeque<>();
+  private int lateEpochs;
+
+  DeferredInput(IntObjectHashMap<Running> operators, Supplier<LsmTree> state) {
+    this.state = state;
+    this.operators = operators;
+  }
+
+  /** Notes how an operator has changed, with the plan. Either node may be absent. */
+  void review(@Nullable Node before, @Nullable Node after) {
+    if (before != null) {
+      candidatesOf(before.operator().stage()).clear(before.operator().number());
+    }
+    // What follows a join that multiplies is metered in each epoch.
+    if (after != null
+        && after.operator().step().canBeScanned()
+        && !after.hasFeeds()
+        && !StatefulInstance.readsWholePartitions(after.operator())
+        && !Blame.isOpenEnded(after.operator().step())
+        && !after.operator().lineage().amplified()) {
+      candidatesOf(after.operator().stage()).set(after.operator().number());
+    }
+  }
+
+  /**
+   * The stretch that takes a stage's rows of an epoch, if any operators wait. They wait with all of
+   * the epoch's rows or with none.
+   */
+  @Nullable DeferredBatch stretchFor(Epoch epoch, int stage, long rowCount, Set<Integer> halted) {
+    waitingNow.clear();
+    if (rowCount < EPOCH_ROWS_MAX) {
+      waitingNow.or(candidatesOf(stage));
+      waitingNow.andNot(oftenRead);
+      halted.forEach(waitingNow::clear);
+      epoch.removeUrgent(waitingNow);
+    }
+    DeferredBatch open = openByStage.get(stage);
+    // A stage that a switch has overtaken comes to the new plan's epochs after that switch.
+    if (open != null
+        && epoch.plan.hasOperatorsOf(open.plan)
+        && open.waiting.equals(waitingNow)
+        && open.bytes < STRETCH_MEMTABLES_MAX * state.get().memtableBytesMax()) {
+      return open;
+    }
+    close(stage);
+    if (waitingNow.isEmpty()) {
+      return null;
+    }
+    open =
+        new DeferredBatch(
+            (BitSet) waitingNow.clone(), epoch, state.get().hold(epoch.number), operators);
+    openByStage.put(stage, open);
+    behind.or(waitingNow);
+    return open;
+  }
+
+  /** Ends a stage's stretch. No stretch may span a cut, or a change of the plan. */
+  void close(int stage) {
+    DeferredBatch open = openByStage.remove(stage);
+    if (open != null && open.rowCount == 0) {
+      open.release.run();
+    } else if (open != null) {
+      due.addLast(open);
+    }
+  }
+
+  void closeAll() {
+    List.copyOf(openByStage.keySet()).forEach(this::close);
+  }
+
+  /** Stores all that waits for an operator which is about to take input, or to give its rows. */
+  void catchUp(Running operator) {
+    if (behind.get(operator.number)) {
+      behind.clear(operator.number);
+      closeIfEndsBy(operator, Long.MAX_VALUE);
+      storeThrough(operator, Long.MAX_VALUE);
+    }
+  }
+
+  /** Ends the open stretch that an operator waits in, if that has no epoch after a version. */
+  void closeIfEndsBy(Running operator, long version) {
+    int stage = operator.node.operator().stage();
+    DeferredBatch open = openByStage.get(stage);
+    if (open != null && open.waiting.get(operator.number) && open.lastEpoch <= version) {
+      close(stage);
+    }
+  }
+
+  /** An operator's input up to a version that its stores lack at that version. */
+  List<InputPart> unstoredAt(Running operator, long version) {
+    if (++operator.recentReads >= READS_MAX) {
+      oftenRead.set(operator.number);
+    }
+    storeThrough(operator, version);
+    return Stream.concat(
+            openByStage.values().stream(),
+            Stream.concat(due.stream(), stored.stream())
+                .filter(deferredBatch -> deferredBatch.lastEpoch > version))
+        .filter(deferredBatch ->
+            deferredBatch.firstEpoch <= version && deferredBatch.waiting.get(operator.number))
+        .flatMap(deferredBatch -> deferredBatch.inputOf(operator.node.operator(), version).stream())
+        .toList();
+  }
+
+  /** To be called for each operator every few seconds. */
+  void age(Running operator) {
+    if (operator.recentReads == 0) {
+      oftenRead.clear(operator.number);
+    }
+    operator.recentReads = 0;
+  }
+
+  void countEpoch() {
+    lateEpochs = due.isEmpty() ? 0 : lateEpochs + 1;
+  }
+
+  /** Whether {@link #advance} has something to do now. */
+  boolean hasWork() {
+    return !due.isEmpty() && !due.getFirst().isSplitting();
+  }
+
+  boolean hasWorkThrough(long epoch) {
+    return hasWork() && due.stream().anyMatch(deferredBatch -> deferredBatch.firstEpoch <= epoch);
+  }
+
+  boolean isOverdue() {
+    return hasWork() && lateEpochs > PATIENCE_EPOCHS;
+  }
+
+  /** Works on about this many rows at most, and says how many it did work on. */
+  long advance(long budgetRows, Offload offload) {
+    long workRows = 0;
+    while (workRows < budgetRows && hasWork()) {
+      long more = due.getFirst().advance(offload);
+      if (more == 0) {
+        DeferredBatch done = due.removeFirst();
+        done.release.run();
+        if (done.firstEpoch < done.lastEpoch) {
+          stored.addLast(done);
+        }
+      }
+      workRows += more;
+    }
+    return workRows;
+  }
+
+  void forgetBefore(long version) {
+    stored.removeIf(deferredBatch -> deferredBatch.lastEpoch <= version);
+  }
+
+  long bytes() {
+    return Stream.of(openByStage.values(), due, stored)
+        .flatMap(Collection::stream)
+        .mapToLong(deferredBatch -> deferredBatch.bytes)
+        .sum();
+  }
+
+  private void storeThrough(Running operator, long version) {
+    for (DeferredBatch deferredBatch : due) {
+      if (deferredBatch.lastEpoch <= version && deferredBatch.waiting.get(operator.number)) {
+        deferredBatch.store(operator.node.operator());
+      }
+    }
+  }
+
+  private BitSet candidatesOf(int stage) {
+    return candidates.computeIfAbsent(stage, _ -> new BitSet());
+  }
+}

@@ -1,0 +1,140 @@
+package dev.dunlin.dataflow;
+
+import dev.dunlin.core.Arc;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.dataflow.match.Fanout;
+import dev.dunlin.dataflow.normal.Step;
+import dev.dunlin.operators.Floors;
+import dev.dunlin.operators.OneOff;
+import dev.dunlin.plan.Rel;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One operator's state on one shard. */
+interface OperatorInstance {
+  /** Takes some of an epoch's input, which has no effect before {@link #advance}. */
+  void add(int part, Batch rows);
+
+  /** Gives a slice of the epoch's changes, and says whether more are left. */
+  boolean advance(long epoch, Consumer<Batch> changes);
+
+  /** A reader has come. From the first on, it may leave out the rows that none has ever wanted. */
+  default void want(Floors floors) {}
+
+  /**
+   * The rows whose {@link Lineage#arcColumns} hash onto an arc, before the input that was added
+   * since the last epoch. It costs about as much as those rows. They may come as late as in {@link
+   * #advance}, before its changes.
+   */
+  void snapshot(long epoch, Arc arc, Consumer<Batch> rows);
+
+  /**
+   * Brings its caches up to date with what another owner has stored, which the tree still lacks.
+   * The result does a step of that, and says whether more may be left. One that leaves its caches
+   * empty need do nothing.
+   */
+  default BooleanSupplier warm(Warming.Added added) {
+    return () -> false;
+  }
+
+  /** Drops all that {@link #warm} has cached. */
+  default void dropCaches() {}
+
+  /** Frees some of its caches. */
+  default void shrink() {}
+
+  /** About how much memory its own state holds. */
+  default long bytes() {
+    return 0;
+  }
+
+  /** About how large all its state would be in memory. */
+  default long storedBytes() {
+    return bytes();
+  }
+
+  static OperatorInstance of(Running running, ShardFlow.Shard shard) {
+    Operator operator = running.node.operator();
+    List<Integer> arcColumns = operator.lineage().arcColumns();
+    return switch (operator.step()) {
+      case Step.Table table -> new Table(table.scan().relation(), arcColumns, shard);
+      case Step.Constants constants ->
+          new Constants(constants.values(), arcColumns, shard.holds(0));
+      case Step.Join _ -> new JoinInstance(running, shard);
+      case Step.Partitioned step when step.rel() instanceof Rel.Repeat ->
+          new RepeatInstance(operator, shard);
+      case Step.TimeTest test -> new TimeTestInstance(test, shard);
+      case Step.Aggregate _,
+          Step.Partitioned _,
+          Step.Materialize _,
+          Step.HavingPrefilter _,
+          Step.TimeIndex _ ->
+          new StatefulInstance(operator, shard);
+    };
+  }
+
+  /** A table, whose input is its changes. The shard has applied them already. */
+  final class Table implements OperatorInstance {
+    private final RelationId table;
+    private final List<Integer> key;
+    private final ShardFlow.Shard shard;
+    private @Nullable Batch changed;
+    private int given;
+
+    Table(RelationId table, List<Integer> key, ShardFlow.Shard shard) {
+      this.table = table;
+      this.key = key;
+      this.shard = shard;
+    }
+
+    @Override
+    public void add(int part, Batch rows) {
+      changed = rows;
+      given = 0;
+    }
+
+    @Override
+    public boolean advance(long epoch, Consumer<Batch> changes) {
+      if (changed != null) {
+        int from = given;
+        given = Fanout.endOfChunk(changed, from);
+        Batch slice = changed.slice(from, given);
+        changed = given == changed.size() ? null : changed;
+        changes.accept(slice);
+      }
+      return changed != null;
+    }
+
+    @Override
+    public void snapshot(long epoch, Arc arc, Consumer<Batch> rows) {
+      shard.scanTable(table, epoch, arc, rows);
+      if (changed != null) {
+        rows.accept(arc.select(changed, key).negate());
+      }
+    }
+  }
+
+  /** Rows that have always been there. */
+  record Constants(Rel.Values values, List<Integer> columns, boolean held)
+      implements OperatorInstance {
+    @Override
+    public void add(int part, Batch rows) {
+      throw new IllegalStateException("constants have no input");
+    }
+
+    @Override
+    public boolean advance(long epoch, Consumer<Batch> changes) {
+      return false;
+    }
+
+    @Override
+    public void snapshot(long epoch, Arc arc, Consumer<Batch> rows) {
+      if (held) {
+        OneOff.run(values, (_, _) -> {}).forEach(batch -> rows.accept(arc.select(batch, columns)));
+      }
+    }
+  }
+}

@@ -1,0 +1,264 @@
+package dev.dunlin.dataflow;
+
+import com.carrotsearch.hppc.IntObjectHashMap;
+import com.carrotsearch.hppc.cursors.ObjectCursor;
+import dev.dunlin.core.Arc;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Hashing;
+import dev.dunlin.core.Section;
+import dev.dunlin.core.Type;
+import dev.dunlin.dataflow.normal.Step;
+import dev.dunlin.dataflow.threshold.PrefilterState;
+import dev.dunlin.operators.Aggregation;
+import dev.dunlin.operators.CachedPartitions;
+import dev.dunlin.operators.Floors;
+import dev.dunlin.operators.RepeatState;
+import dev.dunlin.operators.state.InputPart;
+import dev.dunlin.operators.state.KeptRows;
+import dev.dunlin.operators.state.OperatorState;
+import dev.dunlin.operators.state.Steps;
+import dev.dunlin.operators.state.Stores;
+import dev.dunlin.operators.state.Warmable;
+import dev.dunlin.plan.Rel;
+import dev.dunlin.segment.Layout;
+import dev.dunlin.segment.Placement;
+import dev.dunlin.segment.RowSet;
+import dev.dunlin.segment.Snapshot;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** An operator whose state is in the shard's LSM tree: any but a table, constants or a join. */
+class StatefulInstance implements OperatorInstance {
+  /** Larger input is applied in slices, so that other work gets its turns. */
+  static final int SLICE_ROWS = 4_096;
+
+  OperatorState state;
+
+  private final Operator operator;
+  private final ShardFlow.Shard shard;
+  private final int keyCount;
+  private final IntObjectHashMap<RowSet> stores = new IntObjectHashMap<>(2);
+  private final IntFunction<RowSet> parts = this::store;
+  private final Deque<List<InputPart>> slices = new ArrayDeque<>(0);
+  private List<InputPart> input = new ArrayList<>(0);
+  private @Nullable Floors wanted;
+
+  StatefulInstance(Operator operator, ShardFlow.Shard shard) {
+    this.operator = operator;
+    this.shard = shard;
+    keyCount = operator.step().keyTypes().size();
+    state = newState();
+  }
+
+  /** How a part of such an operator is stored. */
+  static Layout layoutOf(Operator operator, int part) {
+    List<Integer> key = Lineage.places(0, operator.step().keyTypes().size());
+    Layout byKey =
+        Layout.keyed(key).withPlacement(placementOf(operator)).withTime(timeColumn(operator));
+    return switch (operator.step()) {
+      case Step.Aggregate _ -> aggregation(operator).layout(part, byKey);
+      case Step.Partitioned step when step.rel() instanceof Rel.Repeat ->
+          byKey.withLookups(Layout.Lookups.NONE);
+      case Step.TimeIndex index -> TimeBuckets.layout(index.types().size());
+      default -> byKey;
+    };
+  }
+
+  static Aggregation aggregation(Operator aggregate) {
+    return ((ExchangeInput.Partials) aggregate.exchangeInputs().getFirst()).atRoot();
+  }
+
+  @Override
+  public void add(int part, Batch rows) {
+    input.add(new InputPart(part, rows));
+  }
+
+  @Override
+  public boolean advance(long epoch, Consumer<Batch> changes) {
+    return applySlice(epoch, changes);
+  }
+
+  /** As {@link #advance}, if nobody wants the changes. The input may be that of several epochs. */
+  boolean absorb(long epoch) {
+    return applySlice(epoch, null);
+  }
+
+  @Override
+  public void want(Floors floors) {
+    wanted = wanted == null ? floors : wanted.or(floors);
+    state.showOnly(wanted);
+  }
+
+  @Override
+  public void snapshot(long epoch, Arc arc, Consumer<Batch> rows) {
+    List<Integer> columns = operator.lineage().arcColumns();
+    Stores before = live(epoch);
+    if (columns.size() == keyCount) {
+      state.snapshot(before, arc, rows);
+    } else {
+      // Only a keyed view of format 4 is stored in another order than its readers ask for.
+      state.snapshot(before, Arc.WHOLE, some -> rows.accept(arc.select(some, columns)));
+    }
+  }
+
+  /** Gives the rows of the keys on an arc, from the input that was stored up to a version. */
+  void read(long version, Arc arc, Consumer<Batch> rows) {
+    state.snapshot(new Stores.Draft(parts, version), arc, rows);
+  }
+
+  /** Whether one key may take many steps to read. Such an operator's input never waits. */
+  static boolean readsWholePartitions(Operator operator) {
+    return operator.step() instanceof Step.Partitioned step
+        && CachedPartitions.needsWholePartitions(step.rel(), operator.storesDerivedRows());
+  }
+
+  boolean readsWholePartitions() {
+    return readsWholePartitions(operator);
+  }
+
+  /** As {@link #read}, for such an operator. */
+  Steps readPartitions(long version, Arc arc) {
+    return ((CachedPartitions) state).snapshotInSteps(new Stores.Draft(parts, version), arc);
+  }
+
+  long scanCostRows(long version) {
+    return state.snapshotRowCount(new Stores.Draft(parts, version));
+  }
+
+  /** The changes that more input would make to what {@link #read} gives. Nothing is stored. */
+  List<Batch> changesOf(List<InputPart> more, long version) {
+    List<Batch> changes = new ArrayList<>();
+    if (!more.isEmpty()) {
+      OperatorState trial = newState();
+      trial.showOnly(Objects.requireNonNullElse(wanted, Floors.NONE));
+      trial.apply(InputPart.merge(more), new Stores.Draft(parts, version), changes::add);
+    }
+    return changes;
+  }
+
+  /** All parts are stored by the same key, so an arc has the whole input of its keys. */
+  @Override
+  public BooleanSupplier warm(Warming.Added added) {
+    if (!(state instanceof Warmable warmable)
+        || readsWholePartitions()
+        || Blame.isOpenEnded(operator.step())) {
+      return () -> false;
+    }
+    long rowCount = added.parts().values().stream().mapToLong(Snapshot::rowCount).sum();
+    long arcLength = Math.ceilDiv(Arc.TURN, 1 + rowCount / SLICE_ROWS);
+    long[] from = {0};
+    return () -> {
+      Arc arc = new Arc(from[0], Math.min(Arc.TURN, from[0] + arcLength));
+      from[0] = arc.to();
+      List<InputPart> stored = new ArrayList<>();
+      added
+          .parts()
+          .forEach((part, rows) -> rows.scan(arc, some -> stored.add(new InputPart(part, some))));
+      if (!stored.isEmpty()) {
+        warmable.warm(InputPart.merge(stored), live(added.through()));
+      }
+      return arc.to() < Arc.TURN;
+    };
+  }
+
+  @Override
+  public void dropCaches() {
+    state = newState();
+    state.showOnly(Objects.requireNonNullElse(wanted, Floors.NONE));
+  }
+
+  @Override
+  public long bytes() {
+    return state.bytes();
+  }
+
+  @Override
+  public void shrink() {
+    state.shrink();
+  }
+
+  @Override
+  public long storedBytes() {
+    long rowCount = 0;
+    for (ObjectCursor<RowSet> part : stores.values()) {
+      rowCount += part.value.latest().rowCount();
+    }
+    return rowCount * Long.BYTES * (1 + operator.step().types().size());
+  }
+
+  final Stores live(long epoch) {
+    return new Stores.Live(parts, epoch);
+  }
+
+  private boolean applySlice(long epoch, @Nullable Consumer<Batch> changes) {
+    List<InputPart> slice = slices.pollFirst();
+    if (slice == null) {
+      slice = InputPart.merge(input);
+      input = new ArrayList<>(0);
+      int count = (int) Math.ceilDiv(InputPart.rowCount(slice), SLICE_ROWS);
+      if (count > 1) {
+        slices.addAll(InputPart.slice(slice, keyCount, count));
+        slice = slices.removeFirst();
+      }
+    }
+    state.apply(slice, live(epoch), changes);
+    return !slices.isEmpty();
+  }
+
+  private RowSet store(int part) {
+    RowSet rows = stores.get(part);
+    if (rows == null) {
+      rows =
+          shard
+              .state()
+              .open(StoreNumbers.inTree(operator.number(), part), layoutOf(operator, part));
+      stores.put(part, rows);
+    }
+    return rows;
+  }
+
+  private OperatorState newState() {
+    return switch (operator.step()) {
+      case Step.Aggregate _ ->
+          aggregation(operator)
+              .newState(
+                  timeColumn(operator),
+                  shard.holds(Hashing.combine(0, operator.number())),
+                  operator.storesDerivedRows());
+      case Step.Partitioned step ->
+          step.rel() instanceof Rel.Repeat repeat
+              ? new RepeatState(repeat.count())
+              : new CachedPartitions(
+                  step.rel(), timeColumn(operator), operator.storesDerivedRows());
+      case Step.HavingPrefilter havingPrefilter -> new PrefilterState(havingPrefilter);
+      default -> new KeptRows();
+    };
+  }
+
+  /** A family's rows travel after their operator's number, and are stored without it. */
+  private static Placement placementOf(Operator operator) {
+    List<Integer> key = ((Section.ByKey) operator.exchangeInputs().getFirst().target()).columns();
+    List<Integer> stored =
+        key.stream().filter(column -> column > 0).map(column -> column - 1).toList();
+    return key.contains(0) ? Placement.by(operator.number(), stored) : Placement.by(stored);
+  }
+
+  /** The key's column that most likely is a window of time. A wrong guess only costs reads. */
+  private static int timeColumn(Operator operator) {
+    List<Type> types = operator.step().keyTypes();
+    for (int column = types.size() - 1; column >= 0; column--) {
+      Type.Kind kind = types.get(column).kind();
+      if (kind == Type.Kind.TIMESTAMP || kind == Type.Kind.TIMESTAMPTZ || kind == Type.Kind.DATE) {
+        return column;
+      }
+    }
+    return Layout.NO_TIME;
+  }
+}

@@ -1,0 +1,271 @@
+package dev.dunlin.dataflow.threshold;
+
+import com.carrotsearch.hppc.IntArrayList;
+import dev.dunlin.core.Arc;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Hashing;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.Marks;
+import dev.dunlin.operators.state.KeyTable;
+import dev.dunlin.operators.state.Stores;
+import dev.dunlin.segment.Snapshot;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cache of some of a threshold's cells. A <em>cell</em> is the rows of one key in one of its
+ * windows, so each member's group lies within a cell. Most changes leave a cell's {@link Tallies}
+ * below the bounds of the members that they concern, and then no row is looked at.
+ */
+final class PrefilterCells {
+  /** A cell with more rows is <em>large</em>, and releases them all. */
+  static final int SMALL_ROWS_MAX = 64;
+
+  /** A deleted row stays in its chain, with its deletion. A longer chain is read anew. */
+  private static final int CHAIN_ROWS_MAX = 4 * SMALL_ROWS_MAX;
+
+  private static final int WARM_CELLS = 64;
+
+  /** Fewer deletions are not worth a new cache. */
+  private static final int STALE_DELETIONS_MIN = 64;
+
+  // The numbers of a cell. Its tallies come last.
+  private static final int ROW_COUNT = 0;
+  private static final int CHAIN = 1;
+  private static final int TALLIES = 2;
+
+  /** In a cell's chain, while a change is added: one of its groups may be at its bound. */
+  private static final long MAY_REACH = Long.MIN_VALUE;
+
+  private final Bounds bounds;
+
+  private final KeyTable table;
+  private final int numberCount;
+  private final Tallies tallies;
+  private final RowPool pool;
+  private final Releases releases;
+
+  /** The cache has every stored cell whose key hashes onto this arc, which starts at 0. */
+  private Arc complete;
+
+  /** The epoch of its first rows. It has every cell of its windows that a later one has changed. */
+  private long firstEpoch = Long.MAX_VALUE;
+
+  private long deletionCount;
+
+  private final int[] heads = new int[WARM_CELLS];
+
+  /** {@code isComplete} says that the store has no rows for the cells that will be asked for. */
+  PrefilterCells(Bounds bounds, boolean isComplete) {
+    this.bounds = bounds;
+    complete = isComplete ? Arc.WHOLE : Arc.EMPTY;
+    numberCount = TALLIES + Tallies.numberCount(bounds);
+    table = new KeyTable(bounds.types.subList(0, bounds.keyCount), numberCount, 0);
+    tallies = new Tallies(bounds, TALLIES);
+    pool = new RowPool(bounds, tallies);
+    releases = new Releases(bounds, pool);
+  }
+
+  long bytes() {
+    return table.bytes() + pool.bytes();
+  }
+
+  boolean isEmpty() {
+    return table.size() == 0;
+  }
+
+  /** Of the part that is copied whole when it grows. */
+  long indexBytes() {
+    return table.bytes();
+  }
+
+  /** Whether deleted rows and their deletions are two thirds of its rows, as under a retention. */
+  boolean isMostlyDeleted() {
+    return deletionCount >= STALE_DELETIONS_MIN && 3 * deletionCount >= pool.size();
+  }
+
+  boolean isComplete() {
+    return complete.isWhole();
+  }
+
+  /** Adds those of some rows whose cells {@link #fill} has passed. They have been stored. */
+  void follow(Batch masked, Stores stores) {
+    Batch passed =
+        Hashing.within(masked, masked.columns().subList(0, bounds.keyCount), complete::holds);
+    if (!passed.isEmpty()) {
+      add(passed, find(passed, stores), stores, null);
+    }
+  }
+
+  /** The cell of each row. To be called before the rows are stored. */
+  int[] find(Batch masked, Stores stores) {
+    int firstNew = table.size();
+    firstEpoch = Math.min(firstEpoch, stores.epoch());
+    int[] cells = table.findOrAdd(masked);
+    if (!complete.isWhole()) {
+      int[] added = IntStream.range(firstNew, table.size()).toArray();
+      long[] hashes = Hashing.hash(table.keys(added), added.length);
+      load(
+          IntStream.of(added).filter(cell -> !complete.holds(hashes[cell - firstNew])).toArray(),
+          stores.unchangedAfter(firstEpoch));
+    }
+    return cells;
+  }
+
+  /**
+   * Takes about so many more of the rows of the one window that it is for. A scan costs far less
+   * for a row than a lookup, and once it has been round, new cells need no lookup.
+   */
+  void fill(long rowCount, Supplier<Snapshot> window) {
+    if (complete.isWhole()) {
+      return;
+    }
+    Snapshot stored = window.get();
+    long length = Math.ceilDiv(Arc.TURN * rowCount, Math.max(rowCount, stored.rowCount()));
+    Arc next = new Arc(complete.to(), Math.min(Arc.TURN, complete.to() + length));
+    int firstNew = table.size();
+    stored.scan(
+        next,
+        rows -> {
+          int[] cells = table.findOrAdd(rows);
+          pushAll(rows.where(row -> cells[row] >= firstNew));
+        });
+    complete = new Arc(0, next.to());
+  }
+
+  /**
+   * Adds rows that have been stored to their cells, and gives what that releases or takes back, if
+   * anything takes it.
+   */
+  void add(Batch masked, int[] cells, Stores stores, @Nullable Consumer<Batch> out) {
+    int firstNew = pool.addAll(masked);
+    for (long weight : masked.weights()) {
+      deletionCount += weight >>> (Long.SIZE - 1);
+    }
+    LongColumn windows = (LongColumn) masked.column(bounds.windowColumn());
+    // For the first row of each cell, how the cell was before.
+    IntArrayList firstRows = new IntArrayList(cells.length);
+    boolean[] wasLarge = new boolean[cells.length];
+    for (int row = 0; row < cells.length; row++) {
+      int cell = cells[row];
+      if (head(cell) < firstNew) {
+        firstRows.add(row);
+        wasLarge[row] = isLarge(cell, windows, row);
+      }
+      if (push(cell, firstNew + row) && out != null) {
+        table.setNumber(cell, CHAIN, table.number(cell, CHAIN) | MAY_REACH);
+      }
+    }
+    IntArrayList staleRows = new IntArrayList(0);
+    for (int at = 0; at < firstRows.size(); at++) {
+      if (at % WARM_CELLS == 0) {
+        warm(cells, firstRows, at);
+      }
+      int row = firstRows.get(at);
+      int cell = cells[row];
+      long window = windows.values()[row];
+      boolean isLarge = isLarge(cell, windows, row);
+      if (isLarge || wasLarge[row]) {
+        if (out != null) {
+          releaseChange(cell, window, firstNew, wasLarge[row]);
+        }
+        table.setNumber(cell, CHAIN, 0);
+      } else if (mayReach(cell)) {
+        table.setNumber(cell, CHAIN, table.number(cell, CHAIN) & ~MAY_REACH);
+        releases.review(cell, window, head(cell), firstNew, Releases.Change.STAYS_SMALL);
+      }
+      if (!isLarge && (wasLarge[row] || chainLength(cell) > CHAIN_ROWS_MAX)) {
+        staleRows.add(row);
+      }
+    }
+    int[] stale = staleRows.toArray();
+    load(IntStream.of(stale).map(row -> cells[row]).toArray(), stores);
+    if (out == null) {
+      return;
+    }
+    for (int row : stale) {
+      if (wasLarge[row]) {
+        releases.review(
+            cells[row],
+            windows.values()[row],
+            head(cells[row]),
+            firstNew,
+            Releases.Change.BECOMES_SMALL);
+      }
+    }
+    releases.flush(table, out);
+  }
+
+  /** Warms the chains that will be reviewed, of the next few cells. */
+  private void warm(int[] cells, IntArrayList firstRows, int from) {
+    int count = 0;
+    for (int at = from; at < Math.min(firstRows.size(), from + WARM_CELLS); at++) {
+      int cell = cells[firstRows.get(at)];
+      if (mayReach(cell)) {
+        heads[count++] = head(cell);
+      }
+    }
+    pool.warm(heads, count);
+  }
+
+  /** For a cell that is large, or was before the rows from {@code firstNew} on. */
+  private void releaseChange(int cell, long window, int firstNew, boolean wasLarge) {
+    int row = head(cell);
+    for (; row >= firstNew; row = pool.next(row)) {
+      releases.releaseToAll(cell, row);
+    }
+    if (!wasLarge) {
+      releases.review(cell, window, row, firstNew, Releases.Change.BECOMES_LARGE);
+    }
+  }
+
+  /** Makes some cells what the store has. */
+  private void load(int[] cells, Stores stores) {
+    if (cells.length == 0) {
+      return;
+    }
+    for (int cell : cells) {
+      for (int number = 0; number < numberCount; number++) {
+        table.setNumber(cell, number, 0);
+      }
+    }
+    stores.get(0, table.keys(cells), cells.length, this::pushAll);
+  }
+
+  private void pushAll(Batch stored) {
+    Batch masked = bounds.mask(stored);
+    int row = pool.addAll(masked);
+    for (int cell : table.findOrAdd(masked)) {
+      push(cell, row++);
+    }
+  }
+
+  /** Says whether one of the row's groups may be at its bound, with or without it. */
+  private boolean push(int cell, int row) {
+    int head = head(cell);
+    pool.link(row, head);
+    table.addNumber(cell, CHAIN, (1L << Integer.SIZE) + (row - head));
+    table.addNumber(cell, ROW_COUNT, pool.weight(row));
+    return tallies.add(table, cell, head == RowPool.NONE, pool, row);
+  }
+
+  /** The newest row of a cell's chain. The low half of the number has it plus one. */
+  private int head(int cell) {
+    return (int) table.number(cell, CHAIN) - 1;
+  }
+
+  private long chainLength(int cell) {
+    return (table.number(cell, CHAIN) & ~MAY_REACH) >>> Integer.SIZE;
+  }
+
+  /** A time that is NULL or an error has no place among the members' windows. */
+  private boolean isLarge(int cell, LongColumn windows, int row) {
+    return table.number(cell, ROW_COUNT) > SMALL_ROWS_MAX || windows.mark(row) != Marks.VALUE;
+  }
+
+  private boolean mayReach(int cell) {
+    return (table.number(cell, CHAIN) & MAY_REACH) != 0;
+  }
+}

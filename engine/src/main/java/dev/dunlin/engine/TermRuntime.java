@@ -1,0 +1,555 @@
+package dev.dunlin.engine;
+
+import static dev.dunlin.core.MalformedException.require;
+
+import dev.dunlin.core.Bytes;
+import dev.dunlin.core.Lists;
+import dev.dunlin.core.Loop;
+import dev.dunlin.core.MalformedException;
+import dev.dunlin.core.NodeId;
+import dev.dunlin.core.Offload;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.Section;
+import dev.dunlin.core.ShardId;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
+import dev.dunlin.dataflow.Overflow;
+import dev.dunlin.engine.api.Environment;
+import dev.dunlin.engine.api.Memory;
+import dev.dunlin.engine.api.VersionWaits;
+import dev.dunlin.engine.build.BackfillCoordinator;
+import dev.dunlin.engine.epoch.Epochs;
+import dev.dunlin.engine.epoch.Pace;
+import dev.dunlin.engine.epoch.Straggling;
+import dev.dunlin.engine.epoch.Timeline;
+import dev.dunlin.engine.gateway.Cluster;
+import dev.dunlin.engine.gateway.Gateway;
+import dev.dunlin.engine.message.BuildOrder;
+import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.message.Message;
+import dev.dunlin.engine.message.Routes;
+import dev.dunlin.engine.message.Shortage;
+import dev.dunlin.engine.resident.LocalShard;
+import dev.dunlin.engine.resident.LocalShards;
+import dev.dunlin.engine.resident.ResourcePressure;
+import dev.dunlin.engine.rules.CatalogHistory;
+import dev.dunlin.engine.rules.EpochCatalog;
+import dev.dunlin.engine.shard.ShardWorker;
+import dev.dunlin.engine.waits.StepTimer;
+import dev.dunlin.engine.waits.WaitCollector;
+import dev.dunlin.engine.waits.WaitReport;
+import dev.dunlin.log.InputLog;
+import dev.dunlin.overlay.Grid;
+import dev.dunlin.overlay.Roster;
+import dev.dunlin.plan.Level;
+import dev.dunlin.tree.Trees;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * An owner's work in one {@linkplain Roster#routing routing term} in which every shard is active,
+ * or can at least be read. It joins the log, the trees and the shards' workers. What it has in
+ * flight is dropped with it, and the next run sends again what some shard lacks.
+ */
+final class TermRuntime implements Cluster, LocalShards.Listener {
+  private static final long CONGESTED_WAIT_MILLIS = 5;
+
+  /** That of the roster with which it began. Later ones of the term have the same owners. */
+  private final Seat seat;
+
+  private final Grid grid;
+  private final Loop eventLoop;
+  private final Environment.Network network;
+  private final Memory memory;
+  private final Environment.Observer observer;
+  private final InputLog log;
+  private final LocalShards localShards;
+  private final Gateway.Events gateway;
+  private final ResourcePressure resourcePressure;
+  private final BiConsumer<String, MalformedException> hangUp;
+  private final RollCall rollCall;
+  private final LongSupplier awakeMillis;
+  private final WaitCollector waitCollector;
+  private final StepTimer steps;
+  private final Trees trees;
+  private final Epochs epochs;
+  private final Requests requests;
+  private final BackfillCoordinator backfillCoordinator;
+  private final boolean ownsFirstShard;
+  private final Environment environment;
+  private boolean hasLoggedUpgrade;
+  private boolean hasBegunRenumbering;
+  private boolean turnQueued;
+  private long wakeAtMillis = Long.MAX_VALUE;
+  private boolean abandoned;
+
+  TermRuntime(
+      Seat seat,
+      Environment environment,
+      Settings settings,
+      InputLog log,
+      LocalShards localShards,
+      ResourcePressure resourcePressure,
+      Straggling straggling,
+      RollCall rollCall,
+      LongSupplier awakeMillis,
+      VersionWaits waits,
+      Gateway.Events gateway,
+      BiConsumer<String, MalformedException> hangUp) {
+    this.hangUp = hangUp;
+    this.rollCall = rollCall;
+    this.environment = environment;
+    network = environment.network();
+    memory = environment.memory();
+    this.seat = seat;
+    this.log = log;
+    this.localShards = localShards;
+    this.gateway = gateway;
+    this.resourcePressure = resourcePressure;
+    eventLoop = environment.eventLoop();
+    observer = environment.observer();
+    grid = new Grid(seat.roster);
+    this.awakeMillis = awakeMillis;
+    waitCollector =
+        new WaitCollector(
+            seat.self,
+            environment.calendar(),
+            epoch ->
+                localShards.catalogHistory().epochCatalog().catalog().numbering().versionOf(epoch),
+            waits);
+    steps = new StepTimer(seat.self, eventLoop, awakeMillis, localShards, log, waitCollector);
+    trees =
+        new Trees(
+            seat.self, seat.ring, grid, unlessAbandoned(environment.offload()), new FromTrees());
+    epochs =
+        new Epochs(
+            seat.ring,
+            localShards,
+            log,
+            new RoutedSender(),
+            new Pace(settings, seat.roster, eventLoop),
+            environment.calendar(),
+            resourcePressure,
+            straggling,
+            new Timeline(seat.roster.number(), eventLoop, observer::log));
+    requests = new Requests(seat.self, grid, environment, localShards, epochs, gateway, this);
+    ownsFirstShard = seat.roster.shards().getFirst().owner().equals(seat.self);
+    backfillCoordinator =
+        new BackfillCoordinator(
+            localShards,
+            settings.builds(),
+            settings.lifetimes().changes(),
+            environment,
+            resourcePressure,
+            ownsFirstShard,
+            seat.roster.shards().size(),
+            this::log);
+  }
+
+  long routing() {
+    return seat.roster.routing();
+  }
+
+  Epochs epochs() {
+    return epochs;
+  }
+
+  /** A sync of this node's log took so long. */
+  void synced(long millis) {
+    steps.synced(millis);
+  }
+
+  void abandon() {
+    abandoned = true;
+    requests.abandon();
+    backfillCoordinator.abandon();
+  }
+
+  void receive(Envelope envelope, WireReader in, byte[] whole) {
+    switch (envelope) {
+      case TREE -> trees.receive(in);
+      case ROUTED -> {
+        NodeId to = new NodeId(in.readInt());
+        if (to.equals(seat.self)) {
+          requests.handle(requests.vetted(Message.read(in)));
+        } else {
+          require(grid.contains(to), "it is for a node that is not in the grid");
+          forward(to, whole);
+        }
+      }
+      case BROADCAST -> {
+        if (!(requests.vetted(Message.read(in)) instanceof Message.Ask ask)) {
+          throw new MalformedException("only a question is sent to all");
+        }
+        spread(ask, whole);
+      }
+      case MEMBERSHIP, LOG, CHECKPOINT, SHADOW, DISK_ROOM, ROLL_CALL ->
+          throw new IllegalArgumentException("not for a run: " + envelope);
+    }
+  }
+
+  /** A turn runs after the tasks that are queued now, so one sync and one frame serve them all. */
+  @Override
+  public void queueTurn() {
+    if (!turnQueued) {
+      turnQueued = true;
+      eventLoop.execute(this::turn);
+    }
+  }
+
+  @Override
+  public EpochCatalog epochCatalog() {
+    return localShards.catalogHistory().epochCatalog();
+  }
+
+  @Override
+  public EpochCatalog rulesAfter(long version) {
+    return localShards.catalogHistory().rulesAt(version + 1).orElseGet(this::epochCatalog);
+  }
+
+  @Override
+  public long finished() {
+    // With no route, a shard finishes an epoch that others may still have open to writes.
+    return Math.min(epochs.finished(), localShards.catalogHistory().current() - 1);
+  }
+
+  @Override
+  public long finishedFor(List<RelationId> relations) {
+    long version = localShards.catalogHistory().current() - 1;
+    for (ShardWorker worker : localShards.ownedWorkers()) {
+      version = Math.min(version, worker.finishedFor(relations, epochCatalog().catalog()));
+    }
+    return Math.max(finished(), version);
+  }
+
+  @Override
+  public long versionWithAllSaved() {
+    return epochs.versionWithAllSaved();
+  }
+
+  /**
+   * On a grid of several hops, calls from every node to every other would swamp the links. Barriers
+   * serve there: an owner closes an epoch only once it has heard that this node closed the last.
+   */
+  @Override
+  public BooleanSupplier reachMajority() {
+    if (grid.hops() <= 1 || !epochs.areOwnersMajority()) {
+      return rollCall.ask();
+    }
+    long epoch = versionWithAllSaved() + 1;
+    want(epoch);
+    CatalogHistory catalogHistory = localShards.catalogHistory();
+    return () -> catalogHistory.current() > epoch;
+  }
+
+  @Override
+  public long safeCut() {
+    return localShards.catalogHistory().safeCut();
+  }
+
+  @Override
+  public void wantSafeCut(long epochMin) {
+    epochs.wantSafeCut(epochMin);
+    queueTurn();
+  }
+
+  @Override
+  public boolean isBehindWithCheckpoints() {
+    return epochs.isBehindWithCheckpoints();
+  }
+
+  @Override
+  public long clockMicros() {
+    return epochs.clockMicros();
+  }
+
+  @Override
+  public double bytesCausedByRow() {
+    return resourcePressure.bytesCausedByRow();
+  }
+
+  @Override
+  public long diskRoomBytes() {
+    return epochs.diskRoomBytes();
+  }
+
+  @Override
+  public void wantDiskForDeletes() {
+    epochs.wantDiskForDeletes();
+  }
+
+  @Override
+  public boolean isShortOf(Shortage shortage) {
+    return epochs.isShortOf(shortage);
+  }
+
+  @Override
+  public void want(long version) {
+    epochs.want(version);
+    queueTurn();
+  }
+
+  @Override
+  public void sendToOwner(ShardId shard, Message message) {
+    send(seat.ring.shard(shard).owner(), message);
+  }
+
+  @Override
+  public void broadcast(Message.Ask ask) {
+    spread(ask, seat.seal(Envelope.BROADCAST, ask::write));
+  }
+
+  @Override
+  public void reply(NodeId to, Message.Reply reply) {
+    if (grid.contains(to)) {
+      send(to, reply);
+    }
+  }
+
+  @Override
+  public void horizonMoved(long oldestWanted) {
+    // A shard may finish an epoch of the last term now, and the handshake travels as an old epoch.
+    if (epochs.hasCaughtUp()) {
+      trees.forgetBefore(oldestWanted);
+    }
+  }
+
+  private void send(NodeId to, Message message) {
+    if (to.equals(seat.self)) {
+      requests.handle(message);
+    } else {
+      forward(to, seat.seal(Envelope.ROUTED, out -> message.write(out.writeInt(to.number()))));
+    }
+  }
+
+  private void log(BuildOrder order) {
+    log(new Command.Build(order));
+  }
+
+  private void log(Command.ControlRecord controlRecord) {
+    ShardId shard = localShards.owned().getFirst().id();
+    requests.handle(new Message.Append(shard, new Bytes(controlRecord.encode())));
+  }
+
+  private void forward(NodeId to, byte[] message) {
+    seat.send(grid.nextHop(seat.self, to), message);
+  }
+
+  private void spread(Message.Ask ask, byte[] message) {
+    for (NodeId child : grid.children(ask.gateway(), seat.self)) {
+      seat.send(child, message);
+    }
+    requests.handle(ask);
+  }
+
+  private void sendOnRoute(ShardId shard, int route, long epoch, List<Section> sections) {
+    if (abandoned) {
+      return;
+    }
+    if (route == Routes.BARRIER) {
+      boolean isFirst = shard.equals(localShards.owned().getFirst().id());
+      trees.send(
+          shard,
+          route,
+          epoch,
+          isFirst ? Lists.concat(sections, List.of(waitCollector.takeReport())) : sections);
+      return;
+    }
+    steps.gaveOutput(route, epoch);
+    // A node's wish for a feed is logged, so it outlasts the node.
+    trees.send(
+        shard,
+        route,
+        epoch,
+        route >= 0 || sections.isEmpty()
+            ? sections
+            : sections.stream()
+                .filter(section ->
+                    !(section.target() instanceof Section.ToNode to) || grid.contains(to.node()))
+                .toList());
+  }
+
+  private Offload unlessAbandoned(Offload offload) {
+    return (bytes, work) ->
+        offload.run(
+            bytes,
+            () -> {
+              Runnable then = work.get();
+              return () -> {
+                if (!abandoned) {
+                  then.run();
+                }
+              };
+            });
+  }
+
+  /**
+   * Says whether the newest level governs, and otherwise calls for it. The cluster must be live:
+   * every epoch in which an older release logged anything has then closed, and keeps its level.
+   */
+  private boolean settleLevel() {
+    if (epochCatalog().catalog().level() == Level.NEWEST) {
+      return true;
+    }
+    if (ownsFirstShard && !hasLoggedUpgrade) {
+      hasLoggedUpgrade = true;
+      log(new Command.Upgrade(Level.NEWEST));
+    }
+    return false;
+  }
+
+  /** Says whether versions are past those of any lost history, and otherwise calls for that. */
+  private boolean settleNumbering() {
+    if (!Renumbering.isDue(seat.roster, epochCatalog().catalog().numbering())) {
+      return true;
+    }
+    if (!hasBegunRenumbering) {
+      hasBegunRenumbering = true;
+      Renumbering.lastKeptVersion(seat.roster, epochCatalog().catalog().numbering())
+          .ifPresent(version ->
+              environment
+                  .observer()
+                  .log(
+                      "a holder was given up, and every input up to version "
+                          + version
+                          + " is kept"));
+      if (ownsFirstShard) {
+        log(Renumbering.notice(seat.roster, epochCatalog().catalog(), epochs, environment));
+      }
+    }
+    return false;
+  }
+
+  private void turn() {
+    turnQueued = false;
+    if (abandoned) {
+      return;
+    }
+    long due = epochs.advance();
+    if (epochs.hasCaughtUp()) {
+      steps.advance(finished(), epochs.versionWithAllSaved());
+    }
+    requests.advance();
+    if (epochs.isLive() && settleLevel() && settleNumbering()) {
+      if (backfillCoordinator.areViewsValid()) {
+        gateway.advanced(this);
+      }
+      if (epochs.hasCaughtUp()) {
+        backfillCoordinator.advance();
+      }
+    }
+    epochs.stillVersion().ifPresent(version -> gateway.stoodStill(this, version));
+    log.flush();
+    if (due < wakeAtMillis) {
+      wakeAtMillis = due;
+      eventLoop.schedule(
+          Math.max(0, due - eventLoop.nowMillis()),
+          () -> {
+            if (wakeAtMillis == due) {
+              wakeAtMillis = Long.MAX_VALUE;
+              queueTurn();
+            }
+          });
+    }
+  }
+
+  private final class RoutedSender implements ShardWorker.ExchangeSender {
+    @Override
+    public void send(ShardId shard, int route, long epoch, List<Section> sections) {
+      sendOnRoute(shard, route, epoch, sections);
+    }
+
+    @Override
+    public void whenClear(Runnable task) {
+      if (network.waitingBytes() < memory.congestedBytes()) {
+        task.run();
+      } else if (!abandoned) {
+        eventLoop.schedule(CONGESTED_WAIT_MILLIS, () -> whenClear(task));
+      }
+    }
+  }
+
+  private final class FromTrees implements Trees.Outbox {
+    @Override
+    public byte[] seal(Consumer<WireWriter> body) {
+      return seat.seal(Envelope.TREE, body);
+    }
+
+    @Override
+    public Optional<List<Section>> relieve(
+        int route, List<Section> sections, List<List<Section>> exchangeMessages) {
+      return route < 0 || exchangeMessages.isEmpty()
+          ? Optional.empty()
+          : Overflow.relieve(
+              sections,
+              exchangeMessages,
+              memory.exchangeMessagesBytesMax() / exchangeMessages.size());
+    }
+
+    @Override
+    public Section reduce(int route, Section section) {
+      return route == Routes.BARRIER ? WaitReport.merge(section) : section;
+    }
+
+    @Override
+    public long nowMillis() {
+      return awakeMillis.getAsLong();
+    }
+
+    @Override
+    public void cameLast(NodeId sender, int route, long epoch, long millis) {
+      // Nodes close an epoch each at its own time, and time that themselves.
+      if (route != Routes.BARRIER) {
+        steps.cameLast(sender, route, epoch, millis);
+      }
+    }
+
+    @Override
+    public void send(NodeId to, byte[] message) {
+      seat.send(to, message);
+    }
+
+    @Override
+    public void malformed(NodeId from, MalformedException why) {
+      hangUp.accept(seat.addressOf(from), why);
+    }
+
+    @Override
+    public void heard(int route, long epoch) {
+      if (route == Routes.BARRIER) {
+        epochs.heardOf(epoch);
+        steps.heardOf(epoch);
+        queueTurn();
+      }
+    }
+
+    @Override
+    public void deliver(int route, long epoch, Trees.Delivery delivery) {
+      if (route >= 0 || Routes.isOfSwitch(route)) {
+        steps.tookInput(epoch);
+        int index = 0;
+        for (LocalShard localShard : localShards.owned()) {
+          localShard.deliver(route, epoch, delivery.byShard().get(index++));
+        }
+      } else if (route == Routes.BARRIER) {
+        epochs.allClosed(epoch, delivery.forNode());
+        waitCollector.heard(delivery.forNode());
+        queueTurn();
+      } else if (route == Routes.HANDSHAKE) {
+        for (ShardId shard : epochs.resume(delivery.forNode())) {
+          observer.log(
+              "shard %d cannot go on: all copies of its log are older than its checkpoints, or than other shards. Put back a current copy of one replica's folder, or into empty folders copies of all that were made while the cluster was stopped"
+                  .formatted(shard.number()));
+        }
+        queueTurn();
+      } else if (!Renumbering.isDue(seat.roster, epochCatalog().catalog().numbering())) {
+        // Only the skip says which versions are in doubt. Subscribers then fetch what they missed.
+        gateway.fed(route, epoch, delivery.forNode());
+      }
+    }
+  }
+}

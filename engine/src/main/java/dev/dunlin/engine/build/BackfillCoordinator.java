@@ -1,0 +1,215 @@
+package dev.dunlin.engine.build;
+
+import dev.dunlin.core.RelationId;
+import dev.dunlin.dataflow.Overrun;
+import dev.dunlin.dataflow.Plan;
+import dev.dunlin.dataflow.Survey;
+import dev.dunlin.engine.api.Environment;
+import dev.dunlin.engine.api.Memory;
+import dev.dunlin.engine.message.BuildOrder;
+import dev.dunlin.engine.resident.LocalShards;
+import dev.dunlin.engine.resident.ResourcePressure;
+import dev.dunlin.engine.shard.ShardWorker;
+import dev.dunlin.plan.Relation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Surveys a node's shards under one roster, and logs what follows for builds, runaways and hot
+ * keys. The owner of the ring's first shard moves the scans, with that shard as its sample of the
+ * tables. All that a build has done is in the rules, so under the next roster whoever has that
+ * shard goes on.
+ */
+public final class BackfillCoordinator {
+  /** Any shard may have a hot key, so all are surveyed once in this many epochs. */
+  private static final int ROUND_EPOCHS = 16;
+
+  private final LocalShards localShards;
+  private final BuildSettings settings;
+  private final Memory memory;
+  private final ResourcePressure resourcePressure;
+
+  private final boolean movesScans;
+  private final Consumer<BuildOrder> log;
+  private final BackfillPacer backfillPacer;
+  private final HotRoots hotRoots;
+  private final OldViews oldViews;
+  private final Rebuilds rebuilds;
+  private final PastRows pastRows;
+  private final OutdatedZones outdatedZones;
+
+  /** Orders that would otherwise be logged again with each survey, until they govern. */
+  private final Set<BuildOrder> logged = new HashSet<>();
+
+  private final List<Survey> surveys = new ArrayList<>();
+
+  private Set<Overrun> answered = Set.of();
+  private int surveysOut;
+  private long surveyed;
+  private long surveyedAll;
+  private boolean swelling;
+  private boolean abandoned;
+
+  public BackfillCoordinator(
+      LocalShards localShards,
+      BuildSettings settings,
+      Duration keepChanges,
+      Environment environment,
+      ResourcePressure resourcePressure,
+      boolean movesScans,
+      int shardCount,
+      Consumer<BuildOrder> log) {
+    this.localShards = localShards;
+    this.settings = settings;
+    this.movesScans = movesScans;
+    this.log = log;
+    this.resourcePressure = resourcePressure;
+
+    memory = environment.memory();
+    backfillPacer = new BackfillPacer(settings, environment.eventLoop());
+    oldViews = new OldViews(environment, log);
+    rebuilds =
+        new Rebuilds(
+            environment.eventLoop(),
+            backfillPacer,
+            order -> oldViews.pass(order, localShards.catalogHistory().epochCatalog()));
+    pastRows = new PastRows(environment.eventLoop(), keepChanges, log);
+    hotRoots = new HotRoots(settings, shardCount);
+    outdatedZones = new OutdatedZones(movesScans ? log : _ -> {});
+  }
+
+  /** Whether clients may see the views. To be called in each turn while the cluster is live. */
+  public boolean areViewsValid() {
+    return outdatedZones.settle(localShards.catalogHistory().epochCatalog());
+  }
+
+  public void abandon() {
+    abandoned = true;
+    oldViews.abandon();
+  }
+
+  /** To be called in each turn while the cluster is live. */
+  public void advance() {
+    answerOverruns();
+    Plan plan = localShards.catalogHistory().epochCatalog().plan();
+    if (movesScans) {
+      backfillPacer.observe(plan, localShards.catalogHistory().current(), localShards.finished());
+      oldViews.resumeReplaces(localShards.catalogHistory().epochCatalog());
+      pastRows.advance(localShards.catalogHistory().epochCatalog(), resourcePressure.hasDiskRoom());
+      if (answered.isEmpty()) {
+        rebuilds.advance(
+            localShards.catalogHistory().epochCatalog(),
+            localShards.finished(),
+            resourcePressure.hasDiskRoom());
+      }
+    }
+    if (surveysOut == 0 && surveyed < localShards.finished()) {
+      surveyed = localShards.finished();
+      if (plan.hasAmplified() || surveyed >= surveyedAll + ROUND_EPOCHS) {
+        surveyedAll = surveyed;
+        survey(localShards.ownedWorkers().size());
+      } else {
+        survey(movesScans || isStarving() ? 1 : 0);
+      }
+    }
+  }
+
+  /** This waits for no survey, since the shard's epoch may be long in finishing. */
+  private void answerOverruns() {
+    Set<Overrun> overruns = new LinkedHashSet<>();
+    localShards.ownedWorkers().forEach(worker -> overruns.addAll(worker.overruns()));
+    overruns.stream()
+        .filter(overrun -> !answered.contains(overrun))
+        .map(ViewLimits::after)
+        .forEach(log);
+    answered = overruns;
+  }
+
+  private boolean isStarving() {
+    return !resourcePressure.hasRoomForBuilds()
+        && !localShards.catalogHistory().epochCatalog().building().isEmpty();
+  }
+
+  private List<BuildOrder.Large> largeTables(Map<RelationId, Long> sizes, Plan plan) {
+    Collection<RelationId> tables = sizes.keySet();
+    if (settings.sliceRows() == 0) {
+      // The sample may have no row of a table that has some.
+      tables =
+          localShards.catalogHistory().epochCatalog().catalog().relations().stream()
+              .filter(Relation.Table.class::isInstance)
+              .map(Relation::id)
+              .toList();
+    }
+    return tables.stream()
+        .filter(
+            table -> sizes.getOrDefault(table, 0L) >= settings.sliceRows() && !plan.isLarge(table))
+        .map(BuildOrder.Large::new)
+        .toList();
+  }
+
+  private void survey(int shardCount) {
+    surveysOut = shardCount;
+    surveys.clear();
+    for (ShardWorker worker : localShards.ownedWorkers().subList(0, shardCount)) {
+      worker.survey(swelling, this::take);
+    }
+  }
+
+  private void take(Survey survey, Map<RelationId, Long> sizes) {
+    surveys.add(survey);
+
+    if (--surveysOut > 0 || abandoned) {
+      return;
+    }
+    Plan plan = localShards.catalogHistory().epochCatalog().plan();
+    List<BuildOrder> orders =
+        new ArrayList<>(
+            ViewLimits.find(
+                surveys,
+                localShards.catalogHistory().epochCatalog(),
+                memory.swollenBytesMax(),
+                !resourcePressure.hasRoomForBuilds()));
+    // An operator's next step has the same order as its last, so these are not held back.
+    hotRoots.orders(surveys, plan, sizes).forEach(log);
+    swelling = surveys.stream().anyMatch(each -> !each.swelling().isEmpty());
+    if (movesScans) {
+      survey.passed().stream()
+          .filter(view -> rebuilds.mayPass(view, localShards.catalogHistory()))
+          .forEach(view -> orders.add(new BuildOrder.Pass(view)));
+      // Logged first, so that no join finds a table large and still takes it for one to copy.
+      sizes.forEach((table, rows) -> {
+        if (!hotRoots.canCopy(rows) && !plan.isUncopyable(table)) {
+          orders.add(new BuildOrder.Uncopyable(table));
+        }
+      });
+      orders.addAll(largeTables(sizes, plan));
+    }
+    resourcePressure
+        .operatorToSuspend()
+        .ifPresent(operator ->
+            orders.add(ViewLimits.running(operator, BuildOrder.Cause.LARGE_PARTITIONS)));
+    if (isStarving()) {
+      orders.add(new BuildOrder.Starve());
+    }
+    if (movesScans && resourcePressure.isAnyDiskSpent()) {
+      orders.addAll(Rebuilds.deferAll(localShards.catalogHistory().epochCatalog()));
+    }
+    orders.stream().filter(order -> !logged.contains(order)).forEach(log);
+    logged.clear();
+    logged.addAll(orders);
+    if (movesScans
+        && resourcePressure.hasDiskForSteps()
+        && backfillPacer.mayStep(resourcePressure.isAnyTight())) {
+      backfillPacer.weigh(surveys.stream().map(Survey::lastStep).toList());
+      backfillPacer.step(plan.scans(), sizes).forEach(log);
+    }
+    advance();
+  }
+}

@@ -1,0 +1,439 @@
+package dev.dunlin.engine.rules;
+
+import dev.dunlin.core.Bytes;
+import dev.dunlin.core.Lists;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
+import dev.dunlin.dataflow.Plan;
+import dev.dunlin.dataflow.Planner;
+import dev.dunlin.dataflow.SharedPlanner;
+import dev.dunlin.engine.api.Ticket;
+import dev.dunlin.engine.message.BuildOrder;
+import dev.dunlin.engine.message.Command;
+import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Level;
+import dev.dunlin.plan.Numbering;
+import dev.dunlin.plan.OldChecks;
+import dev.dunlin.plan.OldDefaults;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.RestoreMarker;
+import dev.dunlin.plan.RestoreStep;
+import dev.dunlin.plan.StagedName;
+import dev.dunlin.plan.Violations;
+import dev.dunlin.plan.access.ReopenedViews;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+
+/**
+ * Applies each epoch's notices. Every node has one and gives it the same notices in the same order,
+ * so the loser of a race fails in the same way everywhere.
+ */
+public final class CatalogStateMachine {
+  /** Hears how each notice ended. {@code version} is the first that the notice governs. */
+  public interface Listener {
+    void defined(long ticket, long version, boolean changed);
+
+    void rejected(long ticket, SqlException error);
+
+    /** These are the rules from now on. {@link #applied} follows. */
+    default void published(EpochCatalog epochCatalog) {}
+
+    /** The rules now hold all of these notices. */
+    void applied(List<Command.ControlRecord> controlRecords, long version);
+  }
+
+  /** A notice, and the version from which it governs. */
+  record Dated(long version, Command.ControlRecord controlRecord) {}
+
+  /**
+   * A gateway sends a definition again only until it has applied it, so a second copy comes within
+   * a few epochs of the first.
+   */
+  static final long TICKET_EPOCHS = 100_000;
+
+  /**
+   * Starts a catalog snapshot that names its level. One of level 5 starts with no number as low as
+   * this.
+   */
+  private static final int HAS_LEVEL = Integer.MIN_VALUE;
+
+  private final TicketOutcomes listener;
+
+  private final Interests interests = new Interests();
+  private final Set<Long> tableChanges = new HashSet<>();
+
+  /** With the version at which each came, the oldest first. */
+  private final SequencedMap<Long, Long> ticketsSeen = new LinkedHashMap<>();
+
+  private Planner planner = new SharedPlanner();
+  private ViewChanges viewChanges;
+  private long recapped;
+  private long upgraded;
+  private CatalogVersion catalog = CatalogVersion.EMPTY;
+  private PartialVersions partialVersions = PartialVersions.NONE;
+  private VersionClock clock = VersionClock.NONE;
+  private EpochCatalog epochCatalog =
+      new EpochCatalog(
+          catalog, planner.plan(), Watches.NONE, List.of(), Map.of(), 0, 0, partialVersions, clock);
+
+  CatalogStateMachine(Listener listener) {
+    this.listener = new TicketOutcomes(listener);
+    viewChanges = new ViewChanges(planner, this.listener);
+  }
+
+  EpochCatalog epochCatalog() {
+    return epochCatalog;
+  }
+
+  /**
+   * Applies the notices that govern from {@code version}. Gives the tickets of those that have
+   * changed tables, on which commits may depend.
+   */
+  Set<Long> apply(List<Command.ControlRecord> controlRecords, long version) {
+    tableChanges.clear();
+    CatalogVersion before = catalog;
+    controlRecords.forEach(controlRecord -> take(controlRecord, version));
+    if (!catalog.equals(before)) {
+      viewChanges.stopUnmasked(catalog, version);
+    }
+    catalog = viewChanges.endEpoch(catalog, version);
+    if (catalog.level().isAtLeast(Level.V7)) {
+      catalog = catalog.rememberingRetentionsOf(before, version);
+    }
+    if (!catalog.equals(before) && catalog.level().isAtLeast(Level.V6)) {
+      catalog = catalog.with(ReopenedViews.dated(before, catalog, version));
+    }
+    if (!catalog.equals(before)) {
+      partialVersions = partialVersions.after(before, catalog, version);
+      clock = clock.after(before, catalog, version);
+    }
+    publish(controlRecords, version);
+    return Set.copyOf(tableChanges);
+  }
+
+  /**
+   * Whether checkpoints keep a notice until the next catalog snapshot. The others are
+   * <em>passing</em>: only their {@link #standing} is kept, so what a lasting notice does must not
+   * depend on them.
+   */
+  static boolean isLasting(Command.ControlRecord controlRecord) {
+    return !(controlRecord instanceof Command.Watch || controlRecord instanceof Command.Clock);
+  }
+
+  /** All that the lasting notices so far have come to. */
+  Bytes catalogSnapshot() {
+    WireWriter out = new WireWriter();
+    if (catalog.level() != Level.V5) {
+      catalog.level().write(out.writeInt(HAS_LEVEL));
+      catalog.numbering().write(out.writeLong(upgraded));
+    }
+    planner.write(out);
+    viewChanges.write(out);
+    if (catalog.level() != Level.V5) {
+      viewChanges.postponed.write(out);
+    }
+    catalog.write(out);
+    out.writeMap(
+        ticketsSeen, (ticket, to) -> to.writeLong(ticket), (version, to) -> to.writeLong(version));
+    if (catalog.level() != Level.V5) {
+      listener.write(out);
+    }
+    if (catalog.level().isAtLeast(Level.V7)) {
+      partialVersions.write(out);
+      clock.write(out);
+    }
+    return new Bytes(out.toBytes());
+  }
+
+  /** Goes on from the {@link #catalogSnapshot} of rules that govern from {@code version}. */
+  void resume(Bytes catalogSnapshot, long version) {
+    WireReader in = new WireReader(catalogSnapshot.array());
+    Level level = Level.V5;
+    Numbering numbering = Numbering.PLAIN;
+    if (in.fork().readInt() == HAS_LEVEL) {
+      var _ = in.readInt();
+      level = Level.read(in);
+      upgraded = in.readLong();
+      numbering = Numbering.read(in);
+    }
+    planner = SharedPlanner.read(in);
+    viewChanges = new ViewChanges(planner, listener);
+    viewChanges.read(in);
+    if (level != Level.V5) {
+      viewChanges.postponed.read(in);
+    }
+    catalog = CatalogVersion.read(in, level, numbering);
+    ticketsSeen.clear();
+    ticketsSeen.putAll(in.readMap(WireReader::readLong, WireReader::readLong));
+    if (level != Level.V5) {
+      listener.read(in);
+    }
+    partialVersions = level.isAtLeast(Level.V7) ? PartialVersions.read(in) : PartialVersions.NONE;
+    clock = level.isAtLeast(Level.V7) ? clock.read(in) : clock;
+    recapped = version;
+    SqlException unknown =
+        new SqlException(
+            SqlState.OUTCOME_UNKNOWN, "this node was cut off, and missed how the definition ended");
+    ticketsSeen.keySet().stream()
+        .filter(ticket -> !viewChanges.isWaiting(ticket))
+        .forEach(ticket -> listener.rejected(ticket, unknown));
+    publish(List.of(), version);
+  }
+
+  /** Notices that, in any order, have the same effect as all the passing ones so far. */
+  List<Dated> standing() {
+    return Lists.concat(interests.standing(), clock.standing());
+  }
+
+  /** Puts the standing at {@code version} in place of the effect of all passing notices. */
+  void restore(List<Dated> standing, long version) {
+    interests.clear();
+    for (Dated dated : standing) {
+      if (dated.controlRecord() instanceof Command.Clock time) {
+        clock = clock.set(time, dated.version());
+      } else {
+        take(dated.controlRecord(), dated.version());
+      }
+    }
+    publish(standing.stream().map(Dated::controlRecord).toList(), version);
+  }
+
+  private void take(Command.ControlRecord controlRecord, long version) {
+    switch (controlRecord) {
+      case Command.Define define -> define(define, version);
+      case Command.Build(BuildOrder order) -> {
+        // A definition that comes after its cancel is taken for a repeat.
+        if (order instanceof BuildOrder.Cancel(long ticket)) {
+          if (isNew(ticket, version)) {
+            listener.rejected(ticket, ViewChanges.canceled());
+          } else {
+            tellAgain(ticket, version);
+          }
+        }
+        viewChanges.obey(order, version);
+      }
+      case Command.Settle settle -> settle(settle, version);
+      case Command.CatalogSnapshot _ -> {
+        catalog = catalog.trimmed();
+        if (!catalog.level().isAtLeast(Level.V6)) {
+          // Other nodes may start from the catalog snapshot that format 5 has saved of this notice.
+          catalog = catalog.with(catalog.access().forgettingDropped());
+        }
+        recapped = version;
+      }
+      case Command.Upgrade(Level level) -> upgrade(level, version);
+      case Command.Renumber renumber -> renumber(renumber, version);
+      case Command.Clock time -> clock = clock.after(time, version);
+      case Command.Watch watch ->
+          interests.set(watch.relation(), watch.node(), watch.interest(), version);
+    }
+  }
+
+  /**
+   * It is a catalog snapshot too, so that no start after the next cut runs the older level's
+   * notices.
+   */
+  private void upgrade(Level level, long version) {
+    if (catalog.level().isAtLeast(level)) {
+      return;
+    }
+    boolean isFromLevel5 = catalog.level() == Level.V5;
+    catalog = viewChanges.distrustAll(catalog, version).with(level);
+    recapped = version;
+    for (Relation relation : catalog.relations()) {
+      if (relation instanceof Relation.Table table) {
+        Relation.Table kept =
+            isFromLevel5 ? OldDefaults.keptWhole(OldChecks.keptWorking(table)) : table;
+        kept = level == Level.V7 ? OldChecks.keptInC(kept) : kept;
+        catalog = kept.equals(table) ? catalog : catalog.altered(kept, version);
+      }
+    }
+    if (isFromLevel5) {
+      upgraded = catalog.isUnused() ? 0 : version;
+    }
+  }
+
+  private void renumber(Command.Renumber notice, long epoch) {
+    if (notice.roster() > catalog.numbering().roster()) {
+      long firstInDoubt = Math.min(epoch - 1, notice.lastSharedEpoch()) + 1;
+      catalog =
+          catalog.with(
+              catalog
+                  .numbering()
+                  .skipping(notice.roster(), epoch, notice.firstVersion(), firstInDoubt));
+    }
+  }
+
+  private void publish(List<Command.ControlRecord> controlRecords, long version) {
+    Plan plan = planner.plan();
+    epochCatalog =
+        new EpochCatalog(
+            catalog,
+            plan,
+            interests.watches(catalog, plan),
+            viewChanges.waiting(),
+            viewChanges.postponed.all(),
+            recapped,
+            upgraded,
+            partialVersions,
+            clock);
+    listener.published(epochCatalog);
+    listener.applied(controlRecords, version);
+  }
+
+  private boolean isNew(long ticket, long version) {
+    while (!ticketsSeen.isEmpty()
+        && ticketsSeen.firstEntry().getValue() < version - TICKET_EPOCHS) {
+      ticketsSeen.pollFirstEntry();
+    }
+    return ticketsSeen.putIfAbsent(ticket, version) == null && !viewChanges.isWaiting(ticket);
+  }
+
+  private void settle(Command.Settle settle, long version) {
+    long ticket = settle.ticket();
+    var _ = isNew(ticket, version);
+    boolean mayBeForgotten =
+        !listener.isMade(ticket)
+            && !viewChanges.isWaiting(ticket)
+            && listener.forgottenThrough() > 0
+            && catalog.numbering().versionOf(listener.forgottenThrough()) > settle.sinceVersion();
+    if (mayBeForgotten) {
+      listener.rejected(
+          ticket, new SqlException(SqlState.OUTCOME_UNKNOWN, "the catalog no longer remembers it"));
+    } else {
+      tellAgain(ticket, version);
+    }
+  }
+
+  /** Its sender may still wait, if another has used the ticket up. A build tells when it ends. */
+  private void tellAgain(long ticket, long version) {
+    if (Ticket.isDrawn(ticket) && !viewChanges.isWaiting(ticket)) {
+      listener.tellAgain(ticket, version);
+    }
+  }
+
+  private void define(Command.Define define, long version) {
+    if (!isNew(define.ticket(), version)) {
+      tellAgain(define.ticket(), version);
+      return;
+    }
+    try {
+      if (!(define.definition() instanceof Definition.Restore)) {
+        RestoreMarker.requireNone(catalog);
+      }
+      catalog = CatalogEdit.withoutStaleNames(catalog, viewChanges);
+      make(define.ticket(), define.definition(), define.author(), version);
+    } catch (SqlException error) {
+      listener.rejected(define.ticket(), error);
+    }
+  }
+
+  private void make(long ticket, Definition definition, long author, long version) {
+    Optional<String> name = definition.definedName();
+    if (name.filter(catalog::isHeld).isPresent()) {
+      // Its author tries again until the other transaction has ended.
+      throw Violations.heldUp();
+    }
+    if (definition instanceof Definition.Uncommitted(Definition creation, StagedName holder)) {
+      boolean isNew = catalog.find(name.orElseThrow()).isEmpty();
+      if (!isNew && !(creation instanceof Definition.Create)) {
+        // No rollback could bring back what it would replace.
+        throw Violations.replaced(name.get());
+      }
+      make(ticket, creation, author, version);
+      catalog = isNew ? catalog.holding(name.get(), holder) : catalog;
+    } else if (definition instanceof Definition.Restore(RestoreStep step)) {
+      Authorship.check(definition, author, catalog);
+      catalog = Restores.apply(step, catalog, planner, version);
+      if (step instanceof RestoreStep.Finish) {
+        listener.forgetThrough(version);
+      }
+      listener.defined(ticket, version, true);
+    } else if (definition.viewsToBuild().isEmpty()) {
+      edit(ticket, definition, author, version);
+    } else {
+      build(ticket, definition, author, version);
+    }
+  }
+
+  private void build(long ticket, Definition definition, long author, long version) {
+    Authorship.check(definition, author, catalog);
+    if (definition instanceof Definition.Create create && !CatalogEdit.isWanted(create, catalog)) {
+      listener.defined(ticket, version, false);
+      return;
+    }
+    if (definition instanceof Definition.Replace replace) {
+      PlainViews.checkAllFit(replace, catalog);
+    }
+    catalog =
+        Authorship.withOwner(
+            definition,
+            author,
+            catalog,
+            viewChanges.begin(ticket, definition.viewsToBuild(), catalog));
+  }
+
+  private void edit(long ticket, Definition definition, long author, long version) {
+    // A new view may read what its own transaction has created, of which it names no holder.
+    boolean seesAll =
+        catalog.holders().isEmpty()
+            || definition instanceof Definition.Rollback
+            || definition.definedName().isPresent();
+    if (!seesAll && !tryWithoutOthers(definition, author, version)) {
+      listener.defined(ticket, version, false);
+      return;
+    }
+    CatalogEdit edit = new CatalogEdit(catalog, viewChanges, version);
+    boolean isChanged;
+    try {
+      isChanged = edit.apply(definition, author);
+    } catch (SqlException error) {
+      throw isOnlyHeldUp(definition, author, version) ? Violations.heldUp() : error;
+    }
+    edit.unbuilt.forEach(viewChanges::cancel);
+    release(edit.dropped);
+    edit.replacedPlainViews.forEach(viewChanges::abandonAllThatNeed);
+    catalog = edit.catalog();
+    if (definition instanceof Definition.ChangeTables || definition instanceof Definition.Batch) {
+      tableChanges.add(ticket);
+    }
+    listener.defined(ticket, version, isChanged);
+  }
+
+  /** Whether only the uncommitted relations of other transactions stand in a definition's way. */
+  private boolean isOnlyHeldUp(Definition definition, long author, long version) {
+    if (catalog.holders().isEmpty()) {
+      return false;
+    }
+    try {
+      return tryWithoutOthers(definition, author, version);
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
+  /** Whether it would change the catalog that its author sees. Throws if it would fail there. */
+  private boolean tryWithoutOthers(Definition definition, long author, long version) {
+    List<StagedName> own = definition instanceof Definition.Batch batch ? batch.kept() : List.of();
+    return new CatalogEdit(catalog.committedOrHeldBy(Set.copyOf(own)), viewChanges, version)
+        .apply(definition, author);
+  }
+
+  /** Ends the builds and the operators of relations that are dropped. */
+  private void release(List<Relation> dropped) {
+    dropped.forEach(relation -> viewChanges.cancel(relation.name()));
+    dropped.forEach(viewChanges::abandonAllThatNeed);
+    for (Relation relation : dropped) {
+      if (relation instanceof Relation.View) {
+        planner.remove(relation.id());
+      }
+    }
+  }
+}
