@@ -6,12 +6,24 @@ import dev.dunlin.core.SqlException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** A chained future wraps its failure, and the gateway's callers expect the error itself. */
 final class Futures {
   private Futures() {}
+
+  /** Starts a request, and fails its result with whatever that throws. */
+  static <T> CompletableFuture<T> request(Consumer<CompletableFuture<T>> start) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    try {
+      start.accept(result);
+    } catch (RuntimeException failure) {
+      result.completeExceptionally(SqlException.of(failure));
+    }
+    return result;
+  }
 
   static SqlException errorOf(Throwable failure) {
     return SqlException.of((RuntimeException) causeOf(failure));

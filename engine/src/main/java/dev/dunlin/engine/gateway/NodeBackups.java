@@ -98,7 +98,7 @@ final class NodeBackups implements Backups {
 
   @Override
   public CompletableFuture<Boolean> load(long backup, BackupBlock block) {
-    return Gateway.request(result ->
+    return Futures.request(result ->
         acknowledgments.relay(loads.start(backup, block, epochCatalog.get().catalog()), result));
   }
 
@@ -118,7 +118,7 @@ final class NodeBackups implements Backups {
 
   /** A whole catalog takes too long to encode on the event loop. */
   private CompletableFuture<Database.Defined> define(CompletableFuture<RestoreStep> step) {
-    return Gateway.request(result ->
+    return Futures.request(result ->
         Futures.relay(
             step.thenComposeAsync(
                 ready -> database.define(new Definition.Restore(ready)), gatewayContext.queries),
@@ -128,7 +128,7 @@ final class NodeBackups implements Backups {
   private <T> CompletableFuture<T> onEventLoop(Supplier<CompletableFuture<T>> start) {
     CompletableFuture<T> result = new CompletableFuture<>();
     gatewayContext.eventLoop.execute(
-        () -> Futures.relay(Gateway.<T>request(own -> Futures.relay(start.get(), own)), result));
+        () -> Futures.relay(Futures.<T>request(own -> Futures.relay(start.get(), own)), result));
     return result;
   }
 }

@@ -9,8 +9,6 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Database.Saved;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.rules.Authorship;
-import dev.dunlin.engine.rules.EpochCatalog;
-import dev.dunlin.membership.Tenure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -22,18 +20,9 @@ import java.util.concurrent.atomic.AtomicLong;
  * loop.
  */
 final class WriteRequests {
-  /** What it needs of its gateway. Any thread may call. */
-  interface Host {
-    long finishedVersion();
-
-    EpochCatalog epochCatalog();
-
-    /** Runs {@code start} on the event loop, or fails the result if that tenure is over. */
-    void startIn(Tenure sentIn, CompletableFuture<?> result, Runnable start);
-  }
 
   private final GatewayContext gatewayContext;
-  private final Host host;
+  private final GatewayState state;
   private final Database database;
   private final Writes writes;
   private final Definitions definitions;
@@ -42,12 +31,12 @@ final class WriteRequests {
 
   WriteRequests(
       GatewayContext gatewayContext,
-      Host host,
+      GatewayState state,
       Database database,
       Writes writes,
       Definitions definitions) {
     this.gatewayContext = gatewayContext;
-    this.host = host;
+    this.state = state;
     this.database = database;
     this.writes = writes;
     this.definitions = definitions;
@@ -63,12 +52,12 @@ final class WriteRequests {
 
   WriteId name() {
     return new WriteId(
-        WriteId.dated(producer, host.finishedVersion()), sequences.incrementAndGet());
+        WriteId.dated(producer, state.finishedVersion()), sequences.incrementAndGet());
   }
 
   Saved nothing(Database.Write write) {
     return new Saved(
-        host.finishedVersion(), 0, new LongColumn(new long[0]), write.mutation().rows());
+        state.finishedVersion(), 0, new LongColumn(new long[0]), write.mutation().rows());
   }
 
   CompletableFuture<Saved> write(SplitWrite split, PendingWrite.Terms terms, Caller caller) {
@@ -81,7 +70,7 @@ final class WriteRequests {
     CompletableFuture<Saved> settled = new CompletableFuture<>();
     PendingWrite pending =
         new PendingWrite(List.of(split), terms, onlyDeletes, caller, gatewayContext, settled);
-    host.startIn(caller.tenure(), settled, () -> writes.start(pending));
+    state.startIn(caller.tenure(), settled, () -> writes.start(pending));
     return settled.thenCompose(saved -> {
       CompletableFuture<Saved> shown = CompletableFuture.completedFuture(saved);
       for (RelationId stage : pending.stagesOfEarlierTries()) {
@@ -115,7 +104,7 @@ final class WriteRequests {
         new PendingWrite(splits, terms, onlyDeletes, caller, gatewayContext, rows);
     CompletableFuture<Saved> result =
         defining.map(definition -> followedBy(rows, definition)).orElse(rows);
-    host.startIn(
+    state.startIn(
         caller.tenure(),
         rows,
         () -> {
@@ -127,7 +116,7 @@ final class WriteRequests {
   }
 
   private PendingWrite.Defining defining(Database.TableChanges tables) {
-    Authorship.check(tables.change(), tables.author(), host.epochCatalog().catalog());
+    Authorship.check(tables.change(), tables.author(), state.epochCatalog().catalog());
     return new PendingWrite.Defining(
         new Command.Define(gatewayContext.newTicket(), tables.author(), tables.change()),
         new CompletableFuture<>());

@@ -1,0 +1,56 @@
+package dev.dunlin.engine.api;
+
+import dev.dunlin.core.RelationId;
+import dev.dunlin.engine.api.Database.Answer;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Numbering;
+import dev.dunlin.plan.Query;
+import dev.dunlin.plan.Relation;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/** The calls of a {@link Database} that read and subscribe. */
+public interface DatabaseReads {
+  /** Holds every definition that any node has reported as done, unless this node is cut off. */
+  Catalog catalog();
+
+  /** The catalog, once every shard's owner has shown that this node is not cut off. */
+  CompletableFuture<Catalog> confirmCatalog();
+
+  /**
+   * Reads one version, no lower than {@code versionMin}. Unless {@code latest}, it sees every write
+   * that was saved before. Only if {@code latest} can it read a suspended view, at the last version
+   * of that, however low.
+   */
+  CompletableFuture<Answer> read(Query query, long versionMin, boolean latest);
+
+  /** The same, but rows that are in no order may come with a spool, and then have no limit. */
+  default CompletableFuture<Answer> readAnySize(Query query, long versionMin, boolean latest) {
+    return read(query, versionMin, latest);
+  }
+
+  /**
+   * A fresh read of any size, for a query that scans a table once, and makes each of its rows from
+   * one key of that. Unless it is stale, its answer has {@link Answer#pages} in place of rows.
+   */
+  CompletableFuture<Answer> readInPages(Query query, RelationId table, long versionMin);
+
+  /**
+   * Follows a table or view: from a snapshot, from the changes {@code after} a version, or with
+   * neither from now. No version below {@code versionMin} is given as the snapshot.
+   */
+  Subscription subscribe(Relation relation, OptionalLong after, boolean snapshot, long versionMin);
+
+  /** Room on this node's disk for rows that have to wait. */
+  Spool newSpool();
+
+  /** How versions have skipped, as far as this node knows. It is there in an outage too. */
+  default Numbering knownNumbering() {
+    return Numbering.PLAIN;
+  }
+
+  /** The time by which rows expire, as far as this node knows it, or 0. */
+  default long clockMicros() {
+    return 0;
+  }
+}

@@ -1,0 +1,167 @@
+package dev.dunlin.engine.gateway;
+
+import static dev.dunlin.engine.gateway.Futures.request;
+
+import dev.dunlin.core.RelationId;
+import dev.dunlin.engine.api.Database.Answer;
+import dev.dunlin.engine.api.DatabaseReads;
+import dev.dunlin.engine.api.Spool;
+import dev.dunlin.engine.api.Subscription;
+import dev.dunlin.engine.rules.CatalogVersion;
+import dev.dunlin.overlay.Roster;
+import dev.dunlin.overlay.Shard;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Numbering;
+import dev.dunlin.plan.Query;
+import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Rels;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Takes clients' reads and subscriptions on their threads, and hands them to the event loop. */
+final class ReadGateway implements DatabaseReads {
+  private final GatewayContext context;
+  private final GatewayState state;
+  private final Reads reads;
+  private final Feeds feeds;
+  private final ScatterGather scatterGather;
+  private final HistoryReads history;
+
+  ReadGateway(
+      GatewayContext context,
+      GatewayState state,
+      Reads reads,
+      Feeds feeds,
+      ScatterGather scatterGather,
+      HistoryReads history) {
+    this.context = context;
+    this.state = state;
+    this.reads = reads;
+    this.feeds = feeds;
+    this.scatterGather = scatterGather;
+    this.history = history;
+  }
+
+  @Override
+  public Catalog catalog() {
+    return state.epochCatalog().catalog();
+  }
+
+  @Override
+  public CompletableFuture<Catalog> confirmCatalog() {
+    Query nothing =
+        new Query(new Rel.Values(List.of(), List.of()), List.of(), List.of(), 0, Long.MAX_VALUE);
+    CompletableFuture<Answer> answered = new CompletableFuture<>();
+    context.eventLoop.execute(() -> reads.start(nothing, 0, !mayAllOwnersBeOut(), false, answered));
+    return answered.thenApply(answer -> {
+      if (answer.stale()) {
+        throw GatewayContext.unavailable();
+      }
+      return catalog();
+    });
+  }
+
+  /**
+   * Owners that are no majority may all have been voted out, and still answer each other. Only a
+   * new version, which they could not log, then shows that the catalog is current.
+   */
+  private boolean mayAllOwnersBeOut() {
+    if (context.cluster() == null) {
+      return false;
+    }
+    Roster roster = context.place().ring().roster();
+    return 2 * roster.shards().stream().map(Shard::owner).distinct().count()
+        <= roster.members().size();
+  }
+
+  @Override
+  public CompletableFuture<Answer> read(Query query, long versionMin, boolean latest) {
+    return read(query, versionMin, latest, false);
+  }
+
+  @Override
+  public CompletableFuture<Answer> readAnySize(Query query, long versionMin, boolean latest) {
+    return read(query, versionMin, latest, true);
+  }
+
+  private CompletableFuture<Answer> read(
+      Query query, long versionMin, boolean latest, boolean anySize) {
+    return request(result -> {
+      if (!Rels.needsVersion(query.rows())) {
+        long version = Math.max(state.finishedVersion(), versionMin);
+        Supplier<Answer> answer =
+            () ->
+                new Answer(
+                    version,
+                    false,
+                    Reads.finish(
+                        Reads.split(
+                            query, version, OptionalLong.empty(), CatalogVersion.EMPTY::require),
+                        List.of()));
+        context.queries.execute(new LastStep<>(List.of(), answer, result));
+      } else {
+        context.eventLoop.execute(() -> reads.start(query, versionMin, latest, anySize, result));
+      }
+    });
+  }
+
+  @Override
+  public CompletableFuture<Answer> readInPages(Query query, RelationId table, long versionMin) {
+    return request(result ->
+        context.eventLoop.execute(() -> reads.startInPages(query, table, versionMin, result)));
+  }
+
+  @Override
+  public Subscription subscribe(
+      Relation relation, OptionalLong after, boolean snapshot, long versionMin) {
+    Subscription whole =
+        new WholeWrites(
+            relation,
+            everyEpoch(relation, after, snapshot, versionMin),
+            after,
+            snapshot,
+            version -> everyEpoch(relation, OptionalLong.of(version), false, 0),
+            context);
+    return new ResumableSubscription(whole, after, context);
+  }
+
+  private EpochChanges everyEpoch(
+      Relation relation, OptionalLong after, boolean snapshot, long versionMin) {
+    Subscriber first = follow(relation, after, snapshot, versionMin);
+    return relation instanceof Relation.View view
+        ? new ViewSubscription(
+            view,
+            after,
+            first,
+            (same, version) -> follow(same, OptionalLong.of(version), false, 0),
+            context,
+            scatterGather)
+        : first.subscriberBuffer;
+  }
+
+  private Subscriber follow(
+      Relation relation, OptionalLong after, boolean snapshot, long versionMin) {
+    Subscriber subscriber =
+        new Subscriber(relation, after, snapshot, versionMin, context, scatterGather, history);
+    context.eventLoop.execute(() -> feeds.subscribe(relation.origin(), subscriber));
+    return subscriber;
+  }
+
+  @Override
+  public Spool newSpool() {
+    return context.newSpool();
+  }
+
+  @Override
+  public Numbering knownNumbering() {
+    return context.numbering();
+  }
+
+  @Override
+  public long clockMicros() {
+    return context.clockMicros;
+  }
+}
