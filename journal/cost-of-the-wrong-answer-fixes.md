@@ -47,3 +47,5 @@ The worst acknowledgment took 21.7 s after a return, and 2.5 s after a kill. The
 The first suspect is that [a start now drops its files from the page cache](bugs/restart-trusts-the-page-cache.md), so a returning node reads gigabytes from the disk that all five share.
 Others are the changes to expiry, the seeds, and the host: the run waited 128 s for its CPUs, where 5 to 50 is usual.
 On that machine a `steady` run with seeds 94813 and 94814 was slow for both: a p99 of 1,406 ms and 53 µs an event for the release, and 966 ms and 40 µs for `0e681c1e`.
+
+One more run, with the same seeds and that drop deleted, refused 0.003% of inputs. Its latest result was 6.9 s late, and its disks peaked at 1,611 B. It waited 193 s for its CPUs. A start now drops only files that may lack a sync.

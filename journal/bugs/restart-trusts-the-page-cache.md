@@ -14,4 +14,7 @@ After `POSIX_FADV_DONTNEED` the same read failed with `EIO`. So a restarted repl
 **What else was weighed.** A mark that the last sync failed would have to be written to the failing disk, and a process can be killed before it hears of the failure.
 Writing the last bytes again needs to know which they are.
 
-**Cost.** A restarted node reads its checkpoints from the disk, where it had them cached. It reads them all at a start anyway, to check them. The time was not measured.
+**Cost.** A restarted node reads its checkpoints from the disk, where it had them cached. We wrongly thought that a start reads them all anyway, and did not measure it. It reads only headers, and [returns then held up writes](../cost-of-the-wrong-answer-fixes.md#kills-in-the-sixth-hour-a-possible-regression).
+
+**The second fix.** A mark of success works where one of failure cannot. A file that is closed after a good sync gets fixed nanoseconds in its time of change, which any later write resets. A start drops only the files without that mark.
+A file system with coarser times loses the mark, and all files are dropped as before. The test is `aStartKeepsASyncedFileCachedUnlessItWasWrittenAgain`.

@@ -10,6 +10,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.time.temporal.ChronoField;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -37,6 +40,12 @@ import org.jspecify.annotations.Nullable;
 final class FileDisk implements Disk, AutoCloseable {
   /** The JDK copies each call through a native buffer of its size, which it then keeps. */
   private static final int CALL_BYTES_MAX = 1 << 20;
+
+  /**
+   * The nanoseconds in the time of change of a file whose bytes have all been synced. Any later
+   * write ends the mark, since the system then sets the time anew. A lost mark costs only reads.
+   */
+  private static final int SYNCED_NANOS = 314_159_265;
 
   private sealed interface Change {}
 
@@ -82,7 +91,9 @@ final class FileDisk implements Disk, AutoCloseable {
         // A killed process may have left bytes in the page cache alone, and they will be read.
         DurableFiles.sync(file);
         // After a failed sync, Linux keeps pages that the disk lacks, and counts them as clean.
-        Linux.evict(file);
+        if (!isMarkedSynced(file)) {
+          Linux.evict(file);
+        }
       }
     }
     DurableFiles.sync(folder);
@@ -311,6 +322,7 @@ final class FileDisk implements Disk, AutoCloseable {
         file.getValue().force(false);
       } else {
         file.getValue().close();
+        markSynced(folder.resolve(file.getKey()));
         files.remove();
       }
     }
@@ -318,6 +330,17 @@ final class FileDisk implements Disk, AutoCloseable {
       DurableFiles.sync(folder);
       namesChanged = false;
     }
+  }
+
+  private static void markSynced(Path file) throws IOException {
+    Instant changed = Files.getLastModifiedTime(file).toInstant();
+    Files.setLastModifiedTime(
+        file, FileTime.from(changed.with(ChronoField.NANO_OF_SECOND, SYNCED_NANOS)));
+  }
+
+  private static boolean isMarkedSynced(Path file) throws IOException {
+    return Files.getLastModifiedTime(file).toInstant().get(ChronoField.NANO_OF_SECOND)
+        == SYNCED_NANOS;
   }
 
   private NodeException failure(String verb, Exception cause) {

@@ -77,12 +77,31 @@ class FileDiskTest {
 
   /** After a failed sync, the page cache has bytes that the disk lacks. */
   @Test
-  void aStartReadsNothingFromThePageCache() throws Exception {
+  void aStartReadsNoUnsyncedFileFromThePageCache() throws Exception {
     assumeTrue(Linux.IS_KNOWN && !Files.getFileStore(folder).type().equals("tmpfs"));
     Path file = Files.write(folder.resolve("a"), new byte[100]);
     assertThat(isCached(file)).isTrue();
     try (FileDisk _ = open()) {
       assertThat(isCached(file)).isFalse();
+    }
+  }
+
+  @Test
+  void aStartKeepsASyncedFileCachedUnlessItWasWrittenAgain() throws Exception {
+    assumeTrue(Linux.IS_KNOWN && !Files.getFileStore(folder).type().equals("tmpfs"));
+    try (FileDisk disk = open()) {
+      disk.append("kept", new byte[100]);
+      disk.append("written", new byte[100]);
+      // The second sync closes them.
+      for (int sync = 0; sync < 2; sync++) {
+        disk.sync(() -> {});
+        callbacks.take().run();
+      }
+      disk.append("written", new byte[100]);
+    }
+    try (FileDisk _ = open()) {
+      assertThat(isCached(folder.resolve("kept"))).isTrue();
+      assertThat(isCached(folder.resolve("written"))).isFalse();
     }
   }
 
