@@ -63,6 +63,35 @@ class CorrectionsTest {
   }
 
   @Test
+  void aDefaultThatOnlyTheDatabaseHasIsNotTakenForTheRevisionOfADelete(Rig rig) throws Exception {
+    String fromPostgres = ",'source':{'connector':'postgresql','db':'shop'}";
+    Map<String, String> oldRows =
+        Map.of(
+            "one_default", "{'id':1,'rev':5,'amount':null}",
+            "two_defaults", "{'id':1,'rev':5,'amount':30}" + fromPostgres,
+            "high_default", "{'id':1,'rev':100,'amount':30}" + fromPostgres);
+    for (Map.Entry<String, String> old : oldRows.entrySet()) {
+      Feed feed = Feed.create(rig, old.getKey(), 1, REVISED, DEBEZIUM + ", unchecked = 'all'");
+      rig.sql("INSERT INTO %s VALUES (1, 9, 90), (2, 5, 30)".formatted(feed.name()));
+      feed.send(2, "{'op':'d','before':{'id':2,'rev':5,'amount':30}" + fromPostgres + "}");
+      feed.send(1, "{'op':'d','before':" + old.getValue() + "}");
+    }
+    for (String name : oldRows.keySet()) {
+      Feed feed = new Feed(rig, name);
+      var _ = feed.awaitStallAt(1, "may be a default");
+      rig.sql("DELETE FROM %s WHERE id = 1".formatted(name));
+      assertThat(feed.rows()).isEmpty();
+    }
+
+    Feed flat = Feed.create(rig, "flat_defaults", 1, REVISED, UPSERT);
+    flat.send(1, "{'id':1,'rev':9,'amount':90}");
+    flat.send(1, "{'id':1,'rev':5,'amount':30,'__deleted':'true'}");
+    flat.send(1, null);
+    rig.sql(flat.awaitStallAt(1, "may be a default"));
+    assertThat(flat.rows()).containsExactly("1|9|90");
+  }
+
+  @Test
   void aValueThatSaysItDeletesDoes(Rig rig) throws Exception {
     for (String format : List.of("json", "upsert")) {
       String name = "marked_" + format;
@@ -74,7 +103,7 @@ class CorrectionsTest {
       feed.send(4, "{'_op':'DELETE','id':4,'rev':6}");
       feed.send(4, "{'id':4,'rev':6,'amount':60}");
       feed.send(5, "{'id':5,'rev':5,'amount':50,'__op':'d'}");
-      feed.send(6, "{'id':6,'rev':4,'amount':40,'__deleted':'true'}");
+      feed.send(6, "{'id':6,'rev':4,'amount':40,'_op':'delete'}");
       feed.send(6, null);
       feed.send(7, "{'id':7,'rev':6,'amount':60,'__deleted':'false','_op':'upsert'}");
       feed.send(9, "{'id':9,'rev':6,'amount':60,'_op':'remove'}");

@@ -270,7 +270,8 @@ final class DebeziumDecoder implements Decoder.Format {
             event.before,
             spelling,
             hasSchema ? valueEnvelope.defaults() : null,
-            () -> hasSchema && hasWholeRow(record));
+            () -> hasSchema && hasWholeRow(record),
+            event.isFromPostgres());
     return new Effect(
         verdict == OldRevisions.Verdict.NOT_SENT
             ? old

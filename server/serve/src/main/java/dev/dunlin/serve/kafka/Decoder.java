@@ -73,7 +73,7 @@ final class Decoder {
    * @param unsent the columns that keep their stored values
    * @param omitted the columns that have their defaults only because the record leaves them out
    * @param movesTo the key that the deleted row is about to get
-   * @param isRevisionInDoubt whether the delete is rejected if it loses. See {@link OldRevisions}
+   * @param revision how far a delete's revision can be trusted
    */
   @SuppressWarnings("ArrayRecordComponent")
   record Needs(
@@ -81,7 +81,7 @@ final class Decoder {
       List<Integer> omitted,
       @Nullable Object @Nullable [] movesTo,
       @Nullable Expected expected,
-      boolean isRevisionInDoubt) {
+      OldRevisions.Verdict revision) {
     static final Needs NONE = new Needs(List.of(), List.of(), null, null);
 
     Needs(
@@ -89,12 +89,16 @@ final class Decoder {
         List<Integer> omitted,
         @Nullable Object @Nullable [] movesTo,
         @Nullable Expected expected) {
-      this(unsent, omitted, movesTo, expected, false);
+      this(unsent, omitted, movesTo, expected, OldRevisions.Verdict.SENT);
     }
 
     Needs withRevision(OldRevisions.Verdict verdict) {
-      return new Needs(
-          unsent, omitted, movesTo, expected, verdict == OldRevisions.Verdict.IN_DOUBT);
+      return new Needs(unsent, omitted, movesTo, expected, verdict);
+    }
+
+    boolean isRevisionInDoubt() {
+      return revision == OldRevisions.Verdict.IN_DOUBT
+          || revision == OldRevisions.Verdict.MUST_MATCH;
     }
   }
 

@@ -21,7 +21,12 @@ final class OldRevisions {
     /** The delete takes the row that it finds. */
     NOT_SENT,
     /** Both readings delete a row with this revision or a lower one. They differ for a higher. */
-    IN_DOUBT
+    IN_DOUBT,
+    /**
+     * It may be any default of the database. Both readings delete a row with just this revision. A
+     * default above the row's would leave a tombstone that beats the key's next row.
+     */
+    MUST_MATCH
   }
 
   private final Relation.Table table;
@@ -35,19 +40,21 @@ final class OldRevisions {
   static SqlException inDoubt() {
     return new SqlException(
             SqlState.INVALID_TEXT,
-            "the delete's revision is below the stored one, but may be a default in place of a value that was not sent")
+            "the delete's revision is not the stored one, and may be a default in place of a value that was not sent")
         .withDetail("Give the database's table REPLICA IDENTITY FULL, and send schemas.");
   }
 
   /**
    * @param schemaDefaults the database's defaults, or null if the record has no schema
    * @param isWhole whether the schema proves that every column was sent
+   * @param mayBeFromPostgres whether the event says so, or was flattened and cannot say
    */
   Verdict judge(
       JsonRow old,
       JsonRow.Spelling spelling,
       @Nullable Map<String, String> schemaDefaults,
-      BooleanSupplier isWhole) {
+      BooleanSupplier isWhole,
+      boolean mayBeFromPostgres) {
     int revision = table.options().revision().orElse(-1);
     if (revision < 0 || rows.isStamped(revision) || old.given(revision).isEmpty()) {
       return Verdict.NOT_SENT;
@@ -68,13 +75,21 @@ final class OldRevisions {
           isFiller.or(
               c -> rows.isDefault(old, c, spelling) || (c == revision && old.given(c).equals("1")));
     }
-    if (!mayBeFiller.test(revision) || isWhole.getAsBoolean()) {
+    boolean mayLackAllOthers =
+        IntStream.range(0, table.fields().size())
+            .filter(c -> c != revision && !table.primaryKey().contains(c))
+            .filter(c -> !Placeholder.is(old.given(c)))
+            .allMatch(mayBeFiller);
+    if (mayBeFiller.test(revision) && !isWhole.getAsBoolean()) {
+      return mayLackAllOthers ? Verdict.NOT_SENT : Verdict.IN_DOUBT;
+    }
+    if (schemaDefaults != null) {
       return Verdict.SENT;
     }
-    return IntStream.range(0, table.fields().size())
-            .filter(c -> !table.primaryKey().contains(c) && !Placeholder.is(old.given(c)))
-            .allMatch(mayBeFiller)
-        ? Verdict.NOT_SENT
-        : Verdict.IN_DOUBT;
+    // With no schema, every value of PostgreSQL's old row may be a default that only it has.
+    if (mayBeFromPostgres) {
+      return Verdict.MUST_MATCH;
+    }
+    return mayLackAllOthers ? Verdict.IN_DOUBT : Verdict.SENT;
   }
 }

@@ -109,7 +109,7 @@ final class RowDecoder implements Decoder.Format {
     tombstones.noteDelete(record);
     OldRevisions.Verdict verdict =
         mayHaveFillers
-            ? oldRevisions.judge(value, plain, null, () -> false)
+            ? oldRevisions.judge(value, plain, null, () -> false, /* mayBeFromPostgres= */ true)
             : OldRevisions.Verdict.SENT;
     @Nullable Object[] row = withKey(rows.key(value, plain, record), record);
     return new Effect(

@@ -111,7 +111,7 @@ final class StoredRows {
     if (!isAsExpected(effect)) {
       throw requireNonNull(effect.needs().expected()).misfit();
     }
-    if (deleted != null && effect.needs().isRevisionInDoubt() && loses(deleted)) {
+    if (deleted != null && isAmbiguous(deleted, effect.needs().revision())) {
       throw OldRevisions.inDoubt();
     }
     String guard = null;
@@ -156,6 +156,19 @@ final class StoredRows {
   private boolean isAsExpected(Decoder.Effect effect) {
     Decoder.Expected expected = effect.needs().expected();
     return expected == null || expected.fits(row(effect.deleted()));
+  }
+
+  /** Whether it matters if this delete's revision is the row's own or a filler. */
+  private boolean isAmbiguous(@Nullable Object[] deleted, OldRevisions.Verdict revision) {
+    @Nullable Object[] old = row(deleted);
+    return switch (revision) {
+      case SENT, NOT_SENT -> false;
+      case IN_DOUBT -> loses(deleted);
+      case MUST_MATCH ->
+          old != null
+              && table.options().revision().stream()
+                  .anyMatch(c -> !Objects.equals(deleted[c], old[c]));
+    };
   }
 
   private boolean loses(@Nullable Object[] row) {
