@@ -89,6 +89,61 @@ class GrowthTest {
     var _ = feed.awaitStallAt(1, "keys have moved");
   }
 
+  @Test
+  void oneMovedKeyInTheMiddleOfABacklogIsNoticed(Rig rig) throws Exception {
+    rig.createTopic("buried", 2);
+    for (int partition = 0; partition < 2; partition++) {
+      place(rig, "buried", partition, 10_000 * partition + 1000, 1000);
+      rig.send("buried", partition, "1", "{'n':1}");
+      place(rig, "buried", partition, 10_000 * partition + 2000, 1000);
+    }
+    var _ = follow(rig, "buried").awaitStallAt(0, "keys have moved");
+  }
+
+  @Test
+  void aBacklogThatCannotBeCheckedStallsUntilThatIsAccepted(Rig rig) throws Exception {
+    rig.createTopic("countless", 2);
+    place(rig, "countless", 0, 0, 30_000);
+    place(rig, "countless", 1, 30_000, 30_000);
+    rig.sql(follow(rig, "countless").awaitStallAt(0, "too many keys"));
+    rig.awaitRows("SELECT count(*) FROM countless", "60000");
+  }
+
+  @Test
+  void aKeyThatMovesAfterTheSourceWasCreatedWaitsForTheBacklog(Rig rig) throws Exception {
+    rig.createTopic("overtaken", 2);
+    try (KafkaProducer<String, String> slow = rig.producer(Map.of("transactional.id", "slow"))) {
+      // The open transaction has the old value read late, as a long backlog would.
+      slow.initTransactions();
+      slow.beginTransaction();
+      slow.send(new ProducerRecord<>("overtaken", 1, "1", "{\"n\":1}")).get();
+      rig.send("overtaken", 0, "2", "{'n':1}");
+      Feed feed = follow(rig, "overtaken");
+      rig.awaitRows("SELECT id FROM overtaken", "2");
+      rig.send("overtaken", 0, "1", "{'n':2}");
+      rig.awaitRows(
+          "SELECT next_offset + lag FROM dunlin.sources WHERE name = 'overtaken' AND kafka_partition = 0",
+          "2");
+      slow.commitTransaction();
+      assertThat(feed.rows()).containsExactly("1|2", "2|1");
+    }
+  }
+
+  private static Feed follow(Rig rig, String topic) throws Exception {
+    rig.sql("CREATE TABLE " + topic + PLAIN);
+    rig.createSource(topic, UPSERT);
+    return new Feed(rig, topic);
+  }
+
+  /** As a producer with a partitioner of its own does. */
+  private static void place(Rig rig, String topic, int partition, int firstKey, int keyCount) {
+    try (KafkaProducer<String, String> producer = rig.producer(Map.of())) {
+      for (int id = firstKey; id < firstKey + keyCount; id++) {
+        var _ = producer.send(new ProducerRecord<>(topic, partition, "" + id, "{\"n\":1}"));
+      }
+    }
+  }
+
   private static void grow(Rig rig, String topic, int count) throws Exception {
     rig.admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(count))).all().get();
     Rig.await(() -> partitionsOf(rig, topic), count);

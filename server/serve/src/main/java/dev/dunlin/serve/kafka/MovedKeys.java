@@ -18,8 +18,10 @@ import java.util.OptionalInt;
  * move, and {@link NewPartitions} has nothing to wait for.
  */
 final class MovedKeys {
-  /** The learned option that says so, until the operator accepts the count of partitions. */
-  static final Map<Option, String> FOUND = Map.of(Option.KEYS_MOVED, "true");
+  /** Values of {@link Option#KEYS_MOVED}, which stays until the operator accepts the count. */
+  private static final String FOUND = "true";
+
+  private static final String UNKNOWN = "unknown";
 
   private final Connector source;
   private final Relation.Table table;
@@ -40,18 +42,23 @@ final class MovedKeys {
     return accepted.map(Integer::valueOf).equals(Optional.of(partitionCount));
   }
 
-  /** Whether the topic's growth to this count has moved keys between its old partitions. */
-  boolean areMovedBy(int partitionCount, Topic topic, Map<Integer, Progress> saved) {
+  static Map<Option, String> optionsFor(KeyPlacement.Verdict verdict) {
+    return switch (verdict) {
+      case ORDERED -> Map.of();
+      case MOVED -> Map.of(Option.KEYS_MOVED, FOUND);
+      case TOO_MANY_KEYS -> Map.of(Option.KEYS_MOVED, UNKNOWN);
+    };
+  }
+
+  /** What to log with the topic's growth to this count. */
+  Map<Option, String> optionsForGrowth(int partitionCount) {
     if (table.key().isEmpty() || isAccepted(source, partitionCount)) {
-      return false;
+      return Map.of();
     }
-    if (partitionCount % source.partitions() != 0) {
-      return true;
-    }
-    // It may have grown in steps that no reader saw, as from 2 to 3 to 6.
-    Map<Integer, Long> unread = Offsets.startsOf(source);
-    saved.forEach((part, row) -> unread.merge(part, row.position(), Math::max));
-    return KeySample.showsMovedKeys(source, topic, source.partitions(), unread);
+    // A multiple may have come in steps that no reader saw, as from 2 to 3 to 6.
+    return partitionCount % source.partitions() == 0
+        ? BacklogScan.request(source.partitions())
+        : optionsFor(KeyPlacement.Verdict.MOVED);
   }
 
   /** Throws unless the records' revisions give their order. */
@@ -82,9 +89,13 @@ final class MovedKeys {
   }
 
   private SqlException stall(String danger) {
+    String cause =
+        source.option(Option.KEYS_MOVED).equals(Optional.of(UNKNOWN))
+            ? "no standard partitioner has placed the topic's records, and it has too many keys to check that none has moved between partitions"
+            : "keys have moved between the topic's partitions, as when it gains some";
     return new SqlException(
             SqlState.VERSION_TOO_OLD,
-            "keys have moved between the topic's partitions, as when it gains some, so " + danger)
+            cause + ", so " + danger)
         .withDetail(
             "Read the topic anew into a table whose revision column is the source's timestamp_column. If no row changes, or to accept rows that may be outdated, use ALTER SOURCE %s SET (accept_partitions = '%d')"
                 .formatted(source.name(), source.partitions()));

@@ -3,7 +3,6 @@ package dev.dunlin.serve.kafka;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.plan.Relation;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,7 +30,11 @@ final class NewPartitions {
     Set<Integer> first = Offsets.startsOf(shift.connector).keySet();
     for (int part : shift.parts) {
       if (table.key().isPresent() && !first.contains(part) && shift.position(part) == 0) {
-        held.put(part, Optional.empty());
+        // The older partitions' later records wait for this one's backlog, so it cannot wait for them.
+        TreeMap<Integer, Long> backlog = new TreeMap<>(Offsets.backlogEndsOf(shift.connector));
+        held.put(
+            part,
+            backlog.containsKey(part) ? Optional.of(backlog.headMap(part)) : Optional.empty());
         consumer.pause(List.of(topic.partition(part)));
       }
     }
@@ -43,17 +46,8 @@ final class NewPartitions {
         awaited.isEmpty() && ends.getOrDefault(part, 0L) > 0
             ? Optional.of(topic.ends(part))
             : awaited);
-    if (held.values().stream().allMatch(Optional::isEmpty)) {
-      return;
-    }
-    Map<Integer, Long> saved = new HashMap<>();
-    shift.saved().forEach((part, row) -> saved.put(part, row.position()));
     for (int part : List.copyOf(held.keySet())) {
-      if (requireNonNull(held.get(part))
-          .filter(awaited ->
-              awaited.entrySet().stream()
-                  .allMatch(end -> saved.getOrDefault(end.getKey(), 0L) >= end.getValue()))
-          .isPresent()) {
+      if (requireNonNull(held.get(part)).filter(shift::hasSaved).isPresent()) {
         held.remove(part);
         consumer.resume(List.of(topic.partition(part)));
       }

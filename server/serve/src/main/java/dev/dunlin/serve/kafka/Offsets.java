@@ -20,6 +20,11 @@ final class Offsets {
     return parse(source, Option.START_OFFSETS);
   }
 
+  /** Where the partitions that had unread records ended at the last {@link BacklogScan}. */
+  static Map<Integer, Long> backlogEndsOf(Connector source) {
+    return parse(source, Option.BACKLOG_ENDS);
+  }
+
   /** How often each partition has been rewound. */
   static Map<Integer, Long> rewindsOf(Connector source) {
     return parse(source, Option.REWINDS);
@@ -36,6 +41,7 @@ final class Offsets {
   static Map<Option, String> rewound(Connector source) {
     Map<Integer, Long> starts = startsOf(source);
     Map<Integer, Long> rewinds = rewindsOf(source);
+    Map<Integer, Long> backlogEnds = backlogEndsOf(source);
     for (String given : source.list(Option.REWIND)) {
       Matcher rewind = REWIND.matcher(given);
       if (!rewind.matches()) {
@@ -49,9 +55,11 @@ final class Offsets {
                 .formatted(next - 1, next));
       }
       starts.put(partition, Long.valueOf(rewind.group(2)));
+      // A partition that has lost records may never reach its former end.
+      backlogEnds.remove(partition);
     }
     return Map.of(
-        Option.REWIND, "", Option.REWINDS, text(rewinds), Option.START_OFFSETS, text(starts));
+        Option.REWIND, "", Option.REWINDS, text(rewinds), Option.START_OFFSETS, text(starts), Option.BACKLOG_ENDS, text(backlogEnds));
   }
 
   static String rewindStatement(Connector source, int partition, String offset) {

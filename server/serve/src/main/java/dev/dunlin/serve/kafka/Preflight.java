@@ -49,7 +49,7 @@ public final class Preflight {
             learn(altered.with(options), catalog.connectors().find(alter.name()), catalog));
         if (options.containsKey(Option.ACCEPT_PARTITIONS)
             && MovedKeys.isAccepted(altered, altered.partitions())) {
-          options.put(Option.KEYS_MOVED, "");
+          options.putAll(Map.of(Option.KEYS_MOVED, "", Option.SCAN_DUE, "", Option.BACKLOG_ENDS, ""));
         }
         options.putAll(checkUpstream(altered, alter.options().keySet(), catalog));
         yield new ConnectorChange.Alter(alter.kind(), alter.name(), alter.id(), options);
@@ -97,8 +97,9 @@ public final class Preflight {
         if (!MovedKeys.isAccepted(connector, shape.partitions())
             && before.isEmpty()
             && catalog.find(connector.relation()).flatMap(Relation::key).isPresent()
-            && KeySample.showsMovedKeys(connector, topic, shape.partitions(), starts)) {
-          learned.putAll(MovedKeys.FOUND);
+            && shape.partitions() > 1
+            && !starts.equals(topic.ends(shape.partitions()))) {
+          learned.putAll(BacklogScan.request(shape.partitions()));
         }
       }
       return learned;

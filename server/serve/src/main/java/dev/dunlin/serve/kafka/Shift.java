@@ -176,6 +176,14 @@ final class Shift implements ReaderHost {
         .collect(Collectors.toMap(Progress::part, row -> row));
   }
 
+  /** Whether each of these parts is saved up to its offset, whoever runs it. */
+  boolean hasSaved(Map<Integer, Long> offsets) {
+    Map<Integer, Long> positions = new TreeMap<>();
+    saved().forEach((part, row) -> positions.put(part, row.position()));
+    return offsets.entrySet().stream()
+        .allMatch(end -> positions.getOrDefault(end.getKey(), 0L) >= end.getValue());
+  }
+
   long position(int part) {
     return requireNonNull(progress.get(part)).position();
   }

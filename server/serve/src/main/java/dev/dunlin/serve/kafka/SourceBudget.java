@@ -6,6 +6,7 @@ import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Connectors;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -84,14 +85,14 @@ final class SourceBudget {
      * A poll unpacks hundreds of records, however large. But it ends before one whose deserializer
      * throws, and the next poll tries that again. Its first record is always taken.
      */
-    KafkaConsumer<byte[], byte[]> consumer(Connector source, int fetchBytes) {
+    KafkaConsumer<byte[], byte[]> consumer(
+        Connector source, int fetchBytes, Map<String, Object> moreSettings) {
       Gate keys = (headers, data) -> admit(headers, data, keysInPoll++ == 0 && valuesInPoll == 0);
       Gate values = (headers, data) -> admit(headers, data, valuesInPoll++ == 0 && keysInPoll <= 1);
-      return ClientSettings.consumer(
-          source,
-          Map.of("fetch.max.bytes", fetchBytes, "max.partition.fetch.bytes", fetchBytes),
-          keys,
-          values);
+      Map<String, Object> settings = new HashMap<>(moreSettings);
+      settings.put("fetch.max.bytes", fetchBytes);
+      settings.put("max.partition.fetch.bytes", fetchBytes);
+      return ClientSettings.consumer(source, settings, keys, values);
     }
 
     ConsumerRecords<byte[], byte[]> poll(KafkaConsumer<byte[], byte[]> consumer, Duration wait) {

@@ -40,6 +40,7 @@ final class SourceReader {
   private final PartitionEnds ends;
   private final SourceWrites writes;
   private final NewPartitions newPartitions;
+  private final BacklogBarrier backlog;
   private final MovedKeys movedKeys;
   private final SourceBudget.Account account;
   private final Continuity continuity;
@@ -81,6 +82,7 @@ final class SourceReader {
     }
     seek();
     newPartitions = new NewPartitions(shift, topic, consumer, writes.table());
+    backlog = new BacklogBarrier(shift, consumer);
     movedKeys = new MovedKeys(source, writes.table());
     partitionCount = topic.shape().partitions();
     compaction = new Compaction(source, topic);
@@ -90,9 +92,13 @@ final class SourceReader {
   /** Ends by throwing, or if the table or this source's share of memory has changed. */
   static void run(Shift shift) {
     int fetchBytes = fetchBytes(shift);
+    if (BacklogScan.isDue(shift.connector)) {
+      BacklogScan.runOrWait(shift, fetchBytes);
+      return;
+    }
     try (Topic topic = new Topic(shift.connector);
         SourceBudget.Account account = shift.budget.new Account();
-        KafkaConsumer<byte[], byte[]> consumer = account.consumer(shift.connector, fetchBytes)) {
+        KafkaConsumer<byte[], byte[]> consumer = account.consumer(shift.connector, fetchBytes, Map.of())) {
       SourceReader reader = new SourceReader(shift, topic, consumer, account);
       reader.look();
       reader.resume();
@@ -216,6 +222,10 @@ final class SourceReader {
         || (batch.endsInMove() && extraPolls++ < MOVE_POLLS)) {
       ConsumerRecords<byte[], byte[]> records = account.poll(consumer, wait);
       for (ConsumerRecord<byte[], byte[]> record : records) {
+        if (backlog.holds(record)) {
+          putBack(records, taken);
+          return Optional.empty();
+        }
         Decoder.Effect effect = batch.add(record);
         if (effect.stops()) {
           putBack(records, taken);
@@ -345,6 +355,7 @@ final class SourceReader {
               "It now starts at %s. To go on without them, use ALTER SOURCE ... SET (start_offsets = 'partition:offset')."
                   .formatted(Offsets.text(starts)));
     }
+    backlog.review();
     newPartitions.review(ends.readable());
     compaction.sawEnds(ends.readable());
   }
@@ -360,9 +371,7 @@ final class SourceReader {
             .orElse(0));
     Map<Option, String> learned = new TreeMap<>();
     learned.put(Option.PARTITIONS, Integer.toString(partitionCount));
-    if (movedKeys.areMovedBy(partitionCount, topic, shift.saved())) {
-      learned.putAll(MovedKeys.FOUND);
-    }
+    learned.putAll(movedKeys.optionsForGrowth(partitionCount));
     shift.alter(learned);
   }
 
