@@ -125,6 +125,7 @@ class UpstreamChecksTest {
   @Test
   void aPartitionedTableIsFollowedAndWhatIsNotSentOfItShows() throws Exception {
     follow("parted", BY_MONTH);
+    rig.sql("ALTER SOURCE up_parted SET (accept_table = 'true')");
     for (String change :
         List.of(
             "INSERT INTO up_parted VALUES (3, 2); DELETE FROM up_parted WHERE id = 2",
@@ -187,13 +188,52 @@ class UpstreamChecksTest {
         "aside | ALTER TABLE up_aside RENAME TO away; DELETE FROM away; ALTER TABLE away RENAME TO up_aside | the name, schema or owner",
         "readded | ALTER PUBLICATION dbz_publication DROP TABLE up_readded; DELETE FROM up_readded; ALTER PUBLICATION dbz_publication ADD TABLE up_readded | in again",
         "relinked | ALTER TABLE up_relinked DETACH PARTITION relinked_1; UPDATE relinked_1 SET n = 7; ALTER TABLE up_relinked ATTACH PARTITION relinked_1 FOR VALUES IN (1) | was dropped or detached",
+        "toggled | ALTER TABLE up_toggled REPLICA IDENTITY USING INDEX up_toggled_n_key; UPDATE up_toggled SET id = 2; ALTER TABLE up_toggled REPLICA IDENTITY DEFAULT | may have been its replica identity",
         "dropped  | DROP TABLE up_dropped                                 | has no table public.up_dropped"
       })
   void aChangeThatSendsNoEventStallsTheSource(String name, String change, String cause)
       throws Exception {
     follow(name, "(id INT PRIMARY KEY, n TEXT)");
+    if (List.of("relinked", "unlogged").contains(name)) {
+      rig.sql("ALTER SOURCE up_%s SET (accept_table = 'true')".formatted(name));
+    }
     upstream(change);
     awaitStall(name, cause);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "early_drop  | DROP TABLE early_drop_1 | was dropped or detached",
+        "early_type  | ALTER TABLE up_early_type ALTER n TYPE int USING n * 100 | was added or altered",
+        "early_label | ALTER TYPE mood RENAME VALUE 'glad' TO 'sad' | was added or renamed",
+        "early_name  | ALTER TABLE up_early_name RENAME TO gone; DELETE FROM gone; ALTER TABLE gone RENAME TO up_early_name | another name",
+        "early_gap   | ALTER PUBLICATION dbz_publication DROP TABLE up_early_gap; DELETE FROM up_early_gap; ALTER PUBLICATION dbz_publication ADD TABLE up_early_gap | took the table in",
+        "early_index | ALTER TABLE up_early_index REPLICA IDENTITY USING INDEX up_early_index_n_key; UPDATE up_early_index SET id = 2; ALTER TABLE up_early_index REPLICA IDENTITY DEFAULT | may have been the replica identity"
+      })
+  void soDoesOneBetweenTheSnapshotAndTheSourcesCreation(String name, String change, String cause)
+      throws Exception {
+    upstream(change);
+    follow(name, "(id INT PRIMARY KEY, n TEXT)");
+    awaitStall(name, cause);
+    rig.sql("ALTER SOURCE up_%s SET (accept_table = 'true')".formatted(name));
+    awaitRunning(name);
+  }
+
+  @Test
+  void aSourceThatWouldTearTransactionsIsRefusedOrStallsUntilThatIsAccepted() throws Exception {
+    rig.sql("CREATE TABLE up_torn " + PLAIN);
+    String create =
+        "CREATE SOURCE up_torn INTO up_torn WITH (" + options("shop", PREFIX + ".public.up_torn");
+    assertThatThrownBy(() -> rig.sql(create + ")"))
+        .hasMessageContainingAll("CREATE SUBSCRIPTION", "unchecked = 'transactions'");
+
+    Feed other = Feed.create(rig, "torn_mysql", 1, PLAIN, ", format = 'debezium'");
+    other.send(1, "{'op':'c','after':{'id':1,'n':1},'source':{'connector':'mysql','db':'shop'}}");
+    rig.sql(other.awaitStallAt(0, "transactions whole"));
+    assertThat(other.rows()).containsExactly("1|1");
   }
 
   @Test
@@ -240,8 +280,8 @@ class UpstreamChecksTest {
             .formatted(name, rig.options(PREFIX + ".public." + name));
     assertThatThrownBy(() -> rig.sql(create + ")"))
         .hasMessageContainingAll(
-            "option connector", "options database", "unchecked = 'connector, database'");
-    rig.sql(create + ", unchecked = 'connector, database')");
+            "option connector", "options database", "unchecked = 'connector, database, transactions'");
+    rig.sql(create + ", unchecked = 'connector, database, transactions')");
     rig.awaitRows("SELECT count(*) FROM up_unasked", "3");
 
     for (List<String> step :
@@ -299,16 +339,16 @@ class UpstreamChecksTest {
     rig.sql("CREATE TABLE up_lossy (id INT PRIMARY KEY, body TEXT)");
     String create =
         "CREATE SOURCE up_lossy INTO up_lossy WITH (" + options("lossy", "lossy.public.up_lossy");
-    assertThatThrownBy(() -> rig.sql(create + ")"))
+    assertThatThrownBy(() -> rig.sql(create + ", unchecked = 'transactions')"))
         .hasMessageContainingAll("TRUNCATE", "turns a NULL");
     assertThatThrownBy(() ->
             rig.sql(
                 "CREATE SOURCE up_lossy INTO up_lossy WITH ("
                     + options("lossy", PREFIX + ".public.up_wide")
-                    + ")"))
+                    + ", unchecked = 'transactions')"))
         .hasMessageContainingAll("writes other topics", "leaves out the table public.up_wide");
 
-    rig.sql(create + ", unchecked = '" + String.join(", ", lossy) + "')");
+    rig.sql(create + ", unchecked = 'transactions, " + String.join(", ", lossy) + "')");
     awaitRunning("lossy");
     upstream("INSERT INTO up_lossy VALUES (2, " + LARGE + ")");
     awaitStall("lossy", "FAILED: org.apache.kafka.common.errors.RecordTooLargeException");
@@ -341,7 +381,7 @@ class UpstreamChecksTest {
   private static void follow(String name, String columns) throws SQLException {
     rig.sql("CREATE TABLE up_" + name + " " + columns);
     rig.sql(
-        "CREATE SOURCE up_%1$s INTO up_%1$s WITH (%2$s)"
+        "CREATE SOURCE up_%1$s INTO up_%1$s WITH (%2$s, unchecked = 'transactions')"
             .formatted(name, options("shop", PREFIX + ".public.up_" + name)));
   }
 

@@ -3,6 +3,7 @@ package dev.dunlin.serve.kafka;
 import dev.dunlin.core.Field;
 import dev.dunlin.serve.json.JsonRow;
 import java.util.List;
+import java.util.OptionalLong;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
@@ -15,7 +16,7 @@ final class ChangeEvent {
   private String op = "";
   private String snapshot = "";
   private String transaction = "";
-  private boolean namesPostgres;
+  private String connector = "";
   private boolean namesDatabase;
 
   ChangeEvent(List<Field> fields) {
@@ -34,7 +35,7 @@ final class ChangeEvent {
     op = "";
     snapshot = "";
     transaction = "";
-    namesPostgres = false;
+    connector = "";
     namesDatabase = false;
     if (parser.currentToken() != JsonToken.START_OBJECT) {
       throw JsonRow.invalid("expected an object");
@@ -63,11 +64,19 @@ final class ChangeEvent {
     return transaction;
   }
 
-  /**
-   * Whether it says that it is from a PostgreSQL database. Other programs write this format too.
-   */
+  /** Whether it says that it is from a database. Other programs write this format too. */
+  boolean isFromDatabase() {
+    return !connector.isEmpty() && namesDatabase;
+  }
+
   boolean isFromPostgres() {
-    return namesPostgres && namesDatabase;
+    return connector.equals("postgresql") && namesDatabase;
+  }
+
+  OptionalLong transactionId() {
+    return transaction.matches("\\d{1,18}")
+        ? OptionalLong.of(Long.parseLong(transaction))
+        : OptionalLong.empty();
   }
 
   private void readSource(JsonParser parser) {
@@ -82,7 +91,7 @@ final class ChangeEvent {
       } else if (token.isNumeric() && name.equals("txId")) {
         transaction = parser.getString();
       } else if (token == JsonToken.VALUE_STRING && name.equals("connector")) {
-        namesPostgres = parser.getString().equals("postgresql");
+        connector = parser.getString();
       } else if (name.equals("db")) {
         namesDatabase = true;
       }

@@ -26,7 +26,8 @@ final class EventDoubts {
   private final Unchecked unchecked;
   private final boolean asksDatabase;
   private final Optional<TableBaseline> baseline;
-  private final List<Finding> missingAddresses;
+  private final List<Finding> lackingForPostgres;
+  private final List<Finding> lackingForOthers;
   private boolean needsFreshCheck;
   private long lastTruncate;
 
@@ -36,26 +37,42 @@ final class EventDoubts {
     asksDatabase = UpstreamChecks.asks(source, Check.DATABASE);
     baseline = TableBaseline.of(source).filter(_ -> asksDatabase);
     // The sources of earlier releases go on without them.
-    missingAddresses =
-        source.option(Option.NEEDS_CHECKS).isPresent() ? missingAddresses(source) : List.of();
+    boolean isChecked = source.option(Option.NEEDS_CHECKS).isPresent();
+    lackingForPostgres = isChecked ? lacking(source, true) : List.of();
+    lackingForOthers = isChecked ? lacking(source, false) : List.of();
   }
 
-  /** What a source lacks to follow PostgreSQL. */
-  static List<Finding> missingAddresses(Connector source) {
+  /** What a source lacks to follow a database. */
+  static List<Finding> lacking(Connector source, boolean isPostgres) {
     List<Finding> missing = new ArrayList<>();
-    if (source.option(Option.CONNECTOR).isEmpty()) {
+    missing.add(
+        Check.TRANSACTIONS.found(
+            "a source cannot keep a database's transactions whole, since Debezium spreads each over topics and partitions",
+            "A version may hold a part of one, so a rule that compares rows may fire for a moment."
+                + (isPostgres
+                    ? " CREATE SUBSCRIPTION reads PostgreSQL itself, and keeps them whole."
+                    : "")));
+    if (isPostgres && source.option(Option.CONNECTOR).isEmpty()) {
       missing.add(
           Check.CONNECTOR.found(
               "the events of Debezium for PostgreSQL do not show whether its settings drop or change data, or whether it has stopped",
               "Give the source the option connector, such as 'http://connect:8083/connectors/NAME'."));
     }
-    if (source.option(Option.DATABASE).isEmpty()) {
+    if (isPostgres && source.option(Option.DATABASE).isEmpty()) {
       missing.add(
           Check.DATABASE.found(
               "the events of Debezium for PostgreSQL do not show all changes of some tables",
               "Give the source the options database, such as 'host:5432/NAME', database_username and database_password."));
     }
     return new Unchecked(source).without(missing);
+  }
+
+  /** For an event of any database. Its topic may have been empty at CREATE SOURCE. */
+  Optional<SqlException> ofOrigin(ChangeEvent event) {
+    List<Finding> lacking = event.isFromPostgres() ? lackingForPostgres : lackingForOthers;
+    return event.isFromDatabase() && !lacking.isEmpty()
+        ? Optional.of(unchecked.stall(lacking))
+        : Optional.empty();
   }
 
   /** Says once that an event has come which only the catalog as it is now can settle. */
@@ -72,11 +89,8 @@ final class EventDoubts {
 
   /** For any event. {@code omitted} are the columns with no default that its new row lacks. */
   Optional<SqlException> ofRow(ChangeEvent event, List<Integer> omitted) {
-    if (!missingAddresses.isEmpty()) {
-      return Optional.of(unchecked.stall(missingAddresses));
-    }
-    if (event.op().equals("t") && event.transaction().matches("\\d{1,18}")) {
-      lastTruncate = Long.parseLong(event.transaction());
+    if (event.op().equals("t")) {
+      lastTruncate = event.transactionId().orElse(lastTruncate);
     }
     for (int c : omitted) {
       // A column is added here first. Until the database has it too, no event can.

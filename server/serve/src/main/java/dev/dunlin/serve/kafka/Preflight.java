@@ -30,15 +30,11 @@ public final class Preflight {
           .ifPresent(relation -> JsonCells.checkNoOpColumn(relation.fields()));
     }
     return switch (change) {
-      case ConnectorChange.Create create ->
-          new ConnectorChange.Create(
-              create
-                  .connector()
-                  .with(learn(create.connector(), Optional.empty(), catalog))
-                  .with(
-                      checkUpstream(
-                          create.connector(), create.connector().options().keySet(), catalog)),
-              create.ifNotExists());
+      case ConnectorChange.Create(Connector given, boolean ifNotExists) -> {
+        Connector known = given.with(learn(given, Optional.empty(), catalog));
+        yield new ConnectorChange.Create(
+            known.with(checkUpstream(known, given.options().keySet(), catalog)), ifNotExists);
+      }
       case ConnectorChange.Alter alter -> {
         Map<Option, String> options = new TreeMap<>(alter.options());
         Connector altered = after.require(alter.kind(), alter.name());
@@ -86,11 +82,7 @@ public final class Preflight {
             && connector.format().equals("debezium")
             && catalog.connectors().find(connector.name()).isEmpty()) {
           learned.put(Option.NEEDS_CHECKS, "true");
-          List<Finding> missing = EventDoubts.missingAddresses(connector);
-          if (!missing.isEmpty()
-              && FirstEvent.isFromPostgres(connector, topic, shape.partitions())) {
-            throw new Unchecked(connector).refusal(missing);
-          }
+          checkOrigin(connector.with(learned), topic);
         }
         Map<Integer, Long> starts = starts(connector, before, topic, shape.partitions());
         learned.put(Option.START_OFFSETS, Offsets.text(starts));
@@ -110,6 +102,19 @@ public final class Preflight {
               SqlState.CONNECTION_FAILURE,
               "could not use topic \"%s\"".formatted(connector.topic()))
           .withDetail(Outcomes.describe(failure, connector));
+    }
+  }
+
+  /** Where the topic tells nothing yet, the source stalls at its first event instead. */
+  private static void checkOrigin(Connector source, Topic topic) {
+    if (EventDoubts.lacking(source, true).isEmpty()) {
+      return;
+    }
+    for (ChangeEvent event : FirstEvents.of(source, topic)) {
+      List<Finding> lacking = EventDoubts.lacking(source, event.isFromPostgres());
+      if (event.isFromDatabase() && !lacking.isEmpty()) {
+        throw new Unchecked(source).refusal(lacking);
+      }
     }
   }
 

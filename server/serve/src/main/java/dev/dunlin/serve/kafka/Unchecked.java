@@ -57,22 +57,24 @@ final class Unchecked {
 
   /** Refuses a statement, and says all that is wrong. */
   SqlException refusal(List<Finding> findings) {
-    String others =
-        findings.stream()
-            .skip(1)
-            .map(finding -> " Also, %s. %s".formatted(finding.problem(), finding.remedy()))
-            .collect(Collectors.joining());
     return new SqlException(NOT_READY, findings.getFirst().problem())
         .withDetail(
             "%s%s To accept a table that may be wrong, give the option %s."
-                .formatted(findings.getFirst().remedy(), others, optionFor(findings)));
+                .formatted(findings.getFirst().remedy(), others(findings), optionFor(findings)));
   }
 
   SqlException stall(List<Finding> findings) {
     return new SqlException(NOT_READY, findings.getFirst().problem())
         .withDetail(
-            "%s To accept a table that may be wrong, use %s"
-                .formatted(findings.getFirst().remedy(), alter(optionFor(findings))));
+            "%s%s To accept a table that may be wrong, use %s"
+                .formatted(findings.getFirst().remedy(), others(findings), alter(optionFor(findings))));
+  }
+
+  private static String others(List<Finding> findings) {
+    return findings.stream()
+        .skip(1)
+        .map(finding -> " Also, %s. %s".formatted(finding.problem(), finding.remedy()))
+        .collect(Collectors.joining());
   }
 
   /** The statement that gives the source an option. */

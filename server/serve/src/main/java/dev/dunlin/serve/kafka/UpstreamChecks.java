@@ -6,6 +6,7 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.upstream.Check;
+import dev.dunlin.serve.upstream.EarlierChanges;
 import dev.dunlin.serve.upstream.Finding;
 import dev.dunlin.serve.upstream.TableBaseline;
 import dev.dunlin.serve.upstream.TableChecks;
@@ -19,8 +20,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import org.apache.kafka.common.KafkaException;
 
 /** Asks a Debezium source's connector and database what its events cannot tell. */
 final class UpstreamChecks {
@@ -99,15 +102,40 @@ final class UpstreamChecks {
     Map<Option, String> learned = new TreeMap<>();
     if (source.option(Option.ACCEPT_TABLE).isPresent()) {
       learned.putAll(
-          Map.of(Option.ACCEPT_TABLE, "", Option.PAST_FAULT, "", Option.TABLE_BASELINE, ""));
+          Map.of(Option.ACCEPT_TABLE, "", Option.PAST_FAULT, "", Option.EARLIER_CHANGES, "", Option.TABLE_BASELINE, ""));
     }
-    if (TableBaseline.of(source.with(learned)).isEmpty()) {
-      answers
-          .table()
-          .ifPresent(
-              table -> learned.put(Option.TABLE_BASELINE, TableBaseline.of(table, local).text()));
+    if (TableBaseline.of(source.with(learned)).isEmpty() && answers.table().isPresent()) {
+      learned.putAll(checks.firstBaseline(answers.table().get(), local));
     }
     return learned;
+  }
+
+  /** The options for a source that has no baseline, with what may have happened before. It blocks. */
+  Map<Option, String> firstBaseline(UpstreamTable table, Relation.Table local) {
+    List<Finding> earlier =
+        source.option(Option.ACCEPT_TABLE).isPresent() ? List.of() : earlierChanges(table, local);
+    return Map.of(
+        Option.TABLE_BASELINE,
+        TableBaseline.of(table, local).text(),
+        Option.EARLIER_CHANGES,
+        EarlierChanges.text(earlier));
+  }
+
+  private List<Finding> earlierChanges(UpstreamTable table, Relation.Table local) {
+    List<OptionalLong> transactions;
+    try (Topic topic = new Topic(source)) {
+      transactions = FirstEvents.of(source, topic).stream().map(ChangeEvent::transactionId).toList();
+    } catch (KafkaException cause) {
+      throw unanswered("the brokers", cause);
+    }
+    if (transactions.isEmpty()) {
+      return List.of();
+    }
+    try (Connection connection = database.orElseThrow().connect()) {
+      return EarlierChanges.find(connection, table, local, transactions);
+    } catch (SQLException cause) {
+      throw unanswered("the database", cause);
+    }
   }
 
   /** Any other ALTER must work while the connector or the database is down. */

@@ -1,8 +1,10 @@
 package dev.dunlin.serve.kafka;
 
+import dev.dunlin.core.Lists;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Option;
+import dev.dunlin.serve.upstream.EarlierChanges;
 import dev.dunlin.serve.upstream.Finding;
 import dev.dunlin.serve.upstream.TableBaseline;
 import dev.dunlin.serve.upstream.UpstreamTable;
@@ -92,6 +94,7 @@ final class UpstreamWatch {
       throw unchecked.stall(faults);
     }
     List<Finding> doubts = new ArrayList<>(pastFault().stream().toList());
+    doubts.addAll(unchecked.without(EarlierChanges.of(source)));
     latest.table().ifPresent(table -> doubts.addAll(unsentChanges(table, local)));
     warning =
         latest
@@ -107,13 +110,16 @@ final class UpstreamWatch {
   }
 
   private List<Finding> unsentChanges(UpstreamTable table, Relation.Table local) {
+    if (baseline.isEmpty()) {
+      save(checks.firstBaseline(table, local));
+      return List.of();
+    }
+    TableBaseline old = baseline.get();
     List<Finding> changes =
-        unchecked.without(baseline.map(old -> old.unsentChanges(table, local)).orElse(List.of()));
+        unchecked.without(
+            Lists.concat(old.unsentChanges(table, local), old.passingIdentity(table).stream().toList()));
     if (changes.isEmpty()) {
-      baseline
-          .map(old -> old.next(table, local))
-          .orElseGet(() -> Optional.of(TableBaseline.of(table, local)))
-          .ifPresent(next -> save(Option.TABLE_BASELINE, next.text()));
+      old.next(table, local).ifPresent(next -> save(Option.TABLE_BASELINE, next.text()));
     }
     return changes;
   }
@@ -139,11 +145,15 @@ final class UpstreamWatch {
             unchecked.optionFor(List.of(doubt)));
   }
 
-  /** Only the first partition's reader does. The host ends it during the pause. */
   private void save(Option option, String value) {
+    save(Map.of(option, value));
+  }
+
+  /** Only the first partition's reader does. The host ends it during the pause. */
+  private void save(Map<Option, String> learned) {
     if (shift.parts.contains(0)) {
       shift.checkRunning();
-      shift.alter(Map.of(option, value));
+      shift.alter(learned);
       shift.pause(PAUSE_MILLIS_MIN);
     }
   }

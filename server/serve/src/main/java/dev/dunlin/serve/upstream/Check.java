@@ -14,7 +14,9 @@ public enum Check {
   PARTITIONS,
   PUBLICATION,
   ARRAYS,
-  PLACEHOLDERS;
+  PLACEHOLDERS,
+  /** That no version holds a part of the database's transaction. No Kafka source passes it. */
+  TRANSACTIONS;
 
   public String word() {
     return name().toLowerCase(Locale.ROOT);

@@ -22,6 +22,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param files for the table and each partition, by oid: see {@link UpstreamTable.Member#file}
  * @param links for each partition, by oid: see {@link UpstreamTable.Member#linkedBy}
  * @param stamps for each publication, by name: see {@link UpstreamTable.Publication#stamp}
+ * @param otherKeys see {@link UpstreamTable#otherKeys}
  * @param truncatedBy the transaction of the last truncate that the source has applied, or 0
  */
 public record TableBaseline(
@@ -32,6 +33,7 @@ public record TableBaseline(
     long namedBy,
     Map<Long, Long> links,
     Map<String, String> stamps,
+    List<String> otherKeys,
     long truncatedBy) {
   /** See {@link UpstreamTable.Column}. */
   public record Column(int number, long changedBy, boolean isFollowed, List<String> labels) {}
@@ -61,6 +63,7 @@ public record TableBaseline(
         upstream.namedBy(),
         links,
         stamps,
+        upstream.otherKeys(),
         0);
   }
 
@@ -91,6 +94,7 @@ public record TableBaseline(
         namedBy,
         links,
         stamps,
+        otherKeys,
         Integer.toUnsignedLong((int) transaction));
   }
 
@@ -135,6 +139,20 @@ public record TableBaseline(
           .ifPresent(findings::add);
     }
     return findings;
+  }
+
+  /**
+   * Under another replica identity, a change of key does not name the old row. Only Debezium needs
+   * this check: PostgreSQL's own stream tells each change of the identity.
+   */
+  public Optional<Finding> passingIdentity(UpstreamTable now) {
+    return now.otherKeys().equals(otherKeys)
+        ? Optional.empty()
+        : Optional.of(
+            Check.REPLICA_IDENTITY.found(
+                "a unique index of %s was made, changed or dropped, and may have been its replica identity for a while"
+                    .formatted(now.name()),
+                "If so, rows that left their keys then are still here."));
   }
 
   /** The baseline to keep if {@link #unsentChanges} finds nothing, unless this one still holds. */

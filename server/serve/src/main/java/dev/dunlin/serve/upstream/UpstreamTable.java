@@ -26,6 +26,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param hasChildTables whether others inherit from it, apart from partitions
  * @param namedBy the transaction that last changed its name, schema or owner
  * @param key the columns of its primary key, if it has one
+ * @param otherKeys a stamp for each other unique index, which changes when that becomes the replica identity
  * @param members the table itself, and its partitions at all depths
  * @param publications those that send its changes under its own name
  */
@@ -38,6 +39,7 @@ public record UpstreamTable(
     List<Column> columns,
     List<String> key,
     boolean isKeyDeferrable,
+    List<String> otherKeys,
     List<Member> members,
     List<Publication> publications) {
   /**
@@ -101,15 +103,8 @@ public record UpstreamTable(
   /** Empty if there is no such table. It leaves the connection in a transaction. */
   public static Optional<UpstreamTable> read(Connection connection, String schema, String table)
       throws SQLException {
-    if (connection.getAutoCommit()) {
-      connection.setAutoCommit(false);
-      connection.setReadOnly(true);
-    }
-    try (Statement settings = connection.createStatement();
-        PreparedStatement query = connection.prepareStatement(QUERY)) {
-      // It must not wait long behind a migration, nor run a function of the database's users.
-      settings.execute(
-          "SET LOCAL statement_timeout = '5s'; SET LOCAL search_path = pg_catalog; SET LOCAL jit = off");
+    beginCatalogRead(connection);
+    try (PreparedStatement query = connection.prepareStatement(QUERY)) {
       query.setString(1, schema);
       query.setString(2, table);
       try (ResultSet rows = query.executeQuery()) {
@@ -117,6 +112,18 @@ public record UpstreamTable(
             ? Optional.of(JsonMapper.shared().readValue(rows.getString(1), UpstreamTable.class))
             : Optional.empty();
       }
+    }
+  }
+
+  /** A query must not wait long behind a migration, nor run a function of the database's users. */
+  static void beginCatalogRead(Connection connection) throws SQLException {
+    if (connection.getAutoCommit()) {
+      connection.setAutoCommit(false);
+      connection.setReadOnly(true);
+    }
+    try (Statement settings = connection.createStatement()) {
+      settings.execute(
+          "SET LOCAL statement_timeout = '5s'; SET LOCAL search_path = pg_catalog; SET LOCAL jit = off");
     }
   }
 
@@ -133,6 +140,7 @@ public record UpstreamTable(
         columns,
         key,
         isKeyDeferrable,
+        otherKeys,
         members,
         own);
   }
@@ -146,7 +154,7 @@ public record UpstreamTable(
     return columns.stream().filter(column -> column.placeIn(local).isPresent()).toList();
   }
 
-  private static String resource(String name) {
+  static String resource(String name) {
     try (InputStream in = Objects.requireNonNull(UpstreamTable.class.getResourceAsStream(name))) {
       return new String(in.readAllBytes(), StandardCharsets.UTF_8);
     } catch (IOException failure) {

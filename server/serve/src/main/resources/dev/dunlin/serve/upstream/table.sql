@@ -40,6 +40,9 @@ SELECT json_build_object(
     FROM attribute a JOIN pg_type t ON t.oid = a.atttypid ORDER BY a.attnum),
   'key', ARRAY(SELECT attname FROM attribute WHERE attnum = ANY (key.conkey)),
   'isKeyDeferrable', coalesce(key.condeferrable, false),
+  'otherKeys', ARRAY(
+    SELECT concat(i.indexrelid, '/', i.xmin) FROM member JOIN pg_index i ON i.indrelid = member.oid
+    WHERE i.indisunique AND NOT i.indisprimary ORDER BY 1),
   'members', ARRAY(
     SELECT json_build_object(
       'oid', c.oid::bigint,

@@ -47,6 +47,7 @@ public enum Option {
   NEEDS_CHECKS(Use.LEARNED),
   TABLE_BASELINE(Use.LEARNED),
   PAST_FAULT(Use.LEARNED),
+  EARLIER_CHANGES(Use.LEARNED),
   REWIND(Use.ALTERED_SOURCE),
   PAUSED(Use.SINK, "true", "false"),
   KEEP_SLOT(Use.STATEMENT, "true", "false"),

@@ -32,6 +32,12 @@ CREATE TABLE up_relinked (id int PRIMARY KEY, n int) PARTITION BY LIST (id);
 CREATE TABLE relinked_1 PARTITION OF up_relinked FOR VALUES IN (1);
 CREATE TABLE up_unlogged (id int PRIMARY KEY, n int) PARTITION BY LIST (id);
 CREATE TABLE unlogged_1 PARTITION OF up_unlogged FOR VALUES IN (1);
+CREATE TABLE up_early_drop (id int PRIMARY KEY, n int) PARTITION BY LIST (id);
+CREATE TABLE early_drop_1 PARTITION OF up_early_drop FOR VALUES IN (1);
+CREATE TYPE mood AS ENUM ('glad');
+CREATE TABLE up_early_label (id int PRIMARY KEY, n mood DEFAULT 'glad');
+CREATE TABLE up_early_index (id int PRIMARY KEY, n int NOT NULL UNIQUE DEFAULT 1);
+CREATE TABLE up_toggled (LIKE up_early_index INCLUDING ALL);
 
 INSERT INTO up_parted VALUES (1, 1), (2, 2);
 INSERT INTO up_reindexed VALUES (0, 'zero'), (1, 'main');
@@ -41,11 +47,12 @@ DO $$
 DECLARE name text;
 BEGIN
   FOREACH name IN ARRAY '{up_rekeyed, up_withdrawn, up_retyped, up_replaced, up_narrowed, up_dropped, up_grown, up_lapsed, up_altered,
-      up_readded, up_aside, up_inherited}'::text[] LOOP
+      up_readded, up_aside, up_inherited, up_early_type, up_early_name, up_early_gap, up_torn}'::text[] LOOP
     EXECUTE format('CREATE TABLE %1$s (id int PRIMARY KEY, n int); INSERT INTO %1$s VALUES (1, 1)', name);
   END LOOP;
   FOREACH name IN ARRAY '{unfollowed_deferred, heir, half_keyed, full_generated, up_generated, up_wide, up_deferred,
-      up_by_index, up_floats, up_renamed, up_lossy, up_relinked, up_unlogged}'::text[] LOOP
+      up_by_index, up_floats, up_renamed, up_lossy, up_relinked, up_unlogged,
+      up_early_drop, up_early_label, up_early_index, up_toggled}'::text[] LOOP
     EXECUTE format('INSERT INTO %s (id) VALUES (1)', name);
   END LOOP;
 END $$;
