@@ -52,7 +52,9 @@ Without `FULL`, updates leave large values out. The example had Debezium read th
 
 ## Torn transactions
 
-They are not fixed. Debezium's transaction topic gives each transaction's count of events for each table, so a reader could wait for all and commit them together. On paper that needs all of these, and none was built:
+They are refused: a new source whose events name a database needs `unchecked = 'transactions'`, and the error names `CREATE SUBSCRIPTION`. Sources of earlier releases go on. [The choice of that rule](bugs/debezium-tears-transactions.md) has its own entry.
+
+Debezium's transaction topic gives each transaction's count of events for each table, so a reader could wait for all and commit them together. On paper that needs all of these, and none was built:
 
 - one reader for all tables of a database, where each partition now has its own, on any node, and a stall of one table would stop all;
 - a saved position in the WAL, since Connect sends a stretch again after a crash, which spoils the counts and takes some tables back before others;

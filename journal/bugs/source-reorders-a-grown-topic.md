@@ -6,9 +6,9 @@
 
 **Cause.** A new partition waits for the old ones. That keeps order only if keys move to new partitions alone, which takes a multiple of the count.
 
-**Fix.** Any other growth is noted in the source's definition before a further record is saved, and `MovedKeys` stalls it unless revisions give the order. `CREATE SOURCE` samples both ends of each partition for a growth that came before it. So does a reader that finds a multiple, which may have come as 2 to 3 to 6.
+**Fix.** Any other growth is noted in the source's definition before a further record is saved, and `MovedKeys` stalls it unless revisions give the order. A new source scans its backlog for a growth that came before it. So does one that finds a multiple, which may have come as 2 to 3 to 6.
 
-**Tests.** `GrowthTest`.
+**Tests.** `GrowthTest`, `KeyPlacementTest`.
 
 **What else was weighed.**
 
@@ -18,4 +18,19 @@
 | Save all records before the new partition's first, and then the rest | Keys move between old partitions before that record too, as in the tester's case |
 | Merge the partitions by timestamp | Their readers are on different nodes. A revision column with `timestamp_column` gives that order already |
 
-**Left.** A sample can miss a growth if the producers have a partitioner of their own. To be sure would take a pass over the whole backlog, with all its keys in memory.
+## From a sample to a scan
+
+The first fix sampled 500 records at each end of each partition. It missed a key in the middle, in an open transaction or in a new partition. It also missed a key that moves just after `CREATE SOURCE`, and overtakes its own backlog.
+
+| rule | verdict |
+|---|---|
+| Stall at any record that no standard partitioner would have put there | A proof with no second read, but it stops every producer that chooses partitions itself |
+| Remember all keys of the backlog | Exact, but its memory has no bound |
+| Store each key's partition in its shard | Exact, for later moves too. It adds a read and a write to each record, and an entry that must outlive a delete. Not built |
+| **Scan the backlog with the first two rules together, and stall if neither proves it** | `BacklogScan` and `KeyPlacement`. `BacklogBarrier` then holds later records until the backlog is saved |
+
+The cost is that one node fetches the backlog once more, without parsing it, before the first row is saved. That was not timed. A source on an empty topic, one partition or a table with no key does not scan.
+
+## What is left
+
+A key may move after the scan with no growth that the source sees, while the reader of its old partition lags. Kafka gives those two records no order. The third rule above could at least stall there.

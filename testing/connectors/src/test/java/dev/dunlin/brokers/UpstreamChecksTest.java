@@ -280,7 +280,9 @@ class UpstreamChecksTest {
             .formatted(name, rig.options(PREFIX + ".public." + name));
     assertThatThrownBy(() -> rig.sql(create + ")"))
         .hasMessageContainingAll(
-            "option connector", "options database", "unchecked = 'connector, database, transactions'");
+            "option connector",
+            "options database",
+            "unchecked = 'connector, database, transactions'");
     rig.sql(create + ", unchecked = 'connector, database, transactions')");
     rig.awaitRows("SELECT count(*) FROM up_unasked", "3");
 

@@ -89,7 +89,8 @@ final class DebeziumDecoder implements Decoder.Format {
       return Effect.NEW_SNAPSHOT;
     }
     deferredKeys(record).enter(event.transaction());
-    Optional<SqlException> doubt = doubts.ofOrigin(event).or(() -> event.isFromPostgres() ? doubt(record) : Optional.empty());
+    Optional<SqlException> doubt =
+        doubts.ofOrigin(event).or(() -> event.isFromPostgres() ? doubt(record) : Optional.empty());
     if (doubt.isPresent()) {
       return Effect.stalling(doubt.get());
     }

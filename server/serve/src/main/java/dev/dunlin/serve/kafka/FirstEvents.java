@@ -31,11 +31,16 @@ final class FirstEvents {
     List<ChangeEvent> events = new ArrayList<>();
     Map<String, Object> settings =
         Map.of(
-            "max.poll.records", 1,
-            "max.partition.fetch.bytes", 16 << 10,
-            "fetch.max.wait.ms", 10,
-            "isolation.level", "read_uncommitted",
-            "auto.offset.reset", "earliest");
+            "max.poll.records",
+            1,
+            "max.partition.fetch.bytes",
+            16 << 10,
+            "fetch.max.wait.ms",
+            10,
+            "isolation.level",
+            "read_uncommitted",
+            "auto.offset.reset",
+            "earliest");
     try (KafkaConsumer<byte[], byte[]> consumer = ClientSettings.consumer(source, settings)) {
       consumer.assign(unread.keySet().stream().map(topic::partition).toList());
       unread.forEach((part, start) -> consumer.seek(topic.partition(part), start));

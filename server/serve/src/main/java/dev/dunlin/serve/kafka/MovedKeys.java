@@ -93,9 +93,7 @@ final class MovedKeys {
         source.option(Option.KEYS_MOVED).equals(Optional.of(UNKNOWN))
             ? "no standard partitioner has placed the topic's records, and it has too many keys to check that none has moved between partitions"
             : "keys have moved between the topic's partitions, as when it gains some";
-    return new SqlException(
-            SqlState.VERSION_TOO_OLD,
-            cause + ", so " + danger)
+    return new SqlException(SqlState.VERSION_TOO_OLD, cause + ", so " + danger)
         .withDetail(
             "Read the topic anew into a table whose revision column is the source's timestamp_column. If no row changes, or to accept rows that may be outdated, use ALTER SOURCE %s SET (accept_partitions = '%d')"
                 .formatted(source.name(), source.partitions()));

@@ -30,7 +30,8 @@ final class NewPartitions {
     Set<Integer> first = Offsets.startsOf(shift.connector).keySet();
     for (int part : shift.parts) {
       if (table.key().isPresent() && !first.contains(part) && shift.position(part) == 0) {
-        // The older partitions' later records wait for this one's backlog, so it cannot wait for them.
+        // The older partitions' later records wait for this one's backlog, so it cannot wait for
+        // them.
         TreeMap<Integer, Long> backlog = new TreeMap<>(Offsets.backlogEndsOf(shift.connector));
         held.put(
             part,

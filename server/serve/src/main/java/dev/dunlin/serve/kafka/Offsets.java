@@ -59,7 +59,14 @@ final class Offsets {
       backlogEnds.remove(partition);
     }
     return Map.of(
-        Option.REWIND, "", Option.REWINDS, text(rewinds), Option.START_OFFSETS, text(starts), Option.BACKLOG_ENDS, text(backlogEnds));
+        Option.REWIND,
+        "",
+        Option.REWINDS,
+        text(rewinds),
+        Option.START_OFFSETS,
+        text(starts),
+        Option.BACKLOG_ENDS,
+        text(backlogEnds));
   }
 
   static String rewindStatement(Connector source, int partition, String offset) {

@@ -45,7 +45,8 @@ public final class Preflight {
             learn(altered.with(options), catalog.connectors().find(alter.name()), catalog));
         if (options.containsKey(Option.ACCEPT_PARTITIONS)
             && MovedKeys.isAccepted(altered, altered.partitions())) {
-          options.putAll(Map.of(Option.KEYS_MOVED, "", Option.SCAN_DUE, "", Option.BACKLOG_ENDS, ""));
+          options.putAll(
+              Map.of(Option.KEYS_MOVED, "", Option.SCAN_DUE, "", Option.BACKLOG_ENDS, ""));
         }
         options.putAll(checkUpstream(altered, alter.options().keySet(), catalog));
         yield new ConnectorChange.Alter(alter.kind(), alter.name(), alter.id(), options);

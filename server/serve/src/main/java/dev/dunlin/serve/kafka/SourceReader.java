@@ -98,7 +98,8 @@ final class SourceReader {
     }
     try (Topic topic = new Topic(shift.connector);
         SourceBudget.Account account = shift.budget.new Account();
-        KafkaConsumer<byte[], byte[]> consumer = account.consumer(shift.connector, fetchBytes, Map.of())) {
+        KafkaConsumer<byte[], byte[]> consumer =
+            account.consumer(shift.connector, fetchBytes, Map.of())) {
       SourceReader reader = new SourceReader(shift, topic, consumer, account);
       reader.look();
       reader.resume();

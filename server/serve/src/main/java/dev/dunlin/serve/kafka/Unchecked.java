@@ -67,7 +67,8 @@ final class Unchecked {
     return new SqlException(NOT_READY, findings.getFirst().problem())
         .withDetail(
             "%s%s To accept a table that may be wrong, use %s"
-                .formatted(findings.getFirst().remedy(), others(findings), alter(optionFor(findings))));
+                .formatted(
+                    findings.getFirst().remedy(), others(findings), alter(optionFor(findings))));
   }
 
   private static String others(List<Finding> findings) {

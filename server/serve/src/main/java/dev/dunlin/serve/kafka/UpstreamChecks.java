@@ -102,7 +102,15 @@ final class UpstreamChecks {
     Map<Option, String> learned = new TreeMap<>();
     if (source.option(Option.ACCEPT_TABLE).isPresent()) {
       learned.putAll(
-          Map.of(Option.ACCEPT_TABLE, "", Option.PAST_FAULT, "", Option.EARLIER_CHANGES, "", Option.TABLE_BASELINE, ""));
+          Map.of(
+              Option.ACCEPT_TABLE,
+              "",
+              Option.PAST_FAULT,
+              "",
+              Option.EARLIER_CHANGES,
+              "",
+              Option.TABLE_BASELINE,
+              ""));
     }
     if (TableBaseline.of(source.with(learned)).isEmpty() && answers.table().isPresent()) {
       learned.putAll(checks.firstBaseline(answers.table().get(), local));
@@ -110,7 +118,9 @@ final class UpstreamChecks {
     return learned;
   }
 
-  /** The options for a source that has no baseline, with what may have happened before. It blocks. */
+  /**
+   * The options for a source that has no baseline, with what may have happened before. It blocks.
+   */
   Map<Option, String> firstBaseline(UpstreamTable table, Relation.Table local) {
     List<Finding> earlier =
         source.option(Option.ACCEPT_TABLE).isPresent() ? List.of() : earlierChanges(table, local);
@@ -124,7 +134,8 @@ final class UpstreamChecks {
   private List<Finding> earlierChanges(UpstreamTable table, Relation.Table local) {
     List<OptionalLong> transactions;
     try (Topic topic = new Topic(source)) {
-      transactions = FirstEvents.of(source, topic).stream().map(ChangeEvent::transactionId).toList();
+      transactions =
+          FirstEvents.of(source, topic).stream().map(ChangeEvent::transactionId).toList();
     } catch (KafkaException cause) {
       throw unanswered("the brokers", cause);
     }

@@ -117,7 +117,8 @@ final class UpstreamWatch {
     TableBaseline old = baseline.get();
     List<Finding> changes =
         unchecked.without(
-            Lists.concat(old.unsentChanges(table, local), old.passingIdentity(table).stream().toList()));
+            Lists.concat(
+                old.unsentChanges(table, local), old.passingIdentity(table).stream().toList()));
     if (changes.isEmpty()) {
       old.next(table, local).ifPresent(next -> save(Option.TABLE_BASELINE, next.text()));
     }

@@ -13,9 +13,9 @@ import java.util.OptionalLong;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Finds what may have changed a table's rows with no event, after a topic's oldest events and before
- * the source's first {@link TableBaseline}. Each event names its transaction, and each row of the
- * catalog the one that wrote it. Only a partition goes without leaving such a row.
+ * Finds what may have changed a table's rows with no event, after a topic's oldest events and
+ * before the source's first {@link TableBaseline}. Each event names its transaction, and each row
+ * of the catalog the one that wrote it. Only a partition goes without leaving such a row.
  */
 public final class EarlierChanges {
   private static final String QUERY = UpstreamTable.resource("earlier-changes.sql");

@@ -26,7 +26,8 @@ import tools.jackson.databind.json.JsonMapper;
  * @param hasChildTables whether others inherit from it, apart from partitions
  * @param namedBy the transaction that last changed its name, schema or owner
  * @param key the columns of its primary key, if it has one
- * @param otherKeys a stamp for each other unique index, which changes when that becomes the replica identity
+ * @param otherKeys a stamp for each other unique index, which changes when that becomes the replica
+ *     identity
  * @param members the table itself, and its partitions at all depths
  * @param publications those that send its changes under its own name
  */
