@@ -438,7 +438,7 @@ public final class Engine {
       diskReports.sendIfFollower(seat);
     }
     if (run != null && seat != null) {
-      run.epochs().setFollowersShortages(diskReports.shortages(seat));
+      run.epochs().diskFull().setFollowersShortages(diskReports.shortages(seat));
       run.queueTurn();
       run.epochs()
           .commonEpoch()

@@ -274,17 +274,17 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
 
   @Override
   public long diskRoomBytes() {
-    return epochs.diskRoomBytes();
+    return epochs.diskFull().diskRoomBytes();
   }
 
   @Override
   public void wantDiskForDeletes() {
-    epochs.wantDiskForDeletes();
+    epochs.diskFull().wantDiskForDeletes();
   }
 
   @Override
   public boolean isShortOf(Shortage shortage) {
-    return epochs.isShortOf(shortage);
+    return epochs.diskFull().isShortOf(shortage);
   }
 
   @Override

@@ -7,7 +7,6 @@ import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.engine.message.Routes;
-import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.resident.LocalShard;
 import dev.dunlin.engine.resident.LocalShards;
 import dev.dunlin.engine.resident.ResourcePressure;
@@ -49,14 +48,6 @@ public final class Epochs {
   /** A failed replica is replaced after this long, even if results are still late. */
   private static final long HURRY_MILLIS_MAX = 5_000;
 
-  /** Longer than an idle epoch, so that the last barrier to say so comes after the delete. */
-  private static final long WANTS_DISK_MILLIS = 4_000;
-
-  /**
-   * For so many epochs a remedy of the last routing term counts. By then all disks are heard of.
-   */
-  private static final int REMEDY_EPOCHS = 16;
-
   private final Ring ring;
   private final boolean isActive;
   private final LocalShards localShards;
@@ -68,8 +59,8 @@ public final class Epochs {
   private final Straggling straggling;
   private final Timeline timeline;
   private final InstantSource calendar;
-  private final KeptChanges keptChanges = new KeptChanges();
   private final Expiry expiry;
+  private final DiskFullPolicy diskFull;
   private final Handshake handshake;
   private final Closer closer;
   private final Map<ShardId, BarrierSource> sources = new LinkedHashMap<>();
@@ -83,10 +74,6 @@ public final class Epochs {
   private long safeCut;
   private long safeCutWanted;
   private long trimmedThrough = -1;
-  private long shortages;
-  private long followersShortages;
-  private long wantsDiskUntilMillis = Long.MIN_VALUE;
-  private boolean hasHadRemedy;
 
   public Epochs(
       Ring ring,
@@ -109,7 +96,9 @@ public final class Epochs {
     this.calendar = calendar;
     isActive = ring.roster().isActive();
     catalogHistory = localShards.catalogHistory();
+    KeptChanges keptChanges = new KeptChanges();
     expiry = new Expiry(localShards, log, keptChanges, resourcePressure.reserveBytes());
+    diskFull = new DiskFullPolicy(catalogHistory, pace, resourcePressure, expiry, keptChanges);
     handshake = new Handshake(ring, localShards, log, exchangeSender);
     closer = new Closer(ring, localShards, log, pace, resourcePressure, expiry);
     adopt(ring.roster());
@@ -211,23 +200,8 @@ public final class Epochs {
     return expiry.clockMicros();
   }
 
-  /** What changes may still take on the fullest disk. */
-  public long diskRoomBytes() {
-    return Shortage.diskRoomIn(shortages);
-  }
-
-  /** Has the next barriers say so. */
-  public void wantDiskForDeletes() {
-    wantsDiskUntilMillis = pace.nowMillis() + WANTS_DISK_MILLIS;
-  }
-
-  /** What nodes that own no shard are short of. This node's barriers say so for them. */
-  public void setFollowersShortages(long bits) {
-    followersShortages = bits;
-  }
-
-  public boolean isShortOf(Shortage shortage) {
-    return (shortages & shortage.bit()) != 0;
+  public DiskFullPolicy diskFull() {
+    return diskFull;
   }
 
   /**
@@ -387,15 +361,7 @@ public final class Epochs {
             Math.min(storedCuts.getOrDefault(shard, 0L), localShard.savedThrough()));
     List<Section> part =
         new ArrayList<>(
-            Barrier.part(
-                ring.shard(shard).first(),
-                notices,
-                storedCut,
-                resourcePressure.shortages()
-                    | followersShortages
-                    | (pace.nowMillis() < wantsDiskUntilMillis
-                        ? Shortage.DISK_AND_DELETING.bit()
-                        : 0)));
+            Barrier.part(ring.shard(shard).first(), notices, storedCut, diskFull.ownShortages()));
     if (localShard.equals(localShards.owned().getFirst())) {
       part.add(Barrier.clock(calendar.instant()));
       straggling.cost().ifPresent(cost -> part.add(Barrier.cost(cost)));
@@ -417,41 +383,8 @@ public final class Epochs {
       }
       closer.setTime(ClusterTime.of(barrier.nodesByClock(), memberCount));
       straggling.heard(barrier.nodesByCost());
-      shortages = barrier.shortages();
-      resourcePressure.heard(shortages);
-
-      if (isShortOf(Shortage.DISK)) {
-        // Files are merged, and let go of, only as cuts get safe.
-        pace.tookInput();
-      }
-      resourcePressure.review();
-      expiry.setRoom(resourcePressure.diskBytesForExpiry());
-      if (isShortOf(Shortage.DISK) && expiry.hasOldRows()) {
-        wantDiskForDeletes();
-      }
-      reviewKeptChanges(catalogHistory.current() - 1);
-      // Deletes wait for merges, which give room back only some cuts later.
-      boolean awaitsMerges = diskRoomBytes() == 0 && !isShortOf(Shortage.DISK_FOR_DELETES);
-      pace.setHurried(resourcePressure.isTight() || awaitsMerges);
-      if (resourcePressure.wantsEpochs() || awaitsMerges) {
-        pace.want(catalogHistory.current());
-      }
+      diskFull.heard(barrier.shortages(), finished(), safeCut);
       safeCut = Math.max(safeCut, barrier.storedCut());
-    }
-  }
-
-  /** A remedy that the last routing term left pending is announced again, for all owners. */
-  private void reviewKeptChanges(long closed) {
-    keptChanges.review(
-        catalogHistory.epochCatalog().watches(), closed, finished(), shortages, pace.nowMillis());
-    if (keptChanges.hasPendingRemedy(safeCut)) {
-      hasHadRemedy = true;
-      resourcePressure.setRemedyPendingAt(closed);
-    } else if (hasHadRemedy) {
-      resourcePressure.setRemedyPendingAt(Long.MIN_VALUE);
-    } else if (isShortOf(Shortage.DISK)
-        && closed - REMEDY_EPOCHS < resourcePressure.remedyPendingAt()) {
-      wantDiskForDeletes();
     }
   }
 

@@ -1,0 +1,105 @@
+package dev.dunlin.engine.epoch;
+
+import dev.dunlin.engine.message.Shortage;
+import dev.dunlin.engine.resident.ResourcePressure;
+import dev.dunlin.engine.rules.CatalogHistory;
+
+/**
+ * What a node does while some disk of the cluster is nearly full: it limits what expiry may write,
+ * gives up the changes that are kept for subscribers, and hurries the checkpoints that give room
+ * back. Barriers tell every node what any node is short of.
+ */
+public final class DiskFullPolicy {
+  /** Longer than an idle epoch, so that the last barrier to say so comes after the delete. */
+  private static final long WANTS_DISK_MILLIS = 4_000;
+
+  /**
+   * For so many epochs a remedy of the last routing term counts. By then all disks are heard of.
+   */
+  private static final int REMEDY_EPOCHS = 16;
+
+  private final CatalogHistory catalogs;
+  private final Pace pace;
+  private final ResourcePressure pressure;
+  private final Expiry expiry;
+  private final KeptChanges keptChanges;
+  private long shortages;
+  private long followersShortages;
+  private long wantsDiskUntilMillis = Long.MIN_VALUE;
+  private boolean hasHadRemedy;
+
+  DiskFullPolicy(
+      CatalogHistory catalogs,
+      Pace pace,
+      ResourcePressure pressure,
+      Expiry expiry,
+      KeptChanges keptChanges) {
+    this.catalogs = catalogs;
+    this.pace = pace;
+    this.pressure = pressure;
+    this.expiry = expiry;
+    this.keptChanges = keptChanges;
+  }
+
+  /** What changes may still take on the fullest disk. */
+  public long diskRoomBytes() {
+    return Shortage.diskRoomIn(shortages);
+  }
+
+  /** Has the next barriers say so. */
+  public void wantDiskForDeletes() {
+    wantsDiskUntilMillis = pace.nowMillis() + WANTS_DISK_MILLIS;
+  }
+
+  /** What nodes that own no shard are short of. This node's barriers say so for them. */
+  public void setFollowersShortages(long bits) {
+    followersShortages = bits;
+  }
+
+  public boolean isShortOf(Shortage shortage) {
+    return (shortages & shortage.bit()) != 0;
+  }
+
+  /** The bits for this node's next barrier. */
+  long ownShortages() {
+    return pressure.shortages()
+        | followersShortages
+        | (pace.nowMillis() < wantsDiskUntilMillis ? Shortage.DISK_AND_DELETING.bit() : 0);
+  }
+
+  /** Takes the bits of the barrier that has just made an epoch current. */
+  void heard(long bits, long finished, long safeCut) {
+    shortages = bits;
+    pressure.heard(shortages);
+    if (isShortOf(Shortage.DISK)) {
+      // Files are merged, and let go of, only as cuts get safe.
+      pace.tookInput();
+    }
+    pressure.review();
+    expiry.setRoom(pressure.diskBytesForExpiry());
+    if (isShortOf(Shortage.DISK) && expiry.hasOldRows()) {
+      wantDiskForDeletes();
+    }
+    reviewKeptChanges(catalogs.current() - 1, finished, safeCut);
+    // Deletes wait for merges, which give room back only some cuts later.
+    boolean awaitsMerges = diskRoomBytes() == 0 && !isShortOf(Shortage.DISK_FOR_DELETES);
+    pace.setHurried(pressure.isTight() || awaitsMerges);
+    if (pressure.wantsEpochs() || awaitsMerges) {
+      pace.want(catalogs.current());
+    }
+  }
+
+  /** A remedy that the last routing term left pending is announced again, for all owners. */
+  private void reviewKeptChanges(long closed, long finished, long safeCut) {
+    keptChanges.review(
+        catalogs.epochCatalog().watches(), closed, finished, shortages, pace.nowMillis());
+    if (keptChanges.hasPendingRemedy(safeCut)) {
+      hasHadRemedy = true;
+      pressure.setRemedyPendingAt(closed);
+    } else if (hasHadRemedy) {
+      pressure.setRemedyPendingAt(Long.MIN_VALUE);
+    } else if (isShortOf(Shortage.DISK) && closed - REMEDY_EPOCHS < pressure.remedyPendingAt()) {
+      wantDiskForDeletes();
+    }
+  }
+}
