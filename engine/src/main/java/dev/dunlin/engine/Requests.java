@@ -160,13 +160,15 @@ final class Requests {
         Allowance allowance = newAllowance();
         for (LocalShard localShard : localShards.owned()) {
           ShardId shard = localShard.id();
-          when(() -> epochs.canAnswer(shard), () -> localShards.worker(shard).ask(ask, allowance));
+          when(
+              () -> epochs.canAnswer(shard),
+              () -> localShards.worker(shard).reads().ask(ask, allowance));
         }
       }
       case Message.AskOne one ->
           when(
               () -> epochs.canAnswer(one.shard()),
-              () -> localShards.worker(one.shard()).lookUp(one.ask(), newAllowance()));
+              () -> localShards.worker(one.shard()).reads().lookUp(one.ask(), newAllowance()));
       case Message.Reply reply -> gateway.reply(reply);
     }
   }
@@ -190,6 +192,7 @@ final class Requests {
   private void takeOrPostpone(Message.Offer offer) {
     if (localShards
         .worker(offer.append().shard())
+        .writes()
         .takesUntried(
             offer.table(), offer.rowBytesMax(), localShards.catalogHistory().epochCatalog())) {
       handle(offer.append());
@@ -203,6 +206,7 @@ final class Requests {
     CatalogHistory catalogHistory = localShards.catalogHistory();
     localShard
         .worker()
+        .writes()
         .tryOut(
             trial,
             epochs.clockMicros() + TRIAL_LEAD_MICROS,

@@ -221,7 +221,7 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
   public long finishedFor(List<RelationId> relations) {
     long version = localShards.catalogHistory().current() - 1;
     for (ShardWorker worker : localShards.ownedWorkers()) {
-      version = Math.min(version, worker.finishedFor(relations, epochCatalog().catalog()));
+      version = Math.min(version, worker.reads().finishedFor(relations, epochCatalog().catalog()));
     }
     return Math.max(finished(), version);
   }

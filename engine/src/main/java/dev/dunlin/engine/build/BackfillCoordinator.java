@@ -124,7 +124,7 @@ public final class BackfillCoordinator {
   /** This waits for no survey, since the shard's epoch may be long in finishing. */
   private void answerOverruns() {
     Set<Overrun> overruns = new LinkedHashSet<>();
-    localShards.ownedWorkers().forEach(worker -> overruns.addAll(worker.overruns()));
+    localShards.ownedWorkers().forEach(worker -> overruns.addAll(worker.admin().overruns()));
     overruns.stream()
         .filter(overrun -> !answered.contains(overrun))
         .map(ViewLimits::after)
@@ -158,7 +158,7 @@ public final class BackfillCoordinator {
     surveysOut = shardCount;
     surveys.clear();
     for (ShardWorker worker : localShards.ownedWorkers().subList(0, shardCount)) {
-      worker.survey(swelling, this::take);
+      worker.admin().survey(swelling, this::take);
     }
   }
 

@@ -32,6 +32,7 @@ public final class Closer {
   private final Pace pace;
   private final ResourcePressure resourcePressure;
   private final Expiry expiry;
+  private final LogAppender appender;
   private final ClockTicks ticks;
   private final Reservations reservations = new Reservations();
 
@@ -51,6 +52,7 @@ public final class Closer {
     this.resourcePressure = resourcePressure;
     this.expiry = expiry;
     catalogHistory = localShards.catalogHistory();
+    appender = new LogAppender(catalogHistory, log, expiry);
     ticks =
         new ClockTicks(
             catalogHistory,
@@ -87,7 +89,7 @@ public final class Closer {
       pace.wantAtOnce(epoch - 1);
       pace.want(epoch);
     } else {
-      expiry.append(shard, piece);
+      appender.append(shard, piece);
       pace.want(log.openEpoch(shard));
       // One write has a piece for each shard at most. Its sender may be waiting for the result.
       if (++piecesSinceClose > localShards.owned().size()) {
@@ -99,7 +101,7 @@ public final class Closer {
   /** Gives an epoch from which on none closes here, until the ticket is released. */
   public long reserve(Message.Reserve request) {
     long first = reservations.firstToPromise(request.shard(), log.openEpoch(request.shard()));
-    long epoch = expiry.isSetAside(first) ? first + 1 : first;
+    long epoch = appender.isSetAside(first) ? first + 1 : first;
     reservations.promise(request, epoch, pace.nowMillis());
     return epoch;
   }
@@ -126,7 +128,7 @@ public final class Closer {
     pace.finished(finished);
     long unfinished = current - finished;
     ticks.release().forEach(held -> append(held.shard(), held.command().array()));
-    boolean isSetAside = expiry.isSetAside(current);
+    boolean isSetAside = appender.isSetAside(current);
     // Writes wait while an epoch that is set aside is open, and a longer one would gather nothing.
     boolean isBehind = unfinished > UNFINISHED_MAX && !isSetAside;
     if (unfinished > TRICKLING_MAX) {
@@ -159,10 +161,10 @@ public final class Closer {
         ticks
             .takeNotice()
             .ifPresent(notice -> log.append(id, ControlRecords.toLog(ring.shard(id), notice)));
-        if (expiry.closeEpoch(id, unfinished)) {
+        if (appender.closeEpoch(id, unfinished)) {
           pace.want(current + 1);
         }
-        reservations.opened(id, current + 1, piece -> expiry.append(id, piece));
+        reservations.opened(id, current + 1, piece -> appender.append(id, piece));
         pace.closed(current);
         piecesSinceClose = 0;
       }

@@ -32,8 +32,7 @@ import java.util.concurrent.TimeUnit;
  * no minority of wrong clocks can move it. Shards know only the time in their logs, so a replay
  * expires and refuses the same rows.
  *
- * <p>Rows expire in {@link TableDates#isForExpiry epochs of their own}. Such an epoch closes at
- * once, and writes wait here while it is open. So they do in an epoch that moves the time of views.
+ * <p>Rows expire in {@link TableDates#isForExpiry epochs of their own}.
  */
 final class Expiry {
   /** A worker weighs its recent changes a little after it has finished their epoch. */
@@ -74,7 +73,6 @@ final class Expiry {
   private final InputLog log;
   private final KeptChanges keptChanges;
   private final long weightyBytes;
-  private final Map<ShardId, List<byte[]>> held = new HashMap<>();
   private final Map<ShardId, Logged> logged = new HashMap<>();
   private ClusterTime time = ClusterTime.UNKNOWN;
 
@@ -104,14 +102,10 @@ final class Expiry {
     uncountedBytes.headMap(localShards.finished() - COUNT_LAG_EPOCHS).clear();
   }
 
-  boolean isSetAside(long epoch) {
-    return localShards.catalogHistory().epochCatalog().isSetAside(epoch);
-  }
-
   /** Whether some shard has rows to expire, or writes to forget. */
   boolean isDue() {
     for (ShardWorker worker : localShards.ownedWorkers()) {
-      ExpiryPlan plan = worker.expiryPlan();
+      ExpiryPlan plan = worker.writes().expiryPlan();
       if (hasOldOutcomes(plan)
           || (dates().hasRetention() && plan.tables().stream().anyMatch(this::isDue))) {
         return true;
@@ -124,30 +118,25 @@ final class Expiry {
   boolean hasOldRows() {
     return dates().hasRetention()
         && localShards.ownedWorkers().stream()
-            .flatMap(worker -> worker.expiryPlan().tables().stream())
+            .flatMap(worker -> worker.writes().expiryPlan().tables().stream())
             .anyMatch(due -> clockMicros() > due.afterMicros());
   }
 
-  /** Logs a piece of a write, in the open epoch or else in the next. */
-  void append(ShardId shard, byte[] piece) {
-    if (isSetAside(log.openEpoch(shard)) || held.containsKey(shard)) {
-      held.computeIfAbsent(shard, _ -> new ArrayList<>()).add(piece);
-      return;
-    }
+  /** Logs the time by which the shard's next write is judged, if that has moved. */
+  void beforeWrite(ShardId shard) {
     if (dates().hasRetention() && !time.equals(logged(shard).time)) {
       tick(shard, List.of());
     }
-    log.append(shard, piece);
   }
 
   /**
-   * Closes a shard's open epoch, and says whether the next has writes already.
+   * Logs what expires or is forgotten in a shard's open epoch, which is about to close.
    *
    * @param unfinished how many epochs this node has yet to finish, with this one
    */
-  boolean closeEpoch(ShardId shard, long unfinished) {
+  void beforeClose(ShardId shard, long unfinished) {
     boolean isBehind = unfinished > TableDates.EXPIRY_PERIOD_EPOCHS + 1;
-    ExpiryPlan plan = localShards.worker(shard).expiryPlan();
+    ExpiryPlan plan = localShards.worker(shard).writes().expiryPlan();
     List<Slice.OnArc> slices =
         dates().isForExpiry(log.openEpoch(shard)) && !hasNewCatalog(log.openEpoch(shard))
             ? dueSlices(shard, plan, isBehind)
@@ -159,12 +148,6 @@ final class Expiry {
     if (log.openEpoch(shard) % TableDates.EXPIRY_PERIOD_EPOCHS == 0) {
       forgetIfDue(shard, plan, isBehind);
     }
-    log.closeEpoch(shard);
-    List<byte[]> waited = held.remove(shard);
-    if (waited != null) {
-      waited.forEach(piece -> append(shard, piece));
-    }
-    return waited != null;
   }
 
   /**

@@ -100,13 +100,13 @@ public final class LocalShard {
     hasPrepares |= Command.isPrepare(command);
     tap.took(this, new Step.Input(closed + 1, new Bytes(command)));
     if (Command.isOfPiece(command)) {
-      worker.apply(command, closed + 1, epochCatalog, replayed);
+      worker.writes().apply(command, closed + 1, epochCatalog, replayed);
     } else if (Command.isTick(command)) {
-      worker.tick(command, epochCatalog);
+      worker.writes().tick(command, epochCatalog);
     } else if (Command.isForget(command)) {
       Command.Forget forget = (Command.Forget) Command.decode(command);
 
-      worker.forgetOutcomes(forget, epochCatalog);
+      worker.writes().forgetOutcomes(forget, epochCatalog);
     }
   }
 

@@ -217,7 +217,7 @@ public final class LocalShards {
                   || localShard.closed() > sharedEpoch
                   || (localShard.isOwned && !shard.owner().equals(self))
                   || (localShard.isShadow
-                      && (!keepsHistory || !localShard.worker().overruns().isEmpty()));
+                      && (!keepsHistory || !localShard.worker().admin().overruns().isEmpty()));
           if (useless) {
             localShard.abandon();
           }
@@ -375,8 +375,9 @@ public final class LocalShards {
         localShards.values().stream().filter(each -> each.isOwned || each.isShadow).toList();
     cacheBudget.shareAmong(running.size());
     int sharers = Math.max(1, owned.size());
-    running.forEach(each -> each.worker().limitDifferences(memory.answerBytesMax(), sharers));
-    running.forEach(each -> each.worker().limitRecent(memory.recentBytesMax() / sharers));
+    running.forEach(
+        each -> each.worker().admin().limitDifferences(memory.answerBytesMax(), sharers));
+    running.forEach(each -> each.worker().admin().limitRecent(memory.recentBytesMax() / sharers));
   }
 
   /** Makes a resident that has not been opened, in place of any that there is. */

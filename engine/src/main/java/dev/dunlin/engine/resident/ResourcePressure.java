@@ -133,6 +133,7 @@ public final class ResourcePressure {
         .ownedWorkers()
         .forEach(worker ->
             worker
+                .admin()
                 .pinned()
                 .ifPresent(pinned -> bytes.merge(pinned.operator(), pinned.bytes(), Long::sum)));
     return bytes.entrySet().stream()
@@ -197,7 +198,7 @@ public final class ResourcePressure {
             / Math.max(1, localShards.owned().size());
     localShards
         .ownedWorkers()
-        .forEach(worker -> worker.limitByDisk(Math.max(PASS_BYTES_MIN, passBytes)));
+        .forEach(worker -> worker.admin().limitByDisk(Math.max(PASS_BYTES_MIN, passBytes)));
     isTight = recentBytes > recentBytesMax / 2 || isOverdrawn;
     localShards.setTight(isTight);
     // The free bytes do not show these yet, and this disk gets as much from two other owners.

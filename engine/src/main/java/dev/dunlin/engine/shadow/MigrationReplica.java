@@ -91,7 +91,7 @@ final class MigrationReplica {
   }
 
   void tick(NodeId owner) {
-    if (!localShard.worker().overruns().isEmpty()) {
+    if (!localShard.worker().admin().overruns().isEmpty()) {
       // The owner may run that operator well, and its views must not be suspended for this.
       startOver("a meter has halted an operator");
     } else if (backlog != null && backlog.gapMillis(nowMillis()) > GAP_MILLIS_MAX) {

@@ -5,24 +5,17 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
-import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.Offload;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
-import dev.dunlin.dataflow.Eviction;
 import dev.dunlin.dataflow.KeySamples;
-import dev.dunlin.dataflow.Overrun;
 import dev.dunlin.dataflow.ShardFlow;
 import dev.dunlin.dataflow.SharedPlanner;
-import dev.dunlin.dataflow.Survey;
-import dev.dunlin.engine.message.Allowance;
-import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Routes;
-import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.Watches;
 import dev.dunlin.overlay.Ring;
@@ -49,7 +42,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One shard on its worker thread. The event loop calls the public methods, which only queue work,
  * and hears of the results through an {@link EventLoop} and an {@link ExchangeSender}, on its own
- * thread.
+ * thread. This class takes the shard through its epochs. Its {@link #writes}, {@link #reads} and
+ * {@link #admin administration} have classes of their own.
  *
  * <p>A shard starts at epoch 0 with nothing. It may be kept warm, be <em>opened</em> at a cut, and
  * then <em>runs</em> from its log. It lives across rosters, and connects under each.
@@ -104,8 +98,10 @@ public final class ShardWorker {
   private final Chores chores;
   private final Footprint footprint;
   private final KeySamples samples = new KeySamples();
-  private final Answers answers;
   private final Questions questions;
+  private final ShardWrites writes;
+  private final ShardReads reads;
+  private final ShardAdmin admin;
   private final Map<Long, EpochCatalog> rulesOfOpenEpochs = new HashMap<>();
   private @Nullable EpochCatalog finishedRules;
   private long finished;
@@ -126,8 +122,6 @@ public final class ShardWorker {
   private long firstOwnEpoch;
 
   private long offeredCut;
-  private volatile long recentBytesMax = Long.MAX_VALUE / 4;
-  private volatile long diskBytesMax = Long.MAX_VALUE;
 
   public ShardWorker(
       Shard shard,
@@ -159,8 +153,24 @@ public final class ShardWorker {
     footprint = new Footprint(() -> caches.settle(tables.bytes()));
     history = new ChangeHistory(shard.id(), state);
     outputs = new Outputs(history);
-    answers = new Answers(shard, tables, flow, history, samples, footprint, this::passBytesMax);
+    admin = new ShardAdmin(shard, turns, tables, flow, switches, outputs, caches);
+    Answers answers =
+        new Answers(shard, tables, flow, history, samples, footprint, admin::passBytesMax);
     questions = new Questions(shard.id(), answers, turns, this::reply, this::rulesIfReadable);
+    reads = new ShardReads(turns, questions, sender, flow);
+    writes = new ShardWrites(shard, turns, tables, () -> openEpoch, this::reply);
+  }
+
+  public ShardWrites writes() {
+    return writes;
+  }
+
+  public ShardReads reads() {
+    return reads;
+  }
+
+  public ShardAdmin admin() {
+    return admin;
   }
 
   /**
@@ -258,71 +268,6 @@ public final class ShardWorker {
     });
   }
 
-  /**
-   * Applies a write that all three replicas have synced. Nobody waits for one that is {@code
-   * replayed}.
-   */
-  public void apply(byte[] command, long epoch, EpochCatalog epochCatalog, boolean replayed) {
-    turns.submit(() -> {
-      if (!(readable(command) instanceof Command.OfPiece write)) {
-        return;
-      }
-      // A half cannot speak for the whole. Its gateway will ask each half again.
-      boolean isAwaited = !replayed && write.shard().equals(shard.id());
-      Command.meaningOf(command, epochCatalog.catalog().level())
-          .run(() ->
-              tables.take(
-                  write,
-                  epoch,
-                  epochCatalog.catalog(),
-                  isAwaited
-                      ? Optional.of(outcome ->
-                          reply(write.gateway(), new Message.Written(write.ticket(), outcome)))
-                      : Optional.empty()));
-    });
-  }
-
-  /** Applies a logged {@link Command.Tick}. */
-  public void tick(byte[] command, EpochCatalog epochCatalog) {
-    turns.submit(() ->
-        tables.tick((Command.Tick) Command.decode(command), openEpoch, epochCatalog.catalog()));
-  }
-
-  /** It queues nothing. */
-  public ExpiryPlan expiryPlan() {
-    return tables.expiryPlan();
-  }
-
-  /** Whether a piece for this table may be logged with no trial. It queues nothing. */
-  public boolean takesUntried(RelationId table, long rowBytesMax, EpochCatalog epochCatalog) {
-    boolean isOld =
-        epochCatalog.catalog().find(table).isPresent()
-            && epochCatalog.catalog().firstVersion(table) < epochCatalog.endOfOldWrites();
-    return (!isOld || tables.isMeasured(table))
-        && tables.widestRowBytes(table) <= rowBytesMax
-        && !tables.stagingTables.isAnyOn(table);
-  }
-
-  public void tryOut(Message.Try trial, long clockMicros, EpochCatalog epochCatalog) {
-    turns.submit(() -> {
-      if (readable(trial.command().array()) instanceof Command.Write write) {
-        reply(
-            write.gateway(),
-            new Message.Written(
-                trial.ticket(),
-                tables.tryOut(
-                    write, trial.aim(), trial.stage(), clockMicros, epochCatalog.catalog())));
-      }
-    });
-  }
-
-  /** Lets go of the outcomes of the writes up to an epoch, as a record in its log says. */
-  public void forgetOutcomes(Command.Forget forget, EpochCatalog epochCatalog) {
-    turns.submit(() ->
-        tables.forgetOutcomes(
-            forget, openEpoch, epochCatalog.catalog(), epochCatalog.endOfOldWrites()));
-  }
-
   /** No subscriber need resume from before this version, if the changes take so many bytes. */
   public void forgetChanges(long through, long bytesMin) {
     turns.submit(() -> history.forgetThrough(through, bytesMin));
@@ -364,31 +309,6 @@ public final class ShardWorker {
     });
   }
 
-  public void ask(Message.Ask ask, Allowance allowance) {
-    turns.submit(() -> questions.ask(ask, allowance));
-  }
-
-  /** As {@link #ask}, for a question that takes next to no time: it passes the queue if it can. */
-  public void lookUp(Message.Ask ask, Allowance allowance) {
-    turns.submitNext(() -> {
-      if (sender.isUpToDate()) {
-        questions.lookUp(ask, allowance);
-      } else {
-        // The connection that waits in the queue would drop it with the last term's questions.
-        ask(ask, allowance);
-      }
-    });
-  }
-
-  /** Tells the event loop what the flow has found, and how many rows each table has here. */
-  public void survey(boolean measure, BiConsumer<Survey, Map<RelationId, Long>> onEventLoop) {
-    turns.submit(() -> {
-      Survey survey = flow.survey(measure);
-      Map<RelationId, Long> sizes = tables.sizes();
-      turns.tellEventLoop(() -> onEventLoop.accept(survey, sizes));
-    });
-  }
-
   /** Every shard has this cut on disk, so none can need what was sent up to it. */
   public void safe(long cut) {
     turns.submit(() -> {
@@ -399,62 +319,18 @@ public final class ShardWorker {
 
   /**
    * Lets go of the versions below {@code readable}. A long read holds that back, until the rows
-   * that it keeps in memory near the {@link #limitRecent limit}, where writes would have to wait.
+   * that it keeps in memory near the {@link ShardAdmin#limitRecent limit}, where writes would have
+   * to wait.
    */
   public void forget(long readable) {
     turns.submit(() -> {
-      if (state.memtableBytes() > recentBytesMax / 4 * 3) {
+      if (state.memtableBytes() > admin.recentBytesMax() / 4 * 3) {
         questions.failReadsBefore(Math.min(readable, offeredCut));
       }
       footprint.flowed(flowed, flow.recentBytes());
       state.forgetBefore(Math.min(questions.forgetBefore(readable), finished));
       footprint.weighIfDue();
     });
-  }
-
-  /**
-   * Takes how much one node can hold of a replace's difference. It shares that with the node's
-   * other shards, and what goes to subscribers with all shards. It queues nothing.
-   */
-  public void limitDifferences(long bytes, int shardsOnNode) {
-    double share = ((double) shard.last() - (double) shard.first()) / 0x1p64;
-    switches.limitTo(bytes / shardsOnNode, (long) (share * (double) bytes));
-    outputs.limitTo((long) (share * (double) bytes) / 6);
-  }
-
-  /** Takes its part of what the node may hold of recent changes. It queues nothing. */
-  public void limitRecent(long bytes) {
-    recentBytesMax = bytes;
-  }
-
-  /** Takes its part of what the disks have room for, which bounds a pass too. It queues nothing. */
-  public void limitByDisk(long bytes) {
-    diskBytesMax = bytes;
-  }
-
-  /** The halts that no suspension has followed yet. It queues nothing. */
-  public List<Overrun> overruns() {
-    return flow.overruns();
-  }
-
-  /** A version at which some relations can be read though others lag, or 0. It queues nothing. */
-  public long finishedFor(List<RelationId> relations, CatalogVersion catalog) {
-    if (relations.isEmpty()) {
-      return flow.finishedFor(Relation.UNASSIGNED, true);
-    }
-    return relations.stream()
-        .mapToLong(relation ->
-            catalog
-                .find(relation)
-                .map(found -> flow.finishedFor(relation, found instanceof Relation.Table))
-                .orElse(0L))
-        .min()
-        .orElse(0);
-  }
-
-  /** It queues nothing. */
-  public Optional<Eviction.Pinned> pinned() {
-    return caches.pinned();
   }
 
   public Footprint footprint() {
@@ -470,15 +346,6 @@ public final class ShardWorker {
       warmer.close();
       manifests.forEach(manifest -> manifest.release().run());
     });
-  }
-
-  /** A piece that cannot be read is skipped, on every replay alike, and so never acknowledged. */
-  private static @Nullable Command readable(byte[] command) {
-    try {
-      return Command.decode(command);
-    } catch (MalformedException _) {
-      return null;
-    }
   }
 
   private void queueAdvance() {
@@ -500,10 +367,6 @@ public final class ShardWorker {
     });
   }
 
-  private long passBytesMax() {
-    return Math.min(recentBytesMax, diskBytesMax);
-  }
-
   private void countInFlow(long epoch, Batch rows) {
     footprint.addInFlow(epoch, RowBytes.onHeap(rows));
   }
@@ -519,7 +382,7 @@ public final class ShardWorker {
   /** The rules of an unfinished version, if all that a read of these relations needs is done. */
   private Optional<EpochCatalog> rulesIfReadable(List<RelationId> relations, long version) {
     return Optional.ofNullable(rulesOfOpenEpochs.get(version))
-        .filter(epochCatalog -> finishedFor(relations, epochCatalog.catalog()) >= version);
+        .filter(epochCatalog -> reads.finishedFor(relations, epochCatalog.catalog()) >= version);
   }
 
   private EpochCatalog rulesOf(long epoch) {
@@ -603,12 +466,12 @@ public final class ShardWorker {
 
     @Override
     public long recentBytesMax() {
-      return passBytesMax();
+      return admin.passBytesMax();
     }
 
     @Override
     public long diskBytesMax() {
-      return diskBytesMax;
+      return admin.diskBytesMax();
     }
 
     /** The upgrade throws their state away, and today's operators might misread it until then. */

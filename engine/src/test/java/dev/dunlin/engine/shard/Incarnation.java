@@ -95,9 +95,9 @@ final class Incarnation implements ShardWorker.EventLoop {
     if (inputsTaken < writes.size()) {
       byte[] command = writes.get(inputsTaken++);
       if (Command.decode(command) instanceof Command.Forget forget) {
-        worker.forgetOutcomes(forget, epochCatalog(epoch));
+        worker.writes().forgetOutcomes(forget, epochCatalog(epoch));
       } else {
-        worker.apply(command, epoch, epochCatalog(epoch), false);
+        worker.writes().apply(command, epoch, epochCatalog(epoch), false);
       }
     } else {
       worker.close(++closed, epochCatalog(epoch), catalogHistory.isCut(epoch), List.of());
@@ -133,7 +133,8 @@ final class Incarnation implements ShardWorker.EventLoop {
     for (Relation relation : epochCatalog(version).catalog().relations()) {
       if (version >= loaded && random.nextInt(rarity) == 0) {
         // The relation may have been dropped by now.
-        assertThat(worker.finishedFor(List.of(relation.id()), epochCatalog(closed).catalog()))
+        assertThat(
+                worker.reads().finishedFor(List.of(relation.id()), epochCatalog(closed).catalog()))
             .isLessThanOrEqualTo(closed);
         askRows(relation, version);
         askHistory(relation.id(), rarity == 1 ? version - 1 : random.nextLong(version), version);
@@ -302,9 +303,11 @@ final class Incarnation implements ShardWorker.EventLoop {
 
   private void ask(long version, Question question, Consumer<Message.Reply> check) {
     asked.put(++lastAsk, check);
-    worker.ask(
-        new Message.Ask(Script.GATEWAY, lastAsk, version, question),
-        new Allowance(Long.MAX_VALUE, _ -> true));
+    worker
+        .reads()
+        .ask(
+            new Message.Ask(Script.GATEWAY, lastAsk, version, question),
+            new Allowance(Long.MAX_VALUE, _ -> true));
   }
 
   private static Bytes encoded(Outcome outcome) {

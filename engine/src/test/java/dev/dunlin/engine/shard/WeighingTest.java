@@ -93,8 +93,8 @@ class WeighingTest {
             idle,
             null);
     long created = catalog.firstVersion(TABLE);
-    assertThat(worker.takesUntried(TABLE, ROW_BYTES, upgradedAt(created))).isTrue();
-    assertThat(worker.takesUntried(TABLE, ROW_BYTES, upgradedAt(created + 1))).isFalse();
+    assertThat(worker.writes().takesUntried(TABLE, ROW_BYTES, upgradedAt(created))).isTrue();
+    assertThat(worker.writes().takesUntried(TABLE, ROW_BYTES, upgradedAt(created + 1))).isFalse();
   }
 
   private EpochCatalog upgradedAt(long epoch) {
