@@ -9,7 +9,6 @@ from rig import BugShows
 from rig.cluster import Cluster
 from rig.debezium import Debezium
 from rig.kafka import Kafka
-from rig.postgres import Postgres
 
 HERE = Path(__file__).parent
 PORTS_PER_TEST = 20
@@ -57,8 +56,3 @@ def kafka(cluster):
 @pytest.fixture
 def debezium(kafka):
     return Debezium(kafka)
-
-
-@pytest.fixture
-def postgres(cluster):
-    return Postgres(cluster)

@@ -8,7 +8,9 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.ForwardingDatabase;
 import dev.dunlin.engine.api.Ticket;
 import dev.dunlin.membership.Tenure;
+import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.serve.room.Turns;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -44,11 +46,19 @@ final class ConnectionDatabase extends ForwardingDatabase {
 
   @Override
   public CompletableFuture<Saved> write(Write write, Caller caller) {
+    ConnectorTables.checkClientMayWrite(write.table(), catalog());
     return endingIfOutdated(Turns.taking(() -> super.write(write, caller)));
   }
 
   @Override
   public CompletableFuture<Saved> commit(Commit commit, Caller caller) {
+    // A subscription may have taken a table since the transaction wrote to it.
+    Catalog now = catalog();
+    commit.writes().forEach(write -> ConnectorTables.checkClientMayWrite(write.table(), now));
+    commit.staging().stream()
+        .flatMap(staging -> staging.stagingTables().stream())
+        .flatMap(stage -> now.find(stage.target()).stream())
+        .forEach(table -> ConnectorTables.checkClientMayWrite(table, now));
     return endingIfOutdated(Turns.taking(() -> super.commit(commit, caller)));
   }
 

@@ -7,6 +7,9 @@ import dev.dunlin.cli.Main;
 import dev.dunlin.testkit.PostgresServer;
 import java.io.InputStream;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -97,6 +100,19 @@ final class Subscribed {
     URI address = URI.create("http://" + cluster.addresses().get(gateway) + "/metrics");
     try (InputStream text = address.toURL().openStream()) {
       return new String(text.readAllBytes(), StandardCharsets.UTF_8);
+    }
+  }
+
+  /** Returns the body of the answer. */
+  String post(String path, String lines) throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                URI.create("http://" + cluster.addresses().get(gateway) + named(path)))
+            .header("Content-Type", "application/x-ndjson")
+            .POST(HttpRequest.BodyPublishers.ofString(lines))
+            .build();
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      return client.send(request, HttpResponse.BodyHandlers.ofString()).body();
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.dunlin.cli.LocalCluster;
 import dev.dunlin.cli.NodeProcess;
 import dev.dunlin.testkit.PostgresServer;
+import java.io.StringReader;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.HashSet;
@@ -21,6 +22,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 
 /** Subscriptions to a real PostgreSQL, whose own tables say what is right. */
 @Timeout(300)
@@ -161,13 +164,7 @@ class SubscriptionTest {
     pair.subscribe("@");
     pair.awaitState("running", "");
     pair.there("INSERT INTO other SELECT generate_series(1, 1000)");
-    String end = pair.there("SELECT pg_current_wal_lsn()").getFirst();
-    Rig.await(
-        () ->
-            pair.there(
-                "SELECT confirmed_flush_lsn >= '%s' FROM pg_replication_slots WHERE database = current_database()"
-                    .formatted(end)),
-        List.of("t"));
+    awaitConfirmed();
     assertThat(pair.metrics())
         .contains(pair.named("dunlin_subscription_state{state=\"running\",subscription=\"@_s\"} 1"))
         .contains(pair.named("dunlin_subscription_lag_bytes{subscription=\"@_s\"}"));
@@ -186,6 +183,9 @@ class SubscriptionTest {
           was dropped or detached | DROP TABLE low
           was dropped or detached | CREATE TABLE brief PARTITION OF @ DEFAULT; INSERT INTO @ VALUES (30, 1); DROP TABLE brief
           was truncated or rewritten | CREATE TABLE late PARTITION OF @ DEFAULT; INSERT INTO @ VALUES (30, 1); TRUNCATE late
+          the truncate of a partition | BEGIN; CREATE TABLE late PARTITION OF @ DEFAULT; INSERT INTO @ VALUES (30, 1); TRUNCATE late; COMMIT
+          the truncate of a partition | BEGIN; SAVEPOINT s; CREATE TABLE late PARTITION OF @ DEFAULT; INSERT INTO @ VALUES (30, 1), (31, 1); TRUNCATE late; INSERT INTO @ VALUES (30, 2); COMMIT
+          the truncate of a partition | BEGIN; TRUNCATE @; INSERT INTO @ VALUES (2, 1), (14, 1); TRUNCATE low; COMMIT
           has lacked its primary key | ALTER TABLE low ALTER n SET NOT NULL; CREATE UNIQUE INDEX i ON low (n); ALTER TABLE low REPLICA IDENTITY USING INDEX i; UPDATE low SET id = 2; ALTER TABLE low REPLICA IDENTITY DEFAULT
           is gone | SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE database = current_database()
           there is a gap | UPDATE @ SET n = 5; SELECT pg_replication_slot_advance(slot_name, pg_current_wal_lsn()) FROM pg_replication_slots WHERE database = current_database()
@@ -232,8 +232,116 @@ class SubscriptionTest {
     checkStall(error, statements);
   }
 
-  private void checkStall(String error, String statements) throws Exception {
-    String rows = "SELECT id, n FROM @ ORDER BY 1";
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          the rename of a label | mood | 'new' | ALTER TYPE mood RENAME VALUE 'new' TO 'glad'
+          the rename of a label | mood | 'new' | ALTER TYPE mood RENAME VALUE 'new' TO 'glad'; ALTER TYPE mood ADD VALUE 'new'
+          the rename of a label | moods | '{calm,new}' | ALTER TYPE mood RENAME VALUE 'new' TO 'glad'
+          a key or a type | wrapped | ROW('new') | ALTER TYPE mood RENAME VALUE 'new' TO 'glad'
+          a label that was renamed | mood | 'calm' | ALTER TYPE mood RENAME VALUE 'calm' TO 'glad'; ALTER TYPE mood RENAME VALUE 'new' TO 'calm'
+          """)
+  void aLabelThatIsRenamedBetweenTwoLooksStallsIt(
+      String error, String type, String value, String renames) throws Exception {
+    pair.there(
+        """
+        CREATE TYPE mood AS ENUM ('calm'); CREATE DOMAIN moods AS mood[]; CREATE TYPE wrapped AS (m mood);
+        CREATE TABLE @ (id int PRIMARY KEY, n int, v %s); INSERT INTO @ VALUES (1, 1), (11, 1)\
+        """
+            .formatted(type));
+    pair.here("CREATE TABLE @ (id int PRIMARY KEY, n int, v text)");
+    pair.subscribe("@");
+    checkStall(
+        error,
+        "ALTER TYPE mood ADD VALUE 'new'; UPDATE @ SET v = %s; %s".formatted(value, renames));
+  }
+
+  @Test
+  void newLabelsAndPartitionsWhoseRowsChangeLaterDoNotStallIt() throws Exception {
+    pair.there(
+        """
+        CREATE TYPE mood AS ENUM ('calm');
+        CREATE TABLE @ (id int, at timestamptz DEFAULT now(), v mood, vs mood[], PRIMARY KEY (at, id)) PARTITION BY RANGE (id)\
+        """);
+    pair.here("CREATE TABLE @ (id int, at timestamptz, v text, vs text, PRIMARY KEY (at, id))");
+    pair.subscribe("@");
+    disable();
+    pair.there("ALTER TYPE mood ADD VALUE 'so, so'");
+    pair.there(
+        """
+        CREATE TABLE part PARTITION OF @ DEFAULT;
+        INSERT INTO @ (id, v, vs) SELECT generate_series(1, 6000), 'so, so', '{calm,NULL,"so, so"}'\
+        """);
+    pair.there("UPDATE @ SET v = 'calm' WHERE id % 3 = 0");
+    pair.there("DELETE FROM @ WHERE id % 5 = 0; UPDATE @ SET id = -id WHERE id % 7 = 0");
+    pair.here("ALTER SUBSCRIPTION @_s ENABLE");
+    pair.awaitSame("SELECT * FROM @ ORDER BY 1");
+    assertThat(pair.here("SELECT count(last_error) FROM dunlin.subscriptions WHERE name = '@_s'"))
+        .containsExactly("0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true"})
+  void aDatabaseThatIsRestoredFromItsFilesStallsIt(boolean losesRow, boolean gainsRow)
+      throws Exception {
+    PostgresServer own = PostgresServer.separate();
+    pair = new Subscribed(own, cluster, pair.named("@"));
+    String rows = "SELECT * FROM @ ORDER BY 1";
+    pair.there(
+        "CREATE TABLE @ (id int PRIMARY KEY); CREATE TABLE other (id int); INSERT INTO @ VALUES (1)");
+    pair.subscribe("@");
+    pair.awaitSame(rows);
+    own.copyFiles();
+    pair.there("INSERT INTO @ SELECT 2 WHERE " + losesRow);
+    pair.there("INSERT INTO other SELECT generate_series(1, 5000)");
+    awaitConfirmed();
+    disable();
+    List<String> before = pair.here(rows);
+
+    own.restoreFiles();
+    pair.there("INSERT INTO @ SELECT 3 WHERE " + gainsRow);
+    pair.there("INSERT INTO other SELECT generate_series(1, 50000); INSERT INTO @ VALUES (4)");
+    pair.here("ALTER SUBSCRIPTION @_s ENABLE");
+    pair.awaitState("stalled", "as after a restore%REFRESH PUBLICATION");
+    assertThat(pair.here(rows)).isEqualTo(before);
+    pair.here("ALTER SUBSCRIPTION @_s REFRESH PUBLICATION");
+    pair.awaitSame(rows);
+  }
+
+  @Test
+  void clientsCannotWriteToItsTablesUntilItIsDropped() throws Exception {
+    pair.there("CREATE TABLE @ (id int PRIMARY KEY, n int); INSERT INTO @ VALUES (1, 1)");
+    pair.here("CREATE TABLE @ (id int PRIMARY KEY, n int)");
+    String refusal = pair.named("subscription \"@_s\" fills it");
+    try (Connection early = pair.connectHere("admin")) {
+      Rig.rows(early, pair.named("BEGIN; INSERT INTO @ VALUES (2, 2)"));
+      pair.subscribe("@");
+      pair.awaitSame("SELECT * FROM @");
+      assertThatThrownBy(() -> Rig.rows(early, "COMMIT")).hasMessageContaining(refusal);
+      CopyManager copies = early.unwrap(PGConnection.class).getCopyAPI();
+      assertThatThrownBy(
+              () -> copies.copyIn(pair.named("COPY @ FROM STDIN"), new StringReader("2\t2\n")))
+          .hasMessageContaining(refusal);
+    }
+    for (String write :
+        List.of(
+            "INSERT INTO @ VALUES (2, 2)",
+            "BEGIN; UPDATE @ SET n = 2",
+            "DELETE FROM @",
+            "TRUNCATE @",
+            "DELETE FROM @_s_state")) {
+      assertThatThrownBy(() -> pair.here(write)).hasMessageContaining(refusal);
+    }
+    assertThat(pair.post("/v1/tables/@/rows", "{\"id\": 2, \"n\": 2}")).contains("fills it");
+    assertThat(pair.here("SELECT * FROM @")).containsExactly("1|1");
+    pair.here("DROP SUBSCRIPTION @_s");
+    assertThat(pair.here("DELETE FROM @ RETURNING id")).containsExactly("1");
+  }
+
+  private void disable() throws Exception {
     pair.awaitState("running", "");
     pair.here("ALTER SUBSCRIPTION @_s DISABLE");
     Rig.await(
@@ -241,6 +349,21 @@ class SubscriptionTest {
             pair.there(
                 "SELECT active FROM pg_replication_slots WHERE database = current_database()"),
         List.of("f"));
+  }
+
+  private void awaitConfirmed() throws Exception {
+    String end = pair.there("SELECT pg_current_wal_lsn()").getFirst();
+    Rig.await(
+        () ->
+            pair.there(
+                "SELECT confirmed_flush_lsn >= '%s' FROM pg_replication_slots WHERE database = current_database()"
+                    .formatted(end)),
+        List.of("t"));
+  }
+
+  private void checkStall(String error, String statements) throws Exception {
+    String rows = "SELECT id, n FROM @ ORDER BY 1";
+    disable();
     try (Connection connection = pair.connectThere()) {
       for (String statement : statements.split(";", -1)) {
         Rig.rows(connection, pair.named(statement));

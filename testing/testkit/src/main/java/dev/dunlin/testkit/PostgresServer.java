@@ -7,6 +7,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.UserPrincipalNotFoundException;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -85,6 +86,40 @@ public final class PostgresServer {
     crash();
     if (!run("pg_ctl", "promote", "-D", "data", "--wait")) {
       throw failure("PostgreSQL was not promoted", "log");
+    }
+  }
+
+  /** Copies its files while it is stopped, as a snapshot of its volume would. */
+  public void copyFiles() throws IOException {
+    copyWhileStopped("data", "copy");
+  }
+
+  /** Puts back what {@link #copyFiles} has kept. The timeline stays the same. */
+  public void restoreFiles() throws IOException {
+    copyWhileStopped("copy", "data");
+  }
+
+  private void copyWhileStopped(String from, String to) throws IOException {
+    if (!run("pg_ctl", "stop", "-D", "data", "--wait", "--mode=immediate")) {
+      throw failure("PostgreSQL did not stop", "log");
+    }
+    Path source = folder.resolve(from);
+    Path target = folder.resolve(to);
+    delete(Files.createDirectories(target));
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(
+            path, target.resolve(source.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
+      }
+    }
+    crash();
+  }
+
+  private static void delete(Path tree) throws IOException {
+    try (Stream<Path> paths = Files.walk(tree)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
     }
   }
 
@@ -178,11 +213,7 @@ public final class PostgresServer {
   private void stop() {
     try {
       run("pg_ctl", "stop", "-D", "data", "--wait", "--mode=immediate");
-      try (Stream<Path> paths = Files.walk(folder)) {
-        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(path);
-        }
-      }
+      delete(folder);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -25,6 +25,7 @@ import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.plan.access.Privilege;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorChange;
+import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.serve.kafka.Preflight;
 import dev.dunlin.serve.login.Principal;
 import dev.dunlin.serve.subscription.SubscriptionStatements;
@@ -442,6 +443,7 @@ record Writes(Session session, Reads reads) {
         || write.verb() == Statement.Verb.DELETE) {
       principal.check(Privilege.SELECT, write.table());
     }
+    ConnectorTables.checkClientMayWrite(write.table(), session.database().catalog());
   }
 
   /** Under a revision column, an insert may replace a row. */
@@ -450,6 +452,7 @@ record Writes(Session session, Reads reads) {
     if (table.options().revision().isPresent()) {
       session.principal().check(Privilege.UPDATE, table);
     }
+    ConnectorTables.checkClientMayWrite(table, session.database().catalog());
   }
 
   static String tag(Statement.Verb verb, long rowCount) {

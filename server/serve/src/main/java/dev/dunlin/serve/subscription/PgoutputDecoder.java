@@ -8,22 +8,31 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the messages of pgoutput, in version 1 of its protocol, into pending changes. */
 final class PgoutputDecoder {
   private static final int KEY_FLAG = 1;
 
-  /** {@code places} has the local column for each one that is sent. */
-  private record Target(TableChanges changes, List<Integer> places) {}
+  /**
+   * {@code places} has the local column for each one that is sent, and {@code enums} those that may
+   * hold labels.
+   */
+  private record Target(TableChanges changes, List<Integer> places, List<Integer> enums) {}
 
   private final Connector subscription;
   private final PendingCommit commit;
   private final SchemaWatch schema;
+  private final RowChecks rowChecks;
+
+  /** The tables with a partition whose file this transaction may have made. */
+  private final Set<TableChanges> withNewFiles = new HashSet<>();
 
   /** By oid. Empty for a table that is not followed. */
   private final Map<Integer, Optional<Target>> targets = new HashMap<>();
@@ -32,13 +41,25 @@ final class PgoutputDecoder {
   private Optional<String> justDescribed = Optional.empty();
 
   private boolean isInTransaction;
-  private int transaction;
+  private Position.Transaction transaction;
   private long commitEnd;
 
-  PgoutputDecoder(Connector subscription, PendingCommit commit, SchemaWatch schema) {
+  PgoutputDecoder(
+      Connector subscription,
+      PendingCommit commit,
+      SchemaWatch schema,
+      RowChecks rowChecks,
+      Position.Transaction last) {
     this.subscription = subscription;
     this.commit = commit;
     this.schema = schema;
+    this.rowChecks = rowChecks;
+    transaction = last;
+  }
+
+  /** The one that is being read, or else the last. */
+  Position.Transaction transaction() {
+    return transaction;
   }
 
   boolean isInTransaction() {
@@ -57,7 +78,8 @@ final class PgoutputDecoder {
     }
     switch (kind) {
       case 'B' -> {
-        transaction = skip(message, 2 * Long.BYTES).getInt();
+        transaction = Position.Transaction.read(message);
+        withNewFiles.clear();
         isInTransaction = true;
       }
       case 'C' -> {
@@ -87,7 +109,10 @@ final class PgoutputDecoder {
         });
     if (table.isEmpty() && justDescribed.filter(schema::isPartitioned).isPresent()) {
       // Its changes come under its table's oid, but with its own replica identity.
-      var _ = targetOf(justDescribed.get(), message);
+      Target target = targetOf(justDescribed.get(), message);
+      if (schema.mayHaveMade(transaction.id(), justDescribed.get(), Integer.toUnsignedLong(oid))) {
+        withNewFiles.add(target.changes());
+      }
       schema.notePartition(justDescribed.get(), Integer.toUnsignedLong(oid));
     }
     justDescribed = table;
@@ -119,19 +144,45 @@ final class PgoutputDecoder {
           subscription,
           "the replica identity of \"%s\" has lacked its primary key".formatted(name));
     }
-    return new Target(changes, places);
+    List<Integer> enums =
+        places.stream()
+            .filter(c -> schema.mayBeEnum(name, changes.table.fields().get(c).name()))
+            .toList();
+    return new Target(changes, places, enums);
   }
 
   private void change(byte kind, Target target, ByteBuffer message) {
     int textBytes = message.remaining();
     TableChanges changes = target.changes();
     @Nullable Object[] first = tuple(target, message);
-    switch (kind) {
-      case 'I' -> changes.update(first, first);
-      case 'D' -> changes.delete(first);
-      default -> changes.update(first, message.hasRemaining() ? tuple(target, message) : first);
+    if (kind == 'D') {
+      changes.delete(first);
+      rowChecks.noteDelete(changes, first);
+    } else {
+      @Nullable Object[] row = message.hasRemaining() ? tuple(target, message) : first;
+      changes.update(first, row);
+      rowChecks.notePut(
+          changes,
+          first,
+          row,
+          withNewFiles.contains(changes),
+          untrusted(target, row),
+          transaction.id());
     }
     commit.count(changes, textBytes);
+  }
+
+  /** The columns of a new row whose labels may have been renamed since. */
+  private List<Integer> untrusted(Target target, @Nullable Object[] row) {
+    Relation.Table table = target.changes().table;
+    return target.enums().isEmpty()
+        ? List.of()
+        : target.enums().stream()
+            .filter(c ->
+                row[c] instanceof String value
+                    && schema.mayBeRenamed(
+                        table.name(), table.fields().get(c).name(), value, transaction.id()))
+            .toList();
   }
 
   private void truncate(ByteBuffer message) {
@@ -141,7 +192,12 @@ final class PgoutputDecoder {
       target(message.getInt())
           .ifPresent(target -> {
             commit.truncate(target.changes());
-            schema.noteTruncate(target.changes().table.name(), transaction);
+            String name = target.changes().table.name();
+            schema.noteTruncate(name, transaction.id());
+            rowChecks.noteTruncate(target.changes());
+            if (schema.isPartitioned(name)) {
+              withNewFiles.add(target.changes());
+            }
           });
     }
   }

@@ -6,6 +6,7 @@ import dev.dunlin.serve.upstream.UpstreamTable;
 import dev.dunlin.sql.syntax.Names;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,9 +20,15 @@ import java.util.stream.Collectors;
  *
  * @param marks facts that hold until something is altered with no event: the oids of the
  *     publication, of its links to schemas, and of its tables' keys and types
+ * @param nextTransaction the lowest id that no transaction had afterwards
  * @param walPosition how far the WAL was flushed afterwards
  */
-record Publication(List<PublishedTable> tables, Set<String> marks, long walPosition) {
+record Publication(
+    List<PublishedTable> tables,
+    Set<String> marks,
+    List<EnumLabels.Label> labels,
+    int nextTransaction,
+    long walPosition) {
   private static final String TABLES =
       """
       SELECT t.schemaname, t.tablename, c.relispartition
@@ -37,22 +44,44 @@ record Publication(List<PublishedTable> tables, Set<String> marks, long walPosit
       UNION ALL SELECT 'schema ' || n.oid FROM p JOIN pg_publication_namespace n ON n.pnpubid = p.oid\
       """;
 
-  /** A value's text depends on its type, and on the attributes of a composite one. */
-  private static final String TABLE_MARKS =
+  /** The types in some columns of a table, and whether each is inside a composite or a range. */
+  private static final String USED_TYPES =
       """
-      WITH RECURSIVE given AS (SELECT ?::oid AS relid, ?::int[] AS numbers), used (number, type) AS (
-        SELECT attnum, atttypid FROM given JOIN pg_attribute ON attrelid = relid AND attnum = ANY (numbers)
+      WITH RECURSIVE given AS (SELECT ?::oid AS relid, ?::int[] AS numbers), used (number, type, is_nested) AS (
+        SELECT attnum, atttypid, false FROM given JOIN pg_attribute ON attrelid = relid AND attnum = ANY (numbers)
         UNION
-        SELECT number, part.type FROM used JOIN pg_type t ON t.oid = used.type, LATERAL (
+        SELECT number, part.type, is_nested OR t.typtype IN ('c', 'r', 'm') FROM used JOIN pg_type t ON t.oid = used.type, LATERAL (
           SELECT t.typelem UNION SELECT t.typbasetype
+          UNION SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)
           UNION SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0) part (type)
         WHERE part.type <> 0)
-      SELECT concat_ws(' ', 'type', relid, number, type, (
-        SELECT string_agg(attnum::text, ' ' ORDER BY attnum) FROM pg_type t JOIN pg_attribute ON attrelid = typrelid
-        WHERE t.oid = used.type AND attnum > 0 AND NOT attisdropped))
-      FROM given, used WHERE type NOT IN ('text'::regtype, 'varchar'::regtype)
-      UNION ALL SELECT 'key ' || c.oid FROM given JOIN pg_constraint c ON conrelid = relid AND contype = 'p'\
       """;
+
+  /**
+   * A value's text depends on its type, and on the attributes of a composite one. An enum whose
+   * values {@link EnumLabels} cannot check must not gain a label.
+   */
+  private static final String TABLE_MARKS =
+      USED_TYPES
+          + """
+          SELECT concat_ws(' ', 'type', relid, number, type, (
+            SELECT string_agg(attnum::text, ' ' ORDER BY attnum) FROM pg_type t JOIN pg_attribute ON attrelid = typrelid
+            WHERE t.oid = used.type AND attnum > 0 AND NOT attisdropped), (
+            SELECT count(*) FROM pg_enum WHERE enumtypid = type HAVING is_nested OR count(*) = 0))
+          FROM given, used WHERE type NOT IN ('text'::regtype, 'varchar'::regtype)
+          UNION ALL SELECT 'key ' || c.oid FROM given JOIN pg_constraint c ON conrelid = relid AND contype = 'p'\
+          """;
+
+  private static final String LABELS =
+      USED_TYPES
+          + """
+          SELECT attname, t.typcategory = 'A', enumlabel, e.xmin, is_nested, e.oid
+          FROM given, used, pg_enum e, pg_attribute, pg_type t
+          WHERE enumtypid = type AND attrelid = relid AND attnum = number AND t.oid = atttypid ORDER BY number, e.oid\
+          """;
+
+  /** The function counts back from the next transaction's id, and 3 is the first ordinary one. */
+  private static final String NEXT_TRANSACTION = "SELECT age('3'::xid)::bigint + 3";
 
   /** Reads the tables whose names are wanted. It leaves the connection in a transaction. */
   static Publication read(Connection connection, Connector subscription, Predicate<String> wanted)
@@ -65,6 +94,7 @@ record Publication(List<PublishedTable> tables, Set<String> marks, long walPosit
           "the database has no publication \"%s\"".formatted(name),
           "Run CREATE PUBLICATION there, with the tables to follow.");
     }
+    List<EnumLabels.Label> labels = new ArrayList<>();
     Map<String, PublishedTable> tables = new LinkedHashMap<>();
     for (List<String> row : Publisher.query(connection, TABLES, name)) {
       if (!wanted.test(row.get(1))) {
@@ -87,15 +117,33 @@ record Publication(List<PublishedTable> tables, Set<String> marks, long walPosit
               .collect(Collectors.joining(",", "{", "}"));
       Publisher.query(connection, TABLE_MARKS, Long.toString(upstream.oid()), numbers)
           .forEach(mark -> marks.add(mark.getFirst()));
+      for (List<String> label :
+          Publisher.query(connection, LABELS, Long.toString(upstream.oid()), numbers)) {
+        if (label.get(4).equals("t")) {
+          marks.add("label %s %s".formatted(label.get(5), label.get(3)));
+        } else {
+          labels.add(
+              new EnumLabels.Label(
+                  table.name(),
+                  label.get(0),
+                  label.get(1).equals("t"),
+                  label.get(2),
+                  Long.parseLong(label.get(3))));
+        }
+      }
       if (tables.put(table.name(), table) != null) {
         throw Stalls.of(
             "the publication has two tables named \"%s\"".formatted(table.name()),
             "All tables here are in one schema. Publish only one of them.");
       }
     }
-    String flushed =
-        Publisher.query(connection, "SELECT pg_current_wal_flush_lsn()").getFirst().getFirst();
-    return new Publication(List.copyOf(tables.values()), marks, Publisher.position(flushed));
+    long next = Long.parseLong(Publisher.query(connection, NEXT_TRANSACTION).getFirst().getFirst());
+    return new Publication(
+        List.copyOf(tables.values()),
+        marks,
+        labels,
+        (int) next,
+        Publisher.flushedPosition(connection));
   }
 
   PublishedTable table(Connector subscription, String name) {

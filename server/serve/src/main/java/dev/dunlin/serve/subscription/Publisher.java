@@ -106,8 +106,11 @@ final class Publisher {
     }
   }
 
-  /** Throws unless the slot has all that follows a position. PostgreSQL would skip a gap. */
-  void checkSlotHas(long position) throws SQLException {
+  /**
+   * Throws unless the slot has all that follows a position, since PostgreSQL would skip a gap.
+   * Returns the slot's confirmed position.
+   */
+  long checkSlotHas(long position) throws SQLException {
     List<List<String>> rows;
     try (Connection connection = connect()) {
       rows = query(connection, "SELECT wal_status, confirmed_flush_lsn" + OF_SLOT, slot());
@@ -123,6 +126,11 @@ final class Publisher {
           "there is a gap: the tables are at %s, and the replication slot has gone on to %s"
               .formatted(text(position), confirmed));
     }
+    return position(confirmed);
+  }
+
+  static long flushedPosition(Connection connection) throws SQLException {
+    return position(query(connection, "SELECT pg_current_wal_flush_lsn()").getFirst().getFirst());
   }
 
   static long position(String text) {

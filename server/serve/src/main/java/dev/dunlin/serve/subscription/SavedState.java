@@ -15,7 +15,7 @@ import java.util.Optional;
  * with the rows that they describe, so a backup has the ones that fit its tables.
  */
 record SavedState(Map<String, String> items) {
-  /** The slot and the position in it before which every transaction is in the tables. */
+  /** See {@link Position}. */
   static final String POSITION = "position";
 
   /** See {@link Publisher.Identity}. */
@@ -23,6 +23,9 @@ record SavedState(Map<String, String> items) {
 
   /** See {@link Publication#marks}. */
   static final String MARKS = "publication";
+
+  /** See {@link EnumLabels}. */
+  static final String LABELS = "labels";
 
   static SavedState read(ReaderHost host, Relation.Table table) {
     Batch rows = host.read(new Query(table.scan(), table.fields(), List.of(), 0, Long.MAX_VALUE));
@@ -37,19 +40,13 @@ record SavedState(Map<String, String> items) {
     return "table " + table;
   }
 
-  static String positionText(String slot, long position) {
-    return slot + " " + Publisher.text(position);
-  }
-
   Optional<String> positionText() {
     return Optional.ofNullable(items.get(POSITION));
   }
 
   /** Empty until the snapshot that goes with this slot is saved. */
-  Optional<Long> positionIn(String slot) {
-    return positionText()
-        .filter(text -> text.startsWith(slot + " "))
-        .map(text -> Publisher.position(text.substring(slot.length() + 1)));
+  Optional<Position> positionIn(String slot) {
+    return positionText().filter(text -> text.startsWith(slot + " ")).map(Position::parse);
   }
 
   String require(Connector subscription, String item) {

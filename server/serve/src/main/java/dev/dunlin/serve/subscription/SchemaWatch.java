@@ -42,6 +42,7 @@ final class SchemaWatch {
   private final Map<String, Set<List<String>>> described = new HashMap<>();
 
   private Set<String> marks;
+  private EnumLabels labels;
   private @Nullable Future<Publication> asking;
   private @Nullable Publication unjudged;
   private long askedAtNanos;
@@ -53,6 +54,7 @@ final class SchemaWatch {
     this.commit = commit;
     subscription = host.connector();
     marks = Set.of(saved.require(subscription, SavedState.MARKS).split(",", -1));
+    labels = EnumLabels.parse(saved.require(subscription, SavedState.LABELS));
     for (String name : subscription.tables()) {
       baselines.put(
           name, TableBaseline.parse(saved.require(subscription, SavedState.baselineItem(name))));
@@ -89,6 +91,26 @@ final class SchemaWatch {
   /** It may have been made, filled and dropped between two looks. */
   void notePartition(String table, long oid) {
     partitions.put(oid, table);
+  }
+
+  long oidOf(String table) {
+    return baseline(table).oid();
+  }
+
+  /** Whether this transaction may have made the partition. Its subtransactions have later ids. */
+  boolean mayHaveMade(int transaction, String table, long partition) {
+    Long linkedBy = baseline(table).links().get(partition);
+    return linkedBy == null || linkedBy.intValue() - transaction >= 0;
+  }
+
+  /** The type of a column that was added since the last look is not known yet. */
+  boolean mayBeEnum(String table, String column) {
+    return labels.isEnum(table, column) || !baseline(table).columns().containsKey(column);
+  }
+
+  /** Whether the value may have a label that has been renamed since this transaction wrote it. */
+  boolean mayBeRenamed(String table, String column, String value, int transaction) {
+    return mayBeEnum(table, column) && !labels.trusts(table, column, value, transaction);
   }
 
   void noteTruncate(String table, long transaction) {
@@ -159,9 +181,26 @@ final class SchemaWatch {
       marks = now.marks();
       commit.setState(SavedState.MARKS, String.join(",", marks));
     }
+    followLabels(now);
     described.clear();
     next.forEach(this::move);
     return true;
+  }
+
+  private void followLabels(Publication now) {
+    labels
+        .renamedIn(now)
+        .ifPresent(label -> {
+          throw Stalls.needsRefresh(
+              subscription,
+              "the column \"%s\" of \"%s\" has a label that was renamed"
+                  .formatted(label.column(), label.table()));
+        });
+    EnumLabels next = labels.after(now);
+    if (!next.text().equals(labels.text())) {
+      labels = next;
+      commit.setState(SavedState.LABELS, next.text());
+    }
   }
 
   /** What a comparison of two looks does not show by itself. */

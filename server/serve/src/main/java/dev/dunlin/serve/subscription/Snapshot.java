@@ -28,6 +28,7 @@ final class Snapshot {
     Connector subscription = host.connector();
     Publisher publisher = new Publisher(subscription);
     long position;
+    Position.Transaction last;
     try (Connection connection = publisher.connect()) {
       try (Connection replication = publisher.connectForReplication()) {
         commit.setState(SavedState.HISTORY, Publisher.identify(replication).history());
@@ -47,9 +48,11 @@ final class Snapshot {
                 .formatted(connection.unwrap(PGConnection.class).escapeLiteral(slot.get(2))));
       }
       publisher.checkSlotHas(position);
+      last = SlotHistory.lastBefore(host, position);
       Publication publication =
           Publication.read(connection, subscription, subscription.tables()::contains);
       commit.setState(SavedState.MARKS, String.join(",", publication.marks()));
+      commit.setState(SavedState.LABELS, new EnumLabels(List.of()).after(publication).text());
       Publisher.execute(connection, "SET LOCAL statement_timeout = 0");
       for (String name : subscription.tables()) {
         lock(connection, publication.table(subscription, name));
@@ -66,7 +69,7 @@ final class Snapshot {
         host.checkRunning();
       }
     }
-    commit.send(SavedState.positionText(publisher.slot(), position));
+    commit.send(new Position(publisher.slot(), position, last).text());
     commit.awaitSent();
   }
 

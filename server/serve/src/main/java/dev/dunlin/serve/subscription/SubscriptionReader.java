@@ -12,32 +12,26 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import org.postgresql.PGConnection;
-import org.postgresql.replication.LogSequenceNumber;
-import org.postgresql.replication.PGReplicationStream;
 
 /**
  * One try at following a publication, from the saved position. It commits only between the
  * database's transactions, and confirms to the database only what is saved.
  */
 public final class SubscriptionReader {
-  private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** How often the position is saved while only other tables change, to release their WAL. */
   private static final long IDLE_SAVE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final long REPORT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  private static final long KEEP_ALIVE_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  private final Object streamLock = new Object();
   private final ReaderHost host;
   private final Connector subscription;
   private final Publisher publisher;
   private final List<Relation.Table> tables;
   private final PendingCommit commit;
   private final SchemaWatch schema;
+  private final RowChecks rowChecks;
+  private final PgoutputDecoder decoder;
 
   /** The positions that have been read, sent in a commit, and saved. */
   private long received;
@@ -55,16 +49,18 @@ public final class SubscriptionReader {
       List<Relation.Table> tables,
       PendingCommit commit,
       SavedState state,
-      long position) {
+      Position position) {
     this.host = host;
     this.tables = tables;
     this.commit = commit;
     subscription = host.connector();
     publisher = new Publisher(subscription);
     schema = new SchemaWatch(host, state, commit);
-    received = position;
-    sent = position;
-    saved = position;
+    rowChecks = new RowChecks(host, schema);
+    decoder = new PgoutputDecoder(subscription, commit, schema, rowChecks, position.last());
+    received = position.wal();
+    sent = received;
+    saved = received;
   }
 
   /** Returns when it is to be called again: after a snapshot, or when a table here was altered. */
@@ -84,12 +80,12 @@ public final class SubscriptionReader {
     }
     List<Relation.Table> tables = tablesOf(subscription, catalog);
     try (PendingCommit commit = new PendingCommit(host, tables, stateTable, state)) {
-      Optional<Long> position = state.positionIn(new Publisher(subscription).slot());
+      Optional<Position> position = state.positionIn(new Publisher(subscription).slot());
       if (position.isEmpty()) {
         Snapshot.save(host, commit);
       } else {
         new SubscriptionReader(host, tables, commit, state, position.get())
-            .follow(state.require(subscription, SavedState.HISTORY));
+            .follow(state.require(subscription, SavedState.HISTORY), position.get());
       }
     } catch (SQLException failure) {
       throw Stalls.of(failure);
@@ -104,59 +100,34 @@ public final class SubscriptionReader {
     return (Relation.Table) catalog.find(name).orElseThrow(Violations::dropped);
   }
 
-  private void follow(String history) throws SQLException {
-    try (Connection connection = publisher.connectForReplication()) {
+  private void follow(String history, Position start) throws SQLException {
+    try (Connection connection = publisher.connectForReplication();
+        rowChecks) {
       checkHistory(Publisher.identify(connection), history);
-      publisher.checkSlotHas(saved);
       boolean isRestored =
           subscription.option(Option.KEEP_SLOT).equals(Optional.of(Connector.RESTORED));
-      if (!isRestored) {
-        host.checkRunning();
-        publisher.evictReader(connection);
+      if (isRestored) {
+        publisher.checkSlotHas(saved);
+      } else {
+        evictReader(connection);
+        // A restore after this check would break the connection, which is already open.
+        SlotHistory.check(host, start);
+        evictReader(connection);
       }
-      PGReplicationStream stream =
-          connection
-              .unwrap(PGConnection.class)
-              .getReplicationAPI()
-              .replicationStream()
-              .logical()
-              .withSlotName(publisher.slot())
-              .withStartPosition(LogSequenceNumber.valueOf(saved))
-              .withAutomaticFlush(false)
-              .withStatusInterval(1, TimeUnit.SECONDS)
-              .withSlotOption("proto_version", 1)
-              // The driver puts this between single quotes as it is.
-              .withSlotOption(
-                  "publication_names",
-                  PublishedTable.quoted(subscription.option(Option.PUBLICATION).orElseThrow())
-                      .replace("'", "''"))
-              .start();
+      ReplicationStream stream = new ReplicationStream(connection, subscription, saved);
       // Only now can nobody else move the slot.
       publisher.checkSlotHas(saved);
       if (isRestored) {
         host.alter(Map.of(Option.KEEP_SLOT, ""));
         return;
       }
-      Thread.startVirtualThread(() -> keepAlive(stream));
       read(stream);
     }
   }
 
-  /**
-   * The driver answers the database only inside a read, and a large commit may outlast {@code
-   * wal_sender_timeout}. This ends with the connection.
-   */
-  private void keepAlive(PGReplicationStream stream) {
-    try {
-      while (true) {
-        LockSupport.parkNanos(KEEP_ALIVE_NANOS);
-        synchronized (streamLock) {
-          stream.forceUpdateStatus();
-        }
-      }
-    } catch (SQLException _) {
-      // The reader has closed the connection, or meets the same failure at its next read.
-    }
+  private void evictReader(Connection connection) throws SQLException {
+    host.checkRunning();
+    publisher.evictReader(connection);
   }
 
   private void checkHistory(Publisher.Identity now, String history) {
@@ -173,23 +144,16 @@ public final class SubscriptionReader {
     }
   }
 
-  private void read(PGReplicationStream stream) throws SQLException {
-    PgoutputDecoder decoder = new PgoutputDecoder(subscription, commit, schema);
+  private void read(ReplicationStream stream) throws SQLException {
     while (true) {
       host.checkRunning();
-      ByteBuffer message;
-      synchronized (streamLock) {
-        message = stream.readPending();
-      }
+      ByteBuffer message = stream.poll();
       if (message != null) {
         decoder.accept(message);
       }
       if (!decoder.isInTransaction()) {
         // With no message, the last position received is a commit's end or a keep-alive's.
-        received =
-            Math.max(
-                received,
-                message == null ? stream.getLastReceiveLSN().asLong() : decoder.commitEnd());
+        received = Math.max(received, message == null ? stream.received() : decoder.commitEnd());
         if (commit.isFull() || !commit.isSending()) {
           confirm(stream);
           if (!tablesOf(subscription, host.database().catalog()).equals(tables)) {
@@ -203,27 +167,26 @@ public final class SubscriptionReader {
         host.reportRunning(Math.max(0, schema.walPosition() - saved));
       }
       if (message == null) {
-        LockSupport.parkNanos(IDLE_NANOS);
+        ReplicationStream.pause();
       }
     }
   }
 
-  private void confirm(PGReplicationStream stream) {
+  private void confirm(ReplicationStream stream) {
     commit.awaitSent();
     isWorking |= sent > saved;
     saved = sent;
-    stream.setFlushedLSN(LogSequenceNumber.valueOf(saved));
-    stream.setAppliedLSN(LogSequenceNumber.valueOf(saved));
+    stream.confirm(saved);
   }
 
   private void sendIfDue() {
-    if (!schema.allowsCommit(received)) {
+    if (!schema.allowsCommit(received) || !rowChecks.allowsCommit(received)) {
       return;
     }
     isWorking |= saved >= schema.walPosition();
     if (!commit.isEmpty()
         || (received > sent && System.nanoTime() - sentAtNanos > IDLE_SAVE_NANOS)) {
-      commit.send(SavedState.positionText(publisher.slot(), received));
+      commit.send(new Position(publisher.slot(), received, decoder.transaction()).text());
       sent = received;
       sentAtNanos = System.nanoTime();
     }

@@ -128,13 +128,13 @@ final class TableChanges {
     }
   }
 
-  private @Nullable Object[] keyOnly(@Nullable Object[] row) {
+  @Nullable Object[] keyOnly(@Nullable Object[] row) {
     @Nullable Object[] key = new Object[row.length];
     table.primaryKey().forEach(c -> key[c] = row[c]);
     return key;
   }
 
-  private Object keyOf(@Nullable Object[] row) {
+  Object keyOf(@Nullable Object[] row) {
     List<Integer> columns = table.primaryKey();
     Object[] key = new Object[columns.size()];
     for (int k = 0; k < key.length; k++) {
@@ -153,6 +153,6 @@ final class TableChanges {
     return Stalls.of(
         "an update of \"%s\" leaves out a large value, and its row is not here"
             .formatted(table.name()),
-        "Refresh the subscription, and let nothing else write to its tables.");
+        "Refresh the subscription.");
   }
 }

@@ -83,6 +83,18 @@ public final class ConnectorTables {
     checkNotUsed(table, catalog, kind -> kind != Connector.Kind.SINK);
   }
 
+  /** Only its subscription may write to a table, or that would differ from the database's. */
+  public static void checkClientMayWrite(Relation table, Catalog catalog) {
+    for (Connector each : catalog.connectors().all()) {
+      if (each.kind() == Connector.Kind.SUBSCRIPTION && each.uses(table.name())) {
+        throw new SqlException(
+                SqlState.WRONG_OBJECT_TYPE,
+                "cannot change table \"%s\": %s fills it".formatted(table.name(), each))
+            .withDetail("Write to the database that it follows, or drop the subscription first.");
+      }
+    }
+  }
+
   private static void checkNotUsed(String table, Catalog catalog, Predicate<Connector.Kind> by) {
     for (Connector other : catalog.connectors().all()) {
       if (by.test(other.kind()) && other.uses(table)) {
