@@ -147,6 +147,7 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
             resourcePressure,
             ownsFirstShard,
             seat.roster.shards().size(),
+            gateway::readAt,
             this::log);
   }
 

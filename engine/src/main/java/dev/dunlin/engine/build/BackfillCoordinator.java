@@ -9,6 +9,7 @@ import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.message.BuildOrder;
 import dev.dunlin.engine.resident.LocalShards;
 import dev.dunlin.engine.resident.ResourcePressure;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.plan.Relation;
 import java.time.Duration;
@@ -43,6 +44,7 @@ public final class BackfillCoordinator {
   private final OldViews oldViews;
   private final Rebuilds rebuilds;
   private final PastRows pastRows;
+  private final ReplaceChecks replaceChecks;
   private final OutdatedZones outdatedZones;
 
   /** Orders that would otherwise be logged again with each survey, until they govern. */
@@ -65,6 +67,7 @@ public final class BackfillCoordinator {
       ResourcePressure resourcePressure,
       boolean movesScans,
       int shardCount,
+      ReplaceChecks.Reader reader,
       Consumer<BuildOrder> log) {
     this.localShards = localShards;
     this.settings = settings;
@@ -81,6 +84,7 @@ public final class BackfillCoordinator {
             backfillPacer,
             order -> oldViews.pass(order, localShards.catalogHistory().epochCatalog()));
     pastRows = new PastRows(environment.eventLoop(), keepChanges, log);
+    replaceChecks = new ReplaceChecks(environment.eventLoop(), reader, log);
     hotRoots = new HotRoots(settings, shardCount);
     outdatedZones = new OutdatedZones(movesScans ? log : _ -> {});
   }
@@ -102,7 +106,7 @@ public final class BackfillCoordinator {
     if (movesScans) {
       backfillPacer.observe(plan, localShards.catalogHistory().current(), localShards.finished());
       oldViews.resumeReplaces(localShards.catalogHistory().epochCatalog());
-      pastRows.advance(localShards.catalogHistory().epochCatalog(), resourcePressure.hasDiskRoom());
+      advanceReplaces();
       if (answered.isEmpty()) {
         rebuilds.advance(
             localShards.catalogHistory().epochCatalog(),
@@ -119,6 +123,16 @@ public final class BackfillCoordinator {
         survey(movesScans || isStarving() ? 1 : 0);
       }
     }
+  }
+
+  private void advanceReplaces() {
+    EpochCatalog rules = localShards.catalogHistory().epochCatalog();
+    long current = localShards.catalogHistory().current();
+    replaceChecks.retain(rules.building());
+    pastRows.advance(
+        rules,
+        resourcePressure.hasDiskRoom(),
+        change -> replaceChecks.hasPassed(change, rules, current));
   }
 
   /** This waits for no survey, since the shard's epoch may be long in finishing. */

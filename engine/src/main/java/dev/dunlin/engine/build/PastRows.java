@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +51,7 @@ final class PastRows {
   }
 
   @SuppressWarnings("ReferenceEquality") // The rules are the same object until they change.
-  void advance(EpochCatalog epochCatalog, boolean hasDiskRoom) {
+  void advance(EpochCatalog epochCatalog, boolean hasDiskRoom, Predicate<ViewChange> mayGoLive) {
     if (epochCatalog != reviewed) {
       reviewed = epochCatalog;
       review(epochCatalog);
@@ -58,9 +59,9 @@ final class PastRows {
           epochCatalog.building().stream()
               .filter(change -> change.isBuilt(epochCatalog.plan()))
               .toList();
-      tellAtMillis.keySet().retainAll(waiting.stream().map(PastRows::firstOf).toList());
+      tellAtMillis.keySet().retainAll(waiting.stream().map(ViewChange::id).toList());
     }
-    waiting.forEach(change -> tell(change, epochCatalog));
+    waiting.stream().filter(mayGoLive).forEach(change -> tell(change, epochCatalog));
     if (dueMillis.isEmpty()) {
       return;
     }
@@ -76,19 +77,15 @@ final class PastRows {
   }
 
   private void tell(ViewChange change, EpochCatalog epochCatalog) {
-    if (clock.nowMillis() >= tellAtMillis.getOrDefault(firstOf(change), Long.MIN_VALUE)) {
-      tellAtMillis.put(firstOf(change), clock.nowMillis() + REPEAT_MILLIS);
+    if (clock.nowMillis() >= tellAtMillis.getOrDefault(change.id(), Long.MIN_VALUE)) {
+      tellAtMillis.put(change.id(), clock.nowMillis() + REPEAT_MILLIS);
       List<RelationId> wanted =
           change.replaced().stream()
               .map(Relation::id)
               .filter(epochCatalog.watches().views()::contains)
               .toList();
-      log.accept(new BuildOrder.KeepRows(firstOf(change), wanted));
+      log.accept(new BuildOrder.KeepRows(change.id(), wanted));
     }
-  }
-
-  private static RelationId firstOf(ViewChange change) {
-    return change.views().getFirst().id();
   }
 
   private void review(EpochCatalog epochCatalog) {

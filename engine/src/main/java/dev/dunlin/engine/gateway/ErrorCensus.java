@@ -1,16 +1,10 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.core.Field;
-import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.RelationId;
-import dev.dunlin.core.Type;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.rules.EpochCatalog;
-import dev.dunlin.expr.Ops;
+import dev.dunlin.operators.ErrorCount;
 import dev.dunlin.operators.Faults;
-import dev.dunlin.operators.rewrite.ErrorExprs;
-import dev.dunlin.plan.Query;
-import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -104,22 +98,13 @@ final class ErrorCensus {
   }
 
   private void scan(Relation.View view) {
-    Rel failed =
-        new Rel.Filter(view.scan(), ErrorExprs.isError(ErrorExprs.any(Ops.identity(view.types()))));
-    Query count =
-        new Query(
-            new Rel.Aggregate(failed, List.of(), List.of(ErrorExprs.count(Ops.TRUE))),
-            List.of(new Field("count", Type.BIGINT, false)),
-            List.of(),
-            0,
-            Long.MAX_VALUE);
     long startMillis = gatewayContext.nowMillis();
     CompletableFuture<Database.Answer> answer = new CompletableFuture<>();
     var _ =
         answer.whenComplete((rows, _) ->
             gatewayContext.eventLoop.execute(() -> scanned(view.id(), rows, startMillis)));
     isScanning = true;
-    reads.start(count.keepingErrors(), 0, !needsFreshRead, false, answer);
+    reads.start(ErrorCount.query(view), 0, !needsFreshRead, false, answer);
     needsFreshRead = false;
   }
 
@@ -130,7 +115,7 @@ final class ErrorCensus {
     if (answer == null) {
       counts.remove(view);
     } else {
-      counts.put(view, ((LongColumn) answer.rows().column(0)).values()[0]);
+      counts.put(view, ErrorCount.of(answer.rows()).errorRows());
     }
     advance();
   }

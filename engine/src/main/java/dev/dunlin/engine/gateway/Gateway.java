@@ -23,12 +23,15 @@ import dev.dunlin.engine.rules.CatalogStateMachine;
 import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.membership.MembershipThread;
 import dev.dunlin.membership.Tenure;
+import dev.dunlin.operators.SplitQuery;
 import dev.dunlin.overlay.Awaited;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Roster;
+import dev.dunlin.plan.Query;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -132,6 +135,21 @@ public final class Gateway extends CompositeDatabase {
     private @Nullable String rosterObstacle;
 
     private Events() {}
+
+    /** Runs a small aggregate at an epoch. It may read a view that is not live yet. */
+    public void readAt(
+        Query query, long epoch, Consumer<Batch> done, Consumer<SqlException> failed) {
+      Cluster cluster = context.cluster();
+      if (cluster != null) {
+        cluster.want(epoch);
+      }
+      SplitQuery split = SplitQuery.of(query);
+      scatterGather.ask(
+          epoch,
+          new Question.Rows(split.fragments()),
+          parts -> done.accept(Reads.finish(split, parts)),
+          failed);
+    }
 
     /** The cluster is live, and this node may have finished more of it. */
     public void advanced(Cluster cluster) {

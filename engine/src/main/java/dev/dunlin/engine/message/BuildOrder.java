@@ -34,6 +34,7 @@ public sealed interface BuildOrder {
   byte GIVE_UP = 35;
   byte FORGET_ROWS = 36;
   byte KEEP_ROWS = 37;
+  byte REFUSE = 70;
 
   /** A table has too many rows for a new view to take in one epoch. */
   record Large(RelationId table) implements BuildOrder {}
@@ -96,9 +97,14 @@ public sealed interface BuildOrder {
 
   /**
    * Says which of the views that a build replaces need their last rows, by the first of its own. A
-   * replace waits for this if one of them shares its last operator.
+   * replace waits for this if one of them shares its last operator, or if its own views must first
+   * be checked for errors.
    */
   record KeepRows(RelationId build, List<RelationId> views) implements BuildOrder {}
+
+  /** Gives up a replace, by its first view, with this error. */
+  record Refuse(RelationId build, String state, String message, String detail)
+      implements BuildOrder {}
 
   /** Frees the last rows of some past query versions, or of flooded views. */
   record ForgetRows(List<RelationId> views) implements BuildOrder {}
@@ -174,6 +180,12 @@ public sealed interface BuildOrder {
           out.writeByte(KEEP_ROWS)
               .writeInt(keep.build().number())
               .writeList(keep.views(), RelationId::write);
+      case Refuse refuse ->
+          out.writeByte(REFUSE)
+              .writeInt(refuse.build().number())
+              .writeString(refuse.state())
+              .writeString(refuse.message())
+              .writeString(refuse.detail());
       case Retry retry -> out.writeByte(RETRY).writeInt(retry.view().number());
       case GiveUp end ->
           out.writeByte(GIVE_UP).writeInt(end.view().number()).writeEnum(end.cause());
@@ -204,6 +216,8 @@ public sealed interface BuildOrder {
       case REBUILD -> new Rebuild(in.readList(RelationId::read));
       case FORGET_ROWS -> new ForgetRows(in.readList(RelationId::read));
       case KEEP_ROWS -> new KeepRows(RelationId.read(in), in.readList(RelationId::read));
+      case REFUSE ->
+          new Refuse(RelationId.read(in), in.readString(), in.readString(), in.readString());
       case RETRY -> new Retry(new RelationId(in.readInt()));
       case GIVE_UP -> new GiveUp(new RelationId(in.readInt()), in.readEnum(Cause.class));
       case SUSPEND_VIEW -> new SuspendView(new RelationId(in.readInt()), in.readEnum(Cause.class));

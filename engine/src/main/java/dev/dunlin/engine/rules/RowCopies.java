@@ -12,7 +12,8 @@ import java.util.Map;
  * Holds a replace back until the {@link LastRows} of the views that it replaces can be kept. An
  * operator that goes on for other views cannot be frozen, so such a view's rows are first built
  * into a copy. Only subscribers need that, and a switch must not depend on who subscribes. So the
- * replace waits for an order, which says whose rows to copy.
+ * replace waits for an order, which says whose rows to copy. A replace with {@link
+ * ViewChange#viewsToCheck} always waits for that order, which is logged only once they have passed.
  */
 final class RowCopies {
   private final Planner planner;
@@ -37,11 +38,12 @@ final class RowCopies {
   }
 
   /** Whether a change may take over. A copy that has been suspended is done without. */
-  boolean areReady(ViewChange change, Plan plan) {
+  boolean areReady(ViewChange change, Plan plan, CatalogVersion catalog) {
     List<RelationId> copies =
         replaced(change).stream().map(Plan::copyOf).filter(planner::has).toList();
     return copies.isEmpty()
-        ? wanted.containsKey(change.views().getFirst().id()) || sharing(change).isEmpty()
+        ? wanted.containsKey(change.id())
+            || (sharing(change).isEmpty() && change.viewsToCheck(catalog).isEmpty())
         : copies.stream().allMatch(copy -> plan.suspension(copy).isPresent() || plan.isBuilt(copy));
   }
 

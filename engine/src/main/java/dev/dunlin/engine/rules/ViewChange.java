@@ -4,6 +4,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Planner;
 import dev.dunlin.operators.Faults;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
@@ -71,19 +72,34 @@ public record ViewChange(List<Relation.View> views, List<Relation.View> replaced
    * errors carried to the rows that they belong to.
    */
   public Relation.View prepare(Relation.View view, CatalogVersion catalog, Planner planner) {
-    Function<RelationId, Relation> relations =
-        id ->
-            views.stream()
-                .<Relation>map(Function.identity())
-                .filter(own -> own.id().equals(id))
-                .findFirst()
-                .orElseGet(() -> catalog.require(id));
+    Function<RelationId, Relation> relations = relationsOver(catalog);
     for (RelationId input : Rels.relations(view.query())) {
       if (relations.apply(input) instanceof Relation.Table table) {
         planner.addTable(input, table.primaryKey());
       }
     }
     return view.withQuery(Faults.carry(view, relations));
+  }
+
+  private Function<RelationId, Relation> relationsOver(CatalogVersion catalog) {
+    return id ->
+        views.stream()
+            .<Relation>map(Function.identity())
+            .filter(own -> own.id().equals(id))
+            .findFirst()
+            .orElseGet(() -> catalog.require(id));
+  }
+
+  /** The views of a replace that may hold errors, and so are read before the switch. */
+  public List<Relation.View> viewsToCheck(CatalogVersion catalog) {
+    return replaced.isEmpty() || !catalog.level().isAtLeast(Level.V7)
+        ? List.of()
+        : views.stream().filter(view -> Faults.mayFail(view, relationsOver(catalog))).toList();
+  }
+
+  /** That of its first view, by which orders name it. */
+  public RelationId id() {
+    return views.getFirst().id();
   }
 
   /** The name that its statement gave. */

@@ -149,6 +149,10 @@ final class ViewChanges implements CatalogEdit.Builds {
       case BuildOrder.Resume _ -> repairs.add(order);
       case BuildOrder.KeepRows(RelationId build, List<RelationId> views) ->
           copies.want(build, views);
+      case BuildOrder.Refuse(RelationId build, String state, String message, String detail) ->
+          ticketOf(build)
+              .ifPresent(
+                  ticket -> abandon(ticket, new SqlException(state, message).withDetail(detail)));
       case BuildOrder.Pass pass -> planner.pass(pass.view());
       case BuildOrder.Cancel cancel -> {
         postponed.giveUp(cancel.ticket());
@@ -350,9 +354,15 @@ final class ViewChanges implements CatalogEdit.Builds {
 
   /** The ticket of the change that begins with this view, if a passing suspension holds it up. */
   private Optional<Long> heldUp(RelationId first) {
+    return ticketOf(first)
+        .filter(ticket ->
+            requireNonNull(byTicket.get(ticket)).views().stream()
+                .anyMatch(this::isPassinglySuspended));
+  }
+
+  private Optional<Long> ticketOf(RelationId first) {
     return byTicket.entrySet().stream()
-        .filter(entry -> entry.getValue().views().getFirst().id().equals(first))
-        .filter(entry -> entry.getValue().views().stream().anyMatch(this::isPassinglySuspended))
+        .filter(entry -> entry.getValue().id().equals(first))
         .map(Map.Entry::getKey)
         .findFirst();
   }
@@ -464,7 +474,7 @@ final class ViewChanges implements CatalogEdit.Builds {
             ticket,
             ranAway(change, ranAway.get(), "The view is suspended. Replace it or drop it."));
       } else if (change.isBuilt(plan)
-          && (!catalog.level().isAtLeast(Level.V6) || copies.areReady(change, plan))) {
+          && (!catalog.level().isAtLeast(Level.V6) || copies.areReady(change, plan, catalog))) {
         next = switchOn(ticket, next, version);
         listener.defined(ticket, version, true);
       }

@@ -77,6 +77,11 @@ final class Answers {
       LongRead.Slices rows = lastRows(scan, ask.version(), epochCatalog.catalog());
       return new LongRead(ask, List.of(), fragments, List.of(rows), allowance);
     }
+    if (fragments.size() == 1
+        && isBuilding(scanOf(fragments.getFirst()).relation(), epochCatalog)) {
+      LongRead.Slices rows = backfilled(scanOf(fragments.getFirst()), ask.version());
+      return new LongRead(ask, List.of(), fragments, List.of(rows), allowance);
+    }
     List<LongRead.Slices> inputs =
         fragments.stream().map(fragment -> input(fragment, ask.version(), epochCatalog)).toList();
     List<RelationId> origins =
@@ -221,6 +226,28 @@ final class Answers {
       return tables.scanInSlices(scan, version);
     }
     return slicesOf(flow.scanInSlices(scan.relation(), scan.types().size(), version));
+  }
+
+  private static boolean isBuilding(RelationId view, EpochCatalog epochCatalog) {
+    return epochCatalog.catalog().find(view).isEmpty()
+        && epochCatalog.building().stream()
+            .flatMap(change -> change.views().stream())
+            .anyMatch(each -> each.id().equals(view));
+  }
+
+  /** The rows of a view that is built and not live yet. Its change may be given up at any time. */
+  private LongRead.Slices backfilled(Rel.Scan view, long version) {
+    if (version < forgottenBefore || !flow.isLive(view.relation())) {
+      throw Violations.notKept();
+    }
+    SlicedScan scan = flow.scanInSlices(view.relation(), view.types().size(), version);
+    return rows -> {
+      if (!flow.isLive(view.relation())) {
+        throw Violations.notKept();
+      }
+      scan.advance(rows);
+      return !scan.isDone();
+    };
   }
 
   /** Those of a past query version. */

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -144,6 +145,43 @@ class FailingConstantsTest {
           .as(query)
           .isEqualTo("22023");
     }
+  }
+
+  @Test
+  void aReplaceThatWouldTurnAWorkingViewIntoErrorsIsRefused() throws SQLException {
+    String replace = "CREATE OR REPLACE MATERIALIZED VIEW alerts AS SELECT id, n FROM u WHERE ";
+    run(link, "CREATE TABLE u (id INT PRIMARY KEY, n INT, at TIMESTAMP)");
+    run(link, "INSERT INTO u VALUES (1, 1, '2027-01-04'), (2, 2, '2027-01-04')");
+    run(link, replace + "n > 0");
+    Map.of(
+            "at AT TIME ZONE (SELECT 'Europe/Pariss') IS NOT NULL",
+            "22023",
+            "log(1, id) > 0",
+            "22012",
+            "repeat(n::text, 2000000000) <> ''",
+            "54000",
+            "n = 1 OR log(1, id) > 0",
+            "22012")
+        .forEach((condition, state) ->
+            assertThatThrownBy(() -> run(link, replace + condition), "%s", condition)
+                .hasMessageContaining("The replace was refused")
+                .hasFieldOrPropertyWithValue("SQLState", state));
+    assertThat(rows(link, "SELECT id FROM alerts ORDER BY 1")).containsExactly("1", "2");
+
+    // The errors may be in a view over the replaced one.
+    run(link, "CREATE MATERIALIZED VIEW shares AS SELECT id, 10 / n AS share FROM alerts");
+    assertThatThrownBy(() ->
+            run(link, "CREATE OR REPLACE MATERIALIZED VIEW alerts AS SELECT id, 0 AS n FROM u"))
+        .hasMessageContaining("\"shares\" would have an error in 2 of its 2 rows");
+
+    // Bad input does not bar an edit, unless that leaves no good row.
+    run(link, "INSERT INTO u VALUES (3, 3, '2027-01-04')");
+    String ratios =
+        "CREATE OR REPLACE MATERIALIZED VIEW ratios AS SELECT id, (%s)::int AS x FROM u";
+    run(link, ratios.formatted("6 / (n - 3)"));
+    run(link, ratios.formatted("12 / (n - 3)"));
+    assertThat(stateOf(link, ratios.formatted("log(1, id)"))).isEqualTo("22012");
+    assertThat(rows(link, "SELECT x FROM ratios WHERE id = 1")).containsExactly("-6");
   }
 
   @Test

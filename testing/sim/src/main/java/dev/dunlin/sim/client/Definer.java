@@ -194,7 +194,7 @@ final class Definer {
             "CREATE OR REPLACE MATERIALIZED VIEW %s AS %s"
                 .formatted(view.name(), view.select(wording)),
             view.name(),
-            List.of(SqlState.UNDEFINED_TABLE)));
+            List.of(SqlState.UNDEFINED_TABLE, SqlState.DIVISION_BY_ZERO)));
   }
 
   private void createTables(String family) {

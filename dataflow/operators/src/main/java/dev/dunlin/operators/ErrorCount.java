@@ -1,0 +1,49 @@
+package dev.dunlin.operators;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Field;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.Marks;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
+import dev.dunlin.operators.rewrite.ErrorExprs;
+import dev.dunlin.plan.AggregateCall;
+import dev.dunlin.plan.Query;
+import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Relation;
+import java.util.Collections;
+import java.util.List;
+
+/** How many of a view's rows hold an error. {@code mark} is that of one of them, if any does. */
+public record ErrorCount(long goodRows, long errorRows, byte mark) {
+  /** The query whose answer {@link #of} takes. */
+  public static Query query(Relation.View view) {
+    Expr fault = ErrorExprs.any(Ops.identity(view.types()));
+    List<AggregateCall> calls =
+        List.of(
+            ErrorExprs.count(Ops.TRUE),
+            new AggregateCall(
+                AggregateCall.Kind.COUNT, Ops.TRUE, false, ErrorExprs.isError(fault), Type.BIGINT),
+            ErrorExprs.count(fault));
+    return new Query(
+            new Rel.Aggregate(view.scan(), List.of(), calls),
+            Collections.nCopies(calls.size(), new Field("count", Type.BIGINT, false)),
+            List.of(),
+            0,
+            Long.MAX_VALUE)
+        .keepingErrors();
+  }
+
+  public static ErrorCount of(Batch answer) {
+    long rows = ((LongColumn) answer.column(0)).values()[0];
+    long errorRows = ((LongColumn) answer.column(1)).values()[0];
+    return new ErrorCount(rows - errorRows, errorRows, answer.column(2).mark(0));
+  }
+
+  /** One of the errors. There must be one. */
+  public SqlException error() {
+    return Marks.exception(mark);
+  }
+}
