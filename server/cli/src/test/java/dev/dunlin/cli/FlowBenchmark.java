@@ -14,6 +14,7 @@ import dev.dunlin.bench.tollgate.Workload;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.LongColumn;
+import dev.dunlin.dataflow.RowCensus;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -49,11 +50,16 @@ final class FlowBenchmark {
 
   /** For each payment. */
   record Cost(
-      double micros, double rowsSent, double garbageBytes, double savedBytes, double cacheBytes) {
+      double micros,
+      double rowsSent,
+      double garbageBytes,
+      double savedBytes,
+      double cacheBytes,
+      String census) {
     @Override
     public String toString() {
-      return "for each payment: %.1f us, %.1f rows sent, and bytes: %.0f of garbage, %.0f of checkpoints, %.0f of caches"
-          .formatted(micros, rowsSent, garbageBytes, savedBytes, cacheBytes);
+      return "%s%nfor each payment: %.1f us, %.1f rows sent, and bytes: %.0f of garbage, %.0f of checkpoints, %.0f of caches"
+          .formatted(census, micros, rowsSent, garbageBytes, savedBytes, cacheBytes);
     }
   }
 
@@ -87,9 +93,11 @@ final class FlowBenchmark {
     long oldStep = history / (warmUpEpochs + epochs);
     Deque<Batch> toRevise = new ArrayDeque<>();
     Reading start = null;
+    RowCensus census = new RowCensus();
     for (int epoch = 0; epoch < warmUpEpochs + epochs; epoch++) {
       if (epoch == warmUpEpochs) {
         start = Reading.of(cluster);
+        census = cluster.startCensus();
       }
       long slot = history + (long) epoch * epochRows;
       Batch rows = newPayments(generator.inputs(stretch, slot, slot + epochRows).getFirst());
@@ -103,7 +111,7 @@ final class FlowBenchmark {
           revisions(generator.initial(Table.PAYMENTS, old, old + Math.min(oldStep, revisedRows))));
       cluster.run(Table.PAYMENTS, Batch.concat(changes));
     }
-    return Reading.of(cluster).since(requireNonNull(start), (double) epochs * epochRows);
+    return Reading.of(cluster).since(requireNonNull(start), census, (double) epochs * epochRows);
   }
 
   private static Batch revisions(Batch payments) {
@@ -122,23 +130,22 @@ final class FlowBenchmark {
     return inputs.rows().gather(rows, 0, rows.length);
   }
 
-  private record Reading(long nanos, long garbage, long sent, long saved, long state) {
+  private record Reading(long nanos, long garbage, long state) {
     static Reading of(LoopedShards cluster) {
       return new Reading(
           THREADS.getCurrentThreadCpuTime(),
           THREADS.getCurrentThreadAllocatedBytes(),
-          cluster.sentRows(),
-          cluster.savedBytes(),
           cluster.stateBytes());
     }
 
-    Cost since(Reading start, double events) {
+    Cost since(Reading start, RowCensus census, double events) {
       return new Cost(
           (nanos - start.nanos) / events / 1000,
-          (sent - start.sent) / events,
+          census.sent().rows() / events,
           (garbage - start.garbage) / events,
-          (saved - start.saved) / events,
-          (state - start.state) / events);
+          census.stored().size() / events,
+          (state - start.state) / events,
+          census.lines(events));
     }
   }
 }

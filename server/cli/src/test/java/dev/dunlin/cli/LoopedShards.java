@@ -11,6 +11,7 @@ import dev.dunlin.core.Hashing;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.dataflow.Planner;
+import dev.dunlin.dataflow.RowCensus;
 import dev.dunlin.dataflow.ShardFlow;
 import dev.dunlin.dataflow.SharedPlanner;
 import dev.dunlin.dataflow.Survey;
@@ -56,8 +57,7 @@ final class LoopedShards {
   private final Map<Integer, List<List<Section>>> sentByRoute = new HashMap<>();
   private final int epochsPerSecond;
   private long epoch;
-  private long sentRows;
-  private long savedBytes;
+  private RowCensus census = new RowCensus();
 
   LoopedShards(QuerySet queries, int shardCount, int epochsPerSecond) {
     this.epochsPerSecond = epochsPerSecond;
@@ -137,12 +137,10 @@ final class LoopedShards {
     }
   }
 
-  long sentRows() {
-    return sentRows;
-  }
-
-  long savedBytes() {
-    return savedBytes;
+  /** Counts what is sent and stored from now on. */
+  RowCensus startCensus() {
+    census = new RowCensus();
+    return census;
   }
 
   long stateBytes() {
@@ -173,7 +171,7 @@ final class LoopedShards {
     for (List<Section> lane : byLane.values()) {
       Section first = lane.getFirst();
       Batch rows = Batch.concat(lane.stream().map(Section::rows).toList());
-      sentRows += rows.size();
+      census.addSent(planner.plan(), route, first.lane(), rows);
       if (!(first.target() instanceof Section.ByKey(List<Integer> key))) {
         byShard.forEach(sections -> sections.add(first.withRows(rows)));
         continue;
@@ -232,7 +230,7 @@ final class LoopedShards {
     /** Keeps the segments in memory, and merges them as a node would. */
     private void save(LsmTree.Checkpoint checkpoint) {
       segments.add(Segment.inMemory(checkpoint.runs()));
-      savedBytes += segments.getLast().length();
+      checkpoint.runs().forEach(run -> census.addStored(planner.plan(), run.info()));
       while (true) {
         SegmentManifest manifest =
             new SegmentManifest(checkpoint.through(), List.copyOf(segments), () -> {});
