@@ -35,9 +35,12 @@ final class FlowBenchmark {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private static final long START_MICROS = 1_800_000_000_000_000L;
   private static final int LOAD_ROWS = 100_000;
-  private static final long SHARD_CARDS = 500_000;
-  private static final long SHARD_HISTORY = 100_000;
-  private static final int SHARD_ROWS = 1_250;
+  private static final long SHARD_CARDS = Long.getLong("cards", 500_000);
+  private static final long SHARD_HISTORY = Long.getLong("history", 100_000);
+
+  /** Fewer rows in an epoch show its fixed costs. */
+  private static final int SHARD_ROWS = Integer.getInteger("rows", 1_250);
+
   private static final int EPOCHS_PER_SECOND = 10;
 
   /**

@@ -76,9 +76,8 @@ final class LoopedShards {
     for (StandingQuery query : queries.queries()) {
       Relation.View view =
           ((Relation.View) catalog.bind(query.createStatement())).withId(new RelationId(++lastId));
-      planner.add(
-          view.withQuery(
-              Faults.carry(view.query(), id -> catalog.find(id).orElseThrow(), view.key())));
+      planner.add(view.withQuery(Faults.carry(view, id -> catalog.find(id).orElseThrow())));
+      catalog.relations().add(view);
       if (subscribed.contains(query)) {
         toWatch.add(view.id());
       }
