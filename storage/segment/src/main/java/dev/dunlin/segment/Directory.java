@@ -54,8 +54,7 @@ public final class Directory {
    */
   private final long[] visitCosts;
 
-  // The merge policy asks for these at every cut.
-  private final int[] placesThatDiscard;
+  /** The merge policy asks for this at every cut. */
   private final double retractionBytes;
 
   /** With 0 for any tag, which keeps them few. */
@@ -73,8 +72,6 @@ public final class Directory {
     for (int place = 0; place < size(); place++) {
       offsets[place + 1] = offsets[place] + get(Field.LENGTH, place);
     }
-    placesThatDiscard =
-        IntStream.range(0, size).filter(place -> discardedBefore(place) > Long.MIN_VALUE).toArray();
     retractionBytes = IntStream.range(0, size).mapToDouble(this::retractionBytes).sum();
   }
 
@@ -137,8 +134,12 @@ public final class Directory {
     visitCosts[place] += costRows;
   }
 
-  long latest(int place) {
-    return get(Field.LATEST, place);
+  TimeRange times(int place) {
+    return new TimeRange(get(Field.EARLIEST, place), get(Field.LATEST, place));
+  }
+
+  int timeColumn(int place) {
+    return layouts.get((int) layoutPlaces.get(place)).timeColumn();
   }
 
   /** About how much of a run is rows that take back others. */
@@ -151,11 +152,6 @@ public final class Directory {
   /** The same of all runs. */
   double retractionBytes() {
     return retractionBytes;
-  }
-
-  /** Those of the runs that record a time before which rows may be discarded. */
-  int[] placesThatDiscard() {
-    return placesThatDiscard;
   }
 
   /** The place of the first run of this store or a later one. */

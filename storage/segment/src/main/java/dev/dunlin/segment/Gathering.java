@@ -1,6 +1,7 @@
 package dev.dunlin.segment;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Marks;
 import dev.dunlin.core.ObjectColumn;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Notes which rows of batches and blocks a read wants, and then decodes, sorts and folds them all
- * at once. It leaves out those of other times, and those of other shards.
+ * at once. It leaves out those of other times, those that have expired, and those of other shards.
  */
 final class Gathering {
   /** The rows of a block from one up to another, or only the listed ones. */
@@ -18,12 +19,18 @@ final class Gathering {
 
   private final Layout layout;
   private final TimeRange times;
+  private final Cutoffs cutoffs;
   private final List<Batch> batches = new ArrayList<>();
   private final List<Part> parts = new ArrayList<>();
   private int rowCount;
   private long[] blockTimes = {};
 
   Gathering(Layout layout, TimeRange times) {
+    this(layout, times, new Cutoffs(Cutoff.NONE));
+  }
+
+  Gathering(Layout layout, TimeRange times, Cutoffs cutoffs) {
+    this.cutoffs = cutoffs;
     this.layout = layout;
     this.times = times;
   }
@@ -36,9 +43,15 @@ final class Gathering {
     }
   }
 
+  void add(RecentRows source, Batch rows) {
+    add(cutoffs.kept(source, rows));
+  }
+
   /** Takes a block's rows from one up to another. */
   void add(Run run, Block block, int from, int to) {
-    if (run.liesWithin(layout.timeColumn(), times) && !run.isMixed()) {
+    if (run.liesWithin(layout.timeColumn(), times)
+        && !run.isMixed()
+        && !cutoffs.mayTakeAnyOf(run)) {
       add(new Part(block, from, to, null), to - from);
       return;
     }
@@ -55,6 +68,9 @@ final class Gathering {
       return;
     }
     int kept = run.liesWithin(layout.timeColumn(), times) ? count : keepTimes(block, rows, count);
+    for (Cutoff cutoff : cutoffs.of(run)) {
+      kept = cutoff.mayTakeAnyOf(run.info) ? keepUnexpired(block, cutoff, rows, kept) : kept;
+    }
     kept = run.keepOwn(block, rows, kept);
     boolean isRange = kept > 0 && rows[kept - 1] - rows[0] == kept - 1;
     add(
@@ -126,6 +142,17 @@ final class Gathering {
     for (int i = 0; i < count; i++) {
       rows[kept] = rows[i];
       kept += times.holds(blockTimes[rows[i] - first]) ? 1 : 0;
+    }
+    return kept;
+  }
+
+  private static int keepUnexpired(Block block, Cutoff cutoff, int[] rows, int count) {
+    Lane lane = block.column(cutoff.column());
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      rows[kept] = row;
+      kept += lane.get(row) >= cutoff.time() || lane.mark(row) != Marks.VALUE ? 1 : 0;
     }
     return kept;
   }

@@ -128,11 +128,13 @@ final class Lookup {
 
   private void readSlice(int fromRank, int toRank, Consumer<Batch> out) {
     prefetch(fromRank, toRank);
-    Gathering parts = new Gathering(sources.layout(), sources.times());
+    Gathering parts = new Gathering(sources.layout(), sources.times(), sources.cutoffs());
     inRuns.forEach((run, hits) -> readBlocks(run, hits, fromRank, toRank, parts));
     inRecents.forEach((recent, hits) -> {
       int from = hits.skipTo(fromRank);
-      recent.gather(Arrays.copyOfRange(hits.froms.buffer, from, hits.skipTo(toRank)), parts::add);
+      recent.gather(
+          Arrays.copyOfRange(hits.froms.buffer, from, hits.skipTo(toRank)),
+          rows -> parts.add(recent, rows));
     });
     Batch rows = parts.toBatch(0, Positions.END);
     if (rows != null) {

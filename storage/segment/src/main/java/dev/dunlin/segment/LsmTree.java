@@ -12,8 +12,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's state: a log-structured tree of numbered <em>stores</em>, each the sum of the
@@ -70,6 +73,10 @@ public final class LsmTree {
   private final LongObjectHashMap<List<Memtable>> memtablesByStore = new LongObjectHashMap<>();
   private final LongObjectHashMap<KeyFilter> keyFilters = new LongObjectHashMap<>();
   private final Deque<Due> due = new ArrayDeque<>();
+
+  /** Each with the first epoch that lacks its stores. */
+  private final Map<StoreHorizon, Long> horizons = new LinkedHashMap<>();
+
   private long switchCount;
   private long readableFrom;
   private long memtableBytes;
@@ -119,10 +126,31 @@ public final class LsmTree {
     files.switchTo(manifest);
     generations.set(0, new Generation(manifest.cut()));
     readableFrom = manifest.cut();
+    horizons.values().removeIf(closed -> closed <= readableFrom);
   }
 
   public RowSet open(long store, Layout layout) {
-    return new RowSet(this, store, layout, true);
+    return new RowSet(this, store, layout, true, null);
+  }
+
+  /** For stores whose rows expire by time. It has to be closed. */
+  public StoreHorizon newHorizon() {
+    StoreHorizon horizon = new StoreHorizon(this);
+    horizons.put(horizon, Long.MAX_VALUE);
+    return horizon;
+  }
+
+  void closeHorizon(StoreHorizon horizon, long epoch) {
+    horizons.replace(horizon, epoch);
+  }
+
+  /** No earlier version is read, or has its rows or its checkpoint still to come. */
+  long earliestVersionInUse() {
+    int place = 0;
+    while (generations.get(place).isSealed) {
+      place++;
+    }
+    return Math.min(readableFrom, generations.get(place).after);
   }
 
   /** An epoch is a cut. To be said before anything is added in a later one. */
@@ -152,6 +180,8 @@ public final class LsmTree {
 
   private void release(Generation generation) {
     if (--generation.holdCount == 0) {
+      horizons.values().removeIf(closed -> closed <= generation.through);
+      horizons.keySet().forEach(horizon -> horizon.recordAt(generation.after, generation.through));
       generation.isSealed = true;
       hasNews = true;
       for (Memtable memtable : generation.memtables) {
@@ -192,7 +222,8 @@ public final class LsmTree {
     offload.run(
         bytes,
         () -> {
-          List<EncodedRun> runs = some.stream().map(each -> each.memtable().encode()).toList();
+          List<List<EncodedRun>> runs =
+              some.stream().map(each -> each.memtable().encode()).toList();
           return () -> {
             for (int i = 0; i < runs.size(); i++) {
               takeEncoded(some.get(i), runs.get(i));
@@ -202,10 +233,10 @@ public final class LsmTree {
         });
   }
 
-  private void takeEncoded(Due finished, EncodedRun run) {
+  private void takeEncoded(Due finished, List<EncodedRun> runs) {
     Memtable memtable = finished.memtable();
     memtableBytes -= memtable.heapBytes();
-    memtable.setEncoded(run);
+    memtable.setEncoded(runs);
     memtableBytes += memtable.heapBytes();
     finished.generation().encodedCount++;
     hasNews = true;
@@ -276,7 +307,7 @@ public final class LsmTree {
   }
 
   Sources latestSources(long store, Layout layout) {
-    return sources(store, layout, Long.MAX_VALUE, TimeRange.ALL);
+    return sources(store, layout, Long.MAX_VALUE, TimeRange.ALL, null);
   }
 
   private boolean loadIndex(long store) {
@@ -314,18 +345,23 @@ public final class LsmTree {
     files.switchTo(SegmentManifest.EMPTY);
   }
 
-  void add(long store, Layout layout, long epoch, Batch rows, boolean keepsVersions) {
+  void add(
+      long store, Layout layout, long epoch, Batch rows, boolean keepsVersions, boolean expires) {
     Memtable memtable = memtable(store, layout, epoch);
-    memtableBytes += memtable.add(epoch, rows, keepsVersions);
+    memtableBytes += memtable.add(epoch, rows, keepsVersions, expires);
     KeyFilter filter = keyFilters.get(store);
     if (filter != null && filter.isInUse()) {
       filter.add(layout.keyHashes(rows));
     }
     if (memtable.isFull()) {
-      Generation generation = generationOf(epoch);
-      generation.open.remove(store);
-      queue(generation, memtable);
+      closeMemtable(store, epoch);
     }
+  }
+
+  /** Later rows go to another memtable than the open one. */
+  void closeMemtable(long store, long epoch) {
+    Generation generation = generationOf(epoch);
+    queue(generation, generation.open.remove(store));
   }
 
   Memtable memtable(long store, Layout layout, long epoch) {
@@ -370,7 +406,8 @@ public final class LsmTree {
         .reduce(files.manifest().discardedBefore(store), Math::max);
   }
 
-  Sources sources(long store, Layout layout, long version, TimeRange times) {
+  Sources sources(
+      long store, Layout layout, long version, TimeRange times, @Nullable StoreHorizon horizon) {
     if (version < readableFrom) {
       throw new AssertionError("version %d was read after %d".formatted(version, readableFrom));
     }
@@ -380,11 +417,40 @@ public final class LsmTree {
     for (Memtable memtable : memtablesByStore.getOrDefault(store, List.of())) {
       memtable.addSources(version, cache, runs, recents);
     }
+    Cutoffs cutoffs = new Cutoffs(horizon == null ? Cutoff.NONE : horizon.at(version));
+    files.addCutoffs(store, cutoffs);
+    if (horizon != null) {
+      horizon.forEachEnded(
+          files.manifest().cut(),
+          version,
+          (cutoff, epoch) -> cutoffs.add(cutoff, sourcesBefore(store, epoch, version)));
+    }
+    runs.removeIf(run -> {
+      boolean hasExpired = cutoffs.takeAllOf(run);
+      if (hasExpired) {
+        run.dropExpiring();
+      }
+      return hasExpired;
+    });
     if (!times.equals(TimeRange.ALL)) {
       runs.removeIf(run -> !run.info.timesIn(column).overlaps(times));
       recents.removeIf(recent -> !recent.times(version, column).overlaps(times));
     }
-    return new Sources(layout, version, times, runs, recents);
+    return new Sources(layout, version, times, cutoffs, runs, recents);
+  }
+
+  /** A version's runs and recent rows from before an epoch that is later than the files. */
+  private List<Object> sourcesBefore(long store, long epoch, long version) {
+    List<Run> runs = new ArrayList<>(files.runsOf(store));
+    List<RecentRows> recents = new ArrayList<>();
+    for (Memtable memtable : memtablesByStore.getOrDefault(store, List.of())) {
+      if (memtable.firstEpoch() < epoch) {
+        memtable.addSources(version, cache, runs, recents);
+      }
+    }
+    List<Object> all = new ArrayList<>(runs);
+    all.addAll(recents);
+    return all;
   }
 
   private Generation generationOf(long epoch) {
@@ -401,7 +467,7 @@ public final class LsmTree {
 
   private static List<EncodedRun> runsOf(Generation generation) {
     return generation.memtables.stream()
-        .map(memtable -> requireNonNull(memtable.encoded()))
+        .flatMap(memtable -> memtable.encoded().stream())
         .filter(run -> run.info().saysAnything())
         .sorted(Comparator.comparingLong(run -> run.info().store()))
         .toList();

@@ -1,7 +1,5 @@
 package dev.dunlin.segment;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RowBytes;
 import java.util.ArrayList;
@@ -25,8 +23,9 @@ final class Memtable {
   private long rowBytes;
   private @Nullable RecentRows recent;
 
-  private @Nullable EncodedRun encoded;
-  private @Nullable Run run;
+  private boolean expires;
+  private List<EncodedRun> encoded = List.of();
+  private @Nullable List<Run> opened;
 
   Memtable(long store, Layout layout, SegmentSettings settings) {
     this.store = store;
@@ -40,7 +39,8 @@ final class Memtable {
   }
 
   /** Returns how much more memory it holds. */
-  long add(long epoch, Batch rows, boolean isVersioned) {
+  long add(long epoch, Batch rows, boolean isVersioned, boolean isExpiring) {
+    expires |= isExpiring;
     if (recent == null) {
       recent = new RecentRows(layout);
       firstEpoch = epoch;
@@ -70,53 +70,75 @@ final class Memtable {
     return keepsVersions;
   }
 
-  /** Adds what has its rows of a version: the batches as they came, or else the run. */
+  long firstEpoch() {
+    return firstEpoch;
+  }
+
+  /** Adds what has its rows of a version: the batches as they came, or else the runs. */
   void addSources(long version, PageCache cache, List<Run> runs, List<RecentRows> recents) {
     if (rowCount == 0 || version < firstEpoch) {
       return;
     }
     if (recent != null) {
       recents.add(recent);
-    } else if (requireNonNull(encoded).info().rowCount() > 0) {
-      if (version < lastEpoch) {
-        throw new AssertionError("version %d of a store that keeps none".formatted(version));
-      }
-      if (run == null) {
-        run = new Run(encoded, cache);
-      }
-      runs.add(run);
+      return;
     }
+    if (opened == null) {
+      opened =
+          encoded.stream()
+              .filter(run -> run.info().rowCount() > 0)
+              .map(run -> new Run(run, cache))
+              .toList();
+    }
+    if (version < lastEpoch && !opened.isEmpty()) {
+      throw new AssertionError("version %d of a store that keeps none".formatted(version));
+    }
+    runs.addAll(opened);
   }
 
-  @Nullable EncodedRun encoded() {
+  List<EncodedRun> encoded() {
     return encoded;
   }
 
   /** Without the index of its recent rows. */
   long heapBytes() {
-    return rowBytes + (encoded == null ? 0 : encoded.info().length());
+    long bytes = rowBytes;
+    for (EncodedRun run : encoded) {
+      bytes += run.info().length();
+    }
+    return bytes;
   }
 
   /** Sorts and encodes its rows. It changes nothing, so any thread may call once all are added. */
-  EncodedRun encode() {
+  List<EncodedRun> encode() {
     Gathering all = new Gathering(layout, TimeRange.ALL);
     if (recent != null) {
       recent.forEachBatch(all::add);
     }
-    List<byte[]> parts = new ArrayList<>();
-    RunWriter writer = new RunWriter(store, layout, settings, parts::add);
-    RowBuffer rows = all.sort(0, Positions.END);
-    if (rows != null) {
-      for (int done = 0; done < rows.size(); ) {
-        done = writer.addBlock(rows, done);
+    List<EncodedRun> runs = new ArrayList<>(1);
+    try (RowBuffer rows = all.sort(0, Positions.END)) {
+      int size = rows == null ? 0 : rows.size();
+      int[] ends =
+          rows != null && expires && TimeSlices.isWorthIt(size, settings)
+              ? TimeSlices.group(rows, layout.timeColumn())
+              : new int[] {size};
+      for (int place = 0, from = 0; place == 0 || from < size; from = ends[place++]) {
+        List<byte[]> parts = new ArrayList<>();
+        RunWriter writer = new RunWriter(store, layout, settings, parts::add);
+        if (rows != null) {
+          writer.add(rows, from, ends[place]);
+        }
+        // A cutoff holds for the runs before it, so the last has it.
+        runs.add(
+            EncodedRun.join(
+                writer.finish(ends[place] == size ? discardedBefore : Long.MIN_VALUE), parts));
       }
-      rows.close();
     }
-    return EncodedRun.join(writer.finish(discardedBefore), parts);
+    return runs;
   }
 
   /** Takes what {@link #encode} made. */
-  void setEncoded(EncodedRun made) {
+  void setEncoded(List<EncodedRun> made) {
     encoded = made;
     // Every version has all of these rows or none, so a large correction is held only encoded.
     if (firstEpoch == lastEpoch) {
@@ -131,8 +153,8 @@ final class Memtable {
   }
 
   void close() {
-    if (run != null) {
-      run.close();
+    if (opened != null) {
+      opened.forEach(Run::close);
     }
   }
 }

@@ -1,9 +1,12 @@
 package dev.dunlin.segment;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +41,9 @@ public final class Merge implements RunStream {
   /** Whether each retraction among the inputs is sure to meet its row. */
   private final boolean startsAtOldest;
 
+  /** The place in the manifest of the first segment after the inputs. */
+  private final int firstLater;
+
   private final LongPredicate isLive;
   private final LongPredicate shardHolds;
   private final SegmentSettings settings;
@@ -48,12 +54,14 @@ public final class Merge implements RunStream {
   private final List<RunInfo> written = new ArrayList<>();
   private final List<byte[]> output = new ArrayList<>();
   private long @Nullable [] stores;
-  private int storesDone;
+  private int storesBegun;
   private boolean joinsWideRows;
-  private @Nullable StoreMerge current;
 
-  private final class StoreMerge {
-    final long discardedBefore;
+  /** What is left to do for the last store that was begun. */
+  private final Deque<RunMerge> pending = new ArrayDeque<>();
+
+  /** Some runs of a store, within some times, which are joined into one or else copied. */
+  private final class RunMerge {
     final Sources sources;
     final RunWriter writer;
     final boolean keepsBytes;
@@ -61,45 +69,13 @@ public final class Merge implements RunStream {
     int runsCopied;
     int pagesCopied;
 
-    StoreMerge(long store) {
-      Layout layout = manifest.layoutOf(store).orElseThrow();
-      discardedBefore = manifest.discardedBefore(store);
-      TimeRange kept = TimeRange.since(discardedBefore);
-      PageCache cache = new PageCache(Long.MAX_VALUE);
-      List<Run> runs = new ArrayList<>();
-      long visitCost = 0;
-      for (int input = 0; input < buffered.size(); input++) {
-        Directory directory = buffered.get(input).directory();
-        for (int place = directory.placeOf(store);
-            place < directory.size() && directory.store(place) == store;
-            place++) {
-          boolean isShort =
-              directory.offset(place + 1) - directory.offset(place) <= ReadAhead.RUN_BYTES_MAX;
-          runs.add(
-              new Run(
-                  (isShort ? buffered : inputs).get(input),
-                  place,
-                  directory.run(place),
-                  shardHolds,
-                  cache));
-          visitCost += directory.visitCost(place);
-        }
-      }
-      runs.removeIf(
-          run -> run.info.rowCount() == 0 || !run.info.timesIn(layout.timeColumn()).overlaps(kept));
-      cache.limitTo(CACHE_BYTES_FOR_EACH_RUN * (runs.size() + 1));
-      sources = new Sources(layout, Long.MAX_VALUE, kept, runs, List.of());
-      writer = new RunWriter(store, layout, settings, output::add);
+    RunMerge(long store, Sources sources) {
+      this.sources = sources;
+      writer = new RunWriter(store, sources.layout(), settings, output::add);
+      List<Run> runs = sources.runs();
       keepsBytes =
-          !runs.isEmpty()
-              && runs.stream().allMatch(this::losesNothing)
-              && (runs.size() == 1 || gainsLittle(visitCost));
-    }
-
-    private boolean losesNothing(Run run) {
-      return !run.isMixed()
-          && run.info.layout().equals(sources.layout())
-          && run.liesWithin(sources.layout().timeColumn(), sources.times());
+          runs.stream().allMatch(run -> losesNothing(run, sources))
+              && (runs.size() == 1 || gainsLittle(runs.stream().mapToLong(Run::visitCost).sum()));
     }
 
     private boolean gainsLittle(long visitCost) {
@@ -117,7 +93,7 @@ public final class Merge implements RunStream {
               || (!startsAtOldest && fewCancelInSample()));
     }
 
-    /** Under a retention half of all rows are retractions, but of rows in far older segments. */
+    /** Where expiry takes rows back, half of all rows are retractions, but of far older rows. */
     private boolean fewCancelInSample() {
       long end = sources.stepEnd(0, settings.blockRows());
       Gathering sample = sources.gather(0, end);
@@ -138,10 +114,10 @@ public final class Merge implements RunStream {
       byte[] bytes = run.readPage(pagesCopied++);
       output.add(bytes);
       if (pagesCopied == run.pageCount()) {
-        written.add(run.info.with(sources.layout(), discardedBefore));
+        written.add(run.info.with(sources.layout(), Long.MIN_VALUE));
         pagesCopied = 0;
         if (++runsCopied == sources.runs().size()) {
-          endStore();
+          pending.removeFirst();
         }
       }
       return RUN_COST_ROWS + (long) bytes.length / COPIED_BYTES_FOR_EACH_ROW;
@@ -162,20 +138,15 @@ public final class Merge implements RunStream {
       }
       position = end;
       if (end == Positions.END) {
-        RunInfo run = writer.finish(discardedBefore);
+        RunInfo run = writer.finish(Long.MIN_VALUE);
         if (run.saysAnything()) {
           written.add(run);
         }
-        endStore();
+        pending.removeFirst();
       }
       // Wide rows count as several, so a step that does not end its store takes its whole budget.
       return (end < Positions.END ? stepRows : Math.min(sources.rowCount(), stepRows))
           + RUN_COST_ROWS * (runCount + 1L);
-    }
-
-    private void endStore() {
-      current = null;
-      storesDone++;
     }
   }
 
@@ -222,6 +193,7 @@ public final class Merge implements RunStream {
     this.manifest = manifest;
     inputs = manifest.segments().subList(choice.from(), choice.to());
     startsAtOldest = choice.from() == 0;
+    firstLater = choice.to();
     this.isLive = isLive;
     this.shardHolds = shardHolds;
     this.settings = settings;
@@ -241,7 +213,7 @@ public final class Merge implements RunStream {
 
   @Override
   public boolean isDone() {
-    return stores != null && storesDone == stores.length;
+    return stores != null && storesBegun == stores.length && pending.isEmpty();
   }
 
   @Override
@@ -250,11 +222,11 @@ public final class Merge implements RunStream {
       stores = new SegmentManifest(manifest.cut(), buffered, () -> {}).stores();
     }
     for (long budgetRows = 4L * settings.stepRows(); budgetRows > 0 && !isDone(); ) {
-      if (current == null && !isLive.test(stores[storesDone])) {
-        storesDone++;
-      } else {
-        current = current == null ? new StoreMerge(stores[storesDone]) : current;
-        budgetRows -= current.advance();
+      if (!pending.isEmpty()) {
+        budgetRows -= pending.getFirst().advance();
+      } else if (isLive.test(stores[storesBegun++])) {
+        begin(stores[storesBegun - 1]);
+        budgetRows -= RUN_COST_ROWS;
       }
     }
     List<byte[]> bytes = List.copyOf(output);
@@ -265,5 +237,104 @@ public final class Merge implements RunStream {
   @Override
   public List<RunInfo> runs() {
     return written;
+  }
+
+  /** Plans the runs that a store gets. */
+  private void begin(long store) {
+    Layout layout = manifest.layoutOf(store).orElseThrow();
+    List<Run> runs = openRuns(store);
+    List<Cutoff> later = manifest.cutoffsFrom(firstLater, store);
+    List<StoredCutoff> own = StoredCutoff.among(runs);
+    own.removeIf(each -> later.stream().anyMatch(cutoff -> cutoff.covers(each.cutoff())));
+
+    Cutoffs cutoffs = new Cutoffs(later.isEmpty() ? Cutoff.NONE : later.getLast());
+    later.forEach(cutoff -> cutoffs.add(cutoff, runs));
+    for (StoredCutoff each : own) {
+      cutoffs.add(each.cutoff(), runs.subList(0, each.runCount()));
+      // It has yet to reach the earlier segments. Coming first, it spares the rows added after it.
+      written.add(
+          new RunWriter(store, layout.withTime(each.cutoff().column()), settings, output::add)
+              .finish(each.cutoff().time()));
+    }
+    runs.removeIf(run -> run.info.rowCount() == 0 || cutoffs.takeAllOf(run));
+
+    Sources all = new Sources(layout, Long.MAX_VALUE, TimeRange.ALL, cutoffs, runs, List.of());
+    boolean expires = layout.timeColumn() != Layout.NO_TIME && !(later.isEmpty() && own.isEmpty());
+    if (expires && TimeSlices.isWorthIt(all.rowCount(), settings)) {
+      TimeSlices.around(sliceOf(all)).forEach(times -> planSlice(store, all.within(times)));
+    } else {
+      plan(store, all);
+    }
+  }
+
+  /** A few corrections among its rows are no reason to join the long runs of a slice. */
+  private void planSlice(long store, Sources sources) {
+    Predicate<Run> isLong =
+        run -> losesNothing(run, sources) && TimeSlices.isWorthIt(run.info.rowCount(), settings);
+    Sources longRuns = sources.only(isLong);
+    RunMerge copy = longRuns.runs().isEmpty() ? null : new RunMerge(store, longRuns);
+    if (copy != null
+        && copy.keepsBytes
+        && sources.only(isLong.negate()).rowCount() * ROWS_FOR_EACH_NEGATIVE_MIN
+            <= longRuns.rowCount()
+        && longRuns.runs().size() < MergePolicy.RUNS_OF_A_STORE_MAX / 4) {
+      pending.add(copy);
+      plan(store, sources.only(isLong.negate()));
+    } else {
+      plan(store, sources);
+    }
+  }
+
+  private void plan(long store, Sources sources) {
+    if (!sources.runs().isEmpty()) {
+      pending.add(new RunMerge(store, sources));
+    }
+  }
+
+  /**
+   * Hashes are even, so the first rows are a fair sample. Only a few crowded keys need more steps.
+   */
+  private static TimeRange sliceOf(Sources sources) {
+    long share = Positions.END / Math.ceilDiv(sources.rowCount(), TimeSlices.SAMPLES);
+    for (long from = 0, to; from < Positions.END; from = to) {
+      to = Math.min(sources.stepEnd(from, TimeSlices.SAMPLES), from == 0 ? share : Positions.END);
+      try (RowBuffer sample = sources.gather(from, to).sort(from, to)) {
+        if (sample != null
+            && sample.size() >= Math.min(TimeSlices.SAMPLES, sources.rowCount()) / 4) {
+          return TimeSlices.sliceOf(sample, sources.layout().timeColumn());
+        }
+      }
+    }
+    return TimeRange.ALL;
+  }
+
+  private static boolean losesNothing(Run run, Sources sources) {
+    return !run.isMixed()
+        && run.info.layout().equals(sources.layout())
+        && run.liesWithin(sources.layout().timeColumn(), sources.times())
+        && !sources.cutoffs().mayTakeAnyOf(run);
+  }
+
+  private List<Run> openRuns(long store) {
+    PageCache cache = new PageCache(Long.MAX_VALUE);
+    List<Run> runs = new ArrayList<>();
+    for (int input = 0; input < buffered.size(); input++) {
+      Directory directory = buffered.get(input).directory();
+      for (int place = directory.placeOf(store);
+          place < directory.size() && directory.store(place) == store;
+          place++) {
+        boolean isShort =
+            directory.offset(place + 1) - directory.offset(place) <= ReadAhead.RUN_BYTES_MAX;
+        runs.add(
+            new Run(
+                (isShort ? buffered : inputs).get(input),
+                place,
+                directory.run(place),
+                shardHolds,
+                cache));
+      }
+    }
+    cache.limitTo(CACHE_BYTES_FOR_EACH_RUN * (runs.size() + 1));
+    return runs;
   }
 }

@@ -1,6 +1,7 @@
 package dev.dunlin.segment;
 
-import com.carrotsearch.hppc.LongLongHashMap;
+import com.carrotsearch.hppc.LongObjectHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
@@ -14,6 +15,8 @@ import java.util.stream.IntStream;
  * <ul>
  *   <li>Segments of about one size are merged once there are {@code fanIn} of them. A row is then
  *       written once for each such factor of growth.
+ *   <li>Rows that expire by time are merged only up to an eighth of all such rows. Each segment is
+ *       then a slice of time, and is dropped unread once the horizon has passed it.
  *   <li>Segments are merged sooner if much of them is garbage, which levels the disk off.
  *   <li>A segment from before a split, or whose several runs of one store slow reads down, is
  *       merged by itself.
@@ -34,12 +37,23 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
   /** Joining so few runs of a store is not worth a merge of its own. */
   private static final int FEW_RUNS = 3;
 
+  /** The same for a store that expires, whose {@link TimeSlices} a merge would keep apart. */
+  private static final int FEW_SLICED_RUNS = 6;
+
+  /** A segment has at most this part of the rows that expire, unless it is small. */
+  private static final int SLICES_MIN = 8;
+
+  private static final int FEW_SEGMENTS = 3;
+
+  /** A slice may always have this many times the least garbage that is worth a merge. */
+  private static final int SMALL_SLICE_FACTOR = 4;
+
   /** The largest input may be this many times its even share. */
   private static final double UNEVENNESS_MAX = 4.0 / 3;
 
   /**
-   * Under a retention, each row is then rewritten about twice, and the files peak at just under
-   * twice the rows.
+   * Where expiry takes rows back, each row is then rewritten about twice, and the files peak at
+   * just under twice the rows.
    */
   private static final double GARBAGE_SHARE_MIN = 0.47;
 
@@ -64,8 +78,27 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
   /**
    * @param deadBytes of the runs that a merge would drop unread
    * @param retractionBytes of the rows that take back others
+   * @param expiringBytes of the other runs whose rows expire by time
+   * @param expiredBytes about how much of those has expired
    */
-  private record Usage(long bytes, long deadBytes, double retractionBytes, boolean isUntidy) {}
+  private record Usage(
+      long bytes,
+      long deadBytes,
+      double retractionBytes,
+      long expiringBytes,
+      long expiredBytes,
+      boolean isUntidy) {
+    /** Counts what has expired as garbage. */
+    Usage withExpiredAsDead() {
+      return new Usage(
+          bytes,
+          deadBytes + expiredBytes,
+          retractionBytes,
+          expiringBytes - expiredBytes,
+          0,
+          isUntidy);
+    }
+  }
 
   /** What the segments of a manifest have in them. */
   public static final class Weights {
@@ -120,6 +153,7 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
   public Optional<Choice> choose(
       Weights weights, IntPredicate isFree, Alignment alignment, Alignment fits) {
     List<Usage> usages = weights.usages;
+    long sliceBytesMax = sliceBytesMax(usages);
     return forGarbage(usages, isFree)
         .filter(choice -> fits.allows(choice.from(), choice.to()))
         .or(() ->
@@ -127,7 +161,9 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
                 usages,
                 isFree,
                 (from, to) ->
-                    isDue(usages, from, to) && alignment.allows(from, to) && fits.allows(from, to)))
+                    isDue(usages, from, to, sliceBytesMax)
+                        && alignment.allows(from, to)
+                        && fits.allows(from, to)))
         .or(() -> untidy(usages, place -> isFree.test(place) && fits.allows(place, place + 1)))
         .or(() ->
             usages.size() > crowd()
@@ -184,12 +220,18 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
    * Half the usual count is enough once newer segments have been merged, since these would
    * otherwise wait among far larger ones.
    */
-  private boolean isDue(List<Usage> usages, int from, int to) {
+  private boolean isDue(List<Usage> usages, int from, int to, long sliceBytesMax) {
     double total = 0;
     double largest = 0;
+    long expiringBytes = 0;
     for (int place = from; place < to; place++) {
       total += weight(usages.get(place));
       largest = Math.max(largest, weight(usages.get(place)));
+      expiringBytes += usages.get(place).expiringBytes();
+    }
+    if (expiringBytes > sliceBytesMax / 2) {
+      // They will never be many enough, so a few make a slice.
+      return expiringBytes <= sliceBytesMax && largest * FEW_SEGMENTS <= total * UNEVENNESS_MAX;
     }
     boolean isStranded = to < usages.size() && weight(usages.get(to)) > total / 2;
     int count = isStranded ? Math.ceilDiv(fanIn, 2) : fanIn;
@@ -249,25 +291,32 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
         .findFirst();
   }
 
+  private long sliceBytesMax(List<Usage> usages) {
+    return Math.max(
+        SMALL_SLICE_FACTOR * garbageBytesMin,
+        usages.stream().mapToLong(Usage::expiringBytes).sum() / SLICES_MIN);
+  }
+
   private List<Usage> usages(SegmentManifest manifest, LongPredicate isLive) {
-    LongLongHashMap discardedBefore = new LongLongHashMap();
-    for (Segment segment : manifest.segments()) {
-      Directory runs = segment.directory();
-      for (int place : runs.placesThatDiscard()) {
-        long time = runs.discardedBefore(place);
-        if (time > discardedBefore.getOrDefault(runs.store(place), Long.MIN_VALUE)) {
-          discardedBefore.put(runs.store(place), time);
-        }
-      }
-    }
-    return manifest.segments().stream().map(each -> usage(each, isLive, discardedBefore)).toList();
+    LongObjectHashMap<Cutoff> cutoffs = new LongObjectHashMap<>();
+    List<Usage> usages = new ArrayList<>();
+    manifest
+        .segments()
+        .reversed()
+        .forEach(each -> usages.add(usage(manifest, each, isLive, cutoffs)));
+    // A slice will soon have expired whole. Rows that came in no order of time have to be merged.
+    boolean areInOrder =
+        usages.stream().mapToLong(Usage::expiredBytes).sum() <= 2 * sliceBytesMax(usages);
+    return usages.reversed().stream()
+        .map(usage -> areInOrder ? usage : usage.withExpiredAsDead())
+        .toList();
   }
 
   /**
    * Whether a store has too many runs in a segment, or reads have spent more on its several runs
    * than it would take to join them and copy the rest.
    */
-  private static boolean hasSplinters(Directory runs) {
+  private static boolean hasSplinters(Directory runs, LongPredicate expires) {
     long lossRows = 0;
     for (int from = 0, to = 0; from < runs.size(); from = to) {
       long visitCost = 0;
@@ -275,7 +324,9 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
       while (to < runs.size() && runs.store(to) == runs.store(from)) {
         to++;
       }
-      for (int place = from; to - from > FEW_RUNS && place < to; place++) {
+      boolean areFew =
+          to - from <= FEW_RUNS || (to - from <= FEW_SLICED_RUNS && expires.test(runs.store(from)));
+      for (int place = from; !areFew && place < to; place++) {
         visitCost += runs.visitCost(place);
         rowCount += runs.rowCount(place);
       }
@@ -287,21 +338,49 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
     return lossRows > runs.offset(runs.size()) / Merge.COPIED_BYTES_FOR_EACH_ROW;
   }
 
+  /** {@code cutoffs} has those of the later segments, by store, and gains this one's. */
   private static Usage usage(
-      Segment segment, LongPredicate isLive, LongLongHashMap discardedBefore) {
+      SegmentManifest manifest,
+      Segment segment,
+      LongPredicate isLive,
+      LongObjectHashMap<Cutoff> cutoffs) {
     Directory runs = segment.directory();
     long deadBytes = 0;
+    long expiringBytes = 0;
+    double expiredBytes = 0;
+    boolean lacksBounds = false;
     double retractionBytes = runs.retractionBytes();
-    for (int place = 0; place < runs.size(); place++) {
+    for (int place = runs.size() - 1; place >= 0; place--) {
       long store = runs.store(place);
       long length = runs.offset(place + 1) - runs.offset(place);
-      long floor = discardedBefore.getOrDefault(store, Long.MIN_VALUE);
-      if (!isLive.test(store) || (floor > Long.MIN_VALUE && runs.latest(place) < floor)) {
+      Cutoff cutoff = cutoffs.getOrDefault(store, Cutoff.NONE);
+      if (runs.discardedBefore(place) > cutoff.time()
+          && (cutoff.isNone() || cutoff.column() == runs.timeColumn(place))) {
+        cutoff = new Cutoff(runs.timeColumn(place), runs.discardedBefore(place));
+        cutoffs.put(store, cutoff);
+      }
+      boolean hasBounds = !cutoff.isNone() && cutoff.column() == runs.timeColumn(place);
+      double expiredShare = hasBounds ? runs.times(place).shareBefore(cutoff.time()) : 0;
+      if (!isLive.test(store) || expiredShare == 1) {
         deadBytes += length;
         retractionBytes -= runs.retractionBytes(place);
+      } else if (!cutoff.isNone()) {
+        expiringBytes += length;
+        expiredBytes += expiredShare * (double) length;
+        // It is from before the retention. Only a merge can tell which of its rows have expired.
+        lacksBounds |=
+            !hasBounds
+                && length > 0
+                && manifest.layoutOf(store).orElseThrow().timeColumn() == cutoff.column();
       }
     }
-    boolean isUntidy = segment.isMixed() || hasSplinters(runs);
-    return new Usage(runs.offset(runs.size()), deadBytes, retractionBytes, isUntidy);
+    boolean isUntidy = segment.isMixed() || hasSplinters(runs, cutoffs::containsKey);
+    return new Usage(
+        runs.offset(runs.size()),
+        deadBytes,
+        retractionBytes,
+        expiringBytes,
+        (long) expiredBytes,
+        isUntidy || lacksBounds);
   }
 }

@@ -11,10 +11,13 @@ import java.util.function.LongPredicate;
 
 /** The manifest that an LSM tree reads, and the runs of it that have been needed. */
 final class OpenSegments {
+  /** A store's runs, oldest first. Some of {@code all} only record a cutoff. */
+  private record Stored(List<Run> all, List<Run> withRows, List<StoredCutoff> cutoffs) {}
+
   private final LongPredicate shardHolds;
   private final PageCache cache;
   private final Map<Segment, IntObjectHashMap<Run>> opened = new HashMap<>();
-  private final LongObjectHashMap<List<Run>> byStore = new LongObjectHashMap<>();
+  private final LongObjectHashMap<Stored> byStore = new LongObjectHashMap<>();
   private SegmentManifest manifest = SegmentManifest.EMPTY;
 
   OpenSegments(LongPredicate shardHolds, PageCache cache) {
@@ -42,17 +45,30 @@ final class OpenSegments {
 
   /** Those that have rows. */
   List<Run> runsOf(long store) {
-    List<Run> known = byStore.get(store);
-    if (known != null) {
-      return known;
+    return stored(store).withRows();
+  }
+
+  /** Adds the cutoffs that a store's runs record. */
+  void addCutoffs(long store, Cutoffs into) {
+    Stored stored = stored(store);
+    for (StoredCutoff each : stored.cutoffs()) {
+      into.add(each.cutoff(), stored.all().subList(0, each.runCount()));
     }
-    List<Run> runs = new ArrayList<>();
-    for (Segment segment : manifest.segments()) {
-      segment.forEachRun(store, place -> runs.add(open(segment, place, runs)));
+  }
+
+  private Stored stored(long store) {
+    Stored known = byStore.get(store);
+    if (known == null) {
+      List<Run> runs = new ArrayList<>();
+      for (Segment segment : manifest.segments()) {
+        segment.forEachRun(store, place -> runs.add(open(segment, place, runs)));
+      }
+      List<Run> withRows = new ArrayList<>(runs);
+      withRows.removeIf(run -> run.info.rowCount() == 0);
+      known = new Stored(runs, withRows, StoredCutoff.among(runs));
+      byStore.put(store, known);
     }
-    runs.removeIf(run -> run.info.rowCount() == 0);
-    byStore.put(store, runs);
-    return runs;
+    return known;
   }
 
   private Run open(Segment segment, int place, List<Run> earlier) {

@@ -212,9 +212,19 @@ final class RowBuffer implements AutoCloseable {
     size = count;
   }
 
+  /** Puts all rows in another order, with their positions. */
+  void reorder(int[] rows) {
+    int at = starts[POSITIONS];
+    long[] positions = Arrays.copyOfRange(cells, at, at + size);
+    for (int row = 0; row < size; row++) {
+      cells[at + row] = positions[rows[row]];
+    }
+    keep(rows, size);
+  }
+
   /** Where a block that starts at a row is to end. Blocks come out about equally long. */
-  int endOfBlock(int from, int rowsMax, long bytesMax) {
-    int left = size - from;
+  int endOfBlock(int from, int runEnd, int rowsMax, long bytesMax) {
+    int left = runEnd - from;
     long fixedBytes = CELL_BYTES * (width() + 1L);
     int most = Math.clamp(bytesMax / fixedBytes, 1, rowsMax);
     int to = from + Math.ceilDiv(left, Math.ceilDiv(left, most));

@@ -3,6 +3,7 @@ package dev.dunlin.segment;
 import static dev.dunlin.core.Invariants.check;
 
 import dev.dunlin.core.Batch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One store of an {@link LsmTree}: the sum of all weighted rows that were ever added to it. This is
@@ -13,8 +14,15 @@ public final class RowSet {
   private final long store;
   private final Layout layout;
   private final boolean keepsVersions;
+  private final @Nullable StoreHorizon horizon;
 
-  RowSet(LsmTree tree, long store, Layout layout, boolean keepsVersions) {
+  RowSet(
+      LsmTree tree,
+      long store,
+      Layout layout,
+      boolean keepsVersions,
+      @Nullable StoreHorizon horizon) {
+    this.horizon = horizon;
     this.tree = tree;
     this.store = store;
     this.layout = layout;
@@ -25,7 +33,7 @@ public final class RowSet {
    * For a store that is never read before the shard's last finished epoch. It holds less memory.
    */
   public RowSet withoutPastVersions() {
-    return new RowSet(tree, store, layout, false);
+    return new RowSet(tree, store, layout, false, horizon);
   }
 
   public Layout layout() {
@@ -38,14 +46,20 @@ public final class RowSet {
    */
   public void add(long epoch, Batch rows) {
     if (!rows.isEmpty()) {
-      tree.add(store, layout, epoch, rows, keepsVersions);
+      tree.add(
+          store,
+          layout,
+          epoch,
+          rows,
+          keepsVersions,
+          layout.timeColumn() != Layout.NO_TIME && !cutoffAt(epoch).isNone());
     }
   }
 
   /**
    * Promises that from this epoch's version on, every read leaves out the rows before a time, by
-   * {@link Snapshot#within}. Merges then drop those, and whole runs unread. It holds for good, also
-   * for rows that are added later, so the time column must stay the same.
+   * {@link Snapshot#within}. Merges then drop those, and whole runs unread. The time column must
+   * stay the same. A {@link StoreHorizon} does all that by itself.
    */
   public void discardBefore(long epoch, long time) {
     check(layout.timeColumn() != Layout.NO_TIME, "the store has no time column");
@@ -67,6 +81,19 @@ public final class RowSet {
     return at(Long.MAX_VALUE);
   }
 
+  /**
+   * The rows that expire in an epoch in which the store's horizon {@linkplain StoreHorizon#risesIn
+   * rises}, as the version before has them. To read these costs little more than those rows.
+   */
+  public Snapshot expiringIn(long epoch) {
+    Cutoff before = cutoffAt(epoch - 1);
+    Cutoff now = cutoffAt(epoch);
+    check(now.column() == layout.timeColumn(), "a store expires by another column than its time");
+    // The least long stands for NULL.
+    long from = Math.max(Long.MIN_VALUE + 1, now.covers(before) ? before.time() : Long.MIN_VALUE);
+    return at(epoch - 1).within(new TimeRange(from, now.time() - 1)).expiring();
+  }
+
   KeyFilter keyFilter() {
     return tree.keyFilter(store);
   }
@@ -75,7 +102,16 @@ public final class RowSet {
     return tree.settings;
   }
 
+  Cutoff cutoffAt(long version) {
+    return horizon == null ? Cutoff.NONE : horizon.at(version);
+  }
+
   Sources sources(long version, TimeRange times) {
-    return tree.sources(store, layout, version, times);
+    return tree.sources(store, layout, version, times, horizon);
+  }
+
+  /** They have every row that any version which can still be read has. */
+  Sources allSources() {
+    return tree.latestSources(store, layout);
   }
 }

@@ -54,6 +54,8 @@ final class Run {
   private long gapTo;
   private int blockAfterGap;
 
+  private @Nullable ExpiringRows expiring;
+
   /** A run in memory. */
   Run(EncodedRun run, PageCache cache) {
     this.cache = cache;
@@ -207,6 +209,25 @@ final class Run {
     return source.isCold();
   }
 
+  /** What this process has spent on turning to it. */
+  long visitCost() {
+    return directory == null ? 0 : directory.visitCost(place);
+  }
+
+  ExpiringRows expiring() {
+    if (expiring == null) {
+      expiring = new ExpiringRows(this, cache);
+    }
+    return expiring;
+  }
+
+  void dropExpiring() {
+    if (expiring != null) {
+      expiring.clear();
+      expiring = null;
+    }
+  }
+
   /**
    * Says that some neighbouring blocks will soon be read. Only those of the first page are fetched.
    */
@@ -311,6 +332,7 @@ final class Run {
 
   /** Lets go of all pages. It is not read again. */
   void close() {
+    dropExpiring();
     for (int number = 0; number < Math.max(1, pages.length); number++) {
       evict(number);
     }

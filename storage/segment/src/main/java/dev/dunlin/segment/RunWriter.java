@@ -35,17 +35,21 @@ final class RunWriter {
   }
 
   void add(RowBuffer rows) {
-    for (int from = 0; from < rows.size(); ) {
-      from = addBlock(rows, from);
+    add(rows, 0, rows.size());
+  }
+
+  void add(RowBuffer rows, int from, int to) {
+    for (int next = from; next < to; ) {
+      next = addBlock(rows, next, to);
     }
   }
 
   /** Writes one block, of rows that follow all earlier ones, and says where it ends among them. */
-  int addBlock(RowBuffer rows, int from) {
+  private int addBlock(RowBuffer rows, int from, int end) {
     if (blockFirsts.size() == Page.BLOCKS) {
       endPage();
     }
-    int to = rows.endOfBlock(from, settings.blockRows(), settings.blockBytes());
+    int to = rows.endOfBlock(from, end, settings.blockRows(), settings.blockBytes());
     long[] cells = rows.cells();
     blockFirsts.add(cells[rows.at(RowBuffer.POSITIONS) + from]);
     blockOffsets.add(length);

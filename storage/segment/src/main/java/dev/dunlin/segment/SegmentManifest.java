@@ -2,6 +2,7 @@ package dev.dunlin.segment;
 
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -67,5 +68,23 @@ public record SegmentManifest(
           place -> latest[0] = Math.max(latest[0], segment.directory().discardedBefore(place)));
     }
     return latest[0];
+  }
+
+  /** The cutoffs that a store's runs record from some segment on. None covers an earlier one. */
+  List<Cutoff> cutoffsFrom(int firstSegment, long store) {
+    List<Cutoff> found = new ArrayList<>(0);
+    for (Segment segment : segments.subList(firstSegment, segments.size())) {
+      Directory runs = segment.directory();
+      segment.forEachRun(
+          store,
+          place -> {
+            if (runs.discardedBefore(place) > Long.MIN_VALUE) {
+              Cutoff cutoff = new Cutoff(runs.timeColumn(place), runs.discardedBefore(place));
+              found.removeIf(cutoff::covers);
+              found.add(cutoff);
+            }
+          });
+    }
+    return found;
   }
 }

@@ -21,12 +21,15 @@ public final class Snapshot {
   private final long version;
   private final TimeRange times;
   private final long lastChange;
+  private final boolean isExpiring;
 
   Snapshot(RowSet rows, long version, TimeRange times) {
-    this(rows, version, times, Long.MAX_VALUE);
+    this(rows, version, times, Long.MAX_VALUE, false);
   }
 
-  private Snapshot(RowSet rows, long version, TimeRange times, long lastChange) {
+  private Snapshot(
+      RowSet rows, long version, TimeRange times, long lastChange, boolean isExpiring) {
+    this.isExpiring = isExpiring;
     this.lastChange = lastChange;
     this.rows = rows;
     this.version = version;
@@ -36,7 +39,7 @@ public final class Snapshot {
   /** Only the rows whose time column is in a range. Runs that lie outside it cost nothing. */
   public Snapshot within(TimeRange range) {
     check(rows.layout().timeColumn() != Layout.NO_TIME, "the store has no time column");
-    return new Snapshot(rows, version, range, lastChange);
+    return new Snapshot(rows, version, range, lastChange, false);
   }
 
   /**
@@ -44,7 +47,12 @@ public final class Snapshot {
    * need no index.
    */
   public Snapshot unchangedAfter(long epoch) {
-    return new Snapshot(rows, version, times, epoch);
+    return new Snapshot(rows, version, times, epoch, isExpiring);
+  }
+
+  /** The same rows, for one who will go on to ask for the times that follow. */
+  Snapshot expiring() {
+    return new Snapshot(rows, version, times, lastChange, true);
   }
 
   /**
@@ -176,7 +184,7 @@ public final class Snapshot {
 
   private int[] screen(long[] keyHashes) {
     KeyFilter filter = rows.keyFilter();
-    var _ = filter.tend(() -> rows.sources(Long.MAX_VALUE, TimeRange.ALL));
+    var _ = filter.tend(rows::allSources);
     return filter.mayHave(keyHashes);
   }
 
@@ -191,6 +199,22 @@ public final class Snapshot {
   private Sources sources() {
     Sources sources = rows.sources(version, times);
     sources.recents().removeIf(recent -> recent.firstEpoch() > lastChange);
+    if (isExpiring) {
+      sources.runs().removeIf(run -> addFromCache(run, sources));
+    }
     return sources;
+  }
+
+  private boolean addFromCache(Run run, Sources sources) {
+    int column = rows.layout().timeColumn();
+    List<RecentRows> cached =
+        run.info.layout().timeColumn() != column || run.liesWithin(column, times)
+            ? null
+            : run.expiring().within(times, rows.settings());
+    if (cached != null) {
+      sources.recents().addAll(cached);
+      sources.cutoffs().of(run).forEach(cutoff -> sources.cutoffs().add(cutoff, cached));
+    }
+    return cached != null;
   }
 }

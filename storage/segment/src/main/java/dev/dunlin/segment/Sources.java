@@ -3,11 +3,29 @@ package dev.dunlin.segment;
 import dev.dunlin.core.Arc;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 
 /** The runs and recent rows that add up to a store at one version, within some times. */
 record Sources(
-    Layout layout, long version, TimeRange times, List<Run> runs, List<RecentRows> recents) {
+    Layout layout,
+    long version,
+    TimeRange times,
+    Cutoffs cutoffs,
+    List<Run> runs,
+    List<RecentRows> recents) {
   private static final int MANY_RUNS = 32;
+
+  /** The same with only some of the runs. */
+  Sources only(Predicate<Run> test) {
+    return new Sources(
+        layout, version, times, cutoffs, runs.stream().filter(test).toList(), recents);
+  }
+
+  /** The same for other times. */
+  Sources within(TimeRange range) {
+    return new Sources(layout, version, range, cutoffs, runs, recents)
+        .only(run -> run.info.timesIn(layout.timeColumn()).overlaps(range));
+  }
 
   /** Where a step of a scan is to end, so that it takes about this many rows. */
   long stepEnd(long from, int stepRows) {
@@ -77,12 +95,12 @@ record Sources(
         run.prefetch(run.firstBlock(from), run.endBlock(to));
       }
     }
-    Gathering rows = new Gathering(layout, times);
+    Gathering rows = new Gathering(layout, times, cutoffs);
     for (Run run : runs) {
       run.readRange(from, to, (block, fromRow, toRow) -> rows.add(run, block, fromRow, toRow));
     }
     for (RecentRows recent : recents) {
-      recent.read(from, to, version, layout.timeColumn(), times, rows::add);
+      recent.read(from, to, version, layout.timeColumn(), times, some -> rows.add(recent, some));
     }
     return rows;
   }

@@ -20,4 +20,19 @@ public record TimeRange(long earliest, long latest) {
   TimeRange union(TimeRange other) {
     return new TimeRange(Math.min(earliest, other.earliest), Math.max(latest, other.latest));
   }
+
+  /**
+   * About what share of a run's rows is before a time, if these are its bounds. Its NULLs never
+   * are, but only a merge can set those apart.
+   */
+  double shareBefore(long time) {
+    if (earliest >= time || latest == Long.MIN_VALUE) {
+      return 0;
+    }
+    if (latest < time || earliest == Long.MIN_VALUE) {
+      return latest < time ? 1 : 0;
+    }
+    return Math.min(
+        0.99, ((double) time - (double) earliest) / ((double) latest - (double) earliest + 1));
+  }
 }

@@ -1,0 +1,110 @@
+package dev.dunlin.segment;
+
+import static dev.dunlin.core.Invariants.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
+
+/**
+ * Makes the rows of some stores expire by time, with no retraction. Each version has a {@link
+ * Cutoff}, and a read leaves out the rows that have expired by its version.
+ *
+ * <p>Each checkpoint records the cutoff of its cut, and merges then drop those rows, mostly as
+ * whole runs that they never read. Replicas merge at their own pace, so below the cutoff one may
+ * have a row and another only its retraction. No read sees either.
+ *
+ * <p>The cutoff of each epoch must be the same on every owner of the shard.
+ */
+public final class StoreHorizon {
+  private record Step(long epoch, Cutoff cutoff) {}
+
+  private final LsmTree tree;
+  private final Map<Long, Layout> stores = new TreeMap<>();
+
+  /** Oldest first, back to the one that the earliest readable version has. */
+  private final List<Step> steps = new ArrayList<>(List.of(new Step(0, Cutoff.NONE)));
+
+  /** The cutoffs that were given up in some epoch, until the files have them. */
+  private final List<Step> ended = new ArrayList<>(0);
+
+  StoreHorizon(LsmTree tree) {
+    this.tree = tree;
+  }
+
+  /** As {@link LsmTree#open}. Only the stores that have been opened here free their disk. */
+  public RowSet open(long store, Layout layout) {
+    stores.put(store, layout);
+    return new RowSet(tree, store, layout, true, this);
+  }
+
+  /**
+   * Sets the cutoff from an epoch's version on. The caller adds no row that has expired by it.
+   *
+   * <p>A cutoff that does not cover the last brings no row back, but lets older ones be added
+   * again. It must be set before its epoch adds any row, and after all earlier epochs have.
+   */
+  public void moveTo(long epoch, Cutoff cutoff) {
+    Cutoff last = latest();
+    if (cutoff.equals(last)) {
+      return;
+    }
+    check(epoch >= steps.getLast().epoch(), "a horizon is moved in a past epoch");
+    if (!cutoff.covers(last)) {
+      record(epoch, last);
+      stores.keySet().forEach(store -> tree.closeMemtable(store, epoch));
+      ended.add(new Step(epoch, last));
+    }
+    steps.add(new Step(epoch, cutoff));
+    while (steps.size() > 1 && steps.get(1).epoch() <= tree.earliestVersionInUse()) {
+      steps.removeFirst();
+    }
+  }
+
+  public Cutoff at(long version) {
+    int place = steps.size() - 1;
+    while (place > 0 && steps.get(place).epoch() > version) {
+      place--;
+    }
+    return steps.get(place).cutoff();
+  }
+
+  public Cutoff latest() {
+    return steps.getLast().cutoff();
+  }
+
+  /** Whether rows may expire in an epoch. */
+  public boolean risesIn(long epoch) {
+    Cutoff before = at(epoch - 1);
+    return !before.covers(at(epoch));
+  }
+
+  /** Its stores are dropped. Checkpoints from this epoch on need nothing of it. */
+  public void close(long epoch) {
+    tree.closeHorizon(this, epoch);
+  }
+
+  /** All rows from one cut up to the next have been added. */
+  void recordAt(long lastCut, long cut) {
+    if (!at(lastCut).covers(at(cut))) {
+      record(cut, at(cut));
+    }
+  }
+
+  /** Gives each cutoff that has been given up after the files' cut, with the epoch of that. */
+  void forEachEnded(long filesCut, long version, ObjLongConsumer<Cutoff> out) {
+    if (!ended.isEmpty()) {
+      ended.removeIf(step -> step.epoch() <= filesCut);
+      ended.stream()
+          .filter(step -> step.epoch() <= version)
+          .forEach(step -> out.accept(step.cutoff(), step.epoch()));
+    }
+  }
+
+  private void record(long epoch, Cutoff cutoff) {
+    stores.forEach((store, layout) ->
+        tree.memtable(store, layout.withTime(cutoff.column()), epoch).discardBefore(cutoff.time()));
+  }
+}

@@ -1,0 +1,170 @@
+package dev.dunlin.segment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.Arc;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.Lists;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.Type;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class StoreHorizonTest {
+  /** A key and two times. */
+  private static final List<Type> TYPES = List.of(Type.BIGINT, Type.BIGINT, Type.BIGINT);
+
+  private static final SegmentSettings SETTINGS = SegmentSettings.TINY;
+  private static final int CUT_EPOCHS = 5;
+
+  private final List<Segment> segments = new ArrayList<>();
+  private LsmTree tree = new LsmTree(_ -> true, SETTINGS);
+  private StoreHorizon horizon = tree.newHorizon();
+  private long mergedBytes;
+
+  @Test
+  void eachVersionHasTheRowsThatHaveNotExpiredThroughResetsMergesAndNewOwners() {
+    for (int seed = 0; seed < 20; seed++) {
+      new StoreHorizonTest().compareWithLists(seed);
+    }
+  }
+
+  @Test
+  void expiredRowsFreeTheirFilesWithHardlyAnyMerging() {
+    int retention = 400;
+    Random random = new Random(1);
+    long addedBytes = 0;
+    long mostBytes = 0;
+    for (long epoch = 1; epoch <= 5L * retention; epoch++) {
+      horizon.moveTo(epoch, new Cutoff(1, epoch - retention));
+      BatchBuilder rows = new BatchBuilder(TYPES, 0);
+      for (int row = 0; row < 50; row++) {
+        rows.add(1, random.nextLong(), row == 0 ? epoch - random.nextInt(retention) : epoch, 0L);
+      }
+      if (epoch % 20 == 0) {
+        // Neither may keep the rows that came with it.
+        rows.add(1, random.nextLong(), null, 0L).add(1, random.nextLong(), Long.MAX_VALUE / 2, 0L);
+      }
+      open(1).add(epoch, rows.build());
+      addedBytes += cutIfDue(epoch, new MergePolicy(10, 256, 512));
+      mostBytes = Math.max(mostBytes, MemorySegments.bytes(segments));
+    }
+    assertThat((double) mostBytes).isLessThan(1.3 * (double) addedBytes / 5);
+    assertThat((double) mergedBytes).isLessThan(2.0 * (double) addedBytes);
+  }
+
+  private void compareWithLists(int seed) {
+    Random random = new Random(seed);
+    List<List<Long>> live = new ArrayList<>();
+    int column = 1;
+    for (long epoch = 1; epoch < 200; epoch++) {
+      String where = "seed %d, epoch %d".formatted(seed, epoch);
+      List<List<Long>> before = List.copyOf(live);
+      if (random.nextInt(25) == 0) {
+        horizon.moveTo(epoch, Cutoff.NONE);
+        column = 1 + random.nextInt(2);
+      } else if (random.nextInt(3) == 0) {
+        horizon.moveTo(epoch, new Cutoff(column, epoch - 40));
+      }
+      Cutoff cutoff = horizon.latest();
+      List<List<Long>> expired = live.stream().filter(row -> hasExpired(row, cutoff)).toList();
+      live.removeIf(row -> hasExpired(row, cutoff));
+      open(column).add(epoch, change(live, epoch, random));
+
+      if (horizon.risesIn(epoch)) {
+        assertThat(rowsOf(open(column).expiringIn(epoch))).as(where).isEqualTo(Set.copyOf(expired));
+      }
+      assertThat(rowsOf(open(column).at(epoch - 1))).as(where).isEqualTo(Set.copyOf(before));
+      cutIfDue(epoch, MergePolicy.TINY);
+      if (epoch % CUT_EPOCHS == 0 && random.nextInt(4) == 0) {
+        tree = new LsmTree(_ -> true, SETTINGS);
+        tree.startFrom(manifest(epoch));
+        horizon = tree.newHorizon();
+        // The files alone say what has expired.
+        assertThat(rowsOf(open(column).latest())).as(where).isEqualTo(Set.copyOf(live));
+        horizon.moveTo(epoch, cutoff);
+      }
+      assertThat(lookUp(open(column).latest(), Lists.concat(live, expired)))
+          .as(where)
+          .isEqualTo(Set.copyOf(live));
+    }
+  }
+
+  private Batch change(List<List<Long>> live, long epoch, Random random) {
+    BatchBuilder changes = new BatchBuilder(TYPES, 0);
+    for (int count = random.nextInt(20); count > 0; count--) {
+      List<Long> row = Arrays.asList(random.nextLong(), time(epoch, random), time(epoch, random));
+      if (!live.isEmpty() && random.nextInt(10) == 0) {
+        changes.add(-1, live.remove(random.nextInt(live.size())).toArray());
+      } else if (!hasExpired(row, horizon.latest())) {
+        live.add(row);
+        changes.add(1, row.toArray());
+      }
+    }
+    return changes.build();
+  }
+
+  private static Long time(long epoch, Random random) {
+    int kind = random.nextInt(40);
+    return kind == 0 ? null : Long.valueOf(epoch - (kind < 5 ? random.nextInt(-20, 80) : 0));
+  }
+
+  private static boolean hasExpired(List<Long> row, Cutoff cutoff) {
+    Long time = cutoff.isNone() ? null : row.get(cutoff.column());
+    return time != null && time < cutoff.time();
+  }
+
+  private RowSet open(int timeColumn) {
+    return horizon.open(1, Layout.keyed(List.of(0)).withTime(timeColumn));
+  }
+
+  /** Says how long the new segment is. */
+  private long cutIfDue(long epoch, MergePolicy policy) {
+    if (epoch % CUT_EPOCHS != 0) {
+      return 0;
+    }
+    tree.cutAt(epoch);
+    tree.seal(epoch);
+    while (tree.hasWork()) {
+      tree.advance();
+    }
+    Segment added = Segment.inMemory(tree.takeCheckpoints().getFirst().runs());
+    segments.add(added);
+    mergedBytes += MemorySegments.mergeAll(segments, policy, _ -> true, _ -> true, SETTINGS);
+    tree.offer(manifest(epoch));
+    tree.forgetBefore(epoch);
+    return added.length();
+  }
+
+  private SegmentManifest manifest(long cut) {
+    return new SegmentManifest(cut, List.copyOf(segments), () -> {});
+  }
+
+  private static Set<List<Object>> lookUp(Snapshot snapshot, List<List<Long>> wanted) {
+    long[] keys = wanted.stream().mapToLong(List::getFirst).toArray();
+    return collect(out -> snapshot.get(List.of(new LongColumn(keys)), keys.length, out));
+  }
+
+  private static Set<List<Object>> rowsOf(Snapshot snapshot) {
+    return collect(out -> snapshot.scan(Arc.WHOLE, out));
+  }
+
+  private static Set<List<Object>> collect(Consumer<Consumer<Batch>> read) {
+    Set<List<Object>> all = new HashSet<>();
+    read.accept(rows -> {
+      for (int row = 0; row < rows.size(); row++) {
+        int at = row;
+        boolean isNew = all.add(rows.columns().stream().map(column -> column.cell(at)).toList());
+        assertThat(isNew && rows.weights()[row] == 1).isTrue();
+      }
+    });
+    return all;
+  }
+}
