@@ -35,7 +35,7 @@ The checks are those of Debezium's sources, but a finding stops all commits, and
 
 An independent tester (a model) then found tables that differed while the subscription ran. One case was ordinary: a partitioned table keeps an added column's default only in its partitions, and we read its own.
 Most others were undone between two looks. Now the columns that the stream has described must be the first ones of the table, the oids of keys and types must stay, and a table that could have been unlogged must keep its file.
-Two are open: a partition's `TRUNCATE` in the transaction that made it or truncated its table, and an enum's label that is added, used and renamed between two looks.
+Two leave no trace at all, and are found by [looking up rows](bugs/subscription-misses-a-truncate-or-a-rename.md).
 
 ## Speed
 
@@ -59,6 +59,5 @@ The copy reads each key, spills, stages and moves, though a new table needs none
 - Dropping a partition is routine for many, and now costs a refresh. Its bounds would say which rows to delete.
 - Following a failover with PostgreSQL 17's synchronized slots. Any new timeline stalls.
 - Adding a column by itself, row filters, several publications, tables with no key or with a retention, and types that Dunlin lacks.
-- Refusing users' writes to a subscribed table.
 - A single value is read whole, so one near the heap's size can end its node.
-- The driver's TLS modes are those of Debezium's checks, and have no test with a subscription. The simulator has no subscriptions, and the console's page has no case in the browser's tests.
+- The simulator has no subscriptions, and the console's page has no case in the browser's tests.

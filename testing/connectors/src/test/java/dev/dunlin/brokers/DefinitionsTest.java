@@ -30,7 +30,8 @@ class DefinitionsTest {
     String source = "CREATE SOURCE spare INTO spare WITH (%s)";
     refused(rig, source.formatted(good + ", sasl_jaas_config = 'x'"), "0A000", "The options are");
     refused(rig, source.formatted(good + ", topic_id = 'x'"), "0A000", "topic_id");
-    refused(rig, source.formatted(good + ", format = 'avro'"), "22023", "json, upsert, debezium");
+    refused(
+        rig, source.formatted(good + ", format = 'xml'"), "22023", "json, avro, upsert, debezium");
     refused(rig, source.formatted(good + ", format = 'upsert'"), "22023", "primary key");
     refused(rig, source.formatted(good + ", start_offsets = '0:5'"), "22023", "ends at 0:0");
     refused(rig, source.formatted(good + ", sasl_password 'hunter2'"), "42601", "single quotes");

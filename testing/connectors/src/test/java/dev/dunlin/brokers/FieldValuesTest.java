@@ -1,7 +1,13 @@
 package dev.dunlin.brokers;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Map;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -39,6 +45,52 @@ class FieldValuesTest {
     sparse.send(1, "{'id':1,'unwanted':7}");
     sparse.send(2, "{'id':2,'Ammount':7}");
     assertThat(sparse.rows()).containsExactly("1|null");
+  }
+
+  @Test
+  void pathsReachNestedFields(Rig rig) throws Exception {
+    Feed feed =
+        Feed.create(
+            rig,
+            "nested_paths",
+            1,
+            "(id INT PRIMARY KEY, shop INT, sku TEXT, items JSONB)",
+            ", format = 'upsert', paths = 'id: data.number, shop: data.merchant.id, sku: items.0.sku'");
+    feed.send(
+        1,
+        "{'id':'of the envelope','data':{'number':1,'merchant':{'id':7,'name':'x'}},'items':[{'sku':'a'},2]}");
+    feed.send(2, "{'data':{'number':2,'merchant':null},'items':[]}");
+    feed.send(3, "{'data':{'number':3,'merchant':{'ident':7}},'items':null}");
+    feed.send(4, "{'data':{'number':4,'merchant':7},'items':null}");
+    feed.send(5, "{'data':{'number':5}}");
+    rig.send(feed.name(), 0, "{'number':5}", null);
+    assertThat(feed.rows()).containsExactly("1|7|a|[{\"sku\": \"a\"}, 2]", "2|null|null|[]");
+    assertThat(feed.rejects()).containsExactly("2|42703", "3|42703");
+  }
+
+  @Test
+  void aSourceCanStartAtATime(Rig rig) throws Exception {
+    rig.createTopic("since", 2);
+    rig.sql("CREATE TABLE since (id INT)");
+    Instant start = Instant.now().minusSeconds(60).truncatedTo(ChronoUnit.MILLIS);
+    try (KafkaProducer<String, String> producer = rig.producer(Map.of())) {
+      for (int id = -2; id < 2; id++) {
+        producer
+            .send(
+                new ProducerRecord<>(
+                    "since",
+                    id == -2 ? 1 : 0,
+                    start.toEpochMilli() + id,
+                    null,
+                    "{\"id\":" + id + "}"))
+            .get();
+      }
+    }
+    assertThatThrownBy(() -> rig.createSource("since", ", start = '2999-01-01'"))
+        .hasMessageContaining("has not come");
+    rig.createSource("since", ", start = '%s'".formatted(start));
+    rig.send("since", 1, null, "{'id':2}");
+    assertThat(new Feed(rig, "since").rows()).containsExactly("0", "1", "2");
   }
 
   @Test

@@ -48,8 +48,11 @@ class KafkaSpeed {
           RECORDS,
           id ->
               ROW.formatted(id, merchant(), "%d.99".formatted(id % 500), "'2027-01-04T10:00:05'"));
-      sink(name);
-      rig.sql("DROP TABLE " + name + " CASCADE");
+      sink(name, "json", "");
+      try (SinkReader reader = new SinkReader(rig, name + "_json", "read_committed")) {
+        Rig.await(() -> reader.rows().size(), RECORDS);
+      }
+      avro(name);
       source(
           "cdc" + round,
           "debezium",
@@ -74,11 +77,28 @@ class KafkaSpeed {
         var _ = producer.send(new ProducerRecord<>(name, id % 6, null, Rig.json(record.apply(id))));
       }
     }
+    timeSource(name, format, "", count);
+  }
+
+  /** The source reads what the sink has written. */
+  private void avro(String table) throws Exception {
+    try (StandInRegistry registry = new StandInRegistry()) {
+      String name = table + "_avro";
+      String options = new AvroTopics(rig, registry.url()).options();
+      sink(table, "avro", options);
+      rig.sql("DROP TABLE " + table + " CASCADE");
+      rig.sql("CREATE TABLE " + name + COLUMNS);
+      timeSource(name, "avro", options, RECORDS);
+      rig.sql("DROP TABLE " + name + " CASCADE");
+    }
+  }
+
+  private void timeSource(String name, String format, String options, int count) throws Exception {
     time(
         "source, " + format,
         count,
         () -> {
-          rig.createSource(name, ", format = '" + format + "'");
+          rig.createSource(name, ", format = '" + format + "'" + options);
           rig.awaitRead(name);
           return null;
         });
@@ -86,20 +106,19 @@ class KafkaSpeed {
         .containsExactly(count + "|" + (long) count * (count - 1) / 2);
   }
 
-  private void sink(String table) throws Exception {
-    String name = table + "_out";
+  private void sink(String table, String format, String options) throws Exception {
+    String name = table + "_" + format;
     rig.createTopic(name, 6);
     time(
-        "sink, snapshot",
+        "sink, snapshot, " + format,
         RECORDS,
         () -> {
-          rig.sql("CREATE SINK %s FROM %s WITH (%s)".formatted(name, table, rig.options(name)));
+          rig.sql(
+              "CREATE SINK %s FROM %s WITH (%s, format = '%s'%s)"
+                  .formatted(name, table, rig.options(name), format, options));
           rig.awaitRows("SELECT state FROM dunlin.sinks WHERE name = '" + name + "'", "running");
           return null;
         });
-    try (SinkReader reader = new SinkReader(rig, name, "read_committed")) {
-      Rig.await(() -> reader.rows().size(), RECORDS);
-    }
   }
 
   /** One record at a time, at random moments. */

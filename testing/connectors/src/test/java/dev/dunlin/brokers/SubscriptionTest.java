@@ -13,6 +13,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BinaryOperator;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -339,6 +341,36 @@ class SubscriptionTest {
     assertThat(pair.here("SELECT * FROM @")).containsExactly("1|1");
     pair.here("DROP SUBSCRIPTION @_s");
     assertThat(pair.here("DELETE FROM @ RETURNING id")).containsExactly("1");
+  }
+
+  @Test
+  void tlsChecksTheDatabasesCertificate(@TempDir Path own, @TempDir Path other) throws Exception {
+    TestCertificate certificate = TestCertificate.make(own);
+    PostgresServer secured = PostgresServer.separate();
+    secured.requireTls(certificate.certificatePem(), certificate.keyPem());
+    pair = new Subscribed(secured, cluster, pair.named("@"));
+    pair.there("CREATE TABLE @ (id int PRIMARY KEY); INSERT INTO @ VALUES (0)");
+    pair.subscribe("@");
+    pair.awaitSame("SELECT * FROM @");
+    BinaryOperator<String> connection =
+        (host, mode) ->
+            "ALTER SUBSCRIPTION @_s CONNECTION 'host=%s port=%s dbname=%s user=@ password=''a b'' %s'"
+                .formatted(host, pair.login("PGPORT"), pair.login("PGDATABASE"), mode);
+    UnaryOperator<String> trust = "ALTER SUBSCRIPTION @_s SET (database_ssl_ca = '%s')"::formatted;
+    String stranger = TestCertificate.make(other).certificatePem();
+    assertThatThrownBy(() -> pair.here(connection.apply("localhost", "sslmode=disable")))
+        .hasMessageContaining("no encryption");
+    assertThatThrownBy(() -> pair.here(connection.apply("localhost", "sslmode=verify-full")))
+        .hasMessageContaining("PKIX");
+    pair.here(connection.apply("localhost", "sslmode=require"));
+    assertThatThrownBy(() -> pair.here(trust.apply(stranger))).hasMessageContaining("PKIX");
+    pair.here(trust.apply(certificate.certificatePem()));
+    assertThatThrownBy(() -> pair.here(connection.apply("127.0.0.1", "")))
+        .hasMessageContaining("could not be verified");
+    pair.here(connection.apply("127.0.0.1", "sslmode=verify-ca"));
+    pair.here(connection.apply("localhost", ""));
+    pair.there("INSERT INTO @ SELECT generate_series(1, 5000)");
+    pair.awaitSame("SELECT count(*) FROM @");
   }
 
   private void disable() throws Exception {

@@ -8,6 +8,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.attribute.UserPrincipalNotFoundException;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -87,6 +88,18 @@ public final class PostgresServer {
     if (!run("pg_ctl", "promote", "-D", "data", "--wait")) {
       throw failure("PostgreSQL was not promoted", "log");
     }
+  }
+
+  /** Starts it again, and from then on it takes only connections with TLS. */
+  public void requireTls(String certificatePem, String keyPem) throws IOException {
+    Path data = folder.resolve("data");
+    Files.writeString(data.resolve("server.crt"), certificatePem);
+    Path key = Files.writeString(data.resolve("server.key"), keyPem);
+    Files.setOwner(key, Files.getOwner(data));
+    Files.setPosixFilePermissions(key, PosixFilePermissions.fromString("rw-------"));
+    Files.writeString(data.resolve("postgresql.auto.conf"), "ssl = on\n");
+    Files.writeString(data.resolve("pg_hba.conf"), "hostssl all all 127.0.0.1/32 scram-sha-256\n");
+    crash();
   }
 
   /** Copies its files while it is stopped, as a snapshot of its volume would. */

@@ -200,7 +200,7 @@ public final class JsonRow {
     }
   }
 
-  private int placeOf(String name, JsonParser value) {
+  int placeOf(String name, JsonParser value) {
     int exact = names.exact(name);
     if (exact != FieldNames.NONE) {
       return exact;

@@ -54,7 +54,7 @@ final class Compaction {
     this.topic = topic;
     trustsGaps = new Unchecked(source).has(Check.PLACEHOLDERS);
     retentionMillis =
-        source.format().equals("json") ? OptionalLong.empty() : topic.tombstoneRetentionMillis();
+        source.readsChanges() ? topic.tombstoneRetentionMillis() : OptionalLong.empty();
   }
 
   void sawEnds(Map<Integer, Long> ends) {

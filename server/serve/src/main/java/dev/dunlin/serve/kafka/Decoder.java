@@ -151,7 +151,7 @@ final class Decoder {
     format =
         source.format().equals("debezium")
             ? new DebeziumDecoder(source, table, rows, doubts)
-            : new RowDecoder(source, table, rows);
+            : BinaryRecords.around(new RowDecoder(source, table, rows), source);
   }
 
   static byte[] requireKey(ConsumerRecord<byte[], byte[]> record) {

@@ -67,6 +67,7 @@ final class Outcomes {
             Option.SASL_PASSWORD,
             Option.SSL_KEY,
             Option.CONNECTOR_PASSWORD,
+            Option.SCHEMA_REGISTRY_PASSWORD,
             Option.DATABASE_PASSWORD)) {
       text = text.replace(connector.option(secret).orElse("\0"), "(hidden)");
     }

@@ -39,7 +39,7 @@ final class OversizedRecord {
   }
 
   /** Whether it comes after the version {@code written}, and a later change has its key. */
-  boolean isOutdated(long written, Shift shift, Relation relation) {
+  boolean isOutdated(long written, Shift shift, Relation relation, SinkEncoding encoding) {
     long after;
     byte[] wanted;
     synchronized (this) {
@@ -50,7 +50,8 @@ final class OversizedRecord {
       return false;
     }
     long newest = shift.database.status().version();
-    SinkRecords records = new SinkRecords(shift.connector, relation, 1, new StandingErrors());
+    SinkRecords records =
+        new SinkRecords(shift.connector, relation, encoding, 1, new StandingErrors());
     AtomicBoolean isFound = new AtomicBoolean();
     try (Subscription subscription =
         shift.database.subscribe(relation, OptionalLong.of(after), false, 0)) {

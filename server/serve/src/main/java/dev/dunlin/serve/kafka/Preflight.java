@@ -9,7 +9,11 @@ import dev.dunlin.plan.connect.ConnectorChange;
 import dev.dunlin.plan.connect.Connectors;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.json.JsonCells;
+import dev.dunlin.serve.registry.RegistryException;
+import dev.dunlin.serve.registry.SchemaRegistry;
 import dev.dunlin.serve.upstream.Finding;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,6 +22,9 @@ import java.util.TreeMap;
 
 /** Tries a statement's options on the brokers, and adds what they tell, before it is logged. */
 public final class Preflight {
+  private static final Set<Option> REGISTRY_OPTIONS =
+      EnumSet.range(Option.SCHEMA_REGISTRY, Option.SCHEMA_REGISTRY_SSL_CA);
+
   private Preflight() {}
 
   /** Blocks. The caller has checked that the user may make this node connect out. */
@@ -31,13 +38,21 @@ public final class Preflight {
     }
     return switch (change) {
       case ConnectorChange.Create(Connector given, boolean ifNotExists) -> {
+        checkFormat(given, catalog);
         Connector known = given.with(learn(given, Optional.empty(), catalog));
+        if (catalog.connectors().find(given.name()).isEmpty()) {
+          checkRegistry(given, catalog);
+        }
         yield new ConnectorChange.Create(
             known.with(checkUpstream(known, given.options().keySet(), catalog)), ifNotExists);
       }
       case ConnectorChange.Alter alter -> {
         Map<Option, String> options = new TreeMap<>(alter.options());
         Connector altered = after.require(alter.kind(), alter.name());
+        checkFormat(altered, catalog);
+        if (!Collections.disjoint(options.keySet(), REGISTRY_OPTIONS)) {
+          checkRegistry(altered, catalog);
+        }
         if (altered.option(Option.REWIND).isPresent()) {
           options.putAll(Offsets.rewound(altered));
         }
@@ -54,6 +69,39 @@ public final class Preflight {
 
       case ConnectorChange.Drop _ -> change;
     };
+  }
+
+  private static void checkFormat(Connector connector, Catalog catalog) {
+    boolean hasRegistry = connector.option(Option.SCHEMA_REGISTRY).isPresent();
+    boolean isAvro = connector.format().equals("avro");
+    if (isAvro && !hasRegistry) {
+      throw Option.SCHEMA_REGISTRY.invalid("It is required with the format avro.");
+    }
+    if (connector.kind() == Connector.Kind.SINK
+        && (connector.readsChanges() || hasRegistry != isAvro)) {
+      throw Option.FORMAT.invalid("A sink writes json, or avro with a schema_registry.");
+    }
+    if (connector.format().equals("debezium")) {
+      for (Option option : List.of(Option.SCHEMA_REGISTRY, Option.KEY_FORMAT, Option.PATHS)) {
+        if (connector.option(option).isPresent()) {
+          throw option.invalid(
+              "The format debezium reads only what Connect's JSON converter writes.");
+        }
+      }
+    }
+    catalog.find(connector.relation()).ifPresent(table -> SourcePaths.ofValues(connector, table));
+  }
+
+  private static void checkRegistry(Connector connector, Catalog catalog) {
+    try {
+      if (connector.kind() == Connector.Kind.SINK) {
+        var _ = SinkEncoding.of(connector, catalog.find(connector.relation()).orElseThrow());
+      } else if (connector.option(Option.SCHEMA_REGISTRY).isPresent()) {
+        new SchemaRegistry(connector).checkAnswers();
+      }
+    } catch (RegistryException failure) {
+      throw failure.forClient();
+    }
   }
 
   private static Map<Option, String> checkUpstream(
@@ -123,12 +171,7 @@ public final class Preflight {
       Connector source, Optional<Connector> before, Topic topic, int count) {
     Map<Integer, Long> ends = topic.ends(count);
     Map<Integer, Long> starts =
-        before
-            .map(Offsets::startsOf)
-            .orElseGet(() ->
-                source.option(Option.START).equals(Optional.of("latest"))
-                    ? topic.readableEnds(count)
-                    : topic.starts(count));
+        before.map(Offsets::startsOf).orElseGet(() -> SourceStart.offsets(source, topic, count));
     Offsets.startsOf(source)
         .forEach((partition, offset) -> {
           // One that is not changed may be past the end of a partition that has lost records.

@@ -44,7 +44,7 @@ final class RejectedCorrections {
     this.table = table;
     this.lookup = lookup;
     this.wasPassed = wasPassed;
-    stalls = !source.format().equals("json") && !skipsAll(source);
+    stalls = source.readsChanges() && !skipsAll(source);
     skipped = skippedOf(source);
   }
 

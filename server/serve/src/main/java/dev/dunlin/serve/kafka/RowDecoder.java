@@ -5,9 +5,11 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
 import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.serve.json.FieldPaths;
 import dev.dunlin.serve.json.JsonRow;
 import dev.dunlin.serve.kafka.Decoder.Effect;
 import dev.dunlin.serve.kafka.Decoder.Needs;
+import dev.dunlin.serve.registry.FramedReader;
 import dev.dunlin.serve.wire.Utf8;
 import java.util.BitSet;
 import java.util.List;
@@ -26,6 +28,8 @@ final class RowDecoder implements Decoder.Format {
   private final boolean isUpsert;
   private final JsonRow value;
   private final JsonRow key;
+  private final FieldPaths valuePaths;
+  private final FieldPaths keyPaths;
   private final JsonRow.Spelling plain;
   private final TrailingTombstones tombstones = new TrailingTombstones();
 
@@ -40,6 +44,8 @@ final class RowDecoder implements Decoder.Format {
     isUpsert = source.format().equals("upsert");
     value = new JsonRow(table.fields());
     key = new JsonRow(table.fields());
+    valuePaths = new FieldPaths(value, SourcePaths.ofValues(source, table));
+    keyPaths = new FieldPaths(key, SourcePaths.ofKeys(source, table));
     plain = ConnectValues.ofPlainJson(source);
   }
 
@@ -54,7 +60,12 @@ final class RowDecoder implements Decoder.Format {
       return decodeTombstone(record);
     }
     begun.set(record.partition());
-    JsonRow.parse(bytes, 0, bytes.length, value::read);
+    if (FramedReader.isFramed(bytes) && bytes[1] == 0) {
+      throw JsonRow.invalid("it begins with zero bytes")
+          .withDetail(
+              "For Avro, or JSON under a registry, set the source's option schema_registry.");
+    }
+    JsonRow.parse(bytes, 0, bytes.length, valuePaths::read);
     Operation operation = Operation.ofValue(value);
     return switch (operation) {
       case STORE -> store(record);
@@ -78,7 +89,7 @@ final class RowDecoder implements Decoder.Format {
       return;
     }
     try {
-      JsonRow.parse(bytes, 0, bytes.length, value::read);
+      JsonRow.parse(bytes, 0, bytes.length, valuePaths::read);
       Operation operation = Operation.ofValue(value);
       if (operation == Operation.DELETE || operation == Operation.FLATTENED_DELETE) {
         tombstones.noteDelete(record);
@@ -90,6 +101,9 @@ final class RowDecoder implements Decoder.Format {
 
   @Override
   public List<Supplier<@Nullable Object[]>> targetsOf(ConsumerRecord<byte[], byte[]> record) {
+    if (record.value() == null) {
+      value.clear();
+    }
     return isUpsert
         ? List.of(
             () -> rows.withAnyRevision(keyOf(record), value, plain),
@@ -156,7 +170,7 @@ final class RowDecoder implements Decoder.Format {
     byte first = bytes.length == 0 ? 0 : bytes[0];
     key.clear();
     if (first == '{' || table.primaryKey().size() > 1) {
-      JsonRow.parse(bytes, 0, bytes.length, key::read);
+      JsonRow.parse(bytes, 0, bytes.length, keyPaths::read);
     } else if (first == '"') {
       JsonRow.parse(
           bytes, 0, bytes.length, parser -> key.set(table.primaryKey().getFirst(), parser));

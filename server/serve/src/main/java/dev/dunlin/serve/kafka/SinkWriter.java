@@ -57,6 +57,7 @@ final class SinkWriter {
   private final KafkaProducer<byte[], byte[]> producer;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final Relation relation;
+  private final SinkEncoding encoding;
   private final Topic.Shape shape;
   private final int batchBytes;
   private final TopicTail tail;
@@ -90,6 +91,7 @@ final class SinkWriter {
     ConnectorTables.check(sink, catalog);
     relation = catalog.find(sink.relation()).orElseThrow();
     JsonCells.checkNoOpColumn(relation.fields());
+    encoding = SinkEncoding.of(sink, relation);
     shape = topic.shape();
     tail = new TopicTail(shift, topic, shape.partitions(), producer);
     bookmarkPrefix = sink.id() + " " + shape.id() + " ";
@@ -161,10 +163,11 @@ final class SinkWriter {
     Optional<StandingErrors> errors = StandingErrors.parse(bookmark.errors());
     if (lost.isEmpty()
         && errors.isPresent()
-        && bookmark.layout().equals(SinkRecords.layout(relation))
+        && bookmark.layout().equals(SinkRecords.layout(relation, encoding))
         && followAfter(
             bookmark.version(),
-            new SinkRecords(shift.connector, relation, bookmark.partitionCount(), errors.get()))) {
+            new SinkRecords(
+                shift.connector, relation, encoding, bookmark.partitionCount(), errors.get()))) {
       return;
     }
     // A suspended view fails here, before the whole topic is read in vain.
@@ -172,13 +175,15 @@ final class SinkWriter {
         shift.read(new Query(relation.scan(), relation.fields(), List.of(), 0, 1).keepingErrors());
     try (TopicKeys old = new TopicKeys(shift)) {
       old.read(topic, shape.partitions());
+      old.checkAllBeginWith(encoding.keyPrefix());
       old.incomplete().addAll(lost);
       int preferred =
           bookmark.partitionCount() > 0 ? bookmark.partitionCount() : shift.connector.partitions();
       // A key stays in its partition even if the topic grows.
       int partitionCount = old.partitionCount(Math.clamp(preferred, 1, shape.partitions()));
       SinkRecords records =
-          new SinkRecords(shift.connector, relation, partitionCount, new StandingErrors());
+          new SinkRecords(
+              shift.connector, relation, encoding, partitionCount, new StandingErrors());
       // The snapshot must be later than any version in the topic.
       try (Subscription subscription =
           shift.database.subscribe(relation, OptionalLong.empty(), true, bookmark.version() + 1)) {
@@ -212,7 +217,7 @@ final class SinkWriter {
         shift.database.subscribe(relation, OptionalLong.of(version), false, 0)) {
       Changes changes;
       try {
-        if (shift.oversized.isOutdated(version, shift, relation)) {
+        if (shift.oversized.isOutdated(version, shift, relation, encoding)) {
           return false;
         }
         changes = shift.await(subscription.next());
@@ -330,7 +335,7 @@ final class SinkWriter {
     Bookmark bookmark =
         new Bookmark(
             version,
-            SinkRecords.layout(relation),
+            SinkRecords.layout(relation, encoding),
             records.partitionCount,
             records.errors.text(),
             tail.check());

@@ -19,6 +19,7 @@ import dev.dunlin.serve.session.RowDefaults;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -131,6 +132,10 @@ final class SourceRows {
   }
 
   static @Nullable String quote(byte @Nullable [] data) {
+    // As text, Avro would lose its bytes.
+    if (data != null && data.length > 0 && data[0] == 0) {
+      return "\\x" + HexFormat.of().formatHex(data, 0, Math.min(data.length, QUOTED_BYTES_MAX / 2));
+    }
     return data == null
         ? null
         : Outcomes.storable(

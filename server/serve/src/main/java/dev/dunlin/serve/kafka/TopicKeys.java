@@ -1,7 +1,10 @@
 package dev.dunlin.serve.kafka;
 
 import dev.dunlin.core.Bytes;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Map;
@@ -93,6 +96,21 @@ final class TopicKeys implements AutoCloseable {
 
   private long versionOf(ConsumerRecord<byte[], byte[]> record) {
     return SinkRecords.versionOf(record, shift.connector).orElse(0);
+  }
+
+  /**
+   * If a key's bytes change, its old form gets a tombstone, perhaps in another partition. A
+   * consumer that decodes keys would take that for a delete of the row.
+   */
+  void checkAllBeginWith(byte[] prefix) {
+    for (Key key : keys) {
+      if (Arrays.mismatch(key.bytes().array(), prefix) != prefix.length) {
+        throw new SqlException(
+                SqlState.DATATYPE_MISMATCH,
+                "the topic has this sink's keys in another format or under another schema")
+            .withDetail("Undo the change, or create the sink again with a new topic.");
+      }
+    }
   }
 
   /** The partitions that have lost records, whose keys a consumer may still hold. */

@@ -24,7 +24,7 @@ final class ConnectionString {
   private static final List<String> KEYWORDS =
       List.of("host", "port", "dbname", "user", "password", "sslmode");
   private static final List<String> SSL_MODES =
-      List.of("", "disable", "prefer", "require", "verify-full");
+      List.of("", "disable", "prefer", "require", "verify-ca", "verify-full");
 
   private ConnectionString() {}
 
@@ -104,6 +104,6 @@ final class ConnectionString {
   private static SqlException invalid() {
     return new SqlException(SqlState.SYNTAX_ERROR, "invalid connection string")
         .withDetail(
-            "Give host and user, and any of port, dbname, password and sslmode, as keyword=value or as a postgresql:// URI. The sslmode is disable, prefer, require or verify-full.");
+            "Give host and user, and any of port, dbname, password and sslmode, as keyword=value or as a postgresql:// URI. The sslmode is disable, prefer, require, verify-ca or verify-full.");
   }
 }

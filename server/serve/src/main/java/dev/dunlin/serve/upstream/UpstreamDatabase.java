@@ -50,9 +50,13 @@ public final class UpstreamDatabase {
         connector
             .option(Option.DATABASE_SSL_MODE)
             .orElse(authorities.isEmpty() ? "prefer" : "verify-full");
+    // As in libpq, an authority that is given is not ignored.
+    if (mode.equals("require") && !authorities.isEmpty()) {
+      mode = "verify-ca";
+    }
     source.setSslMode(mode);
     source.setSslfactory(
-        (mode.equals("verify-full") ? TrustedCertificates.class : NonValidatingFactory.class)
+        (mode.startsWith("verify-") ? TrustedCertificates.class : NonValidatingFactory.class)
             .getName());
     source.setSslFactoryArg(authorities);
   }

@@ -54,6 +54,11 @@ public record Connector(
     return option(Option.FORMAT).orElse("json");
   }
 
+  /** Whether a source's records are changes of keyed rows, and not just rows. */
+  public boolean readsChanges() {
+    return format().equals("upsert") || format().equals("debezium");
+  }
+
   /** No node runs a paused sink or subscription. */
   public boolean isPaused() {
     return option(Option.PAUSED).equals(Optional.of("true"));

@@ -152,7 +152,7 @@ public final class ConnectorTables {
   }
 
   private static void checkTarget(Connector source, Relation.Table table) {
-    if (table.key().isEmpty() && !source.format().equals("json")) {
+    if (table.key().isEmpty() && source.readsChanges()) {
       throw Option.FORMAT.invalid("This format needs a table with a primary key.");
     }
     if (source.option(Option.TIMESTAMP_COLUMN).isPresent()

@@ -1,0 +1,49 @@
+package dev.dunlin.serve.kafka;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Changes;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.serve.registry.RegistryException;
+
+/** How a sink writes its keys and values. Any thread may call. */
+interface SinkEncoding {
+  String VERSION = "_version";
+  String QUERY_VERSION = "_query_version";
+  String OP = "_op";
+
+  /** Encodes rows on one thread. */
+  interface Encoder extends AutoCloseable {
+    byte[] key(Batch rows, int row);
+
+    /** An error that stands alone replaces no row, so it must not have the key of one. */
+    byte[] errorKey(Batch rows, int row);
+
+    byte[] value(Changes changes, int row, String op);
+
+    @Override
+    void close();
+  }
+
+  /** For Avro this registers the schemas, and so blocks. */
+  static SinkEncoding of(Connector sink, Relation relation) {
+    try {
+      return sink.format().equals("avro")
+          ? new AvroEncoding(sink, relation)
+          : new JsonEncoding(relation);
+    } catch (RegistryException failure) {
+      throw failure.forClient();
+    }
+  }
+
+  Encoder newEncoder();
+
+  /** A key that no row or error has. */
+  byte[] resetKey();
+
+  /** Every row's key begins so. Under another prefix, the same key would have other bytes. */
+  byte[] keyPrefix();
+
+  /** What decides the bytes of the keys, besides the relation's columns. */
+  String layout();
+}
