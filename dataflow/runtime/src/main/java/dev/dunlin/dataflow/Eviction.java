@@ -2,7 +2,7 @@ package dev.dunlin.dataflow;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
 import com.carrotsearch.hppc.cursors.ObjectCursor;
-import dev.dunlin.dataflow.threshold.PrefilterState;
+import dev.dunlin.dataflow.prefilter.PrefilterState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

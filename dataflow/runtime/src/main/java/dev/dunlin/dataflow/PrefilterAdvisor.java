@@ -3,7 +3,7 @@ package dev.dunlin.dataflow;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.Section;
-import dev.dunlin.dataflow.threshold.PrefilterState;
+import dev.dunlin.dataflow.prefilter.PrefilterState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds, on one shard, the shuffles whose keys seldom repeat, since most of their groups must be
- * small. It also finds the thresholds that release most of their rows, and so only stand in the
+ * small. It also finds the prefilters that release most of their rows, and so only stand in the
  * way. That is what a hot key makes of one.
  */
 final class PrefilterAdvisor {
@@ -43,7 +43,7 @@ final class PrefilterAdvisor {
     /** The highest lead since the last survey. */
     long peak;
 
-    /** The last plan in which it was asked whether the shuffle can have a threshold. */
+    /** The last plan in which it was asked whether the shuffle can have a prefilter. */
     @Nullable SharedPlan asked;
 
     boolean canHaveThreshold;

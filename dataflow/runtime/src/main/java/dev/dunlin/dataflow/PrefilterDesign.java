@@ -56,7 +56,7 @@ final class PrefilterDesign {
   private PrefilterDesign() {}
 
   /**
-   * The threshold for the shuffle that an aggregate is in, if most of that would be members. It
+   * The prefilter for the shuffle that an aggregate is in, if most of that would be members. It
    * walks all views.
    */
   static Optional<Step.HavingPrefilter> around(
@@ -110,7 +110,7 @@ final class PrefilterDesign {
   }
 
   /**
-   * An expression over a threshold's source, as one over its columns. Those that it lacks are
+   * An expression over a prefilter's source, as one over its columns. Those that it lacks are
    * added.
    */
   static Expr over(Expr expression, List<Expr> columns) {
@@ -126,7 +126,7 @@ final class PrefilterDesign {
   }
 
   /**
-   * For each of some feeds' targets whose readers all have floors, what any of those readers wants.
+   * For each of some edges' targets whose readers all have floors, what any of those readers wants.
    */
   private static SortedMap<Integer, Floors> floorsOf(
       List<Edge> edges, IntTrie<Node> nodes, IntTrie<ViewPlan> views) {

@@ -13,16 +13,16 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * How aggregates go behind a threshold that is at rest, and come out again, while their views stay
- * live. A threshold can judge a group only when it has all its rows, so each way takes two scans:
+ * How aggregates go behind a prefilter that is at rest, and come out again, while their views stay
+ * live. A prefilter can judge a group only when it has all its rows, so each way takes two scans:
  *
  * <ol>
- *   <li>Each row of the source leaves the aggregates and enters the threshold, which passes it on.
+ *   <li>Each row of the source leaves the aggregates and enters the prefilter, which passes it on.
  *   <li>Cell by cell, the aggregates give up the groups that are below their bounds.
  * </ol>
  */
 record PrefilterMove(Node node, Step.HavingPrefilter step, List<Operator> members) {
-  /** What the members get from their threshold. */
+  /** What the members get from their prefilter. */
   enum Phase {
     ALL_ROWS,
     BOUNDED_GROUPS,
@@ -30,7 +30,7 @@ record PrefilterMove(Node node, Step.HavingPrefilter step, List<Operator> member
     DRAINED
   }
 
-  /** Nothing if it is no threshold, or if rows are on their way. */
+  /** Nothing if it is no prefilter, or if rows are on their way. */
   static Optional<PrefilterMove> of(int number, IntTrie<Node> nodes) {
     Node node = nodes.find(number);
     if (node == null || !(node.operator().step() instanceof Step.HavingPrefilter step)) {
@@ -44,7 +44,7 @@ record PrefilterMove(Node node, Step.HavingPrefilter step, List<Operator> member
         : Optional.empty();
   }
 
-  /** The threshold that an operator takes rows from. */
+  /** The prefilter that an operator takes rows from. */
   static Optional<Operator> thresholdOf(Operator operator, IntTrie<Node> nodes) {
     return operator.edges().stream()
         .map(edge -> nodes.get(edge.source()).operator())

@@ -8,9 +8,9 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 
 /**
- * The thresholds of one version of the plan. Immutable.
+ * The prefilters of one version of the plan. Immutable.
  *
- * @param excluded the aggregates that are leaving a threshold, or have left one. They never go
+ * @param excluded the aggregates that are leaving a prefilter, or have left one. They never go
  *     behind another, so that their rows do not go to and fro
  */
 record Prefilters(SortedSet<Integer> operators, SortedSet<Integer> excluded) {
@@ -24,7 +24,7 @@ record Prefilters(SortedSet<Integer> operators, SortedSet<Integer> excluded) {
     out.writeInts(List.copyOf(operators)).writeInts(List.copyOf(excluded));
   }
 
-  /** Whether a threshold's members are on their way out. */
+  /** Whether a prefilter's members are on their way out. */
   boolean isLeft(PrefilterMove move) {
     return excluded.contains(move.members().getFirst().number());
   }

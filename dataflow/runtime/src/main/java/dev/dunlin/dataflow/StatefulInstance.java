@@ -8,7 +8,7 @@ import dev.dunlin.core.Hashing;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.Type;
 import dev.dunlin.dataflow.normal.Step;
-import dev.dunlin.dataflow.threshold.PrefilterState;
+import dev.dunlin.dataflow.prefilter.PrefilterState;
 import dev.dunlin.operators.Aggregation;
 import dev.dunlin.operators.CachedPartitions;
 import dev.dunlin.operators.Floors;

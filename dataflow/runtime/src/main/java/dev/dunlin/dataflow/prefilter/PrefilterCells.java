@@ -1,4 +1,4 @@
-package dev.dunlin.dataflow.threshold;
+package dev.dunlin.dataflow.prefilter;
 
 import com.carrotsearch.hppc.IntArrayList;
 import dev.dunlin.core.Arc;
@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cache of some of a threshold's cells. A <em>cell</em> is the rows of one key in one of its
+ * A cache of some of a prefilter's cells. A <em>cell</em> is the rows of one key in one of its
  * windows, so each member's group lies within a cell. Most changes leave a cell's {@link Tallies}
  * below the bounds of the members that they concern, and then no row is looked at.
  */

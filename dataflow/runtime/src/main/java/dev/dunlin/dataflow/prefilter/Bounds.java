@@ -1,4 +1,4 @@
-package dev.dunlin.dataflow.threshold;
+package dev.dunlin.dataflow.prefilter;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A threshold's bounds, compiled. Its aggregates are its <em>members</em>, numbered from 0, and a
+ * A prefilter's bounds, compiled. Its aggregates are its <em>members</em>, numbered from 0, and a
  * row's <em>mask</em> has a bit for each member whose filter the row meets.
  */
 final class Bounds {

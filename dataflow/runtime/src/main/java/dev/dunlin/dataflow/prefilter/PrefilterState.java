@@ -1,4 +1,4 @@
-package dev.dunlin.dataflow.threshold;
+package dev.dunlin.dataflow.prefilter;
 
 import com.carrotsearch.hppc.LongIntHashMap;
 import dev.dunlin.core.Arc;

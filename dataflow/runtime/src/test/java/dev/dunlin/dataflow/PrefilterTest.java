@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Aggregates with bounds behind a threshold. Every version is compared with a recomputation. */
-class ThresholdTest {
+class PrefilterTest {
   private static final int SEEDS = Integer.getInteger("seeds", 12);
   private static final long MINUTE = 60_000_000;
   private static final long HOT_LEAD_ROWS = 1_000;

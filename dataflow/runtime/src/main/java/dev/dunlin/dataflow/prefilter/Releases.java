@@ -1,4 +1,4 @@
-package dev.dunlin.dataflow.threshold;
+package dev.dunlin.dataflow.prefilter;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;

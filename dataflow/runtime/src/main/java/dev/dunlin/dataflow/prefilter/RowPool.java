@@ -1,4 +1,4 @@
-package dev.dunlin.dataflow.threshold;
+package dev.dunlin.dataflow.prefilter;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;

@@ -1,4 +1,4 @@
-package dev.dunlin.dataflow.threshold;
+package dev.dunlin.dataflow.prefilter;
 
 import dev.dunlin.dataflow.normal.GroupBound;
 import dev.dunlin.operators.state.KeyTable;
