@@ -27,6 +27,8 @@ Only the last was built.
 
 ## The order of a commit in steps
 
+Superseded: a commit is now [prepared, and then made whole](bugs/failed-commit-keeps-earlier-steps.md).
+
 I first made the steps in the order of their statements, let a replace pass grants and revokes, and saved the rows last. An independent tester (a model) broke that within minutes:
 
 | the transaction | what happened | now |
@@ -41,9 +43,6 @@ Its next try found two more. A grant that a later drop kept from going last came
 And a drop was moved ahead of a view over what it dropped, so a valid block was committed in part. It no longer passes one, and any new order is now tried on the draft before its first step.
 
 ## What is left
-
-A decision cannot hold a build, or rows that are wider than their table. A commit with either goes in steps, and one that fails after its first step says so with `40003`.
-The worst case is `DROP` and `CREATE` of one materialized view whose new build fails: the old one is gone. `CREATE OR REPLACE` has no such gap.
 
 A definition under a `write_id` must be alone in its transaction. Its tries share a log of their own, which a named transaction's repeat does not read.
 

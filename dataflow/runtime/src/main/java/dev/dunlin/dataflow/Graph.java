@@ -67,6 +67,7 @@ final class Graph implements Normaliser.Operators {
   private int planVersion;
 
   private boolean isInSlices;
+  private boolean mayExtend = true;
 
   SharedPlan plan() {
     joinMoves.widen(_ -> true);
@@ -188,6 +189,13 @@ final class Graph implements Normaliser.Operators {
     isInSlices = true;
     change.run();
     isInSlices = false;
+  }
+
+  /** Makes a change that adds no measure to an aggregate that exists. */
+  void withoutExtending(Runnable change) {
+    mayExtend = false;
+    change.run();
+    mayExtend = true;
   }
 
   void markUncopyable(RelationId table) {
@@ -426,7 +434,8 @@ final class Graph implements Normaliser.Operators {
     for (int number : fitting) {
       Operator operator = nodes.get(number).operator();
       Step.Aggregate merged = ((Step.Aggregate) operator.step()).merge(wanted);
-      if (Family.of(operator).hasRoomFor(merged.calls())
+      if (mayExtend
+          && Family.of(operator).hasRoomFor(merged.calls())
           && !isTapped(operator)
           && !operator.isSplit()
           && PrefilterMove.thresholdOf(operator, nodes).isEmpty()) {

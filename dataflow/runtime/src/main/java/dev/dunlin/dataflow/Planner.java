@@ -122,4 +122,10 @@ public interface Planner {
 
   /** The plan with every change so far. It is the same object until the next change. */
   Plan plan();
+
+  /**
+   * The views that {@code adding} adds leave no expression in older operators once they are
+   * removed.
+   */
+  void withoutExtending(Runnable adding);
 }

@@ -91,6 +91,11 @@ public final class SharedPlanner implements Planner {
   }
 
   @Override
+  public void withoutExtending(Runnable adding) {
+    graph.withoutExtending(adding);
+  }
+
+  @Override
   public void addInSlices(Relation.View view) {
     Rels.relations(view.query()).forEach(input -> tablesOf(input).forEach(this::markLarge));
     graph.inSlices(() -> addFilteringFirst(view));

@@ -59,7 +59,7 @@ public abstract class CompositeDatabase implements Database {
 
   @Override
   public CompletableFuture<Staging> stage(
-      List<RelationId> tables, Optional<WriteId> id, Caller caller) {
+      List<Relation.Table> tables, Optional<WriteId> id, Caller caller) {
     return writePart().stage(tables, id, caller);
   }
 

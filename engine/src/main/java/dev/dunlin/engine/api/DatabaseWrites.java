@@ -52,7 +52,8 @@ public interface DatabaseWrites {
    *
    * @param id that of all its parts, if they have one
    */
-  CompletableFuture<Staging> stage(List<RelationId> tables, Optional<WriteId> id, Caller caller);
+  CompletableFuture<Staging> stage(
+      List<Relation.Table> tables, Optional<WriteId> id, Caller caller);
 
   /**
    * The same for a delete of all the rows that match a condition, which takes no disk for their

@@ -96,7 +96,7 @@ public final class ReplaceChecks {
         return;
       }
       Relation.View view = unchecked.getFirst();
-      Relation.View live = change.replaced().get(change.views().indexOf(view));
+      Relation.View live = change.replacedBy(view).orElseThrow();
       Runnable pass =
           () -> {
             unchecked = unchecked.subList(1, unchecked.size());

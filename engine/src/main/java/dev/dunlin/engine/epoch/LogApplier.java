@@ -2,6 +2,7 @@ package dev.dunlin.engine.epoch;
 
 import static dev.dunlin.core.Invariants.check;
 
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.resident.LocalShard;
@@ -140,15 +141,17 @@ final class LogApplier {
             return;
           }
           List<Long> winners = List.of();
-          if (localShard.hasPrepares()) {
+          List<RelationId> widened = List.of();
+          if (localShard.hasPrepares() || !epochCatalog.catalog().preparedTables().isEmpty()) {
             if (catalogHistory.current() == epoch) {
               // Only the epoch's own barrier says which of them count.
               return;
             }
             winners = catalogHistory.winnersOf(epoch).orElseThrow();
+            widened = catalogHistory.widenedIn(epoch);
           }
           localShard.close(
-              epochCatalog, new Step.Close(epoch, catalogHistory.isCut(epoch), winners));
+              epochCatalog, new Step.Close(epoch, catalogHistory.isCut(epoch), winners, widened));
         }
       }
       log.pop(id);

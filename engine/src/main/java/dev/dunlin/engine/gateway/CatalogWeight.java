@@ -45,6 +45,10 @@ final class CatalogWeight {
     } else if (definition instanceof Definition.Uncommitted uncommitted) {
       return of(uncommitted.creation());
     } else if (definition instanceof Definition.Batch batch) {
+      return batch.preparation().isPresent()
+          ? 0
+          : batch.steps().stream().mapToLong(CatalogWeight::of).sum();
+    } else if (definition instanceof Definition.Prepare(Definition.Batch batch)) {
       return batch.steps().stream().mapToLong(CatalogWeight::of).sum();
     } else if (definition instanceof Definition.Replace replace) {
       return replace.views().stream().mapToLong(CatalogWeight::of).sum();

@@ -131,6 +131,7 @@ final class Definitions {
           case Definition.Alter alter -> alter.table();
           case Definition.ChangeTables _,
               Definition.Batch _,
+              Definition.Prepare _,
               Definition.Rollback _,
               Definition.Restore _ ->
               Long.toString(ticket);

@@ -106,18 +106,13 @@ final class LargeWrites {
 
   private CompletableFuture<Saved> seal(Database.Commit commit, Staging staging, Caller caller) {
     Database.TableChanges own =
-        commit
-            .tables()
-            .orElse(
-                new Database.TableChanges(
-                    new Definition.Batch(List.of(), List.of(), List.of()), User.ADMIN.id()));
+        commit.tables().orElse(new Database.TableChanges(Definition.Batch.EMPTY, User.ADMIN.id()));
     Definition.Batch all =
-        new Definition.Batch(
-            own.change().kept(),
-            own.change().steps(),
-            staging.stagingTables().stream()
-                .map(stagingTable -> stagingTable.committing(caller.showsInParts()))
-                .toList());
+        own.change()
+            .withStages(
+                staging.stagingTables().stream()
+                    .map(stagingTable -> stagingTable.committing(caller.showsInParts()))
+                    .toList());
     return requests
         .commit(
             Database.Commit.of(
@@ -130,25 +125,26 @@ final class LargeWrites {
         .thenCompose(saved -> database.awaitStaged(staging.id()).thenApply(saved::atLeastAt));
   }
 
-  CompletableFuture<Staging> stage(List<RelationId> tables, Optional<WriteId> id, Caller caller) {
+  CompletableFuture<Staging> stage(
+      List<Relation.Table> tables, Optional<WriteId> id, Caller caller) {
     return stage(tables, StagingTable::tableFor, id, caller);
   }
 
   CompletableFuture<Staging> stageDelete(
       RelationId table, Expr condition, Optional<WriteId> id, Caller caller) {
     return stage(
-        List.of(table),
+        List.of(find(table)),
         (name, target) -> StagingTable.tableFor(name, target, condition),
         id,
         caller);
   }
 
   private CompletableFuture<Staging> stage(
-      List<RelationId> tables,
+      List<Relation.Table> tables,
       BiFunction<StagedName, Relation.Table, Relation.Table> tableFor,
       Optional<WriteId> id,
       Caller caller) {
-    List<Relation.Table> targets = tables.stream().map(this::find).toList();
+    List<Relation.Table> targets = tables.stream().map(this::withAllColumns).toList();
     StagedName name = database.stagedNames().take();
     List<CompletableFuture<StagingTable>> stagingTables =
         targets.stream().map(target -> create(tableFor.apply(name, target), caller)).toList();
@@ -182,6 +178,14 @@ final class LargeWrites {
     } catch (SqlException _) {
       return false;
     }
+  }
+
+  /**
+   * A table may have gained columns since its writer saw it, or the writer may have prepared some.
+   */
+  private Relation.Table withAllColumns(Relation.Table seen) {
+    Relation.Table saved = find(seen.id());
+    return saved.fields().size() < seen.fields().size() ? seen : saved;
   }
 
   private Relation.Table find(RelationId table) {
@@ -233,7 +237,7 @@ final class LargeWrites {
   }
 
   private CompletableFuture<Saved> staged(SplitWrite split, Caller caller) {
-    return stage(List.of(split.request().table().id()), split.request().id(), caller)
+    return stage(List.of(find(split.request().table().id())), split.request().id(), caller)
         .thenCompose(staging -> {
           CompletableFuture<Saved> saved =
               CompletableFuture.completedFuture(staging)

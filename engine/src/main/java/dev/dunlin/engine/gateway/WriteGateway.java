@@ -90,7 +90,7 @@ final class WriteGateway implements DatabaseWrites {
 
   @Override
   public CompletableFuture<Staging> stage(
-      List<RelationId> tables, Optional<WriteId> id, Caller caller) {
+      List<Relation.Table> tables, Optional<WriteId> id, Caller caller) {
     return request(result -> {
       checkRoomForWrite();
       Futures.relay(largeWrites.stage(tables, id, caller), result);

@@ -114,7 +114,7 @@ public final class LocalShard {
     hasRun = true;
     inputsTaken = 0;
     hasPrepares = false;
-    worker.close(++closed, epochCatalog, close.isCut(), close.winners());
+    worker.close(++closed, epochCatalog, close.isCut(), close.winners(), close.widened());
     tap.took(this, close);
   }
 

@@ -2,6 +2,7 @@ package dev.dunlin.engine.resident;
 
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.MalformedException;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
@@ -18,8 +19,12 @@ public sealed interface Step {
   /** A committed input of the log. */
   record Input(long epoch, Bytes command) implements Step {}
 
-  /** The end of an epoch's inputs, with the attempts whose prepared pieces are to be applied. */
-  record Close(long epoch, boolean isCut, List<Long> winners) implements Step {}
+  /**
+   * The end of an epoch's inputs, with the attempts whose prepared pieces are to be applied, and
+   * the tables to which those add columns.
+   */
+  record Close(long epoch, boolean isCut, List<Long> winners, List<RelationId> widened)
+      implements Step {}
 
   /** All rows of one route and epoch that are for this shard. */
   record Delivery(long epoch, int route, List<Section> sections) implements Step {}
@@ -48,7 +53,8 @@ public sealed interface Step {
       case Close close ->
           out.writeByte(1)
               .writeBoolean(close.isCut())
-              .writeList(close.winners(), (winner, list) -> list.writeLong(winner));
+              .writeList(close.winners(), (winner, list) -> list.writeLong(winner))
+              .writeList(close.widened(), RelationId::write);
       case Delivery delivery ->
           out.writeByte(2)
               .writeInt(delivery.route())
@@ -65,7 +71,12 @@ public sealed interface Step {
     byte tag = in.readByte();
     return switch (tag) {
       case 0 -> new Input(epoch, new Bytes(in.readBytes()));
-      case 1 -> new Close(epoch, in.readBoolean(), in.readList(WireReader::readLong));
+      case 1 ->
+          new Close(
+              epoch,
+              in.readBoolean(),
+              in.readList(WireReader::readLong),
+              in.readList(RelationId::read));
       case 2 -> new Delivery(epoch, in.readInt(), SectionCodec.readAll(in));
       case 3 -> new Barrier(epoch, in.readList(list -> new Bytes(list.readBytes())));
       case 4 -> new Finish(epoch);

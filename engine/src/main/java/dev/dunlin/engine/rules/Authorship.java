@@ -56,7 +56,7 @@ public final class Authorship {
       case Definition.ChangeConnector _ -> throw deniedConnectors();
       case Definition.Uncommitted uncommitted -> check(uncommitted.creation(), author, catalog);
       // Each step is checked as it is applied, and only its own session knows a holder.
-      case Definition.Batch _, Definition.Rollback _ -> {}
+      case Definition.Batch _, Definition.Prepare _, Definition.Rollback _ -> {}
       case Definition.Drop drop -> checkDrop(drop, permissions, catalog);
       case Definition.ChangeAccess(AccessChange change) -> {
         if (!(change instanceof AccessChange.SetUser set

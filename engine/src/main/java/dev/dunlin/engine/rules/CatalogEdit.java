@@ -1,5 +1,8 @@
 package dev.dunlin.engine.rules;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Alteration;
@@ -16,22 +19,24 @@ import dev.dunlin.plan.connect.ConnectorChange;
 import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.plan.connect.Connectors;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
 /**
- * Works out what the definitions that need no build make of a catalog. It changes nothing else, so
- * several can be made together or not at all, and a session can try them out. Each method throws an
- * error for the client if it cannot be done, and the edit must then be given up.
+ * Works out what definitions make of a catalog, as if their views were built. It changes nothing
+ * else, so several can be made together or not at all, and a session can try them out. Each method
+ * throws an error for the client if it cannot be done, and the edit must then be given up.
  */
 final class CatalogEdit {
   /** The materialized views that are logged, and not live yet. */
   interface Builds {
     boolean creates(String name);
 
-    /** Throws if one is about to take this name. */
-    void checkNameIsFree(String name);
+    /** Throws if one is about to take this name, other than those that {@code own} has prepared. */
+    void checkNameIsFree(String name, Optional<StagedName> own);
   }
 
   /** The views that were dropped before they were built. */
@@ -40,18 +45,43 @@ final class CatalogEdit {
   final List<Relation> dropped = new ArrayList<>();
   final List<Relation> replacedPlainViews = new ArrayList<>();
 
+  /** The views that a {@link Definition.Prepare} wants built. */
+  Optional<ViewChange> toPrepare = Optional.empty();
+
   private final Builds builds;
   private final long version;
+  private final CatalogVersion start;
   private CatalogVersion catalog;
+
+  /** The holder of the prepared commit that is being made. */
+  private Optional<StagedName> preparation = Optional.empty();
+
+  /** For each materialized view that this edit has made, the saved version that it follows. */
+  private final Map<RelationId, Optional<Relation.View>> predecessors = new LinkedHashMap<>();
 
   CatalogEdit(CatalogVersion catalog, Builds builds, long version) {
     this.catalog = catalog;
+    start = catalog;
     this.builds = builds;
     this.version = version;
   }
 
   CatalogVersion catalog() {
     return catalog;
+  }
+
+  /** The materialized views that it has made, and has not dropped or replaced again. */
+  Optional<ViewChange> newViews() {
+    List<Relation.View> views =
+        predecessors.keySet().stream()
+            .flatMap(id -> catalog.find(id).stream())
+            .map(Relation.View.class::cast)
+            .toList();
+    List<Relation.View> replaced =
+        views.stream()
+            .flatMap(view -> requireNonNull(predecessors.get(view.id())).stream())
+            .toList();
+    return views.isEmpty() ? Optional.empty() : Optional.of(new ViewChange(views, replaced));
   }
 
   /** Rights and marks go by name, and must not pass to the next relation of that name. */
@@ -86,17 +116,107 @@ final class CatalogEdit {
       case Definition.ChangeAccess(AccessChange change) ->
           catalog = catalog.with(AccessChanges.apply(change, version, seenBy(change)));
       case Definition.ChangeTables change -> changeTables(change);
-      case Definition.ReplacePlain replace -> replace(withLiveInputs(replace.view()));
-      case Definition.Batch batch -> {
-        keep(Set.copyOf(batch.kept()));
-        batch.steps().forEach(step -> apply(step, author));
-        changeTables(new Definition.ChangeTables(List.of(), batch.stages()));
+      case Definition.ReplacePlain replace -> replace(replace.view());
+      case Definition.Replace replace -> {
+        PlainViews.checkAllFit(replace, catalog);
+        addViews(replace.views());
       }
+      case Definition.Prepare(Definition.Batch batch) -> prepare(batch, author);
+      case Definition.Batch batch when batch.preparation().isPresent() ->
+          commitPrepared(batch, author);
+      case Definition.Batch batch -> commit(batch, author);
       case Definition.Rollback(List<StagedName> holders) -> rollBack(Set.copyOf(holders));
-      case Definition.Replace _, Definition.Uncommitted _, Definition.Restore _ ->
+      case Definition.Uncommitted _, Definition.Restore _ ->
           throw SqlException.notSupported("this definition as a step of a commit");
     }
     return true;
+  }
+
+  private void commit(Definition.Batch batch, long author) {
+    keep(Set.copyOf(batch.kept()));
+    DraftNumbers numbers = new DraftNumbers();
+    for (int place = 0; place < batch.steps().size(); place++) {
+      int firstNumber = catalog.lastNumber() + 1;
+      apply(numbers.translate(batch.steps().get(place)), author);
+      numbers.note(batch.draftNumbers().get(place), firstNumber, catalog.lastNumber());
+    }
+    changeTables(new Definition.ChangeTables(List.of(), batch.stages()));
+  }
+
+  /** Makes a dry run of the commit, and keeps only what the shards must get ready for. */
+  private void prepare(Definition.Batch batch, long author) {
+    CatalogEdit dryRun = new CatalogEdit(catalog, builds, version);
+    dryRun.commit(batch, author);
+    dryRun.checkLeavesPreparedColumns();
+    List<Relation.Table> tables = new ArrayList<>();
+    for (Relation relation : dryRun.catalog.relations()) {
+      if (relation instanceof Relation.Table table
+          && catalog
+              .find(table.id())
+              .filter(old -> old.fields().equals(table.fields()))
+              .isEmpty()) {
+        tables.add(table);
+      }
+    }
+    toPrepare = dryRun.newViews();
+    catalog =
+        catalog.withPrepared(
+            batch.preparation().orElseThrow(),
+            new PreparedCommit(
+                catalog.lastNumber() + 1, dryRun.catalog.lastNumber(), List.copyOf(tables)));
+  }
+
+  /** Its relations get the same numbers as in the dry run, under which its views were built. */
+  private void commitPrepared(Definition.Batch batch, long author) {
+    preparation = batch.preparation();
+    StagedName holder = preparation.orElseThrow();
+    PreparedCommit prepared =
+        catalog.preparedBy(holder).orElseThrow(CatalogEdit::outdatedPreparation);
+    int nextNumber = catalog.lastNumber() + 1;
+    catalog = catalog.withoutPrepared(List.of(holder)).numberingFrom(prepared.firstNumber());
+    commit(batch.withStages(List.of()), author);
+    if (catalog.lastNumber() != prepared.lastNumber()) {
+      throw outdatedPreparation();
+    }
+    catalog = catalog.numberingFrom(nextNumber);
+    // Its staging tables are newer than the reserved numbers.
+    changeTables(new Definition.ChangeTables(List.of(), batch.stages()));
+  }
+
+  static SqlException outdatedPreparation() {
+    return new SqlException(
+            SqlState.OUTDATED_PLAN,
+            "the views or columns of this transaction were overtaken by another change")
+        .withDetail("Nothing was saved. Run the transaction again.");
+  }
+
+  /** A new column waits while a prepared commit has one in that place. */
+  void checkLeavesPreparedColumns() {
+    for (Relation.Table table : catalog.preparedTables()) {
+      if (catalog
+          .find(table.id())
+          .filter(now -> !now.fields().equals(start.require(now.id()).fields()))
+          .isPresent()) {
+        throw Violations.heldUp();
+      }
+    }
+  }
+
+  private void addViews(List<Relation.View> bound) {
+    for (Relation.View numbered : ViewChange.of(bound, catalog).views()) {
+      Optional<Relation.View> last = catalog.find(numbered.name()).map(Relation.View.class::cast);
+      if (last.isPresent() && predecessors.containsKey(last.get().id())) {
+        // That version was never live, so subscribers go straight from the one before it.
+        catalog = catalog.without(List.of(last.get()));
+        last = requireNonNull(predecessors.get(last.get().id()));
+        last.ifPresent(saved -> catalog = catalog.withEntryOf(start, saved.id()));
+      }
+      predecessors.put(numbered.id(), last);
+      catalog =
+          catalog.with(
+              last.map(numbered::succeeding).orElseGet(() -> numbered.withId(numbered.id())),
+              version);
+    }
   }
 
   /**
@@ -124,15 +244,15 @@ final class CatalogEdit {
     if (!isWanted(create, catalog)) {
       return false;
     }
+    if (create.relation() instanceof Relation.View view) {
+      addViews(List.of(view));
+      return true;
+    }
     Relation relation = catalog.numbered(create.relation());
-    builds.checkNameIsFree(relation.name());
-    if (relation instanceof Relation.PlainView asBound) {
-      Relation.PlainView view = withLiveInputs(asBound);
+    builds.checkNameIsFree(relation.name(), preparation);
+    if (relation instanceof Relation.PlainView view) {
       checkNoInputIsChanging(view);
       PlainViews.checkInputs(view, catalog);
-      relation = view;
-    } else if (relation instanceof Relation.View) {
-      throw SqlException.notSupported("a build as a step of a commit");
     }
     StagingTable.of(relation).ifPresent(stagingTable -> stagingTable.checkMayBegin(catalog));
     catalog = catalog.with(relation, version);
@@ -140,34 +260,14 @@ final class CatalogEdit {
   }
 
   private void replace(Relation.PlainView view) {
-    builds.checkNameIsFree(view.name());
+    builds.checkNameIsFree(view.name(), preparation);
     checkNoInputIsChanging(view);
     catalog.find(view.name()).ifPresent(replacedPlainViews::add);
     catalog = PlainViews.replace(view, catalog, version);
   }
 
-  /** An input that its transaction made had no number yet when the view was bound. */
-  private Relation.PlainView withLiveInputs(Relation.PlainView view) {
-    return new Relation.PlainView(
-        view.id(),
-        view.name(),
-        view.fields(),
-        view.sql(),
-        view.zone(),
-        view.keepsZone(),
-        view.inputs().stream()
-            .map(input ->
-                DraftCatalog.isDraft(input.id())
-                    ? new Relation.PlainView.Input(
-                        input.name(),
-                        catalog.find(input.name()).orElseThrow(Violations::dropped).id(),
-                        input.columns())
-                    : input)
-            .toList());
-  }
-
   private void checkNoInputIsChanging(Relation.PlainView view) {
-    view.inputs().forEach(input -> builds.checkNameIsFree(input.name()));
+    view.inputs().forEach(input -> builds.checkNameIsFree(input.name(), preparation));
   }
 
   private boolean connect(ConnectorChange change) {
@@ -178,7 +278,7 @@ final class CatalogEdit {
     if (change instanceof ConnectorChange.Create(Connector source, boolean _)
         && source.kind() == Connector.Kind.SOURCE
         && catalog.find(source.rejects()).isEmpty()) {
-      builds.checkNameIsFree(source.rejects());
+      builds.checkNameIsFree(source.rejects(), preparation);
       catalog = catalog.with(catalog.numbered(ConnectorTables.rejects(source)), version);
     }
     catalog = catalog.with(next);
@@ -195,7 +295,7 @@ final class CatalogEdit {
       if (catalog.find(table.name()).isPresent()) {
         throw Violations.exists(table.name());
       }
-      builds.checkNameIsFree(table.name());
+      builds.checkNameIsFree(table.name(), preparation);
     }
     catalog = catalog.altered(table, version);
     return !table.equals(relation);
@@ -243,6 +343,7 @@ final class CatalogEdit {
   }
 
   private void rollBack(Set<StagedName> holders) {
+    catalog = catalog.withoutPrepared(holders);
     List<String> names = catalog.namesHeldBy(holders);
     names.stream().filter(builds::creates).forEach(unbuilt::add);
     for (String name : names) {

@@ -5,7 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Bytes;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.engine.message.Command;
+import dev.dunlin.plan.AddedColumns;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.segment.EncodedRun;
 import dev.dunlin.segment.Layout;
 import dev.dunlin.segment.Placement;
@@ -117,6 +120,17 @@ public final class CatalogHistory {
     return epoch < noticesFrom
         ? Optional.empty()
         : Optional.of(Decisions.winnersIn(noticesOf(epoch)));
+  }
+
+  /** The tables whose prepared columns a closed epoch has committed. Its rows have them already. */
+  public List<RelationId> widenedIn(long epoch) {
+    CatalogVersion next = rulesAt(epoch + 1).orElseThrow().catalog();
+    return rulesAt(epoch).orElseThrow().catalog().preparedTables().stream()
+        .filter(table ->
+            next.find(table.id()).orElse(null) instanceof Relation.Table now
+                && AddedColumns.startsWith(now, table))
+        .map(Relation::id)
+        .toList();
   }
 
   public boolean isCut(long epoch) {

@@ -148,6 +148,7 @@ public final class CatalogStateMachine {
     if (catalog.level().isAtLeast(Level.V7)) {
       partialVersions.write(out);
       clock.write(out);
+      viewChanges.prepared.write(out);
     }
     return new Bytes(out.toBytes());
   }
@@ -177,6 +178,9 @@ public final class CatalogStateMachine {
     }
     partialVersions = level.isAtLeast(Level.V7) ? PartialVersions.read(in) : PartialVersions.NONE;
     clock = level.isAtLeast(Level.V7) ? clock.read(in) : clock;
+    if (level.isAtLeast(Level.V7)) {
+      viewChanges.prepared.read(in);
+    }
     recapped = version;
     SqlException unknown =
         new SqlException(
@@ -356,7 +360,7 @@ public final class CatalogStateMachine {
         listener.forgetThrough(version);
       }
       listener.defined(ticket, version, true);
-    } else if (definition.viewsToBuild().isEmpty()) {
+    } else if (definition instanceof Definition.Prepare || definition.viewsToBuild().isEmpty()) {
       edit(ticket, definition, author, version);
     } else {
       build(ticket, definition, author, version);
@@ -397,6 +401,8 @@ public final class CatalogStateMachine {
     } catch (SqlException error) {
       throw isOnlyHeldUp(definition, author, version) ? Violations.heldUp() : error;
     }
+    edit.checkLeavesPreparedColumns();
+    followPreparation(ticket, definition, edit, version);
     edit.unbuilt.forEach(viewChanges::cancel);
     release(edit.dropped);
     edit.replacedPlainViews.forEach(viewChanges::abandonAllThatNeed);
@@ -404,7 +410,35 @@ public final class CatalogStateMachine {
     if (definition instanceof Definition.ChangeTables || definition instanceof Definition.Batch) {
       tableChanges.add(ticket);
     }
-    listener.defined(ticket, version, isChanged);
+    if (!viewChanges.isWaiting(ticket)) {
+      listener.defined(ticket, version, isChanged);
+    }
+  }
+
+  /**
+   * Starts, switches on or gives up the views of a prepared commit. If it throws, it has changed
+   * nothing.
+   */
+  private void followPreparation(
+      long ticket, Definition definition, CatalogEdit edit, long version) {
+    if (definition instanceof Definition.Prepare(Definition.Batch batch)) {
+      edit.toPrepare.ifPresent(change ->
+          viewChanges.prepare(ticket, batch.preparation().orElseThrow(), change, edit.catalog()));
+    } else if (definition instanceof Definition.Batch batch) {
+      edit.newViews()
+          .ifPresent(change ->
+              viewChanges.commit(
+                  batch.preparation().orElseThrow(CatalogEdit::outdatedPreparation),
+                  change,
+                  epochCatalog.plan(),
+                  catalog.relations().stream()
+                      .filter(old ->
+                          old instanceof Relation.View && edit.catalog().find(old.id()).isEmpty())
+                      .toList(),
+                  version));
+    } else if (definition instanceof Definition.Rollback rollback) {
+      rollback.holders().forEach(viewChanges::rollBack);
+    }
   }
 
   /** Whether only the uncommitted relations of other transactions stand in a definition's way. */
@@ -421,7 +455,12 @@ public final class CatalogStateMachine {
 
   /** Whether it would change the catalog that its author sees. Throws if it would fail there. */
   private boolean tryWithoutOthers(Definition definition, long author, long version) {
-    List<StagedName> own = definition instanceof Definition.Batch batch ? batch.kept() : List.of();
+    List<StagedName> own =
+        switch (definition) {
+          case Definition.Batch batch -> batch.kept();
+          case Definition.Prepare(Definition.Batch batch) -> batch.kept();
+          default -> List.of();
+        };
     return new CatalogEdit(catalog.committedOrHeldBy(Set.copyOf(own)), viewChanges, version)
         .apply(definition, author);
   }
@@ -431,7 +470,7 @@ public final class CatalogStateMachine {
     dropped.forEach(relation -> viewChanges.cancel(relation.name()));
     dropped.forEach(viewChanges::abandonAllThatNeed);
     for (Relation relation : dropped) {
-      if (relation instanceof Relation.View) {
+      if (relation instanceof Relation.View && planner.has(relation.id())) {
         planner.remove(relation.id());
       }
     }

@@ -7,7 +7,6 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.plan.Catalog;
-import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.DefinitionCodec;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Numbering;
@@ -25,9 +24,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog after some number of definitions. */
@@ -42,7 +41,7 @@ public final class CatalogVersion implements Catalog {
           Connectors.NONE,
           Level.V5,
           Numbering.PLAIN,
-          Map.of());
+          OpenTransactions.NONE);
 
   private record Entry(Relation relation, QueryVersions versions) {}
 
@@ -60,8 +59,7 @@ public final class CatalogVersion implements Catalog {
   private final Level level;
   private final Numbering numbering;
 
-  /** The holders of the {@link Definition.Uncommitted} relations, by name. */
-  private final Map<String, StagedName> uncommitted;
+  private final OpenTransactions uncommitted;
 
   /** Kept, since every statement asks for it. */
   private volatile @Nullable CatalogVersion committed;
@@ -75,7 +73,7 @@ public final class CatalogVersion implements Catalog {
       Connectors connectors,
       Level level,
       Numbering numbering,
-      Map<String, StagedName> uncommitted) {
+      OpenTransactions uncommitted) {
     this.uncommitted = uncommitted;
     this.level = level;
     this.numbering = numbering;
@@ -224,8 +222,7 @@ public final class CatalogVersion implements Catalog {
     access.write(out);
     connectors.write(out);
     if (level.isAtLeast(Level.V7)) {
-      out.writeMap(
-          new TreeMap<>(uncommitted), (name, to) -> to.writeString(name), StagedName::write);
+      uncommitted.write(out);
     }
     out.writeList(
         relations(),
@@ -246,9 +243,7 @@ public final class CatalogVersion implements Catalog {
             Connectors.read(in),
             level,
             numbering,
-            level.isAtLeast(Level.V7)
-                ? in.readMap(WireReader::readString, StagedName::read)
-                : Map.of());
+            level.isAtLeast(Level.V7) ? OpenTransactions.read(in) : OpenTransactions.NONE);
     in.readList(from -> new Entry(DefinitionCodec.readRelation(from), QueryVersions.read(from)))
         .forEach(catalog::put);
     return catalog;
@@ -309,18 +304,20 @@ public final class CatalogVersion implements Catalog {
     return with(tableDates.remembering(before.tableDates, version));
   }
 
-  /** The holders of the relations that their transactions have yet to commit. */
+  /** The holders of all that transactions have created or prepared, and have yet to commit. */
   public Collection<StagedName> holders() {
-    return uncommitted.values();
+    return Stream.concat(
+            uncommitted.names().values().stream(), uncommitted.prepared().keySet().stream())
+        .toList();
   }
 
   boolean isHeld(String name) {
-    return uncommitted.containsKey(name);
+    return uncommitted.names().containsKey(name);
   }
 
   /** In the same order on every node. */
   List<String> namesHeldBy(Collection<StagedName> holders) {
-    return uncommitted.entrySet().stream()
+    return uncommitted.names().entrySet().stream()
         .filter(entry -> holders.contains(entry.getValue()))
         .map(Map.Entry::getKey)
         .sorted()
@@ -339,7 +336,7 @@ public final class CatalogVersion implements Catalog {
 
   /** Without the relations that other holders have yet to commit. */
   CatalogVersion committedOrHeldBy(Collection<StagedName> own) {
-    if (own.containsAll(holders())) {
+    if (own.containsAll(uncommitted.names().values())) {
       return this;
     }
     List<String> hidden =
@@ -349,30 +346,59 @@ public final class CatalogVersion implements Catalog {
   }
 
   CatalogVersion holding(String name, StagedName holder) {
-    Map<String, StagedName> more = new HashMap<>(uncommitted);
-    more.put(name, holder);
-    return withUncommitted(more);
+    return withUncommitted(uncommitted.holding(name, holder));
   }
 
   CatalogVersion releasing(List<String> names) {
-    Map<String, StagedName> fewer = new HashMap<>(uncommitted);
-    names.forEach(fewer::remove);
-    return withUncommitted(fewer);
+    return withUncommitted(uncommitted.releasing(names));
+  }
+
+  Optional<PreparedCommit> preparedBy(StagedName holder) {
+    return Optional.ofNullable(uncommitted.prepared().get(holder));
+  }
+
+  CatalogVersion withPrepared(StagedName holder, PreparedCommit commit) {
+    return withUncommitted(uncommitted.withPrepared(holder, commit))
+        .numberingFrom(commit.lastNumber() + 1);
+  }
+
+  CatalogVersion withoutPrepared(Collection<StagedName> holders) {
+    return withUncommitted(uncommitted.withoutPrepared(holders));
+  }
+
+  /** The tables that prepared commits make or add columns to, as those would leave them. */
+  public List<Relation.Table> preparedTables() {
+    return uncommitted.prepared().isEmpty()
+        ? List.of()
+        : uncommitted.prepared().values().stream()
+            .flatMap(commit -> commit.tables().stream())
+            .toList();
+  }
+
+  public Optional<Relation.Table> preparedTable(RelationId id) {
+    return preparedTables().stream().filter(table -> table.id().equals(id)).findAny();
+  }
+
+  /** With a relation just as an earlier catalog had it. */
+  CatalogVersion withEntryOf(CatalogVersion earlier, RelationId id) {
+    CatalogVersion next = without(List.of());
+    next.put(earlier.entry(id));
+    return next;
   }
 
   /** Without the rights and the holders of names that are gone. */
   CatalogVersion keepingNames(Predicate<String> exists) {
-    List<String> gone = uncommitted.keySet().stream().filter(exists.negate()).toList();
+    List<String> gone = uncommitted.names().keySet().stream().filter(exists.negate()).toList();
     return (gone.isEmpty() ? this : releasing(gone)).with(access.keeping(exists));
   }
 
-  /** For a draft, whose relations have numbers of their own. */
+  /** The relations of a draft or of a prepared commit have numbers of their own. */
   CatalogVersion numberingFrom(int number) {
     return new CatalogVersion(
         byId, byName, number - 1, tableDates, access, connectors, level, numbering, uncommitted);
   }
 
-  private CatalogVersion withUncommitted(Map<String, StagedName> others) {
+  private CatalogVersion withUncommitted(OpenTransactions others) {
     return new CatalogVersion(
         byId, byName, lastNumber, tableDates, access, connectors, level, numbering, others);
   }

@@ -3,9 +3,8 @@ package dev.dunlin.engine.rules;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
-import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.StagedName;
-import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -56,26 +55,8 @@ public final class DraftCatalog {
    * @param firstNumber for the relations that it makes
    */
   public DraftCatalog after(Definition definition, long author, int firstNumber, long version) {
-    CatalogEdit.Builds builds = new Builds();
-    CatalogVersion before =
-        CatalogEdit.withoutStaleNames(catalog, builds).numberingFrom(firstNumber);
-    List<Relation.View> views = definition.viewsToBuild();
-    if (views.isEmpty()) {
-      CatalogEdit edit = new CatalogEdit(before, builds, version);
-      return edit.apply(definition, author) ? new DraftCatalog(edit.catalog(), isBuilding) : this;
-    }
-    Authorship.check(definition, author, before);
-    if (definition instanceof Definition.Create create && !CatalogEdit.isWanted(create, before)) {
-      return this;
-    }
-    if (definition instanceof Definition.Replace replace) {
-      PlainViews.checkAllFit(replace, before);
-    }
-    CatalogVersion next = before;
-    for (Relation.View view : ViewChange.of(views, before).views()) {
-      next = next.with(view, version);
-    }
-    return new DraftCatalog(Authorship.withOwner(definition, author, before, next), isBuilding);
+    CatalogEdit edit = new CatalogEdit(catalog.numberingFrom(firstNumber), new Builds(), version);
+    return edit.apply(definition, author) ? new DraftCatalog(edit.catalog(), isBuilding) : this;
   }
 
   /** Throws if the engine could not run the views of a definition that fits this draft. */
@@ -94,6 +75,6 @@ public final class DraftCatalog {
 
     /** The commit waits for any build that is in its way by then. */
     @Override
-    public void checkNameIsFree(String name) {}
+    public void checkNameIsFree(String name, Optional<StagedName> own) {}
   }
 }

@@ -18,13 +18,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * New query versions that go live at one position: a view, and those that read it.
  *
  * @param views numbered, each after those that it reads
- * @param replaced the versions that they take the place of, in the same order, or none
+ * @param replaced the versions that they take the place of, in the same order. A new view has none
  */
 public record ViewChange(List<Relation.View> views, List<Relation.View> replaced) {
   /** Checks {@link Definition.Replace#views} against the catalog that they are applied to. */
@@ -87,6 +86,7 @@ public record ViewChange(List<Relation.View> views, List<Relation.View> replaced
             .<Relation>map(Function.identity())
             .filter(own -> own.id().equals(id))
             .findFirst()
+            .or(() -> catalog.preparedTable(id))
             .orElseGet(() -> catalog.require(id));
   }
 
@@ -94,7 +94,10 @@ public record ViewChange(List<Relation.View> views, List<Relation.View> replaced
   public List<Relation.View> viewsToCheck(CatalogVersion catalog) {
     return replaced.isEmpty() || !catalog.level().isAtLeast(Level.V7)
         ? List.of()
-        : views.stream().filter(view -> Faults.mayFail(view, relationsOver(catalog))).toList();
+        : views.stream()
+            .filter(view -> view.queryVersion() > 1)
+            .filter(view -> Faults.mayFail(view, relationsOver(catalog)))
+            .toList();
   }
 
   /** That of its first view, by which orders name it. */
@@ -115,6 +118,15 @@ public record ViewChange(List<Relation.View> views, List<Relation.View> replaced
     return ids(replaced).contains(view);
   }
 
+  /** The live version that one of its views takes the place of. */
+  public Optional<Relation.View> replacedBy(Relation.View view) {
+    return replaced.stream().filter(old -> old.name().equals(view.name())).findAny();
+  }
+
+  boolean hasIdsOf(ViewChange other) {
+    return ids(views).equals(ids(other.views)) && ids(replaced).equals(ids(other.replaced));
+  }
+
   /** Whether all its views have their rows. */
   public boolean isBuilt(Plan plan) {
     return views.stream()
@@ -123,9 +135,10 @@ public record ViewChange(List<Relation.View> views, List<Relation.View> replaced
 
   /** The replaced views whose subscribers go on to the new ones. */
   Set<RelationId> replacedInPlace() {
-    return IntStream.range(0, replaced.size())
-        .filter(place -> views.get(place).origin().equals(replaced.get(place).origin()))
-        .mapToObj(place -> replaced.get(place).id())
+    Set<RelationId> origins = views.stream().map(Relation::origin).collect(Collectors.toSet());
+    return replaced.stream()
+        .filter(old -> origins.contains(old.origin()))
+        .map(Relation::id)
         .collect(Collectors.toSet());
   }
 
@@ -149,7 +162,8 @@ public record ViewChange(List<Relation.View> views, List<Relation.View> replaced
 
   /** Whether either would be out of date once the other had gone live. */
   boolean conflictsWith(ViewChange other) {
-    return defines(other.name())
+    Set<String> names = views.stream().map(Relation::name).collect(Collectors.toSet());
+    return other.views.stream().map(Relation::name).anyMatch(names::contains)
         || replaced.stream().anyMatch(other::needs)
         || other.replaced.stream().anyMatch(this::needs);
   }

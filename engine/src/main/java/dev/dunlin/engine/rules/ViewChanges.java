@@ -18,6 +18,7 @@ import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Rebinder;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
+import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.UnmaskedRead;
 import dev.dunlin.plan.Violations;
 import java.util.ArrayList;
@@ -44,6 +45,7 @@ final class ViewChanges implements CatalogEdit.Builds {
   private final RowCopies copies;
   final PostponedReplaces postponed = new PostponedReplaces();
   private final SequencedMap<Long, ViewChange> byTicket = new LinkedHashMap<>();
+  final PreparedBuilds prepared = new PreparedBuilds();
   private final List<BuildOrder.Move> moves = new ArrayList<>();
 
   /**
@@ -95,14 +97,20 @@ final class ViewChanges implements CatalogEdit.Builds {
   /** Whether a view of this name is waiting, and has no live version. */
   @Override
   public boolean creates(String name) {
-    return byTicket.values().stream()
+    return byTicket.entrySet().stream()
+        .filter(entry -> !prepared.has(entry.getKey()))
+        .map(Map.Entry::getValue)
         .anyMatch(change -> change.replaced().isEmpty() && change.defines(name));
   }
 
   /** Throws if a waiting change is about to take this name. */
   @Override
-  public void checkNameIsFree(String name) {
-    if (byTicket.values().stream().anyMatch(change -> change.defines(name))) {
+  public void checkNameIsFree(String name, Optional<StagedName> own) {
+    Optional<Long> ownTicket = own.flatMap(prepared::ticketOf);
+    if (byTicket.entrySet().stream()
+        .filter(entry -> !ownTicket.equals(Optional.of(entry.getKey())))
+        .map(Map.Entry::getValue)
+        .anyMatch(change -> change.defines(name))) {
       throw Violations.replaced(name);
     }
   }
@@ -110,6 +118,48 @@ final class ViewChanges implements CatalogEdit.Builds {
   /** Starts to build some views, and returns the catalog with their numbers taken. */
   CatalogVersion begin(long ticket, List<Relation.View> bound, CatalogVersion catalog) {
     ViewChange change = ViewChange.of(bound, catalog);
+    checkMayStart(change, catalog, false);
+    postponed.supersede(change.name());
+    return start(ticket, change, catalog);
+  }
+
+  /** Starts to build the views of a commit. They go live only by {@link #commit}. */
+  void prepare(long ticket, StagedName holder, ViewChange change, CatalogVersion catalog) {
+    boolean isIsolated =
+        catalog.preparedBy(holder).orElseThrow().tables().stream().anyMatch(change::needs);
+    checkMayStart(change, catalog, isIsolated);
+    prepared.add(ticket, holder, isIsolated);
+    var _ = start(ticket, change, catalog);
+  }
+
+  /**
+   * Switches to the views of a commit, or throws if those are not the ones that stand ready.
+   *
+   * @param gone the views that it drops or replaces
+   */
+  void commit(
+      StagedName holder, ViewChange change, Plan published, List<Relation> gone, long version) {
+    long ticket = prepared.ticketOf(holder).orElseThrow(CatalogEdit::outdatedPreparation);
+    if (!change.hasIdsOf(requireNonNull(byTicket.get(ticket)))
+        || !change.isBuilt(published)
+        || change.views().stream().anyMatch(view -> planner.suspension(view.id()).isPresent())) {
+      throw CatalogEdit.outdatedPreparation();
+    }
+    byTicket.remove(ticket);
+    prepared.remove(ticket);
+    change.views().forEach(view -> postponed.supersede(view.name()));
+    planner.retire(
+        gone.stream().map(Relation::id).sorted().toList(), change.replacedInPlace(), version);
+  }
+
+  void rollBack(StagedName holder) {
+    prepared.ticketOf(holder).ifPresent(ticket -> abandon(ticket, canceled()));
+  }
+
+  private void checkMayStart(ViewChange change, CatalogVersion catalog, boolean isIsolated) {
+    if (!byTicket.isEmpty() && (isIsolated || prepared.isAnyIsolated())) {
+      throw Violations.replaced(byTicket.firstEntry().getValue().name());
+    }
     change.checkFitsWith(byTicket.values());
     for (Relation.View view : change.views()) {
       for (RelationId input : Rels.relations(view.query())) {
@@ -119,14 +169,22 @@ final class ViewChanges implements CatalogEdit.Builds {
         }
       }
     }
-    postponed.supersede(change.name());
-    return start(ticket, change, catalog);
   }
 
   private CatalogVersion start(long ticket, ViewChange change, CatalogVersion catalog) {
     byTicket.put(ticket, change);
-    change.views().forEach(view -> planner.add(change.prepare(view, catalog, planner)));
+    addAll(change, catalog, planner::add);
     return catalog.reserving(change.views().getLast());
+  }
+
+  private void addAll(ViewChange change, CatalogVersion catalog, Consumer<Relation.View> add) {
+    Runnable adding =
+        () -> change.views().forEach(view -> add.accept(change.prepare(view, catalog, planner)));
+    if (prepared.isAnyIsolated()) {
+      planner.withoutExtending(adding);
+    } else {
+      adding.run();
+    }
   }
 
   void obey(BuildOrder order, long version) {
@@ -135,6 +193,7 @@ final class ViewChanges implements CatalogEdit.Builds {
       case BuildOrder.Uncopyable large -> planner.markUncopyable(large.table());
       case BuildOrder.Move move -> moves.add(move);
       case BuildOrder.Spread spread -> planner.spread(spread.operator());
+      case BuildOrder.MovePrefilter _ when prepared.isAnyIsolated() -> {}
       case BuildOrder.MovePrefilter move -> planner.moveThreshold(move.operator(), move.order());
       case BuildOrder.Gather gather -> planner.gather(gather.operator());
       case BuildOrder.SuspendView one ->
@@ -287,7 +346,9 @@ final class ViewChanges implements CatalogEdit.Builds {
   void stopUnmasked(CatalogVersion catalog, long version) {
     new LinkedHashMap<>(byTicket)
         .forEach((ticket, change) -> {
-          if (change.views().stream().anyMatch(view -> runsUnmasked(view, catalog))) {
+          // A prepared view rests on the rights after its commit, and is checked then.
+          if (!prepared.has(ticket)
+              && change.views().stream().anyMatch(view -> runsUnmasked(view, catalog))) {
             abandon(ticket, Violations.replaced(change.name()));
           }
         });
@@ -304,7 +365,7 @@ final class ViewChanges implements CatalogEdit.Builds {
   }
 
   private CatalogVersion rebuild(ViewChange change, CatalogVersion catalog) {
-    if (byTicket.values().stream().anyMatch(change::conflictsWith)) {
+    if (prepared.isAnyIsolated() || byTicket.values().stream().anyMatch(change::conflictsWith)) {
       return catalog;
     }
     byTicket.put(rebuildTicket(change), change);
@@ -321,7 +382,7 @@ final class ViewChanges implements CatalogEdit.Builds {
   /** Plans a change's views. A rebuild leaves out those that cannot run, which stay suspended. */
   private void addAgain(ViewChange change, CatalogVersion catalog, Consumer<Relation.View> add) {
     if (!isWaiting(rebuildTicket(change))) {
-      change.views().forEach(view -> add.accept(change.prepare(view, catalog, planner)));
+      addAll(change, catalog, add);
       return;
     }
     for (int place = 0; place < change.views().size(); place++) {
@@ -466,16 +527,27 @@ final class ViewChanges implements CatalogEdit.Builds {
             .allMatch(view -> plan.suspension(view.id()).isPresent() || plan.isBuilt(view.id()))) {
           next = switchOn(ticket, next, version);
         }
+      } else if (ranAway.isPresent() && prepared.has(ticket)) {
+        abandon(
+            ticket,
+            ranAway(
+                change.views().stream()
+                    .filter(view -> plan.suspension(view.id()).isPresent())
+                    .findFirst()
+                    .orElseThrow()
+                    .name(),
+                ranAway.get(),
+                "Nothing of the transaction was saved."));
       } else if (ranAway.isPresent() && !change.replaced().isEmpty()) {
-        abandon(ticket, ranAway(change, ranAway.get(), "The last query version goes on."));
+        abandon(ticket, ranAway(change.name(), ranAway.get(), "The last query version goes on."));
       } else if (ranAway.isPresent()) {
         next = switchOn(ticket, next, version);
         listener.rejected(
             ticket,
-            ranAway(change, ranAway.get(), "The view is suspended. Replace it or drop it."));
+            ranAway(change.name(), ranAway.get(), "The view is suspended. Replace it or drop it."));
       } else if (change.isBuilt(plan)
           && (!catalog.level().isAtLeast(Level.V6) || copies.areReady(change, plan, catalog))) {
-        next = switchOn(ticket, next, version);
+        next = prepared.has(ticket) ? next : switchOn(ticket, next, version);
         listener.defined(ticket, version, true);
       }
     }
@@ -514,11 +586,10 @@ final class ViewChanges implements CatalogEdit.Builds {
         .ifPresent(ticket -> abandon(ticket, canceled().withDetail("The view was dropped.")));
   }
 
-  private static SqlException ranAway(ViewChange change, Suspension suspension, String outcome) {
+  private static SqlException ranAway(String name, Suspension suspension, String outcome) {
     return new SqlException(
             SqlState.LIMIT_EXCEEDED,
-            "materialized view \"%s\" cannot be built: %s"
-                .formatted(change.name(), suspension.reason()))
+            "materialized view \"%s\" cannot be built: %s".formatted(name, suspension.reason()))
         .withDetail(outcome);
   }
 
@@ -558,6 +629,7 @@ final class ViewChanges implements CatalogEdit.Builds {
 
   private void abandon(long ticket, SqlException reason) {
     ViewChange change = requireNonNull(byTicket.remove(ticket));
+    prepared.remove(ticket);
     change.replaced().forEach(view -> planner.removeCopy(view.id()));
     change.views().reversed().forEach(view -> planner.remove(view.id()));
     listener.rejected(ticket, reason);

@@ -55,6 +55,10 @@ record Judge(Relation.Table table, KnownRows rows, KnownRows tombstones, Level l
    * A row that was on its way while a column was added must not wipe what others have set there.
    */
   private Mutation fitted(Mutation asSent) {
+    if (asSent.width() > table.fields().size()) {
+      // The commit that prepared its columns has been rolled back.
+      throw Conflicts.in(table);
+    }
     Mutation mutation = AddedColumns.fit(asSent, table);
     boolean replacesRows = asSent instanceof Mutation.Put || asSent instanceof Mutation.Sourced;
     if (!replacesRows || asSent.width() == mutation.width() || !level.isAtLeast(Level.V6)) {

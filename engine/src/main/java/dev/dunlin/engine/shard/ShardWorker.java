@@ -274,7 +274,12 @@ public final class ShardWorker {
   }
 
   /** Ends an epoch's inputs with the commits that have won, and starts its operators. */
-  public void close(long epoch, EpochCatalog epochCatalog, boolean isCut, List<Long> winners) {
+  public void close(
+      long epoch,
+      EpochCatalog epochCatalog,
+      boolean isCut,
+      List<Long> winners,
+      List<RelationId> widened) {
     turns.submit(() -> {
       tables.commit(winners, epoch, epochCatalog.catalog());
       rulesOfOpenEpochs.put(epoch, epochCatalog);
@@ -285,8 +290,12 @@ public final class ShardWorker {
       }
       Map<RelationId, Batch> changes = tables.close(epoch, epochCatalog.catalog());
       openEpoch = epoch + 1;
-      changes.forEach(
-          (table, rows) -> outputs.add(table, epoch, tables.shown(table, rows), epochCatalog));
+      changes.forEach((table, rows) ->
+          outputs.add(
+              table,
+              epoch,
+              tables.shown(table, rows, epochCatalog.catalog(), widened),
+              epochCatalog));
       changes.values().forEach(footprint::addChanges);
 
       feed(Routes.TABLE_STAGE, epoch);
@@ -488,7 +497,7 @@ public final class ShardWorker {
 
     @Override
     public void scanTable(RelationId table, long epoch, Arc arc, Consumer<Batch> rows) {
-      tables.scan(table, epoch, arc, rows);
+      tables.scan(table, epoch, rulesOf(epoch).catalog(), arc, rows);
     }
 
     @Override

@@ -23,6 +23,7 @@ import dev.dunlin.engine.message.Slice;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.overlay.Shard;
+import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Rel;
@@ -586,9 +587,16 @@ final class Tables {
     return changed;
   }
 
-  /** A table's changes as its subscribers see them. */
-  Batch shown(RelationId id, Batch stored) {
-    return RowIds.hide(stored, requireNonNull(tables.get(id)).definition());
+  /**
+   * A table's changes as its subscribers see them.
+   *
+   * @param widened the tables whose prepared columns have been committed in this epoch
+   */
+  Batch shown(RelationId id, Batch stored, CatalogVersion catalog, List<RelationId> widened) {
+    Batch rows = RowIds.hide(stored, requireNonNull(tables.get(id)).definition());
+    return catalog.preparedTable(id).isEmpty() || widened.contains(id)
+        ? rows
+        : AddedColumns.first(rows, catalog.require(id).fields().size());
   }
 
   Map<RelationId, Long> sizes() {
@@ -597,12 +605,22 @@ final class Tables {
     return sizes;
   }
 
-  /** A table's rows at a version, with all the columns that it has by now. */
-  void scan(RelationId id, long version, Arc arc, Consumer<Batch> out) {
+  /**
+   * A table's rows at a version, with all the columns that it has by now. The operators of that
+   * version may still read prepared columns that have since been rolled back.
+   */
+  void scan(RelationId id, long version, CatalogVersion catalogThen, Arc arc, Consumer<Batch> out) {
     Table table = tables.get(id);
-    if (table != null) {
-      table.rows().read(version, (rows, to) -> rows.scan(arc, to), out);
+    if (table == null) {
+      return;
     }
+    Consumer<Batch> fitting = out;
+    Relation.Table wider = catalogThen.preparedTable(id).map(RowIds::stored).orElse(null);
+    if (wider != null && !AddedColumns.startsWith(table.definition(), wider)) {
+      int savedWidth = RowIds.widthIn(wider) + catalogThen.require(id).fields().size();
+      fitting = rows -> out.accept(AddedColumns.fit(AddedColumns.first(rows, savedWidth), wider));
+    }
+    table.rows().read(version, (rows, to) -> rows.scan(arc, to), fitting);
   }
 
   /** The same for some distinct primary keys. */
@@ -664,14 +682,25 @@ final class Tables {
       followed = catalog;
       deduplicationStore.removeAnswersOf(catalog::isDropped);
       tables.forEach((id, table) ->
-          catalog.find(id).ifPresent(now -> table.redefine((Relation.Table) now, catalog.level())));
+          catalog
+              .find(id)
+              .ifPresent(
+                  now -> table.redefine(withPreparedColumns(now, catalog), catalog.level())));
       stagingTables.follow(catalog, id -> table(id, catalog), state);
     }
   }
 
   private Table table(RelationId id, CatalogVersion catalog) {
     follow(catalog);
-    Relation.Table definition = (Relation.Table) catalog.require(id);
+    Relation.Table definition = withPreparedColumns(catalog.require(id), catalog);
     return tables.computeIfAbsent(id, _ -> new Table(definition, catalog.level(), state));
+  }
+
+  private static Relation.Table withPreparedColumns(Relation declared, CatalogVersion catalog) {
+    Relation.Table table = (Relation.Table) declared;
+    return catalog
+        .preparedTable(table.id())
+        .map(wider -> AddedColumns.widened(table, wider))
+        .orElse(table);
   }
 }

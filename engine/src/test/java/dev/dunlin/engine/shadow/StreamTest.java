@@ -38,14 +38,17 @@ class StreamTest {
   @Test
   void theEpochThatWasOpenIsLeftOutButNotItsBarrier() {
     Step barrier = new Step.Barrier(11, List.of(new Bytes(new byte[] {7})));
-    assertThat(frame(input(11), new Step.Close(11, false, List.of(7L)), barrier, input(12)).steps())
+    assertThat(
+            frame(input(11), new Step.Close(11, false, List.of(7L), List.of()), barrier, input(12))
+                .steps())
         .containsExactly(barrier, input(12));
   }
 
   @Test
   void framesThatComeLateOrTwiceAreTakenOnceAndInOrder() {
     MigrationMessage.Frame first = frame(input(12));
-    MigrationMessage.Frame second = frame(new Step.Close(12, true, List.of(7L)), input(13));
+    MigrationMessage.Frame second =
+        frame(new Step.Close(12, true, List.of(7L), List.of()), input(13));
     add(second, 100);
     add(second, 200);
     assertThat(backlog.peekLogged()).isNull();
@@ -59,7 +62,8 @@ class StreamTest {
       taken.add(step);
       backlog.popLogged();
     }
-    assertThat(taken).containsExactly(input(12), new Step.Close(12, true, List.of(7L)), input(13));
+    assertThat(taken)
+        .containsExactly(input(12), new Step.Close(12, true, List.of(7L), List.of()), input(13));
     assertThat(backlog.bytes()).isZero();
   }
 

@@ -100,7 +100,8 @@ final class Incarnation implements ShardWorker.EventLoop {
         worker.writes().apply(command, epoch, epochCatalog(epoch), false);
       }
     } else {
-      worker.close(++closed, epochCatalog(epoch), catalogHistory.isCut(epoch), List.of());
+      worker.close(
+          ++closed, epochCatalog(epoch), catalogHistory.isCut(epoch), List.of(), List.of());
       inputsTaken = 0;
     }
     return true;

@@ -51,6 +51,7 @@ class KeyByKeyTest {
     tables.scan(
         TABLE,
         2,
+        CatalogVersion.EMPTY,
         Arc.WHOLE,
         rows -> {
           for (int row = 0; row < rows.size(); row++) {

@@ -233,6 +233,7 @@ class MatchedRowsTest {
     tables.scan(
         TABLE,
         epoch,
+        CatalogVersion.EMPTY,
         Arc.WHOLE,
         rows ->
             IntStream.range(0, rows.size()).forEach(row -> stored.add(rows.column(0).cell(row))));

@@ -111,6 +111,7 @@ class StagedRowsTest {
     tables.scan(
         TABLE,
         EPOCH,
+        CatalogVersion.EMPTY,
         Arc.WHOLE,
         rows ->
             IntStream.range(0, rows.size()).forEach(row -> texts.add(rows.column(3).cell(row))));

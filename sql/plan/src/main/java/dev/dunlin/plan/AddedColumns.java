@@ -6,6 +6,7 @@ import dev.dunlin.core.Lists;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.Projection;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -20,6 +21,22 @@ public final class AddedColumns {
   /** How many columns the table was created with. */
   public static int firstWidth(Relation.Table table) {
     return table.fields().size() - table.options().fills().size();
+  }
+
+  /** A table with the columns of a wider definition of it, and its own options. */
+  public static Relation.Table widened(Relation.Table table, Relation.Table wider) {
+    TableOptions own = table.options();
+    return wider
+        .named(table.name())
+        .with(
+            new TableOptions(
+                own.revision(), own.retention(), wider.options().fills(), own.checks()));
+  }
+
+  /** Whether one definition of a table has all the columns of another. */
+  public static boolean startsWith(Relation.Table table, Relation.Table other) {
+    return Collections.indexOfSubList(table.fields(), other.fields()) == 0
+        && Collections.indexOfSubList(table.options().fills(), other.options().fills()) == 0;
   }
 
   /** The rows with just the table's columns. One that they lack has what older rows got in it. */

@@ -14,6 +14,8 @@ public sealed interface Definition {
       case Create(Relation.View view, boolean _) -> List.of(view);
       case Replace replace -> replace.views();
       case Uncommitted uncommitted -> uncommitted.creation().viewsToBuild();
+      case Prepare(Batch batch) ->
+          batch.steps().stream().flatMap(step -> step.viewsToBuild().stream()).toList();
       default -> List.of();
     };
   }
@@ -62,18 +64,39 @@ public sealed interface Definition {
    */
   record Uncommitted(Definition creation, StagedName holder) implements Definition {}
 
-  /** Drops the {@link Uncommitted} relations of these holders. */
+  /** Drops the {@link Uncommitted} relations of these holders, and what they have prepared. */
   record Rollback(List<StagedName> holders) implements Definition {}
 
   /**
    * What a commit does to the catalog, all or none, in the order of these components.
    *
    * @param kept the holders of its {@link Uncommitted} relations
-   * @param steps definitions that need no build
+   * @param draftNumbers for each step, the number of the first relation that it made in its
+   *     session's draft of the catalog. Later steps name it by that
+   * @param preparation the holder of its {@link Prepare}, without which no step may need a build
    * @param stages commits those of a large write, whoever the author is
    */
-  record Batch(List<StagedName> kept, List<Definition> steps, List<ChangeTables.Altered> stages)
-      implements Definition {}
+  record Batch(
+      List<StagedName> kept,
+      List<Definition> steps,
+      List<Integer> draftNumbers,
+      Optional<StagedName> preparation,
+      List<ChangeTables.Altered> stages)
+      implements Definition {
+    public static final Batch EMPTY =
+        new Batch(List.of(), List.of(), List.of(), Optional.empty(), List.of());
+
+    public Batch withStages(List<ChangeTables.Altered> others) {
+      return new Batch(kept, steps, draftNumbers, preparation, others);
+    }
+  }
+
+  /**
+   * Gets the shards ready for a batch, and shows no client any of it. They build the materialized
+   * views that it will leave, and keep them up to date. They also take rows with the columns that
+   * it adds. All that is undone once its holder is released or has ended.
+   */
+  record Prepare(Batch batch) implements Definition {}
 
   /** Drops all of the relations, or none. */
   record Drop(List<String> names, Relation.Kind kind, boolean ifExists, boolean cascade)

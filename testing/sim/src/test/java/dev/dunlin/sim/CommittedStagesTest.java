@@ -44,7 +44,7 @@ class CommittedStagesTest {
             Optional.of(Database.Stretch.WHOLE),
             true);
     Database.Staging staging =
-        console.await(author.stage(List.of(insert.table().id()), write.id(), author.caller()));
+        console.await(author.stage(List.of(insert.table()), write.id(), author.caller()));
     assertThat(console.await(author.write(write.into(staging))).isStaged()).isTrue();
 
     setFreeBytes(RESERVE_BYTES - (4 << 20));

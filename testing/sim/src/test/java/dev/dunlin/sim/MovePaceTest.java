@@ -98,7 +98,7 @@ class MovePaceTest {
             Optional.of(Database.Stretch.WHOLE),
             true);
     Database.Staging staging =
-        shop.console.await(author.stage(List.of(insert.table().id()), write.id(), author.caller()));
+        shop.console.await(author.stage(List.of(insert.table()), write.id(), author.caller()));
     assertThat(shop.console.await(author.write(write.into(staging))).isStaged()).isTrue();
     return author.commit(
         Database.Commit.of(staging, Optional.empty(), Optional.empty()), author.caller());

@@ -57,8 +57,7 @@ class SealPauseTest {
     Statement.Write insert =
         (Statement.Write) Console.bind(writer, "INSERT INTO " + table + " VALUES (1), (2)");
     Database.Staging staging =
-        console.await(
-            writer.stage(List.of(insert.table().id()), Optional.empty(), writer.caller()));
+        console.await(writer.stage(List.of(insert.table()), Optional.empty(), writer.caller()));
     console.await(
         writer.write(
             new Database.Write(Optional.empty(), insert.table(), insert.mutation(), false)

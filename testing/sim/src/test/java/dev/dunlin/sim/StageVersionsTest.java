@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Lifetimes;
+import dev.dunlin.plan.Relation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -32,7 +33,7 @@ class StageVersionsTest {
   private static Database.Staging begin(Console console, Database database) {
     return console.await(
         database.stage(
-            List.of(database.catalog().find("t").orElseThrow().id()),
+            List.of((Relation.Table) database.catalog().find("t").orElseThrow()),
             Optional.empty(),
             database.caller()));
   }

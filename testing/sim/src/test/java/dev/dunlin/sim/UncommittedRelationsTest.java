@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.rules.DraftCatalog;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
@@ -11,6 +12,7 @@ import dev.dunlin.plan.StagedName;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sql.Statement;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,7 +31,13 @@ class UncommittedRelationsTest {
     console.define(database(1), "CREATE TABLE old (k INT)");
     List<StagedName> holders =
         List.of(create("CREATE TABLE t (k INT)"), create("CREATE MATERIALIZED VIEW v AS TABLE t"));
-    commit = new Definition.Batch(holders, List.of(bind("DROP TABLE old")), List.of());
+    commit =
+        new Definition.Batch(
+            holders,
+            List.of(bind("DROP TABLE old")),
+            List.of(DraftCatalog.FIRST_NUMBER),
+            Optional.empty(),
+            List.of());
   }
 
   @ParameterizedTest

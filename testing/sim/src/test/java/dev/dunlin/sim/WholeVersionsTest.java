@@ -356,7 +356,7 @@ class WholeVersionsTest {
     Database.Write write =
         new Database.Write(Optional.empty(), bound.table(), bound.mutation().withRows(rows), false);
     Database.Staging staging =
-        console.await(author.stage(List.of(bound.table().id()), write.id(), author.caller()));
+        console.await(author.stage(List.of(bound.table()), write.id(), author.caller()));
     console.await(author.write(write.into(staging)));
     return new Staged(author, staging);
   }

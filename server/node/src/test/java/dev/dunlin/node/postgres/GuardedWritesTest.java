@@ -206,7 +206,7 @@ class GuardedWritesTest {
       Database.Write write =
           searched("UPDATE t SET n = n - 1 WHERE n > (SELECT min(fee) FROM fees)");
       Database.Staging holder =
-          database.stage(List.of(write.table().id()), Optional.empty(), database.caller()).join();
+          database.stage(List.of(write.table()), Optional.empty(), database.caller()).join();
       Database.Saved held = database.write(write.heldBy(holder)).join();
       assertThat(rows(db, "SELECT n FROM t")).containsExactly("99");
       CompletableFuture<Database.Saved> next = database.write(write);

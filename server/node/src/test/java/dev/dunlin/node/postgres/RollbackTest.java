@@ -174,12 +174,58 @@ class RollbackTest {
     assertThat(all(other)).isEqualTo(before);
   }
 
-  @Test
-  void oneThatHadToMakeSomeFirstSaysSo() throws SQLException {
-    run(db, "BEGIN; ALTER TABLE t ADD COLUMN m INT; UPDATE t SET m = 0");
+  static Stream<String> changesThatArePrepared() {
+    return Stream.of(
+        "DROP MATERIALIZED VIEW twice; CREATE MATERIALIZED VIEW twice AS SELECT 2 * sum(n) AS n FROM t",
+        "CREATE OR REPLACE MATERIALIZED VIEW total AS SELECT sum(2 * n) AS n FROM t; CREATE OR REPLACE MATERIALIZED VIEW twice AS TABLE total",
+        "ALTER TABLE t ADD COLUMN m INT; UPDATE t SET m = 0",
+        "ALTER TABLE t ADD COLUMN m INT DEFAULT 1; UPDATE t SET m = 2; DROP MATERIALIZED VIEW twice; CREATE VIEW p AS SELECT m * n AS n, m FROM t; CREATE MATERIALIZED VIEW v AS SELECT sum(n) AS n, count(*) FILTER (WHERE m > 1) FROM p; CREATE MATERIALIZED VIEW twice AS SELECT n FROM v; CREATE MATERIALIZED VIEW w AS SELECT sum(n), count(*) FILTER (WHERE m > 1) FROM t");
+  }
+
+  @ParameterizedTest
+  @MethodSource("changesThatArePrepared")
+  void aCommitThatFailsLateKeepsNothing(String change) throws SQLException {
+    run(db, "CREATE TABLE fresh AS SELECT i FROM generate_series(1, 6000) i");
+    List<String> before = all(other);
+    run(db, "BEGIN;" + change);
+    run(
+        db,
+        "DROP VIEW plain; CREATE MATERIALIZED VIEW plain AS SELECT count(*) FROM fresh, generate_series(1, i * 100000)");
+    assertThat(stateOf(db, "COMMIT")).isEqualTo("54000");
+    assertThat(all(other)).isEqualTo(before);
+
+    run(db, "BEGIN;" + change + "; UPDATE t SET n = 0");
     run(other, "UPDATE t SET n = 1");
-    assertThat(stateOf(db, "COMMIT")).isEqualTo("40003");
-    assertThat(rows(other, "SELECT DISTINCT n, m FROM t")).containsExactly("1|null");
+    before = all(other);
+    assertThat(stateOf(db, "COMMIT")).isEqualTo("40001");
+    assertThat(all(other)).isEqualTo(before);
+    run(other, "INSERT INTO t VALUES (3, 5)");
+    assertThat(rows(other, "TABLE twice")).containsExactly("14");
+
+    run(db, "BEGIN;" + change + "; UPDATE t SET n = 2; COMMIT");
+    assertThat(rows(other, "TABLE twice")).containsExactly("12");
+  }
+
+  @Test
+  void aSubscriberCrossesTwoReplacesOfOneCommitInOneVersion() throws SQLException {
+    run(other, "BEGIN; DECLARE c CURSOR FOR SUBSCRIBE twice");
+    assertThat(rows(other, "FETCH 1 c").getFirst()).endsWith("|60");
+    run(db, "BEGIN; CREATE OR REPLACE MATERIALIZED VIEW total AS SELECT sum(n + 1) AS n FROM t");
+    run(db, "CREATE OR REPLACE MATERIALIZED VIEW twice AS SELECT 3 * n AS n FROM total; COMMIT");
+    String change;
+    do {
+      change = rows(other, "FETCH 1 c").getFirst();
+    } while (change.contains("progress"));
+    assertThat(change).contains("replace").endsWith("|96");
+  }
+
+  @Test
+  void aLargeCommitFillsItsNewColumn() throws SQLException {
+    run(db, "INSERT INTO t SELECT i, 1 FROM generate_series(3, 270000) i");
+    run(db, "BEGIN; ALTER TABLE t ADD COLUMN m INT; UPDATE t SET m = 2");
+    run(db, "CREATE MATERIALIZED VIEW v AS SELECT sum(m) FROM t; COMMIT");
+    assertThat(rows(other, "SELECT sum(m) FROM t UNION ALL TABLE v"))
+        .containsExactly("540000", "540000");
   }
 
   @ParameterizedTest
@@ -210,20 +256,21 @@ class RollbackTest {
     run(db, "CREATE TABLE fresh (id INT PRIMARY KEY, n INT)");
     run(db, "BEGIN;" + move);
     run(other, "INSERT INTO fresh VALUES (1)");
-    assertThat(stateOf(db, "COMMIT")).isIn("40001", "40003");
+    assertThat(stateOf(db, "COMMIT")).isEqualTo("40001");
     assertThat(rows(other, "SELECT count(*) FROM t")).containsExactly("2");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aReplaceThatStaysIsCoveredByTheRevokeBesideIt(boolean revokesFirst) throws SQLException {
+  void aReplaceCountsOnlyWithTheRevokeBesideIt(boolean revokesFirst) throws SQLException {
     run(db, "GRANT SELECT ON twice TO feed");
     String revoke = "REVOKE SELECT ON twice FROM feed;";
     String replace = "CREATE OR REPLACE MATERIALIZED VIEW twice AS SELECT n FROM total;";
     run(db, "BEGIN;" + (revokesFirst ? revoke + replace : replace + revoke) + "DELETE FROM t");
     run(other, "UPDATE t SET n = 1");
-    assertThat(stateOf(db, "COMMIT")).isEqualTo("40003");
-    assertThat(rows(other, "TABLE dunlin.grants")).noneMatch(grant -> grant.contains("twice"));
+    List<String> before = all(other);
+    assertThat(stateOf(db, "COMMIT")).isEqualTo("40001");
+    assertThat(all(other)).isEqualTo(before);
   }
 
   @ParameterizedTest

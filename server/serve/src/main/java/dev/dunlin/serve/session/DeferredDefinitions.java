@@ -200,8 +200,13 @@ final class DeferredDefinitions {
     }
     List<StagedName> holders =
         pending.holders().subList(savepoint.holderCount(), pending.holderCount());
+    holders.forEach(pending::release);
+    rollBack(holders);
+  }
+
+  /** Undoes what some holders have created or prepared. */
+  void rollBack(List<StagedName> holders) {
     if (!holders.isEmpty()) {
-      holders.forEach(pending::release);
       var _ =
           session
               .database()

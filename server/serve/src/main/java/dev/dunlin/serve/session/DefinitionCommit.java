@@ -6,12 +6,9 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Ticket;
 import dev.dunlin.engine.shard.Conflicts;
-import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
-import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.access.AccessChange;
-import dev.dunlin.serve.transaction.CommitOrder;
 import dev.dunlin.serve.transaction.PendingDefinitions;
 import java.io.IOException;
 import java.util.List;
@@ -22,23 +19,17 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Makes a transaction's definitions at its commit. They count together with its writes, in one
- * decision, unless it has one of two things that no decision can hold:
- *
- * <ul>
- *   <li>a materialized view that has yet to be built. The steps before it are made first;
- *   <li>rows with a column that it adds. That column is added first.
- * </ul>
- *
- * <p>The rows are saved last, or with the first step that {@link CommitOrder#needsWrites}.
+ * Makes a transaction's definitions at its commit, in one decision with its writes. A decision
+ * cannot wait for a backfill, or hold rows that are wider than their table. So a commit with either
+ * is first {@linkplain Definition.Prepare prepared}, which changes nothing that a client can see.
  */
 final class DefinitionCommit {
   private final Session session;
   private final PendingDefinitions pending;
   private final Supplier<Optional<Ticket>> tickets;
-  private boolean hasBegun;
-  private boolean hasSavedRows;
-  private Runnable restoreWaiter = () -> {};
+
+  /** Rows are sent only once: their client decides what follows a conflict. */
+  private boolean hasSentRows;
 
   DefinitionCommit(
       Session session, PendingDefinitions pending, Supplier<Optional<Ticket>> tickets) {
@@ -48,106 +39,88 @@ final class DefinitionCommit {
   }
 
   /**
-   * Makes them all, or throws.
+   * Makes them all, or none. As a lone definition does, it waits for any other that is in its way,
+   * and its views are then bound again.
    *
    * @param written the tables that the transaction has rows for
-   * @param saveRows saves those, together with the definitions that are left
+   * @param saveRows saves those, together with the definitions
    */
   void run(Set<RelationId> written, Consumer<Optional<Database.TableChanges>> saveRows) {
     try {
-      if (pending.stepCount() > 0) {
-        // Any step that no longer fits must fail before the first is made.
-        Catalog whole = Catalogs.confirmed(session.database());
-        var _ = pending.visible(whole);
-        pending.orderForCommit(!written.isEmpty(), whole);
-      }
-      while (true) {
-        List<PendingDefinitions.Step> steps = pending.steps();
-        int count = (int) steps.stream().takeWhile(step -> !CommitOrder.builds(step)).count();
-        if (!written.isEmpty()
-            && !hasSavedRows
-            && (count == steps.size()
-                || steps.stream().limit(count).anyMatch(CommitOrder::needsWrites))) {
-          saveWith(count, written, saveRows);
-        } else if (count < steps.size()) {
-          build(steps.get(count), count);
-        } else {
-          break;
+      for (int attempt = 0; ; attempt++) {
+        if (pending.stepCount() > 0) {
+          var _ = pending.visible(Catalogs.confirmed(session.database()));
         }
+        try {
+          tryOnce(written, saveRows);
+          return;
+        } catch (SqlException error) {
+          if (hasSentRows
+              || !error.state().equals(SqlState.OUTDATED_PLAN)
+              || Conflicts.isConflict(error)) {
+            throw error;
+          }
+          session.deferred().definitions().checkMayWaitAgain(error, attempt);
+        }
+        Catalogs.awaitChange(session, attempt);
       }
-      makeFirst(pending.stepCount());
-      if (written.isEmpty()) {
-        saveRows.accept(Optional.empty());
-      }
-    } catch (SqlException error) {
-      throw hasBegun ? inPart(error) : error;
     } catch (IOException gone) {
-      throw new SqlException(SqlState.OUTCOME_UNKNOWN, "the client has gone: " + gone);
+      throw new SqlException(SqlState.CANCELED, "the client has gone: " + gone);
+    }
+  }
+
+  private void tryOnce(
+      Set<RelationId> written, Consumer<Optional<Database.TableChanges>> saveRows) {
+    Optional<StagedName> holder =
+        pending.needsPreparing(written)
+            ? Optional.of(session.database().stagedNames().take())
+            : Optional.empty();
+    Definition.Batch batch = pending.batch(holder);
+    try {
+      if (holder.isPresent()) {
+        prepare(batch);
+      }
+      decide(batch, !written.isEmpty(), saveRows);
+    } catch (SqlException error) {
+      session.deferred().definitions().rollBack(holder.stream().toList());
+      throw error;
     } finally {
-      restoreWaiter.run();
+      holder.ifPresent(session.database().stagedNames()::release);
     }
   }
 
-  /** Saves the rows together with the first steps. */
-  private void saveWith(
-      int count, Set<RelationId> written, Consumer<Optional<Database.TableChanges>> saveRows)
-      throws IOException {
-    List<Definition> columns = pending.takeColumns(count, written);
-    if (!columns.isEmpty()) {
-      List<StagedName> kept = pending.holders();
-      make(() -> new Definition.Batch(kept, columns, List.of()));
-      kept.forEach(pending::release);
-    }
-    Optional<Definition.Batch> batch = batchOf(count);
-    batch.stream()
-        .flatMap(DefinitionCommit::accessChanges)
-        .forEach(session.principal()::expectChange);
-    saveRows.accept(batch.map(all -> new Database.TableChanges(all, session.principal().id())));
-    batch.ifPresent(this::noteMade);
-    hasSavedRows = true;
-    begin();
-  }
-
-  private void build(PendingDefinitions.Step step, int place) throws IOException {
-    if (place > 0 || !mayPrecedeCreations(step.definition())) {
-      makeFirst(place);
-    }
-    make(() -> step.binder().apply(pending.beforeSteps(session.database().catalog())));
-    pending.remove(0);
-  }
-
-  /** A build is what most often fails, and then it is best that nothing has been kept. */
-  private boolean mayPrecedeCreations(Definition view) {
-    Catalog catalog = session.database().catalog();
-    return view instanceof Definition.Replace
-        && view.definedName().filter(pending::hasCreated).isEmpty()
-        && PendingDefinitions.inputsOf(view)
-            .flatMap(input -> catalog.find(input).stream())
-            .map(Relation::name)
-            .noneMatch(pending::hasCreated);
-  }
-
-  /** Keeps the uncommitted relations, and makes the first steps, none of which needs a build. */
-  private void makeFirst(int count) throws IOException {
-    Optional<Definition.Batch> batch = batchOf(count);
-    if (batch.isPresent()) {
-      accessChanges(batch.get()).forEach(session.principal()::expectChange);
-      make(() -> batchOf(count).orElseThrow());
-      noteMade(batch.get());
+  private void prepare(Definition.Batch batch) {
+    try {
+      var _ = make(new Definition.Prepare(batch), Optional.empty());
+    } catch (SqlException error) {
+      // No decision will follow, so the transaction's outcome is known.
+      throw error.state().equals(SqlState.OUTCOME_UNKNOWN)
+          ? new SqlException(
+              SqlState.UNAVAILABLE, "the cluster is not available, and nothing was saved")
+          : error;
     }
   }
 
-  private Optional<Definition.Batch> batchOf(int count) {
-    List<Definition> steps =
-        pending.steps().stream().limit(count).map(PendingDefinitions.Step::definition).toList();
-    return Optional.of(new Definition.Batch(pending.holders(), steps, List.of()))
-        .filter(batch -> !batch.kept().isEmpty() || !steps.isEmpty());
-  }
-
-  private void noteMade(Definition.Batch batch) {
-    accessChanges(batch).forEach(session.principal()::noteChange);
+  private void decide(
+      Definition.Batch batch, boolean hasRows, Consumer<Optional<Database.TableChanges>> saveRows) {
+    List<AccessChange> accessChanges = accessChanges(batch).toList();
+    accessChanges.forEach(session.principal()::expectChange);
+    if (!hasRows) {
+      session.versions().wrote(make(batch, tickets.get()).version());
+      session.transaction().noteWrite();
+    }
+    hasSentRows = true;
+    saveRows.accept(
+        Optional.of(new Database.TableChanges(batch, session.principal().id()))
+            .filter(_ -> hasRows));
+    accessChanges.forEach(session.principal()::noteChange);
     batch.kept().forEach(pending::release);
     batch.steps().forEach(_ -> pending.remove(0));
+  }
+
+  private Database.Defined make(Definition definition, Optional<Ticket> ticket) {
+    session.waiter().beginStatement(session.settings().timeoutMillis());
+    return new PendingDefinition(session, definition, ticket).awaitWithoutClient();
   }
 
   private static Stream<AccessChange> accessChanges(Definition.Batch batch) {
@@ -156,45 +129,5 @@ final class DefinitionCommit {
             step instanceof Definition.ChangeAccess(AccessChange change)
                 ? Stream.of(change)
                 : Stream.empty());
-  }
-
-  /** As a lone definition does, it waits for any other that is in its way, and is bound again. */
-  private void make(Supplier<Definition> binding) throws IOException {
-    session.waiter().beginStatement(session.settings().timeoutMillis());
-    for (int attempt = 0; ; attempt++) {
-      try {
-        PendingDefinition sent = new PendingDefinition(session, binding.get(), tickets.get());
-        session.versions().wrote(sent.awaitWithoutClient().version());
-        break;
-      } catch (SqlException error) {
-        if (!error.state().equals(SqlState.OUTDATED_PLAN) || Conflicts.isConflict(error)) {
-          throw error;
-        }
-        session.deferred().definitions().checkMayWaitAgain(error, attempt);
-      }
-      Catalogs.awaitChange(session, attempt);
-      var _ = pending.visible(session.database().catalog());
-    }
-    session.transaction().noteWrite();
-    begin();
-  }
-
-  /** From now on the commit goes on, even if its client leaves. */
-  private void begin() {
-    if (!hasBegun) {
-      hasBegun = true;
-      restoreWaiter = session.waiter().outlastClient();
-    }
-  }
-
-  /** Its own SQLSTATE would say that nothing is saved. */
-  private SqlException inPart(SqlException error) {
-    return error.state().equals(SqlState.OUTCOME_UNKNOWN)
-        ? error
-        : new SqlException(SqlState.OUTCOME_UNKNOWN, error.getMessage())
-            .withDetail(
-                "That error has SQLSTATE %s. The COMMIT had to make some of its definitions first, and those stay. %s of its rows are saved. %s"
-                    .formatted(error.state(), hasSavedRows ? "All" : "None", error.detail())
-                    .strip());
   }
 }

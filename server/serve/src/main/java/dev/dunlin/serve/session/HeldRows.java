@@ -25,7 +25,7 @@ public final class HeldRows implements AutoCloseable {
   HeldRows(Database database, Relation.Table table, Optional<WriteId> name) {
     this.database = database;
     this.table = table;
-    staging = Writes.outcome(database.stage(List.of(table.id()), name, database.caller()));
+    staging = Writes.outcome(database.stage(List.of(table), name, database.caller()));
   }
 
   /** A trial that changes nothing, and waits while a large write has a key of these stored rows. */

@@ -133,7 +133,7 @@ final class PagedWrite {
         Writes.outcome(
             condition.isPresent()
                 ? database.stageDelete(table, condition.get(), name, database.caller())
-                : database.stage(List.of(table), name, database.caller()));
+                : database.stage(List.of(write.table()), name, database.caller()));
     try {
       if (holdsFirst) {
         probePages(Optional.of(staging));

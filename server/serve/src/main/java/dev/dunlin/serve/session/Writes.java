@@ -127,7 +127,7 @@ record Writes(Session session, Reads reads) {
       case Definition.Alter _, Definition.ChangeTables _ -> "ALTER TABLE";
       case Definition.Restore _ -> "RESTORE";
       case Definition.Uncommitted uncommitted -> tag(uncommitted.creation());
-      case Definition.Batch _ -> "COMMIT";
+      case Definition.Batch _, Definition.Prepare _ -> "COMMIT";
       case Definition.Rollback _ -> "ROLLBACK";
       case Definition.Drop drop -> "DROP " + kind(drop.kind());
     };

@@ -109,7 +109,7 @@ public final class Commit {
 
   private void saveStaged(
       List<Draft> drafts, Optional<Name> name, Optional<Database.TableChanges> tables) {
-    List<RelationId> targets = drafts.stream().map(draft -> draft.table().id()).toList();
+    List<Relation.Table> targets = drafts.stream().map(Draft::table).toList();
     Database.Staging staging =
         waiting.outcome(database.stage(targets, Optional.empty(), database.caller()));
     try {

@@ -26,7 +26,6 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,10 +51,6 @@ public final class PendingDefinitions {
       Optional<Relation.Table> widened,
       Optional<StagedName> staged,
       Map<String, Object> meant) {
-    Step with(Definition other) {
-      return new Step(other, firstNumber, binder, widened, staged, meant);
-    }
-
     private boolean definesView() {
       return definition.definedName().isPresent();
     }
@@ -64,16 +59,6 @@ public final class PendingDefinitions {
       return definition instanceof Definition.ChangeTables change
           ? change.alters().stream()
           : Stream.empty();
-    }
-
-    private Definition withActions(Predicate<Alteration> which) {
-      return new Definition.ChangeTables(
-          List.of(),
-          alters()
-              .map(alter ->
-                  new Definition.ChangeTables.Altered(
-                      alter.table(), alter.actions().stream().filter(which).toList()))
-              .toList());
     }
 
     private boolean givesName(String name) {
@@ -119,17 +104,13 @@ public final class PendingDefinitions {
     return created.size();
   }
 
-  public boolean hasCreated(String name) {
-    return created.containsValue(name);
-  }
-
   /** Throws if a step no longer fits the cluster's catalog, so that the commit would fail. */
   public Catalog visible(Catalog whole) {
     return steps.isEmpty() && created.isEmpty() ? whole.committed() : draftOf(whole).catalog();
   }
 
   /** With the transaction's uncommitted relations, and none of its steps. */
-  public Catalog beforeSteps(Catalog whole) {
+  private Catalog beforeSteps(Catalog whole) {
     return start(whole).catalog();
   }
 
@@ -145,7 +126,7 @@ public final class PendingDefinitions {
   }
 
   /** What the view that a definition names is made from. */
-  public static Stream<RelationId> inputsOf(Definition definition) {
+  private static Stream<RelationId> inputsOf(Definition definition) {
     return switch (definition) {
       case Definition.Create(Relation.PlainView view, boolean _) -> idsOf(view.inputs());
       case Definition.ReplacePlain(Relation.PlainView view) -> idsOf(view.inputs());
@@ -217,41 +198,19 @@ public final class PendingDefinitions {
     draftedFrom = null;
   }
 
-  /** Puts the steps in the {@link CommitOrder}. */
-  public void orderForCommit(boolean hasRows, Catalog whole) {
-    List<Step> ordered = CommitOrder.of(steps(), hasRows, beforeSteps(whole));
-    if (ordered.equals(steps())) {
-      return;
-    }
-    steps.clear();
-    steps.addAll(ordered);
-    draftedFrom = null;
-    try {
-      var _ = visible(whole);
-    } catch (SqlException unfit) {
-      // Otherwise the commit would find that out after its first steps.
-      throw SqlException.notSupported("this order of definitions around a materialized view")
-          .withDetail(
-              "Nothing was saved. Send the view's statement in another transaction. The step that does not fit says: "
-                  + unfit.getMessage());
-    }
+  /** Whether its commit builds a view, or has rows for a table to which it adds columns. */
+  public boolean needsPreparing(Set<RelationId> written) {
+    return steps.stream().anyMatch(step -> !step.definition().viewsToBuild().isEmpty())
+        || savedWidths().keySet().stream().anyMatch(written::contains);
   }
 
-  /** Takes the columns that some tables are to gain out of the first steps. */
-  public List<Definition> takeColumns(int stepCount, Set<RelationId> tables) {
-    List<Definition> taken = new ArrayList<>();
-    for (int place = 0; place < stepCount; place++) {
-      Step step = steps.get(place);
-      if (step.widened().map(Relation::id).filter(tables::contains).isPresent()) {
-        Predicate<Alteration> adds =
-            action ->
-                action instanceof Alteration.AddColumn || action instanceof Alteration.ExpectWidth;
-        taken.add(step.withActions(adds));
-        steps.set(place, step.with(step.withActions(adds.negate())));
-        draftedFrom = null;
-      }
-    }
-    return taken;
+  public Definition.Batch batch(Optional<StagedName> preparation) {
+    return new Definition.Batch(
+        holders(),
+        steps.stream().map(Step::definition).toList(),
+        steps.stream().map(Step::firstNumber).toList(),
+        preparation,
+        List.of());
   }
 
   /** Which saved relations and users a definition that goes by their names is about. */

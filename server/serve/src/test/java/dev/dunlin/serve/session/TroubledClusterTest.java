@@ -220,7 +220,7 @@ class TroubledClusterTest {
 
     @Override
     public CompletableFuture<Staging> stage(
-        List<RelationId> tables, Optional<WriteId> id, Caller caller) {
+        List<Relation.Table> tables, Optional<WriteId> id, Caller caller) {
       throw new UnsupportedOperationException();
     }
 

@@ -128,6 +128,7 @@ final class Definer {
                         Definition.Uncommitted _,
                         Definition.Rollback _,
                         Definition.Batch _,
+                        Definition.Prepare _,
                         Definition.ChangeConnector _ ->
                         throw new IllegalArgumentException("no step is such: " + definition);
                     case Definition.Replace _ ->

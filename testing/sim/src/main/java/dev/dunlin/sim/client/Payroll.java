@@ -241,7 +241,7 @@ final class Payroll {
         };
     users.await(
         visit,
-        database.stage(List.of(write.table().id()), write.id(), database.caller()),
+        database.stage(List.of(write.table()), write.id(), database.caller()),
         staging -> {
           Consumer<Database.Saved> ended =
               answer -> {
