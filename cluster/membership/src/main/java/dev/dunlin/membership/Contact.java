@@ -67,6 +67,17 @@ final class Contact {
     }
   }
 
+  /** Whether it has had no news for long of some member that counts as up. */
+  boolean missesAny() {
+    long since = view.self.now() - IN_TOUCH_MILLIS;
+    for (int place = 0; place < heardMillis.length; place++) {
+      if (place != ownPlace && heardMillis[place] < since && view.roster.members().get(place).isUp()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   boolean isInTouch() {
     long since = view.self.now() - IN_TOUCH_MILLIS;
     int count = 0;

@@ -27,6 +27,7 @@ final class Link {
   private static final long DEBT_MILLIS_MAX = 16_000;
 
   final Member peer;
+  private final StartupGrace grace;
 
   /** How often to ping, or {@link Self#NEVER} if the link is only watched until it is mended. */
   long everyMillis = Self.NEVER;
@@ -41,8 +42,9 @@ final class Link {
   private boolean isProbeOut;
   private boolean hasAnswered;
 
-  Link(Member peer) {
+  Link(Member peer, StartupGrace grace) {
     this.peer = peer;
+    this.grace = grace;
   }
 
   /** Whether to ping now. If so, the ping is taken as sent. */
@@ -106,10 +108,10 @@ final class Link {
 
   Optional<ChangeRequest.Trouble> trouble(long awake) {
     long silence = awake - Math.min(unansweredAwake, brokenAwake);
-    if (silence >= LASTING_MILLIS || debtUntilAwake - awake > DEBT_MILLIS_MAX) {
+    if (silence >= LASTING_MILLIS + grace.millis() || debtUntilAwake - awake > DEBT_MILLIS_MAX) {
       return Optional.of(ChangeRequest.Trouble.LASTING);
     }
-    if (silence >= FAILED_MILLIS || refusals >= REFUSALS_MAX) {
+    if (silence >= FAILED_MILLIS + grace.millis() || refusals >= REFUSALS_MAX) {
       return Optional.of(ChangeRequest.Trouble.FAILED);
     }
     return silence >= LATE_MILLIS || isBroken()

@@ -1,5 +1,6 @@
 package dev.dunlin.membership;
 
+import static java.util.Objects.requireNonNull;
 import static dev.dunlin.core.Invariants.check;
 
 import dev.dunlin.core.Loop;
@@ -76,6 +77,7 @@ public final class Membership {
   private final Rival rival;
   private final Absences absences;
   private final Drafter drafter;
+  private final StartupGrace grace;
   private final Watch watch;
   private final Petitioner petitioner;
 
@@ -121,7 +123,8 @@ public final class Membership {
     rival = new Rival(disk, out::log);
     absences = new Absences(self, restMillis);
     drafter = new Drafter(placement, absences);
-    watch = new Watch(self);
+    grace = new StartupGrace(self.now());
+    watch = new Watch(self, grace);
     petitioner = new Petitioner(self, watch);
   }
 
@@ -249,6 +252,7 @@ public final class Membership {
   public void stillRecovering() {
     if (sitting != null) {
       sitting.stillRecovering();
+      grace.noteTrouble(self.now());
     }
   }
 
@@ -328,6 +332,7 @@ public final class Membership {
     }
     self.loop().schedule(TICK_MILLIS, this::tick);
     if (sitting != null && rival.known().isEmpty()) {
+      reviewGrace(sitting.view);
       watch.tick(sitting.view);
       sitting.advance();
     }
@@ -352,6 +357,13 @@ public final class Membership {
       out.log(whyNotServing());
       Awaited.explain(awaited()).ifPresent(out::log);
     }
+  }
+
+  private void reviewGrace(View view) {
+    if (grace.millis() > 0 && (watch.hasLateLink() || requireNonNull(contact).missesAny())) {
+      grace.noteTrouble(self.now());
+    }
+    grace.tick(view, self.now());
   }
 
   private String whyNotServing() {

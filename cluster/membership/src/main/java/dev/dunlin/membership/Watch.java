@@ -27,14 +27,16 @@ final class Watch {
   private final Map<NodeId, Long> lossy = new TreeMap<>();
 
   private final Stalls stalls = new Stalls();
+  private final StartupGrace grace;
   private boolean hadLastingStalls;
   private long awake;
   private long tickedMillis;
   private boolean isSeated;
 
-  Watch(Self self) {
+  Watch(Self self, StartupGrace grace) {
     this.self = self;
     tickedMillis = self.now();
+    this.grace = grace;
   }
 
   void adopt(View view) {
@@ -104,7 +106,7 @@ final class Watch {
       if (lostMessages) {
         lossy.put(peer.get().id(), view.roster.number());
       }
-      links.computeIfAbsent(address, _ -> new Link(peer.get())).broke(awake, self.now());
+      links.computeIfAbsent(address, _ -> new Link(peer.get(), grace)).broke(awake, self.now());
     }
   }
 
@@ -161,10 +163,14 @@ final class Watch {
     return links.values().stream().allMatch(link -> link.isSound(awake));
   }
 
+  boolean hasLateLink() {
+    return links.values().stream().anyMatch(link -> link.trouble(awake).isPresent());
+  }
+
   private void pingEvery(View view, NodeId node, long millis) {
     view.member(node)
         .filter(Member::isUp)
         .ifPresent(peer ->
-            links.computeIfAbsent(peer.address(), _ -> new Link(peer)).everyMillis = millis);
+            links.computeIfAbsent(peer.address(), _ -> new Link(peer, grace)).everyMillis = millis);
   }
 }

@@ -1,0 +1,51 @@
+package dev.dunlin.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LargeStartTest {
+
+  private static final int HOSTS = 70;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void processesThatStarveWhileAllStartStayIn(boolean isRestart) {
+    World world = World.running(1, HOSTS);
+    if (isRestart) {
+      world.run(15_000);
+      world.hosts.forEach(Host::cutPower);
+      world.hosts.forEach(Host::start);
+      world.await(30_000, world::isWhole);
+    }
+    for (int wave = 0; wave < 4; wave++) {
+      world.pick(HOSTS / 3).forEach(host -> host.pause(world.random.nextInt(2_500, 9_000)));
+      world.assertStill(10_000);
+    }
+  }
+
+  @Test
+  void aKillDuringTheStartIsNoticedAtOnceAndAPowerCutLater() {
+    World world = World.running(2, HOSTS);
+    Host killed = world.hosts.get(20);
+    killed.kill();
+    world.await(2_000, () -> !world.isUp(killed));
+    Host silent = world.hosts.get(40);
+    silent.cutPower();
+    world.await(25_000, () -> !world.isUp(silent));
+  }
+
+  @Test
+  void afterTheStartEvenANewProcessIsJudgedQuickly() {
+    World world = World.running(3, HOSTS);
+    world.assertStill(11_000);
+    Host restarted = world.hosts.get(20);
+    restarted.kill();
+    restarted.start();
+    world.await(10_000, world::isWhole);
+    restarted.cutPower();
+    world.await(3_500, () -> !world.isUp(restarted));
+  }
+}
