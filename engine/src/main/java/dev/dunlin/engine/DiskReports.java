@@ -12,7 +12,8 @@ import java.util.TreeMap;
 
 /**
  * Only owners speak in barriers, but a node that owns no shard still stores those that it follows.
- * So it tells one of their owners how full its disk is, and that owner speaks for both.
+ * So it tells one of their owners how full its disk is, and that owner speaks for both. If that
+ * disk is full, the owner answers whether others have room.
  */
 final class DiskReports {
   /** A report comes with every tick, so one this old is of a node that no longer needs to. */
@@ -35,12 +36,25 @@ final class DiskReports {
       resourcePressure.review();
       long shortages = Shortage.ofDisksIn(resourcePressure.shortages());
       seat.send(
-          kept.getFirst().owner(), seat.seal(Envelope.DISK_ROOM, out -> out.writeLong(shortages)));
+          kept.getFirst().owner(),
+          seat.seal(Envelope.DISK_ROOM, out -> out.writeBoolean(false).writeLong(shortages)));
     }
   }
 
-  void receive(NodeId from, WireReader in) {
-    reports.put(from, new Report(Shortage.ofDisksIn(in.readLong()), clock.nowMillis()));
+  void receive(Seat seat, NodeId from, WireReader in) {
+    boolean isAnswer = in.readBoolean();
+    if (isAnswer) {
+      resourcePressure.setMostHaveSpareDisk(in.readBoolean());
+      return;
+    }
+    long shortages = Shortage.ofDisksIn(in.readLong());
+    reports.put(from, new Report(shortages, clock.nowMillis()));
+    if (Shortage.DISK.isIn(shortages)) {
+      boolean haveRoom = resourcePressure.haveMostSpareDisk();
+      seat.send(
+          from,
+          seat.seal(Envelope.DISK_ROOM, out -> out.writeBoolean(true).writeBoolean(haveRoom)));
+    }
   }
 
   /** The bits of all that the nodes which report here are short of. */

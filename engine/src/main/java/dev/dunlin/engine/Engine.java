@@ -65,6 +65,7 @@ public final class Engine {
   private final Settings settings;
   private final long process;
   private final Gateway gateway;
+  private final Evacuation evacuation;
   private final Health health;
   private final AwakeClock awake;
   private final Straggling straggling;
@@ -115,8 +116,9 @@ public final class Engine {
             settings.checkpoints().within(environment.memory().heapBytes()),
             new FromCheckpointThread());
     gateway = new Gateway(environment, settings.lifetimes(), membership, checkpointThread, process);
-    health = new Health(environment, membership::setFitness);
-    straggling = new Straggling(membership::setSlow);
+    evacuation = new Evacuation(environment, membership);
+    health = new Health(environment, evacuation::setHealth);
+    straggling = new Straggling(evacuation::setStraggling);
     workerTimes =
         new WorkerTimes(
             environment.workers(),
@@ -276,7 +278,7 @@ public final class Engine {
     } else if (envelope == Envelope.SHADOW) {
       migrationReplicas.receive(from, in, why -> hangUp(sender, why));
     } else if (envelope == Envelope.DISK_ROOM) {
-      diskReports.receive(from, in);
+      diskReports.receive(requireNonNull(seat), from, in);
     } else if (envelope == Envelope.ROLL_CALL) {
       if (rollCall.receive(requireNonNull(seat), from, in) && run != null) {
         run.queueTurn();
@@ -425,6 +427,7 @@ public final class Engine {
     pauseForCatchUp();
     migrationReplicas.tick();
     rollCall.tick();
+    evacuation.tick(seat, resourcePressure);
     if (health.takeLateSync() || !localShards.haveSlack()) {
       checkpointThread.giveWay();
     }

@@ -71,7 +71,9 @@ final class Contact {
   boolean missesAny() {
     long since = view.self.now() - IN_TOUCH_MILLIS;
     for (int place = 0; place < heardMillis.length; place++) {
-      if (place != ownPlace && heardMillis[place] < since && view.roster.members().get(place).isUp()) {
+      if (place != ownPlace
+          && heardMillis[place] < since
+          && view.roster.members().get(place).isUp()) {
         return true;
       }
     }

@@ -136,7 +136,7 @@ final class Evidence {
               + String.join(", ", accusers);
     }
     if (unhealthy.contains(node)) {
-      return "it reports that its disk or a worker is stuck";
+      return "it reports that its disk or a worker is stuck, or that its disk is full";
     }
     if (stop.contains(node) || view.member(node).orElseThrow().stopping()) {
       return "it was told to stop";

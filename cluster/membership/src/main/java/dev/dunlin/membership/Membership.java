@@ -1,7 +1,7 @@
 package dev.dunlin.membership;
 
-import static java.util.Objects.requireNonNull;
 import static dev.dunlin.core.Invariants.check;
+import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.MalformedException;

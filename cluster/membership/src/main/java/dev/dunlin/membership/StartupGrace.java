@@ -12,7 +12,10 @@ final class StartupGrace {
 
   private static final long GRACE_MILLIS = 10_000;
 
-  /** The start is over once the cluster has served for this long, with no late ping, and for as long again as the trouble lasted. One node sees only a few peers, so a lull proves little. */
+  /**
+   * The start is over once the cluster has served for this long, with no late ping, and for as long
+   * again as the trouble lasted. One node sees only a few peers, so a lull proves little.
+   */
   private static final long CALM_MILLIS = 5_000;
 
   /** Or this long after the process was first taken in, whatever happens. */

@@ -8,11 +8,14 @@ import dev.dunlin.core.Bytes;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.Type;
+import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.waits.WaitReport;
 import dev.dunlin.expr.value.Timestamps;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -80,7 +83,7 @@ record Barrier(
     NavigableMap<Long, Long> nodesByCost = new TreeMap<>();
     List<Bytes> notices = List.of();
     long storedCut = Long.MAX_VALUE;
-    long shortages = 0;
+    Map<Long, Long> shardsByShortages = new HashMap<>();
     for (Section section : sections) {
       if (section.lane() == WaitReport.LANE) {
         continue;
@@ -107,10 +110,11 @@ record Barrier(
       } else {
         for (int row = 0; row < rows.size(); row++) {
           storedCut = Math.min(storedCut, first[row]);
-          shortages |= second[row];
+          shardsByShortages.merge(second[row], rows.weights()[row], Long::sum);
         }
       }
     }
-    return new Barrier(notices, storedCut, shortages, nodesByClock, nodesByCost);
+    return new Barrier(
+        notices, storedCut, Shortage.ofCluster(shardsByShortages), nodesByClock, nodesByCost);
   }
 }

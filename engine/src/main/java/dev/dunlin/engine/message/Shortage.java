@@ -1,5 +1,7 @@
 package dev.dunlin.engine.message;
 
+import java.util.Map;
+
 /** What an owner may be short of. Each word says so, and then every gateway holds writes back. */
 public enum Shortage {
   /** Room on its disk. */
@@ -17,10 +19,17 @@ public enum Shortage {
   DISK_FOR_DELETES(16),
 
   /** Some disk is at its reserve, and this node has lately had a delete or an expiry. */
-  DISK_AND_DELETING(32);
+  DISK_AND_DELETING(32),
+  /** Room on its disk for another node's shards. A barrier has it only if many owners say so. */
+  SPARE_DISK(64),
+  /** The same of memory. */
+  SPARE_MEMORY(128);
 
   /** The bits from this one on tell the spare room on a disk. */
   private static final int FIRST_ROOM_BIT = 8;
+
+  /** Up to one shard in this many is few. */
+  private static final int FEW_PART = 3;
 
   private final long bit;
 
@@ -31,6 +40,28 @@ public enum Shortage {
   /** This shortage in a set of them, as a word carries it. */
   public long bit() {
     return bit;
+  }
+
+  /** What the cluster is short of, given how many shards have each set of bits. */
+  public static long ofCluster(Map<Long, Long> shardsByShortages) {
+    long all = 0;
+    long shards = 0;
+    long lackingDisk = 0;
+    long lackingMemory = 0;
+    for (Map.Entry<Long, Long> entry : shardsByShortages.entrySet()) {
+      all |= entry.getKey();
+      shards += entry.getValue();
+      lackingDisk += SPARE_DISK.isIn(entry.getKey()) ? entry.getValue() : 0;
+      lackingMemory += SPARE_MEMORY.isIn(entry.getKey()) ? entry.getValue() : 0;
+    }
+    long ofFew =
+        (FEW_PART * lackingDisk <= shards ? SPARE_DISK.bit : 0)
+            | (FEW_PART * lackingMemory <= shards ? SPARE_MEMORY.bit : 0);
+    return all & ~ofFew;
+  }
+
+  public boolean isIn(long shortages) {
+    return (shortages & bit) != 0;
   }
 
   /** Those of these bits that tell of disks. */

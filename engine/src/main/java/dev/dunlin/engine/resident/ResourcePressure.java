@@ -56,6 +56,8 @@ public final class ResourcePressure {
   private long diskRoomBytes = Long.MAX_VALUE;
   private boolean hasRoomForBuilds = true;
   private long shortages;
+  private boolean haveMostSpareDisk;
+  private boolean haveMostSpareMemory;
   private long recentBytes;
   private long remedyPendingAt = Long.MIN_VALUE;
   private double inputRows;
@@ -97,6 +99,20 @@ public final class ResourcePressure {
 
   public void setRemedyPendingAt(long epoch) {
     remedyPendingAt = epoch;
+  }
+
+  /** Whether most owners' disks could take more shards, when this node last heard. */
+  public boolean haveMostSpareDisk() {
+    return haveMostSpareDisk;
+  }
+
+  /** For a node that owns no shard, and so hears no barrier. */
+  public void setMostHaveSpareDisk(boolean have) {
+    haveMostSpareDisk = have;
+  }
+
+  public boolean haveMostSpareMemory() {
+    return haveMostSpareMemory;
   }
 
   /** Whether every disk has room beyond its reserve. */
@@ -163,6 +179,8 @@ public final class ResourcePressure {
 
   /** Takes the bits of all that any owner is short of. */
   public void heard(long clusterShortages) {
+    haveMostSpareDisk = !Shortage.SPARE_DISK.isIn(clusterShortages);
+    haveMostSpareMemory = !Shortage.SPARE_MEMORY.isIn(clusterShortages);
     diskRoomBytes = Shortage.diskRoomIn(clusterShortages);
     isAnyDiskShort = (clusterShortages & Shortage.DISK.bit()) != 0;
     isAnyDiskSpent = (clusterShortages & Shortage.DISK_FOR_DELETES.bit()) != 0;
@@ -210,6 +228,10 @@ public final class ResourcePressure {
             | Shortage.ofDiskRoom(Math.max(0, room.spareBytes() - unwrittenBytes))
             | ((isFull && operatorToSuspend().isEmpty()) || memory.isNearlyFull().getAsBoolean()
                 ? Shortage.STATE.bit()
+                : 0)
+            | (room.canTake(localShards.owned().size()) ? 0 : Shortage.SPARE_DISK.bit())
+            | (stateBytes > stateBytesMax / 2 || memory.isNearlyFull().getAsBoolean()
+                ? Shortage.SPARE_MEMORY.bit()
                 : 0)
             | (isTight ? Shortage.RECENT_FOR_BUILDS.bit() : 0)
             | (recentBytes > recentBytesMax || isOverdrawn ? Shortage.RECENT.bit() : 0);

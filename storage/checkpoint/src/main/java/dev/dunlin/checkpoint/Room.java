@@ -97,6 +97,16 @@ public final class Room {
     return isNowShort;
   }
 
+  /** Whether the reserve is close enough that others should take the node's shards, if they can. */
+  public boolean isNearlyShort() {
+    return freeBytes.getAsLong() < reserveBytes() + reserveBytes() / 4;
+  }
+
+  /** Whether it would be far from the reserve with so many more shards like its largest. */
+  public boolean canTake(int shardCount) {
+    return freeBytes.getAsLong() / 2 >= reserveBytes() + shardCount * largestShardBytes;
+  }
+
   /** What changes may still take, deletes among them. */
   public long spareBytes() {
     return Math.max(

@@ -1,0 +1,117 @@
+package dev.dunlin.engine;
+
+import dev.dunlin.checkpoint.Room;
+import dev.dunlin.engine.api.Environment;
+import dev.dunlin.engine.message.Shortage;
+import dev.dunlin.engine.resident.ResourcePressure;
+import dev.dunlin.membership.Fitness;
+import dev.dunlin.membership.MembershipThread;
+import dev.dunlin.overlay.Founding;
+import dev.dunlin.overlay.Member;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives up this node's shards when its disk or heap is full and most other nodes have room, since
+ * one full node would stop every writer. If most have no room, moving would only fill them sooner.
+ *
+ * <p>For a full disk the node asks to be voted out, because it cannot keep replicas either. For a
+ * full heap it asks to be marked slow, which moves only the shards that it owns. The node's other
+ * reasons for those two requests pass through here too. Used on the event loop.
+ */
+final class Evacuation {
+
+  /** A merge or a large read may take room for a moment. */
+  private static final long FULL_TICKS_MIN = 5_000 / Engine.TICK_MILLIS;
+
+  /** The heap empties once the shards have gone, so each stay without them is longer. */
+  private static final long FIRST_REST_MILLIS = 60_000;
+
+  private static final int REST_GROWTH = 4;
+  private static final long REST_MILLIS_MAX = 3_600_000;
+
+  private final Environment environment;
+  private final MembershipThread membership;
+  private Fitness health = Fitness.WELL;
+  private boolean isStraggling;
+  private boolean isOutForDisk;
+  private boolean isOutForHeap;
+  private long fullDiskTicks;
+  private long fullHeapTicks;
+  private long restMillis = FIRST_REST_MILLIS;
+  private long restsUntilMillis;
+
+  Evacuation(Environment environment, MembershipThread membership) {
+    this.environment = environment;
+    this.membership = membership;
+  }
+
+  void setHealth(Fitness fitness) {
+    health = fitness;
+    publish();
+  }
+
+  void setStraggling(boolean straggling) {
+    isStraggling = straggling;
+    publish();
+  }
+
+  void tick(@Nullable Seat seat, ResourcePressure pressure) {
+    reviewDisk(seat, pressure);
+    reviewHeap(seat, pressure);
+  }
+
+  private void reviewDisk(@Nullable Seat seat, ResourcePressure pressure) {
+    Room room = environment.disks().room();
+    boolean shouldGo = room.isNearlyShort() && pressure.haveMostSpareDisk() && canBeSpared(seat);
+    fullDiskTicks = shouldGo ? fullDiskTicks + 1 : 0;
+    if (!isOutForDisk && fullDiskTicks >= FULL_TICKS_MIN) {
+      isOutForDisk = true;
+      announce(
+          "this node asks to be voted out: its disk is nearly full, and others have room. It returns once %d MB are free"
+              .formatted((2 * room.reserveBytes()) >> 20));
+    } else if (isOutForDisk && room.canTake(0)) {
+      isOutForDisk = false;
+      announce("this node's disk has room again");
+    }
+  }
+
+  private void reviewHeap(@Nullable Seat seat, ResourcePressure pressure) {
+    long nowMillis = environment.eventLoop().nowMillis();
+    // One node at a time, or a shard that fills any heap would pile all shards onto a few nodes.
+    boolean shouldGo =
+        seat != null
+            && Shortage.STATE.isIn(pressure.shortages())
+            && pressure.haveMostSpareMemory()
+            && canBeSpared(seat)
+            && seat.roster.members().stream().noneMatch(member -> member.isUp() && member.slow());
+    fullHeapTicks = shouldGo ? fullHeapTicks + 1 : 0;
+    if (!isOutForHeap && fullHeapTicks >= FULL_TICKS_MIN) {
+      isOutForHeap = true;
+      restsUntilMillis = nowMillis + restMillis;
+      announce(
+          "this node hands its shards over for at least %d s: its heap is full, and others have room"
+              .formatted(restMillis / 1000));
+      restMillis = Math.min(REST_MILLIS_MAX, REST_GROWTH * restMillis);
+    } else if (isOutForHeap
+        && nowMillis >= restsUntilMillis
+        && !environment.memory().isNearlyFull().getAsBoolean()) {
+      isOutForHeap = false;
+      announce("this node's heap has room for shards again");
+    }
+  }
+
+  private static boolean canBeSpared(@Nullable Seat seat) {
+    return seat != null
+        && seat.roster.members().stream().filter(Member::isUp).count() > Founding.GROUP_SIZE;
+  }
+
+  private void announce(String line) {
+    environment.observer().log(line);
+    publish();
+  }
+
+  private void publish() {
+    membership.setFitness(isOutForDisk && health == Fitness.WELL ? Fitness.AILING : health);
+    membership.setSlow(isStraggling || isOutForHeap);
+  }
+}
