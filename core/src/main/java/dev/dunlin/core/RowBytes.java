@@ -138,7 +138,8 @@ public final class RowBytes {
       return text.length();
     }
     if (cell instanceof BigDecimal number) {
-      return number.unscaledValue().bitLength() / Byte.SIZE;
+      // A digit takes 5/12 of a byte. Counting bits would make a BigInteger.
+return number.precision() * 5 / 12;
     }
     return cell instanceof Bytes binary ? binary.array().length : 0;
   }

@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow.match;
 
+import dev.dunlin.expr.EvaluationCost;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.expr.Evaluator;
@@ -17,6 +18,7 @@ public final class CompiledExpression {
   private final Evaluator evaluator;
   private final BitSet inputs;
   private final boolean isOpenEnded;
+private final long cost;
   private final @Nullable Comparison comparison;
 
   CompiledExpression(Expr expression) {
@@ -24,6 +26,7 @@ public final class CompiledExpression {
     evaluator = Evaluator.compile(expression);
     comparison = Comparison.of(expression);
     inputs = expression.inputs();
+cost = EvaluationCost.of(expression);
     isOpenEnded = OpenEnded.isIn(expression);
   }
 
@@ -59,7 +62,9 @@ public final class CompiledExpression {
     return evaluator.evaluate(batch, rows);
   }
 
-  Evaluator evaluator() {
+  long cost() { return cost; }
+
+Evaluator evaluator() {
     return evaluator;
   }
 

@@ -68,7 +68,8 @@ final class PredicateIndex {
     Comparator<CompiledExpression> order =
         Comparator.<CompiledExpression>comparingInt(
                 compiledExpression -> cost(requireNonNull(checks.get(compiledExpression))))
-            .thenComparingInt(compiledExpression -> requireNonNull(users.get(compiledExpression)));
+            // The users of an evaluated condition share its cost.
+.thenComparingLong(each -> checks.get(each) instanceof Evaluated own ? each.cost() / own.users() : requireNonNull(users.get(each)));
     for (int filter = 0; filter < filters.size(); filter++) {
       Check[] own =
           filters.get(filter).stream().sorted(order).map(checks::get).toArray(Check[]::new);
@@ -115,9 +116,8 @@ final class PredicateIndex {
     oneOfs
         .entrySet()
         .removeIf(group ->
-            group.getValue().size()
-                < (group.getKey() instanceof Expr.Input ? 2 : COMPUTED_USERS_MIN));
-    bounds.values().removeIf(group -> group.size() == 1);
+            !isWorthAnIndex(group.getKey(), group.getValue().size()));
+    bounds.entrySet().removeIf(group -> !isWorthAnIndex(group.getKey(), group.getValue().size()));
     oneOfs.forEach((value, group) -> {
       EqualityIndex index = new EqualityIndex(value);
       group.forEach((compiledExpression, oneOf) -> {
@@ -143,7 +143,9 @@ final class PredicateIndex {
     return checks;
   }
 
-  private static int cost(Check check) {
+  private static boolean isWorthAnIndex(Expr value, int conditionCount) { return conditionCount >= (value instanceof Expr.Input ? 2 : COMPUTED_USERS_MIN); }
+
+private static int cost(Check check) {
     return switch (check) {
       case Hashed _ -> 0;
       case Bounded _ -> 1;

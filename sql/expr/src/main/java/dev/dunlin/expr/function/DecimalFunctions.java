@@ -26,7 +26,7 @@ final class DecimalFunctions {
     addRounding(table);
     table
         .define("abs", NUMERIC)
-        .returns(DecimalFunctions::sameType, row -> row.decimal(0).abs())
+        .returns(DecimalFunctions::sameType, row -> row.decimal(0).abs()).specialised(onLongs(DecimalKernels::abs))
         .neverFails();
     table
         .define("sign", NUMERIC)

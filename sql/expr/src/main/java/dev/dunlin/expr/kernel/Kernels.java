@@ -51,11 +51,11 @@ public final class Kernels {
       return Comparisons.compare(comparison, arguments.get(0), arguments.get(1));
     }
     return switch (call.function()) {
-      case Ops.AND -> new Junction(true, compileAll(arguments));
+      case Ops.AND -> Junction.of(true, arguments);
       case Ops.OR ->
           Ops.isTrueOrError(call)
               ? Conditionals.trueOrError(compile(arguments.getFirst()))
-              : new Junction(false, compileAll(arguments));
+              : Junction.of(false, arguments);
       case Ops.NOT -> new ColumnTest.InRange(compile(arguments.getFirst()), 0, 0, true);
       case Ops.IS_NULL -> Conditionals.isNull(compile(arguments.getFirst()));
       case Ops.IS_ERROR -> Conditionals.isError(compile(arguments.getFirst()));
