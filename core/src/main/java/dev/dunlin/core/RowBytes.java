@@ -139,7 +139,7 @@ public final class RowBytes {
     }
     if (cell instanceof BigDecimal number) {
       // A digit takes 5/12 of a byte. Counting bits would make a BigInteger.
-return number.precision() * 5 / 12;
+      return number.precision() * 5 / 12;
     }
     return cell instanceof Bytes binary ? binary.array().length : 0;
   }

@@ -53,7 +53,14 @@ final class RankCut {
   /** How many spare rows it keeps because its rest has been read. */
   private static final int EARNED_SPARES = LAST_CACHED + 2;
 
-  static final int NUMBER_COUNT = EARNED_SPARES + 1;
+  /**
+   * 1 if the cache is known to have all its rows. Then it takes every new row, until it is trimmed.
+   * Otherwise each update of a partition that just fills its places would read the rest's whole
+   * history.
+   */
+  private static final int IS_WHOLE = EARNED_SPARES + 1;
+
+  static final int NUMBER_COUNT = IS_WHOLE + 1;
 
   private static final long PLACES_MAX = 100_000;
   private static final int SPARES_MIN = 2;
@@ -111,7 +118,10 @@ final class RankCut {
     int[] sides = new int[ids.length];
     for (int row = 0; row < ids.length; row++) {
       int last = lastCached(ids[row]);
-      sides[row] = last != NONE && compare(both, ~row, last) > 0 ? FAR : NEAR;
+      if (last == NONE) {
+        partitions.setNumber(ids[row], IS_WHOLE, 1);
+      }
+      sides[row] = !isWhole(ids[row]) && compare(both, ~row, last) > 0 ? FAR : NEAR;
       if (sides[row] == NEAR) {
         partitions.addNumber(ids[row], GAINED, Long.signum(rows.weights()[row]));
       }
@@ -158,11 +168,11 @@ final class RankCut {
   private void refill(int[] ids, List<Batch> unstored) {
     int[] owners = ownersOf(ids);
     for (int at = 0; at < ids.length; at++) {
-      boolean hasMore = true;
-      while (hasMore && walkPlaces(owners[at]) == NONE) {
+      while (!isWhole(ids[at]) && walkPlaces(owners[at]) == NONE) {
         unstored.forEach(rows -> stores.add(REST, rows));
         unstored.clear();
-        hasMore = readAgain(ids[at], owners[at]);
+        boolean hasMore = readAgain(ids[at], owners[at]);
+        partitions.setNumber(ids[at], IS_WHOLE, hasMore ? 0 : 1);
       }
     }
   }
@@ -242,6 +252,7 @@ final class RankCut {
         last = listSurplus(last, spares(id), surplus);
         while (!surplus.isEmpty()) {
           sorted.remove(owners[at], surplus.removeLast());
+          partitions.setNumber(id, IS_WHOLE, 0);
         }
         partitions.setNumber(id, GAINED, 0);
       } else if (last != NONE) {
@@ -299,6 +310,10 @@ final class RankCut {
 
   private int lastCached(int id) {
     return (int) partitions.number(id, LAST_CACHED) - 1;
+  }
+
+  private boolean isWhole(int id) {
+    return partitions.number(id, IS_WHOLE) == 1;
   }
 
   private long spares(int id) {

@@ -1,6 +1,5 @@
 package dev.dunlin.dataflow;
 
-import java.util.function.LongSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.BatchBuilder;
@@ -10,6 +9,7 @@ import dev.dunlin.expr.ExprText;
 import java.util.List;
 import java.util.Random;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -108,26 +108,30 @@ class UnlikeJoinsTest {
   }
 
   /** Each right column of such a join has several copies of the condition, which may overflow. */
-@Test
-void aLeftJoinWithALongConditionStoresOnlyTheRowsThatItsViewWants() {
- CheckedRun run = new CheckedRun(1, 2);
- RandomPlans data = new RandomPlans(new Random(1));
- String join = " FROM t LEFT JOIN u ON u.id = t.a AND u.a + 3 * u.b > 4 AND u.b * 2 < 9 WHERE t.b > 1";
- run.add(sql.view("SELECT coalesce(u.s, 'none'), count(*)" + join + " GROUP BY 1"));
- run.add(sql.view("SELECT t.s, sum(t.b)" + join + " AND u.b IS NULL GROUP BY 1"));
- for (int epoch = 0; epoch < 5; epoch++) {
-  RandomPlans.TABLES.forEach(table -> run.change(table, data.revise(table, 30, 60)));
-  run.epoch();
- }
- assertThat(run.finish()).isPositive();
- LongSupplier storedRows = () -> run.operators(Step.Materialize.class).stream().mapToLong(run.cluster()::rowsOf).sum();
- long before = storedRows.getAsLong();
- run.change(RandomPlans.TABLES.getFirst(), new BatchBuilder(RandomPlans.TABLE_TYPES, 1).add(1, 1000L, 1L, 0L, "unwanted").build());
- run.finish();
- assertThat(storedRows.getAsLong()).isEqualTo(before);
-}
+  @Test
+  void aLeftJoinWithALongConditionStoresOnlyTheRowsThatItsViewWants() {
+    CheckedRun run = new CheckedRun(1, 2);
+    RandomPlans data = new RandomPlans(new Random(1));
+    String join =
+        " FROM t LEFT JOIN u ON u.id = t.a AND u.a + 3 * u.b > 4 AND u.b * 2 < 9 WHERE t.b > 1";
+    run.add(sql.view("SELECT coalesce(u.s, 'none'), count(*)" + join + " GROUP BY 1"));
+    run.add(sql.view("SELECT t.s, sum(t.b)" + join + " AND u.b IS NULL GROUP BY 1"));
+    for (int epoch = 0; epoch < 5; epoch++) {
+      RandomPlans.TABLES.forEach(table -> run.change(table, data.revise(table, 30, 60)));
+      run.epoch();
+    }
+    assertThat(run.finish()).isPositive();
+    LongSupplier storedRows =
+        () -> run.operators(Step.Materialize.class).stream().mapToLong(run.cluster()::rowsOf).sum();
+    long before = storedRows.getAsLong();
+    run.change(
+        RandomPlans.TABLES.getFirst(),
+        new BatchBuilder(RandomPlans.TABLE_TYPES, 1).add(1, 1000L, 1L, 0L, "unwanted").build());
+    run.finish();
+    assertThat(storedRows.getAsLong()).isEqualTo(before);
+  }
 
-@Test
+  @Test
   void manyJoinsTravelInFewSectionsAndRunOnlyForTheirOwnKeys() {
     CheckedRun run = new CheckedRun(1, 1);
     int joinCount = 40;

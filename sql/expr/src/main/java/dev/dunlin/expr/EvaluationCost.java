@@ -1,8 +1,9 @@
 package dev.dunlin.expr;
 
-import java.util.stream.IntStream;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
+
 /** A rough cost of an expression for one row, by which conditions are put in order. */
 public final class EvaluationCost {
   /** A call on texts or wide decimals goes a row at a time, and one on longs is a tight loop. */
@@ -11,11 +12,15 @@ public final class EvaluationCost {
   private EvaluationCost() {}
 
   public static List<Expr> cheapestFirst(List<Expr> expressions) {
-long[] costs = expressions.stream().mapToLong(EvaluationCost::of).toArray();
-return IntStream.range(0, costs.length).boxed().sorted(Comparator.comparingLong(at -> costs[at])).map(expressions::get).toList();
-}
+    long[] costs = expressions.stream().mapToLong(EvaluationCost::of).toArray();
+    return IntStream.range(0, costs.length)
+        .boxed()
+        .sorted(Comparator.comparingLong(at -> costs[at]))
+        .map(expressions::get)
+        .toList();
+  }
 
-public static long of(Expr expression) {
+  public static long of(Expr expression) {
     if (!(expression instanceof Expr.Call call)) {
       return 0;
     }

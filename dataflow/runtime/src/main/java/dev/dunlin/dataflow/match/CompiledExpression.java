@@ -1,8 +1,8 @@
 package dev.dunlin.dataflow.match;
 
-import dev.dunlin.expr.EvaluationCost;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
+import dev.dunlin.expr.EvaluationCost;
 import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.OpenEnded;
@@ -18,7 +18,7 @@ public final class CompiledExpression {
   private final Evaluator evaluator;
   private final BitSet inputs;
   private final boolean isOpenEnded;
-private final long cost;
+  private final long cost;
   private final @Nullable Comparison comparison;
 
   CompiledExpression(Expr expression) {
@@ -26,7 +26,7 @@ private final long cost;
     evaluator = Evaluator.compile(expression);
     comparison = Comparison.of(expression);
     inputs = expression.inputs();
-cost = EvaluationCost.of(expression);
+    cost = EvaluationCost.of(expression);
     isOpenEnded = OpenEnded.isIn(expression);
   }
 
@@ -62,9 +62,11 @@ cost = EvaluationCost.of(expression);
     return evaluator.evaluate(batch, rows);
   }
 
-  long cost() { return cost; }
+  long cost() {
+    return cost;
+  }
 
-Evaluator evaluator() {
+  Evaluator evaluator() {
     return evaluator;
   }
 

@@ -69,7 +69,10 @@ final class PredicateIndex {
         Comparator.<CompiledExpression>comparingInt(
                 compiledExpression -> cost(requireNonNull(checks.get(compiledExpression))))
             // The users of an evaluated condition share its cost.
-.thenComparingLong(each -> checks.get(each) instanceof Evaluated own ? each.cost() / own.users() : requireNonNull(users.get(each)));
+            .thenComparingLong(each ->
+                checks.get(each) instanceof Evaluated own
+                    ? each.cost() / own.users()
+                    : requireNonNull(users.get(each)));
     for (int filter = 0; filter < filters.size(); filter++) {
       Check[] own =
           filters.get(filter).stream().sorted(order).map(checks::get).toArray(Check[]::new);
@@ -113,10 +116,7 @@ final class PredicateIndex {
       }
     }
     // An index on a value that only one condition reads would be slower than that condition.
-    oneOfs
-        .entrySet()
-        .removeIf(group ->
-            !isWorthAnIndex(group.getKey(), group.getValue().size()));
+    oneOfs.entrySet().removeIf(group -> !isWorthAnIndex(group.getKey(), group.getValue().size()));
     bounds.entrySet().removeIf(group -> !isWorthAnIndex(group.getKey(), group.getValue().size()));
     oneOfs.forEach((value, group) -> {
       EqualityIndex index = new EqualityIndex(value);
@@ -143,9 +143,11 @@ final class PredicateIndex {
     return checks;
   }
 
-  private static boolean isWorthAnIndex(Expr value, int conditionCount) { return conditionCount >= (value instanceof Expr.Input ? 2 : COMPUTED_USERS_MIN); }
+  private static boolean isWorthAnIndex(Expr value, int conditionCount) {
+    return conditionCount >= (value instanceof Expr.Input ? 2 : COMPUTED_USERS_MIN);
+  }
 
-private static int cost(Check check) {
+  private static int cost(Check check) {
     return switch (check) {
       case Hashed _ -> 0;
       case Bounded _ -> 1;

@@ -30,7 +30,7 @@ record Demand(BitSet columns, List<Expr> conditions) {
     return new Demand(read, Step.concat(more, conditions));
   }
 
-  /** The demand on the input of a projection.  */
+  /** The demand on the input of a projection. */
   Demand belowProjection(List<Expr> projection) {
     return new Demand(
         inputsOf(columns.stream().mapToObj(projection::get).toList()),
@@ -40,8 +40,7 @@ record Demand(BitSet columns, List<Expr> conditions) {
   /** The conditions that stay small when they are put below a projection. */
   List<Expr> smallConditions(List<Expr> projection) {
     return conditions.stream()
-        .filter(
-            each -> Normaliser.isSmall(each.through(projection)))
+        .filter(each -> Normaliser.isSmall(each.through(projection)))
         .toList();
   }
 
@@ -52,7 +51,8 @@ record Demand(BitSet columns, List<Expr> conditions) {
         rows.source(),
         rows.conditions(),
         IntStream.range(0, all.size())
-            .mapToObj(at -> columns.get(at) ? all.get(at) : new Expr.Literal(all.get(at).type(), null))
+            .mapToObj(
+                at -> columns.get(at) ? all.get(at) : new Expr.Literal(all.get(at).type(), null))
             .toList());
   }
 

@@ -21,7 +21,7 @@ public final class Normaliser {
   private static final int COLUMN_NODES_MAX = 200;
   private static final int ARMS_MAX = 64;
 
-private static final int DEMAND_SINCE_PLAN_VERSION = 7;
+  private static final int DEMAND_SINCE_PLAN_VERSION = 7;
 
   /** The operators and views that exist. */
   public interface Operators {
@@ -73,12 +73,17 @@ private static final int DEMAND_SINCE_PLAN_VERSION = 7;
     return filterProjects(rel, conditions, Demand.all(rel.types().size()));
   }
 
-  /** The rows of a plan that meet some conditions, which go down as far as the joins. The {@code demand} has every column that they read. */
+  /**
+   * The rows of a plan that meet some conditions, which go down as far as the joins. The {@code
+   * demand} has every column that they read.
+   */
   private List<FilterProject> filterProjects(Rel rel, List<Expr> conditions, Demand demand) {
     return switch (rel) {
       case Rel.Filter filter ->
           filterProjects(
-              filter.input(), Step.concat(Ops.conjuncts(filter.condition()), conditions), demand.belowFilter(Ops.conjuncts(filter.condition())));
+              filter.input(),
+              Step.concat(Ops.conjuncts(filter.condition()), conditions),
+              demand.belowFilter(Ops.conjuncts(filter.condition())));
       case Rel.Join join ->
           GroupJoin.of(join)
               .filter(_ -> planVersion > Relation.View.FIRST_PLAN_VERSION)
@@ -87,10 +92,7 @@ private static final int DEMAND_SINCE_PLAN_VERSION = 7;
       case Rel.Scan scan -> FilterProject.filter(bounded(operators.read(scan)), conditions);
       case Rel.Values values ->
           List.of(operators.share(new Step.Constants(values)).filter(conditions));
-      case Rel.Project project ->
-          FilterProject.filter(
-              project(project, demand),
-              conditions);
+      case Rel.Project project -> FilterProject.filter(project(project, demand), conditions);
       case Rel.Aggregate aggregate -> List.of(aggregate(aggregate, conditions));
       case Rel.Timed timed -> List.of(timed(timed).filter(conditions));
       case Rel.Partitioned step -> List.of(partitioned(step).filter(conditions));
@@ -105,25 +107,32 @@ private static final int DEMAND_SINCE_PLAN_VERSION = 7;
   }
 
   private List<FilterProject> project(Rel.Project project, Demand demand) {
-  List<FilterProject> rows = FilterProject.project(filterProjects(project.input(), List.of(), demand.belowProjection(project.columns())), project.columns());
-  if (isSmall(rows) || planVersion < DEMAND_SINCE_PLAN_VERSION) { return bounded(rows); }
-  return bounded(rows.stream().map(each -> demand.blankUnread(each.filter(demand.smallConditions(each.columns())))).toList());
-}
+    List<FilterProject> rows =
+        FilterProject.project(
+            filterProjects(project.input(), List.of(), demand.belowProjection(project.columns())),
+            project.columns());
+    if (isSmall(rows) || planVersion < DEMAND_SINCE_PLAN_VERSION) {
+      return bounded(rows);
+    }
+    return bounded(
+        rows.stream()
+            .map(each -> demand.blankUnread(each.filter(demand.smallConditions(each.columns()))))
+            .toList());
+  }
 
-private List<FilterProject> bounded(List<FilterProject> rows) {
-return isSmall(rows) ? rows : List.of(operators.share(new Step.Materialize(rows)));
-}
+  private List<FilterProject> bounded(List<FilterProject> rows) {
+    return isSmall(rows) ? rows : List.of(operators.share(new Step.Materialize(rows)));
+  }
 
-private static boolean isSmall(List<FilterProject> filterProjects) {
-return
-        filterProjects.size() <= ARMS_MAX
-            && filterProjects.stream()
-                .flatMap(filterProject -> filterProject.columns().stream())
-                .allMatch(Normaliser::isSmall);
-}
+  private static boolean isSmall(List<FilterProject> filterProjects) {
+    return filterProjects.size() <= ARMS_MAX
+        && filterProjects.stream()
+            .flatMap(filterProject -> filterProject.columns().stream())
+            .allMatch(Normaliser::isSmall);
+  }
 
-static boolean isSmall(Expr expression) { return nodeCount(expression) <= COLUMN_NODES_MAX;
-    
+  static boolean isSmall(Expr expression) {
+    return nodeCount(expression) <= COLUMN_NODES_MAX;
   }
 
   static int nodeCount(Expr expression) {
@@ -149,8 +158,8 @@ static boolean isSmall(Expr expression) { return nodeCount(expression) <= COLUMN
             .sorted(Comparator.comparing(key -> Step.heldAs(key.type()).kind()))
             .toList();
     List<Expr> read = new ArrayList<>(keys);
-aggregate.calls().forEach(call -> read.addAll(List.of(call.argument(), call.filter())));
-List<FilterProject> input = filterProjects(aggregate.input(), List.of(), Demand.of(read));
+    aggregate.calls().forEach(call -> read.addAll(List.of(call.argument(), call.filter())));
+    List<FilterProject> input = filterProjects(aggregate.input(), List.of(), Demand.of(read));
     List<Measure> written =
         aggregate.calls().stream().map(call -> Measure.of(call, input)).toList();
     List<Measure> measures = written.stream().distinct().toList();

@@ -26,7 +26,8 @@ final class DecimalFunctions {
     addRounding(table);
     table
         .define("abs", NUMERIC)
-        .returns(DecimalFunctions::sameType, row -> row.decimal(0).abs()).specialised(onLongs(DecimalKernels::abs))
+        .returns(DecimalFunctions::sameType, row -> row.decimal(0).abs())
+        .specialised(onLongs(DecimalKernels::abs))
         .neverFails();
     table
         .define("sign", NUMERIC)

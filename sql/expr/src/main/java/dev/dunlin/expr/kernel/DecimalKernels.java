@@ -43,17 +43,19 @@ public final class DecimalKernels {
   }
 
   public static Kernel abs(Expr.Call call) {
-Kernel operand = Kernels.compile(call.arguments().getFirst());
-return rows -> {
- LongColumn column = operand.longs(rows);
- long[] values = column.values();
- long[] magnitudes = new long[values.length];
- for (int row = 0; row < values.length; row++) { magnitudes[row] = Math.abs(values[row]); }
- return new LongColumn(magnitudes, column.marks());
-};
-}
+    Kernel operand = Kernels.compile(call.arguments().getFirst());
+    return rows -> {
+      LongColumn column = operand.longs(rows);
+      long[] values = column.values();
+      long[] magnitudes = new long[values.length];
+      for (int row = 0; row < values.length; row++) {
+        magnitudes[row] = Math.abs(values[row]);
+      }
+      return new LongColumn(magnitudes, column.marks());
+    };
+  }
 
-/** Casts an integer or a long NUMERIC to a type that holds all its values. */
+  /** Casts an integer or a long NUMERIC to a type that holds all its values. */
   static Kernel widen(Expr value, Type to) {
     Kernel operand = Kernels.compile(value);
     if (to.heldAsLong()) {

@@ -39,9 +39,11 @@ public final class IntegerArithmetic implements Kernel {
   public Column evaluate(Rows rows) {
     LongColumn a = operand(left, rows);
     LongColumn b = operand(right, rows);
-if (operation == Operation.REMAINDER && right instanceof Constant(boolean _, Long divisor) && divisor > 0) {
- return new LongColumn(remainders(a.values(), divisor, rows.count()), a.marks());
-}
+    if (operation == Operation.REMAINDER
+        && right instanceof Constant(boolean _, Long divisor)
+        && divisor > 0) {
+      return new LongColumn(remainders(a.values(), divisor, rows.count()), a.marks());
+    }
     Result result = new Result(true, rows.count()).inherit(a).inherit(b);
     switch (operation) {
       case ADD -> add(a.values(), b.values(), result);
@@ -109,18 +111,18 @@ if (operation == Operation.REMAINDER && right instanceof Constant(boolean _, Lon
   }
 
   /** Multiplies by the reciprocal, which gives the quotient or one less. */
-private static long[] remainders(long[] a, long divisor, int count) {
-long reciprocal = Long.divideUnsigned(-1L, divisor);
-long[] remainders = new long[count];
-for (int row = 0; row < count; row++) {
- long x = cell(a, row);
- long rest = x - Math.unsignedMultiplyHigh(x, reciprocal) * divisor;
- remainders[row] = x < 0 ? x % divisor : rest >= divisor ? rest - divisor : rest;
-}
-return remainders;
-}
+  private static long[] remainders(long[] a, long divisor, int count) {
+    long reciprocal = Long.divideUnsigned(-1L, divisor);
+    long[] remainders = new long[count];
+    for (int row = 0; row < count; row++) {
+      long x = cell(a, row);
+      long rest = x - Math.unsignedMultiplyHigh(x, reciprocal) * divisor;
+      remainders[row] = x < 0 ? x % divisor : rest >= divisor ? rest - divisor : rest;
+    }
+    return remainders;
+  }
 
-/** A constant is given as one cell, which stands for all rows. */
+  /** A constant is given as one cell, which stands for all rows. */
   private static LongColumn operand(Kernel kernel, Rows rows) {
     return kernel instanceof Constant(boolean _, Long value)
         ? new LongColumn(new long[] {value})
