@@ -14,7 +14,10 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Opens residents from their checkpoints, and first the ledger, whose rules say what rows mean. */
+/**
+ * Opens local shards from their checkpoints, and first the catalog history, whose rules say what
+ * rows mean.
+ */
 final class Loader {
   /** Hears how a load ended, on the event loop. */
   interface Listener {
@@ -35,10 +38,10 @@ final class Loader {
   private final Loop eventLoop;
   private final Listener listener;
 
-  /** What waits for the ledger that is being prepared. Empty if none is. */
+  /** What waits for the catalog history that is being prepared. Empty if none is. */
   private final List<Runnable> afterPreparing = new ArrayList<>();
 
-  /** The resident whose notices are being read, and since when. */
+  /** The local shard whose control records are being read, and since when. */
   private @Nullable LocalShard reading;
 
   private long readingSinceMillis;
@@ -57,8 +60,9 @@ final class Loader {
   }
 
   /**
-   * Brings the ledger past a safe cut, and an owned resident up to it unless it is there already. A
-   * shadow is opened once, and then runs on from its owner's steps.
+   * Brings the catalog history past a completed checkpoint, and an owned local shard up to it
+   * unless it is there already. A migration replica is opened once, and then runs on from its
+   * owner's steps.
    */
   void loadTo(LocalShard localShard, long cut) {
     localShard.loadTarget = Math.max(localShard.loadTarget, cut);
@@ -70,7 +74,7 @@ final class Loader {
       loadNotices(localShard, target);
     } else if (localShard.isOwned
         ? localShard.finished() >= target
-        : !localShard.isShadow || localShard.hasRun()) {
+        : !localShard.isMigrating || localShard.hasRun()) {
       localShard.hasCaughtUp = true;
       listener.loaded(localShard);
     } else if (localShard.hasRun()) {
@@ -83,13 +87,19 @@ final class Loader {
     }
   }
 
-  /** Gives the files of a safe cut on the event loop, unless they or the resident are gone. */
+  /**
+   * Gives the files of a completed checkpoint on the event loop, unless they or the local shard are
+   * gone.
+   */
   void open(LocalShard localShard, long cut, Sieve sieve, Consumer<SegmentManifest> take) {
     archive.open(
         localShard.id(), cut, sieve, new Reading<>(localShard, take, Loader::release, () -> {}));
   }
 
-  /** Every shard has the same notices, which may be large. So they are read for one at a time. */
+  /**
+   * Every shard has the same control records, which may be large. So they are read for one at a
+   * time.
+   */
   private void loadNotices(LocalShard localShard, long cut) {
     localShard.loading = true;
     if (!afterPreparing.isEmpty()
@@ -183,7 +193,9 @@ final class Loader {
     manifest.release().run();
   }
 
-  /** Hands an outcome to the event loop, which discards it if the resident has been abandoned. */
+  /**
+   * Hands an outcome to the event loop, which discards it if the local shard has been abandoned.
+   */
   private final class Reading<T> implements Checkpoints.Reader<T> {
     private final LocalShard localShard;
     private final Consumer<T> take;

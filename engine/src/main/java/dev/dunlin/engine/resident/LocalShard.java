@@ -20,7 +20,7 @@ import java.util.concurrent.Executor;
 
 /**
  * A shard in this node's memory, as the event loop sees it. It is <em>opened</em> at most once, at
- * a safe cut, and then <em>runs</em> from its log.
+ * a completed checkpoint, and then <em>runs</em> from its log.
  */
 public final class LocalShard {
 
@@ -29,7 +29,7 @@ public final class LocalShard {
   private final ShardWorker worker;
   private final LocalShards.Tap tap;
 
-  /** Of a shadow. The owned shards have one between them. */
+  /** Of a migration replica. The owned shards have one between them. */
   final ReadFrontier readFrontier = new ReadFrontier();
 
   private final Deque<LsmTree.Checkpoint> unsaved = new ArrayDeque<>();
@@ -37,7 +37,7 @@ public final class LocalShard {
   boolean isOwned;
 
   /** Whether it is to be opened and run though it is not owned. */
-  boolean isShadow;
+  boolean isMigrating;
 
   boolean loading;
   long loadTarget;
@@ -83,7 +83,7 @@ public final class LocalShard {
     return finished;
   }
 
-  /** The highest safe cut that it has been asked to load. */
+  /** The highest completed checkpoint that it has been asked to load. */
   public long loadTarget() {
     return loadTarget;
   }
@@ -169,8 +169,8 @@ public final class LocalShard {
 
   void safe(long cut) {
     worker.safe(cut);
-    // Only a shadow has such deltas. It would save the others if it became the owner.
-    while (isShadow && !unsaved.isEmpty() && unsaved.getFirst().through() <= cut) {
+    // Only a migration replica has such deltas. It would save the others if it became the owner.
+    while (isMigrating && !unsaved.isEmpty() && unsaved.getFirst().through() <= cut) {
       savedThrough = unsaved.removeFirst().through();
     }
   }

@@ -51,11 +51,11 @@ public final class LocalShards {
   /** With more epochs unfinished, a node has no time for work that can wait. */
   private static final int SLACK_EPOCHS_MAX = 4;
 
-  /** Whoever streams the owned shards' steps to their shadows. */
+  /** Whoever streams the owned shards' steps to their migration replicas. */
   public interface Tap {
     void took(LocalShard localShard, Step step);
 
-    /** Whether some shadow cannot be opened until a later cut is safe. */
+    /** Whether some migration replica cannot be opened until a later cut is safe. */
     boolean awaitsCutAfter(long safeCut);
   }
 
@@ -98,16 +98,19 @@ public final class LocalShards {
     this.eventLoop = eventLoop;
     this.threads = threads;
     loader = new Loader(catalogHistory, this::plan, archive, eventLoop, new FromLoader());
-    warm = new WarmStandbys(loader, eventLoop, this::newResident);
+    warm = new WarmStandbys(loader, eventLoop, this::newLocalShard);
   }
 
-  /** {@code canGoOn} hears when a shadow has opened or finished an epoch, or a barrier has come. */
+  /**
+   * {@code canGoOn} hears when a migration replica has opened or finished an epoch, or a barrier
+   * has come.
+   */
   public void watch(Tap steps, Runnable canGoOn) {
     tap = steps;
     shadowsCanGoOn = canGoOn;
   }
 
-  /** Every shard has closed the current epoch, with these notices. */
+  /** Every shard has closed the current epoch, with these control records. */
   public void closeEpoch(List<Bytes> notices) {
     Step barrier = new Step.Barrier(catalogHistory.current(), notices);
     plan(() -> catalogHistory.close(notices));
@@ -115,12 +118,12 @@ public final class LocalShards {
     shadowsCanGoOn.run();
   }
 
-  /** Whether a shadow of an owned shard waits for the next safe cut. */
+  /** Whether a migration replica of an owned shard waits for the next completed checkpoint. */
   public boolean isCutAwaited() {
     return requireNonNull(tap).awaitsCutAfter(catalogHistory.safeCut());
   }
 
-  /** Runs a step in which the ledger applies notices, on the caller's thread. */
+  /** Runs a step in which the catalog history applies control records, on the caller's thread. */
   public void plan(Runnable applying) {
     Format4Stages.keepIf(cameFromFormat4, applying);
   }
@@ -216,7 +219,7 @@ public final class LocalShards {
               shard == null
                   || localShard.closed() > sharedEpoch
                   || (localShard.isOwned && !shard.owner().equals(self))
-                  || (localShard.isShadow
+                  || (localShard.isMigrating
                       && (!keepsHistory || !localShard.worker().admin().overruns().isEmpty()));
           if (useless) {
             localShard.abandon();
@@ -267,7 +270,7 @@ public final class LocalShards {
     listener = runner;
   }
 
-  /** Keeps the ledger, and a successor or a half, at the newest safe cut. */
+  /** Keeps the catalog history, and a successor or a half, at the newest completed checkpoint. */
   public void follow(ShardId shard, long safeCut) {
     LocalShard localShard = localShard(shard);
     loader.loadTo(localShard, safeCut);
@@ -287,28 +290,31 @@ public final class LocalShards {
   /** A successor or half with no state. If it has been opened, another takes its place. */
   public LocalShard unopened(ShardId shard) {
     LocalShard old = localShard(shard);
-    if (old.isShadow) {
+    if (old.isMigrating) {
       loader.loadTo(renew(shard), old.loadTarget);
       listOwned();
     }
     return localShard(shard);
   }
 
-  /** Opens a successor or a half as a shadow, at its load target or a later cut. */
+  /** Opens a successor or a half as a migration replica, at its load target or a later cut. */
   public void open(LocalShard localShard) {
-    localShard.isShadow = true;
+    localShard.isMigrating = true;
     listOwned();
     loader.loadTo(localShard, localShard.loadTarget);
   }
 
-  /** Whether the ledger has been brought to a safe cut for a successor or a half. */
+  /**
+   * Whether the catalog history has been brought to a completed checkpoint for a successor or a
+   * half.
+   */
   public boolean hasCatalog(ShardId shard) {
     return localShard(shard).hasCaughtUp;
   }
 
   /**
-   * Brings each owned shard that is behind a safe cut up to it. Nobody keeps what it would need to
-   * replay.
+   * Brings each owned shard that is behind a completed checkpoint up to it. Nobody keeps what it
+   * would need to replay.
    */
   public void restore(long safeCut) {
     for (LocalShard localShard : owned) {
@@ -368,11 +374,11 @@ public final class LocalShards {
     owned = ownedIds.stream().map(this::localShard).toList();
     for (LocalShard localShard : localShards.values()) {
       localShard.isOwned = owned.contains(localShard);
-      localShard.isShadow &= !localShard.isOwned;
+      localShard.isMigrating &= !localShard.isOwned;
     }
     ownedWorkers = owned.stream().map(LocalShard::worker).toList();
     List<LocalShard> running =
-        localShards.values().stream().filter(each -> each.isOwned || each.isShadow).toList();
+        localShards.values().stream().filter(each -> each.isOwned || each.isMigrating).toList();
     cacheBudget.shareAmong(running.size());
     int sharers = Math.max(1, owned.size());
     running.forEach(
@@ -380,20 +386,24 @@ public final class LocalShards {
     running.forEach(each -> each.worker().admin().limitRecent(memory.recentBytesMax() / sharers));
   }
 
-  /** Makes a resident that has not been opened, in place of any that there is. */
+  /** Makes a local shard that has not been opened, in place of any that there is. */
   private LocalShard renew(ShardId id) {
     LocalShard old = localShards.remove(id);
     if (old != null) {
       old.abandon();
     }
-    LocalShard localShard =
-        warm.take(id).orElseGet(() -> newResident(requireNonNull(shards.get(id))));
+    Optional<LocalShard> standby = warm.take(id);
+    standby.ifPresent(taken ->
+        observer.log(
+            "shard %d starts from its standby, which has %d MB of caches"
+                .formatted(id.number(), taken.worker().admin().cacheBytes() >> 20)));
+    LocalShard localShard = standby.orElseGet(() -> newLocalShard(requireNonNull(shards.get(id))));
     localShards.put(id, localShard);
     return localShard;
   }
 
   /** A shard with no state yet, on the worker with the least to do. */
-  private LocalShard newResident(Shard shard) {
+  private LocalShard newLocalShard(Shard shard) {
     WorkerThread thread = Collections.min(threads, Comparator.comparingDouble(this::loadOf));
     ToEventLoop toEventLoop = new ToEventLoop();
     toEventLoop.resident =
@@ -459,7 +469,7 @@ public final class LocalShards {
     }
   }
 
-  /** Passes on what a worker has for the event loop, unless its resident has been abandoned. */
+  /** Passes on what a worker has for the event loop, unless its local shard has been abandoned. */
   private final class ToEventLoop implements Executor {
     @Nullable LocalShard resident;
 
@@ -485,7 +495,7 @@ public final class LocalShards {
     public void finished(ShardId shard, long epoch) {
       LocalShard localShard = localShard(shard);
       localShard.finish(epoch);
-      if (localShard.isShadow) {
+      if (localShard.isMigrating) {
         if (localShard.readFrontier.note(epoch, eventLoop.nowMillis())) {
           localShard.worker().forget(localShard.readFrontier.readable());
         }
@@ -504,7 +514,7 @@ public final class LocalShards {
       if (warm.restart(shard)) {
         return;
       }
-      // Nobody has relied on a shadow, so no term need end with it.
+      // Nobody has relied on a migration replica, so no term need end with it.
       if (localShard(shard).isOwned) {
         archive.damaged(shard, why);
       }

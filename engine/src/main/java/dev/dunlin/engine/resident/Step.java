@@ -29,7 +29,7 @@ public sealed interface Step {
   /** All rows of one route and epoch that are for this shard. */
   record Delivery(long epoch, int route, List<Section> sections) implements Step {}
 
-  /** Every shard of the cluster has closed the epoch, with these notices. */
+  /** Every shard of the cluster has closed the epoch, with these control records. */
   record Barrier(long epoch, List<Bytes> notices) implements Step {}
 
   /** The shard has finished the epoch. */

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The shards that this node would inherit if their owners failed. It keeps their operators' caches
- * filled and current from each safe cut's checkpoint, so that a failover replays at full speed.
- * Used on the event loop.
+ * filled and current from each completed checkpoint's checkpoint, so that a failover replays at
+ * full speed. Used on the event loop.
  *
  * <p>This is work for the node's slack. One shard takes one cut at a time, with a rest after it,
  * and only while the owned shards keep up. Meanwhile the cuts wait, with their files held open. To
@@ -48,16 +48,16 @@ final class WarmStandbys {
   /** The shards that have not begun, and so take no cuts. */
   private final SequencedMap<ShardId, Shard> cold = new LinkedHashMap<>();
 
-  private final Function<Shard, LocalShard> newResident;
+  private final Function<Shard, LocalShard> newLocalShard;
   private @Nullable LocalShard working;
   private boolean isResting;
   private boolean hasSlack;
   private long calmCuts;
 
-  WarmStandbys(Loader loader, Loop eventLoop, Function<Shard, LocalShard> newResident) {
+  WarmStandbys(Loader loader, Loop eventLoop, Function<Shard, LocalShard> newLocalShard) {
     this.loader = loader;
     this.eventLoop = eventLoop;
-    this.newResident = newResident;
+    this.newLocalShard = newLocalShard;
   }
 
   Collection<LocalShard> all() {
@@ -103,7 +103,7 @@ final class WarmStandbys {
     calmCuts += hasSlack ? 1 : 0;
     if (!cold.isEmpty() && waiting.isEmpty() && calmCuts >= CALM_CUTS) {
       Shard shard = cold.pollFirstEntry().getValue();
-      replicas.put(shard.id(), newResident.apply(shard));
+      replicas.put(shard.id(), newLocalShard.apply(shard));
     }
     for (LocalShard localShard : replicas.values()) {
       loader.open(

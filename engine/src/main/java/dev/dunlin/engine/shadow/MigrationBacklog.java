@@ -13,7 +13,10 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Puts one stream's frames in order, and keeps the steps that the shadow has yet to take. */
+/**
+ * Puts one stream's frames in order, and keeps the steps that the migration replica has yet to
+ * take.
+ */
 final class MigrationBacklog {
   /** One route in one epoch. */
   private record Round(long epoch, int route) {
@@ -30,7 +33,10 @@ final class MigrationBacklog {
   private final Deque<Step> logged = new ArrayDeque<>();
   private final NavigableMap<Round, Step.Delivery> deliveries = new TreeMap<>(Round.ORDER);
 
-  /** The rounds in which the shadow has sent its own part, and whether it has taken their rows. */
+  /**
+   * The rounds in which the migration replica has sent its own part, and whether it has taken their
+   * rows.
+   */
   private final NavigableMap<Round, Boolean> sent = new TreeMap<>(Round.ORDER);
 
   private final Deque<Step.Delivery> due = new ArrayDeque<>();
@@ -108,8 +114,8 @@ final class MigrationBacklog {
   }
 
   /**
-   * The shadow has sent its own part of a round. The trees deliver no rows before that, and a
-   * shard's stages rely on it.
+   * The migration replica has sent its own part of a round. The trees deliver no rows before that,
+   * and a shard's stages rely on it.
    */
   void sent(int route, long epoch) {
     Round round = new Round(epoch, route);
@@ -117,7 +123,7 @@ final class MigrationBacklog {
     release(round);
   }
 
-  /** The rows of some round in which the shadow has sent. */
+  /** The rows of some round in which the migration replica has sent. */
   Step.@Nullable Delivery takeDelivery() {
     Step.Delivery delivery = due.pollFirst();
     bytes -= delivery == null ? 0 : delivery.bytes();
@@ -130,7 +136,9 @@ final class MigrationBacklog {
     return Optional.ofNullable(barriers.remove(epoch));
   }
 
-  /** Drops all steps up to an epoch that the shadow has finished, or will be opened at. */
+  /**
+   * Drops all steps up to an epoch that the migration replica has finished, or will be opened at.
+   */
   void dropThrough(long epoch) {
     droppedThrough = Math.max(droppedThrough, epoch);
     while (!logged.isEmpty() && logged.getFirst().epoch() <= epoch) {

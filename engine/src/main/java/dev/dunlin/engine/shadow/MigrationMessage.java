@@ -7,15 +7,18 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.resident.Step;
 import java.util.List;
 
-/** What a shadow and its shard's owner say to each other. Any may be lost, late or repeated. */
+/**
+ * What a migration replica and its shard's owner say to each other. Any may be lost, late or
+ * repeated.
+ */
 sealed interface MigrationMessage {
-  /** The shadow's shard, which may be a half of the owner's. */
+  /** The migration replica's shard, which may be a half of the owner's. */
   ShardId shard();
 
-  /** The random number that the shadow drew when it last started over. */
+  /** The random number that the migration replica drew when it last started over. */
   long attempt();
 
-  /** Asks for a stream. It is repeated for as long as the shadow wants one. */
+  /** Asks for a stream. It is repeated for as long as the migration replica wants one. */
   record Request(ShardId shard, long attempt) implements MigrationMessage {}
 
   /**

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * asking      for a stream, once this node has the catalog
- * gathering   steps, until the stream covers all that follows a safe cut
+ * gathering   steps, until the stream covers all that follows a completed checkpoint
  * running     from that cut: first the steps that have gathered, and then each as it comes
  * </pre>
  *
@@ -169,7 +169,10 @@ final class MigrationReplica {
     }
   }
 
-  /** The ledger forgets all but the last seconds, and a shadow with cold caches may lag further. */
+  /**
+   * The catalog history forgets all but the last seconds, and a migration replica with cold caches
+   * may lag further.
+   */
   private void keepRules(MigrationBacklog steps) {
     rulesByEpoch.headMap(steps.droppedThrough(), true).clear();
     long first = (rulesByEpoch.isEmpty() ? steps.droppedThrough() : rulesByEpoch.lastKey()) + 1;

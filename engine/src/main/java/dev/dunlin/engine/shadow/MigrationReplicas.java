@@ -20,7 +20,7 @@ import java.util.function.Consumer;
  * {@link Mirrors} that feed those of its own shards. Both outlive rosters. Used on the event loop.
  */
 public final class MigrationReplicas {
-  /** What the shadows ask of their node. */
+  /** What the migration replicas ask of their node. */
   public interface Outbox {
     /** Makes a message of what the writer writes. Any thread may call. */
     byte[] seal(Consumer<WireWriter> body);
@@ -67,7 +67,9 @@ public final class MigrationReplicas {
     localShards.watch(mirrors, this::queueAdvance);
   }
 
-  /** What a node runs as shadows of a shard: the shard itself, its halves, or nothing. */
+  /**
+   * What a node runs as migration replicas of a shard: the shard itself, its halves, or nothing.
+   */
   public static List<ShardId> partsOf(Shard shard, NodeId node) {
     if (shard.splitting() && shard.owner().equals(node)) {
       return shard.id().halves();
@@ -75,7 +77,7 @@ public final class MigrationReplicas {
     return shard.successor().equals(Optional.of(node)) ? List.of(shard.id()) : List.of();
   }
 
-  /** Call once the residents have the roster. */
+  /** Call once the local shards have the roster. */
   public void adopt(Ring ring, NodeId node) {
     self = Optional.of(node);
     mirrors.adopt(ring, node);
@@ -104,7 +106,7 @@ public final class MigrationReplicas {
     running = new TreeMap<>();
   }
 
-  /** Whether waiting longer would not make a shadow's takeover smoother. */
+  /** Whether waiting longer would not make a migration replica's takeover smoother. */
   public boolean isReady(ShardId part) {
     Running one = running.get(part);
     return one != null

@@ -7,7 +7,10 @@ import dev.dunlin.overlay.Shard;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The owner's end of one shadow's stream. It gathers a shard's steps into numbered frames. */
+/**
+ * The owner's end of one migration replica's stream. It gathers a shard's steps into numbered
+ * frames.
+ */
 final class Mirror {
   final long attempt;
 
@@ -23,7 +26,7 @@ final class Mirror {
    * The shard has been given all inputs through {@code closed}, and perhaps some of the next epoch.
    * No rows can have come for an epoch that it has not closed, since they include its own.
    *
-   * @param range the shadow's
+   * @param range the migration replica's
    */
   Mirror(Shard range, long attempt, long stream, long closed) {
     this.range = range;

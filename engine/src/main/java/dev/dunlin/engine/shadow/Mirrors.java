@@ -14,11 +14,15 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Streams the steps of this node's shards to their shadows. Nothing here ever waits for a shadow,
- * and a stream may end at any time: the shadow then starts over. Used on the event loop.
+ * Streams the steps of this node's shards to their migration replicas. Nothing here ever waits for
+ * a migration replica, and a stream may end at any time: the migration replica then starts over.
+ * Used on the event loop.
  */
 final class Mirrors implements LocalShards.Tap {
-  /** A shadow that the roster allows: its range and node, and the owned shard that it copies. */
+  /**
+   * A migration replica that the roster allows: its range and node, and the owned shard that it
+   * copies.
+   */
   private record Allowed(Shard range, NodeId node, ShardId source) {}
 
   private record Stream(Allowed shadow, LocalShard source, Mirror mirror) {}

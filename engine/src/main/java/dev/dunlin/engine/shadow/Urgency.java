@@ -4,7 +4,9 @@ import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
 
-/** Why a shard is to move, which says how long the move may wait for a shadow that lags. */
+/**
+ * Why a shard is to move, which says how long the move may wait for a migration replica that lags.
+ */
 enum Urgency {
   /** A slow owner holds the versions up for longer than a cold successor does. */
   SLOW_OWNER(4_000),
@@ -12,7 +14,7 @@ enum Urgency {
   /** The process waits a minute. If it is killed sooner, that costs no more than a cold move. */
   STOP(50_000),
 
-  /** In an overload no shadow keeps up, and these must still come to an end. */
+  /** In an overload no migration replica keeps up, and these must still come to an end. */
   DRAIN_OR_SPLIT(90_000),
 
   /** A node that cannot keep up with a shard would hold the whole cluster up as its owner. */

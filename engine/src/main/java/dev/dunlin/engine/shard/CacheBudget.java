@@ -42,13 +42,18 @@ public final class CacheBudget {
   final class Account {
     private final LsmTree state;
     private final ShardFlow flow;
-    private long heldBytes;
+    private volatile long heldBytes;
     private long keptBytes;
     private volatile Optional<Eviction.Pinned> pinned = Optional.empty();
 
     private Account(LsmTree state, ShardFlow flow) {
       this.state = state;
       this.flow = flow;
+    }
+
+    /** As of the last weighing. Any thread may ask. */
+    long heldBytes() {
+      return heldBytes;
     }
 
     long shareBytes() {

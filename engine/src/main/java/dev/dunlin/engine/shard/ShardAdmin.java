@@ -83,6 +83,11 @@ public final class ShardAdmin {
     return caches.pinned();
   }
 
+  /** The size of its caches. It queues nothing. */
+  public long cacheBytes() {
+    return caches.heldBytes();
+  }
+
   long passBytesMax() {
     return Math.min(recentBytesMax, diskBytesMax);
   }

@@ -38,7 +38,7 @@ class LocalShardTest {
             idle,
             null);
     LocalShard shadow = new LocalShard(shard, idle, worker, null);
-    shadow.isShadow = true;
+    shadow.isMigrating = true;
     shadow.cut(new LsmTree.Checkpoint(0, 5, List.of()));
     shadow.cut(new LsmTree.Checkpoint(5, 9, List.of()));
     shadow.safe(5);
