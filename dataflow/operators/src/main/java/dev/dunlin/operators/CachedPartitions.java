@@ -105,11 +105,16 @@ public final class CachedPartitions implements OperatorState, Warmable {
 
   @Override
   public void age() {
+    if (sorted != null) {
+      evict(cache.age());
+    }
+  }
+
+  private void evict(IntPredicate isQuiet) {
     PartitionedState partitions = sorted;
     if (partitions == null) {
       return;
     }
-    IntPredicate isQuiet = cache.age();
     int[] quiet = Ids.where(Ids.range(0, keys.size()), isQuiet);
     IntArrayList evicted = new IntArrayList();
     for (int owner : partitions.partitions().find(keys.keys(quiet), quiet.length)) {
@@ -131,6 +136,16 @@ public final class CachedPartitions implements OperatorState, Warmable {
     if (cache.isWorthEmptying()) {
       clear();
     }
+  }
+
+  @Override
+  public void evictPast() {
+    cache.olderPast().ifPresent(this::evict);
+  }
+
+  @Override
+  public void regrow() {
+    cache.regrow();
   }
 
   @Override

@@ -150,6 +150,8 @@ final class StoredOperator {
       case 0 -> reopen();
       case 1 -> state.shrink();
       case 2, 3, 4 -> state.age();
+      case 5 -> state.evictPast();
+      case 6 -> state.regrow();
       default -> {}
     }
   }

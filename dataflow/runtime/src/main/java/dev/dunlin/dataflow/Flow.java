@@ -57,6 +57,7 @@ final class Flow implements ShardFlow {
   private @Nullable BitSet overtakable;
 
   private final IntObjectHashMap<Running> operators = new IntObjectHashMap<>();
+  private final CacheEvictor evictor = new CacheEvictor(operators);
   private final Map<RelationId, Running> tables = new TreeMap<>();
   private final Map<Integer, Running> timeTests = new TreeMap<>();
   private final DeferredInput deferredInput;
@@ -388,8 +389,13 @@ final class Flow implements ShardFlow {
   }
 
   @Override
-  public Eviction shrink(long bytes) {
-    return Eviction.free(bytes, operators);
+  public Eviction shrink(long neededBytes, long wantedBytes) {
+    return evictor.free(neededBytes, wantedBytes);
+  }
+
+  @Override
+  public void regrow(long roomBytes) {
+    evictor.regrow(roomBytes);
   }
 
   @Override

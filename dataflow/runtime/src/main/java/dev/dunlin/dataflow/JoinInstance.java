@@ -199,6 +199,13 @@ final class JoinInstance implements Multiplier {
   }
 
   @Override
+  public void regrow() {
+    if (sides != null) {
+      sides.arrangements().forEach(Arrangement::regrow);
+    }
+  }
+
+  @Override
   public long rowCount() {
     return 0;
   }

@@ -46,6 +46,12 @@ interface OperatorInstance {
   /** Frees some of its caches. */
   default void shrink() {}
 
+  /** Frees some of what only late revisions need. */
+  default void evictPast() {}
+
+  /** There is room again for all that {@link #shrink} has freed. */
+  default void regrow() {}
+
   /** About how much memory its own state holds. */
   default long bytes() {
     return 0;

@@ -210,8 +210,14 @@ public interface ShardFlow {
   /** About how much memory the operators' state holds. */
   long bytes();
 
-  /** Evicts operators' caches until about this much is free. It goes by the last {@link #bytes}. */
-  Eviction shrink(long bytes);
+  /**
+   * Evicts operators' caches until about {@code wantedBytes} are free. If past windows give {@code
+   * neededBytes}, nothing else goes. It goes by the last {@link #bytes}.
+   */
+  Eviction shrink(long neededBytes, long wantedBytes);
+
+  /** Lets caches that were evicted fill again, as far as this room holds them. */
+  void regrow(long roomBytes);
 
   /**
    * Brings the operators' caches up to date with a checkpoint that follows the tree's cut. No epoch

@@ -185,6 +185,16 @@ class StatefulInstance implements OperatorInstance {
   }
 
   @Override
+  public void evictPast() {
+    state.evictPast();
+  }
+
+  @Override
+  public void regrow() {
+    state.regrow();
+  }
+
+  @Override
   public long storedBytes() {
     long rowCount = 0;
     for (ObjectCursor<RowSet> part : stores.values()) {

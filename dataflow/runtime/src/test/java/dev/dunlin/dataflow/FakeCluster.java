@@ -296,7 +296,9 @@ final class FakeCluster {
       }
       var _ = state().takeCheckpoints();
       if (evicts) {
-        var _ = flow.shrink(random.nextLong(1 + 2 * flow.bytes()));
+        long bytes = random.nextLong(1 + 2 * flow.bytes());
+        var _ = flow.shrink(bytes % 3 == 0 ? 0 : bytes, bytes);
+        flow.regrow(bytes % 2 * bytes);
       }
     }
 

@@ -51,6 +51,12 @@ public final class LocalShards {
   /** With more epochs unfinished, a node has no time for work that can wait. */
   private static final int SLACK_EPOCHS_MAX = 4;
 
+  /**
+   * In a larger cluster both followers keep a shard warm. A random 5% of 128 nodes has some shard's
+   * owner and first standby a quarter of the time, and of 800 nearly always.
+   */
+  private static final int ONE_STANDBY_MEMBERS_MAX = 128;
+
   /** Whoever streams the owned shards' steps to their migration replicas. */
   public interface Tap {
     void took(LocalShard localShard, Step step);
@@ -231,16 +237,17 @@ public final class LocalShards {
     Stream.concat(ownedIds.stream(), shards.keySet().stream())
         .filter(id -> !localShards.containsKey(id))
         .forEach(this::renew);
-    listOwned();
     warm.keep(toKeepWarm(ring, self));
+    listOwned();
   }
 
   /** A node that owns no shard hears of no cuts, and one that is still copying cannot open them. */
   private List<Shard> toKeepWarm(Ring ring, NodeId self) {
+    boolean warmsBoth = ring.roster().members().size() > ONE_STANDBY_MEMBERS_MAX;
     return ring.keptBy(self).stream()
-        .filter(
-            shard -> shard.standby().equals(Optional.of(self)) && shard.complete().contains(self))
-        .filter(shard -> !owned.isEmpty() && !localShards.containsKey(shard.id()))
+        .filter(shard -> warmsBoth || shard.standby().equals(Optional.of(self)))
+        .filter(shard -> shard.complete().contains(self))
+        .filter(shard -> !ownedIds.isEmpty() && !localShards.containsKey(shard.id()))
         .toList();
   }
 
@@ -379,7 +386,7 @@ public final class LocalShards {
     ownedWorkers = owned.stream().map(LocalShard::worker).toList();
     List<LocalShard> running =
         localShards.values().stream().filter(each -> each.isOwned || each.isMigrating).toList();
-    cacheBudget.shareAmong(running.size());
+    cacheBudget.shareAmong(running.size(), warm.count());
     int sharers = Math.max(1, owned.size());
     running.forEach(
         each -> each.worker().admin().limitDifferences(memory.answerBytesMax(), sharers));

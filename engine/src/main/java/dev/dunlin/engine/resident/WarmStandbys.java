@@ -64,6 +64,11 @@ final class WarmStandbys {
     return replicas.values();
   }
 
+  /** With those that have not begun. */
+  int count() {
+    return replicas.size() + cold.size();
+  }
+
   /** Keeps these shards warm from now on, and no others. */
   void keep(List<Shard> shards) {
     cold.clear();

@@ -10,21 +10,27 @@ import java.util.function.LongSupplier;
 /**
  * The memory that all caches of a node's shards share: the filters and indexes of their segments,
  * and what operators keep of their stores. A shard may take more than an even share while the
- * others leave room.
+ * others leave room. Standbys have smaller shares, which running shards cannot take from them.
  */
 public final class CacheBudget {
+  /** A running shard's share is this many times a standby's. */
+  private static final int RUNNING_PARTS = 3;
+
+  /** Caches refill only while this part of the budget stays free. */
+  private static final int SPARE_PART = 8;
+
   private final LongSupplier bytesMax;
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong unevictableBytes = new AtomicLong();
-  private volatile int shardCount = 1;
+  private volatile int partCount = RUNNING_PARTS;
 
   public CacheBudget(LongSupplier bytesMax) {
     this.bytesMax = bytesMax;
   }
 
   /** Any thread may call. */
-  public void shareAmong(int shards) {
-    shardCount = Math.max(1, shards);
+  public void shareAmong(int running, int standbys) {
+    partCount = RUNNING_PARTS * Math.max(1, running) + standbys;
   }
 
   /**
@@ -32,6 +38,14 @@ public final class CacheBudget {
    */
   public long unevictableBytes() {
     return unevictableBytes.get();
+  }
+
+  private long partBytes() {
+    return bytesMax.getAsLong() / partCount;
+  }
+
+  private long roomBytes() {
+    return bytesMax.getAsLong() - usedBytes.get();
   }
 
   Account open(LsmTree state, ShardFlow flow) {
@@ -44,6 +58,7 @@ public final class CacheBudget {
     private final ShardFlow flow;
     private volatile long heldBytes;
     private long keptBytes;
+    private long heldAfterEviction;
     private volatile Optional<Eviction.Pinned> pinned = Optional.empty();
 
     private Account(LsmTree state, ShardFlow flow) {
@@ -57,34 +72,57 @@ public final class CacheBudget {
     }
 
     long shareBytes() {
-      return bytesMax.getAsLong() / shardCount;
+      return RUNNING_PARTS * partBytes();
     }
 
     /** Weighs the caches, evicts what is too much, and says how much the shard then holds. */
     long settle(long otherBytes) {
-      long operatorBytes = flow.bytes();
-      hold(otherBytes + operatorBytes + state.cacheBytes());
-      long excessBytes = Math.min(usedBytes.get() - bytesMax.getAsLong(), heldBytes - shareBytes());
-
-      // A little more goes, so that the next epochs need not evict again.
-      Eviction eviction =
-          excessBytes > 0 ? flow.shrink(excessBytes + shareBytes() / 8) : Eviction.NONE;
-      operatorBytes -= eviction.freedBytes();
-      hold(heldBytes - eviction.freedBytes());
+      hold(otherBytes + flow.bytes() + state.cacheBytes());
+      long excessBytes = excessOver(shareBytes());
+      Eviction eviction = resize(excessBytes, shareBytes());
       pinned = eviction.pinned();
-      keep(eviction.freedBytes() < excessBytes ? otherBytes + operatorBytes : 0);
+      keep(excessBytes > 0 && eviction.freedBytes() < excessBytes ? otherBytes + flow.bytes() : 0);
 
       // Every write asks the filters, so operators cannot push them below half of the share.
-      state.limitCache(Math.max(shareBytes() / 2, shareBytes() - otherBytes - operatorBytes));
+      state.limitCache(Math.max(shareBytes() / 2, shareBytes() - otherBytes - flow.bytes()));
       return heldBytes;
     }
 
-    /** Weighs the caches of a shard that is only kept warm, and says whether they may stay. */
-    boolean fitInSpareRoom() {
+    /** The same for a standby. Says whether its operators' caches may stay. */
+    boolean settleStandby() {
       hold(flow.bytes() + state.cacheBytes());
-      state.limitCache(shareBytes() / 2);
-      // The rest is for the running shards to grow into until the next cut.
-      return usedBytes.get() <= bytesMax.getAsLong() / 8 * 7;
+      long excessBytes = excessOver(partBytes());
+      Eviction eviction = resize(excessBytes, partBytes());
+      state.limitCache(
+          Math.min(shareBytes() / 2, Math.max(partBytes() / 2, state.cacheBytes() + roomBytes())));
+      return excessBytes <= 0 || eviction.freedBytes() > 0 || flow.bytes() <= partBytes();
+    }
+
+    private long excessOver(long shareBytes) {
+      return Math.min(-roomBytes(), heldBytes - shareBytes);
+    }
+
+    /**
+     * Past windows go before the budget is used up, whatever the shard's share. Otherwise they
+     * would push out what another shard needs in every epoch.
+     */
+    private Eviction resize(long excessBytes, long shareBytes) {
+      long stepBytes = shareBytes / SPARE_PART;
+      long spareBytes = roomBytes() - bytesMax.getAsLong() / SPARE_PART;
+      heldAfterEviction = Math.min(heldAfterEviction, heldBytes);
+      if (excessBytes <= 0 && (spareBytes >= 0 || heldBytes - heldAfterEviction < stepBytes / 4)) {
+        if (spareBytes > 0) {
+          flow.regrow(spareBytes / partCount * RUNNING_PARTS);
+        }
+        return Eviction.NONE;
+      }
+      // A little more goes, so that the next epochs need not evict again.
+      Eviction eviction =
+          flow.shrink(
+              excessBytes > 0 ? excessBytes : Long.MIN_VALUE, Math.max(0, excessBytes) + stepBytes);
+      hold(heldBytes - eviction.freedBytes());
+      heldAfterEviction = heldBytes;
+      return eviction;
     }
 
     /**

@@ -28,7 +28,9 @@ final class CacheWarmer {
   /** The rows of a checkpoint are all in memory at once, so it may be this many memtables long. */
   private static final int INCREMENT_MEMTABLES_MAX = 4;
 
-  /** Caches that did not fit are left empty for this many cuts, and twice as many each time. */
+  /**
+   * Caches that could not shrink are left empty for this many cuts, and twice as many each time.
+   */
   private static final int REST_CUTS_MIN = 8;
 
   private static final int REST_CUTS_MAX = 512;
@@ -133,7 +135,7 @@ final class CacheWarmer {
         writtenTables.pollFirstEntry();
       }
     }
-    if (!isAwaited && !caches.fitInSpareRoom()) {
+    if (!isAwaited && !caches.settleStandby()) {
       rest();
     }
     queueStep();
@@ -181,7 +183,7 @@ final class CacheWarmer {
       restingCuts--;
       readFrom(SegmentManifest.EMPTY);
       goal.manifest().release().run();
-      var _ = caches.fitInSpareRoom();
+      var _ = caches.settleStandby();
     } else {
       readFrom(goal.manifest());
     }

@@ -148,6 +148,16 @@ public final class AggregateState implements OperatorState, Warmable {
   }
 
   @Override
+  public void evictPast() {
+    caches.forEach(each -> each.olderPast().ifPresent(each::evict));
+  }
+
+  @Override
+  public void regrow() {
+    caches.forEach(KeyCache::regrow);
+  }
+
+  @Override
   public long bytes() {
     return caches.stream().mapToLong(KeyCache::bytes).sum();
   }

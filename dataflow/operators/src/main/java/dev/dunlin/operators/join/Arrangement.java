@@ -30,6 +30,7 @@ public final class Arrangement {
   /** A read by key costs about as much as caching this many rows. */
   private static final int MISS_COST_ROWS = 64;
 
+  private static final long UNLIMITED_BYTES = Long.MAX_VALUE / 2;
   private static final int READ_ROWS_MAX = 4096;
   private static final int FILL_ROWS_MIN = 1024;
   private static final int FILL_ROWS_MAX = 16_384;
@@ -47,7 +48,7 @@ public final class Arrangement {
 
   private @Nullable RowCache cache;
   private Arc cached = Arc.EMPTY;
-  private long bytesMax;
+  private long bytesMax = UNLIMITED_BYTES;
   private long cacheVersion;
   private long fillCreditRows;
 
@@ -61,7 +62,6 @@ public final class Arrangement {
     this.key = key;
     this.stored = stored;
     this.caches = caches;
-    bytesMax = Long.MAX_VALUE / 2;
   }
 
   /** About how much memory the cache holds. */
@@ -75,6 +75,11 @@ public final class Arrangement {
       bytesMax = bytes() / 2;
       dropCache();
     }
+  }
+
+  /** Lifts the limit that {@link #shrink} has set. */
+  public void regrow() {
+    bytesMax = UNLIMITED_BYTES;
   }
 
   /** A read that is under way goes on. */

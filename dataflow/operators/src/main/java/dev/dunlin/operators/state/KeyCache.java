@@ -9,6 +9,7 @@ import dev.dunlin.segment.Snapshot;
 import dev.dunlin.segment.TimeRange;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
@@ -210,8 +211,7 @@ public final class KeyCache {
       evict(_ -> isWorthEmptying());
       return;
     }
-    int[] samples = new int[SAMPLES];
-    Arrays.setAll(samples, at -> table.size() / SAMPLES * at);
+    int[] samples = sampleIds();
     long current = currentTime();
     IntPredicate isPast = id -> timeOf(id) < current;
     long[] uses = table.numbers(samples, LAST_USE);
@@ -220,6 +220,35 @@ public final class KeyCache {
         Ids.where(samples, isPast).length >= SAMPLES / 4
             ? isPast
             : id -> table.number(id, LAST_USE) <= uses[SAMPLES / 2]);
+  }
+
+  /** A test for the keys of the older half of the past windows, unless those are very few. */
+  public Optional<IntPredicate> olderPast() {
+    if (calls < SAMPLES / 4 || table.size() <= PRECIOUS_KEYS_MAX) {
+      return Optional.empty();
+    }
+    long current = currentTime();
+    long[] past =
+        Arrays.stream(sampleIds())
+            .mapToLong(this::timeOf)
+            .filter(time -> time < current)
+            .sorted()
+            .toArray();
+    return past.length < SAMPLES / 8
+        ? Optional.empty()
+        : Optional.of(id -> timeOf(id) <= past[past.length / 2]);
+  }
+
+  /** Memory is no longer short, so a fill need only pay for itself once. */
+  public void regrow() {
+    reluctance = 1;
+    nextCheckRows = MISS_COST_ROWS;
+  }
+
+  private int[] sampleIds() {
+    int[] samples = new int[SAMPLES];
+    Arrays.setAll(samples, at -> table.size() / SAMPLES * at);
+    return samples;
   }
 
   public long bytes() {

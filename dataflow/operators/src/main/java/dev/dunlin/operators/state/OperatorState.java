@@ -41,8 +41,14 @@ public interface OperatorState {
   /** To be called every few minutes. What has gone quiet leaves the cache. */
   default void age() {}
 
+  /** Frees the older half of the past windows, which only late revisions need. */
+  default void evictPast() {}
+
   /** Frees much of the cache, beginning with what is least likely to be needed. */
   default void shrink() {}
+
+  /** There is room again for all that {@link #shrink} has freed, so scans may refill the cache. */
+  default void regrow() {}
 
   /** About how much memory the cache holds. */
   default long bytes() {

@@ -49,6 +49,9 @@ public final class PrefilterState implements OperatorState, Warmable {
   private static final int COMING_WINDOWS = 2;
   private static final int BUSY_ROWS_MIN = 8;
 
+  /** An earlier window is past once it has not had most of the rows for so many calls. */
+  private static final int PAST_CALLS = 8;
+
   /** Scanning this many rows costs about as much as one lookup. */
   private static final int FILLED_PER_ROW = 16;
 
@@ -67,6 +70,8 @@ public final class PrefilterState implements OperatorState, Warmable {
   private Cache others;
   private long rowsInAge;
   private int idleAges;
+  private long calls;
+  private long busyWindow = Long.MIN_VALUE;
   private long releasedLead;
 
   private final class Cache {
@@ -76,6 +81,7 @@ public final class PrefilterState implements OperatorState, Warmable {
     @Nullable PrefilterCells fresh;
 
     long rowsInAge;
+    long busyAtCall;
 
     Cache(boolean isComplete) {
       cells = new PrefilterCells(bounds, isComplete);
@@ -150,6 +156,22 @@ public final class PrefilterState implements OperatorState, Warmable {
   }
 
   @Override
+  public void evictPast() {
+    List<Cache> past =
+        byWindow.entrySet().stream()
+            .filter(each ->
+                each.getKey() < busyWindow && calls - each.getValue().busyAtCall > PAST_CALLS)
+            .map(Map.Entry::getValue)
+            .toList();
+    drop(past.subList(0, Math.ceilDiv(past.size(), 2))::contains);
+  }
+
+  @Override
+  public void regrow() {
+    overgrown.clear();
+  }
+
+  @Override
   public long bytes() {
     return others.cells.bytes() + byWindow.values().stream().mapToLong(Cache::bytes).sum();
   }
@@ -218,11 +240,17 @@ public final class PrefilterState implements OperatorState, Warmable {
     if (rowCount < BUSY_ROWS_MIN || 2 * rowCount < masked.size()) {
       return;
     }
+    calls++;
+    busyWindow = window;
     if (byWindow.size() < WINDOWS_MAX) {
       byWindow.computeIfAbsent(window, _ -> new Cache(false));
     }
     Cache cache = byWindow.get(window);
-    if (cache != null && !overgrown.contains(window)) {
+    if (cache == null) {
+      return;
+    }
+    cache.busyAtCall = calls;
+    if (!overgrown.contains(window)) {
       cache.cells.fill((long) FILLED_PER_ROW * rowCount, () -> storedIn(window, stores));
     }
   }
