@@ -50,8 +50,9 @@ final class CatalogWeight {
           : batch.steps().stream().mapToLong(CatalogWeight::of).sum();
     } else if (definition instanceof Definition.Prepare(Definition.Batch batch)) {
       return batch.steps().stream().mapToLong(CatalogWeight::of).sum();
-    } else if (definition instanceof Definition.Replace replace) {
-      return replace.views().stream().mapToLong(CatalogWeight::of).sum();
+    } else if (definition instanceof Definition.Replace
+        || definition instanceof Definition.Migrate) {
+      return definition.viewsToBuild().stream().mapToLong(CatalogWeight::of).sum();
     } else if (definition instanceof Definition.Restore(RestoreStep.Begin begin)) {
       return begin.catalog().relations().stream().mapToLong(CatalogWeight::of).sum();
     }

@@ -128,6 +128,7 @@ final class Definitions {
               definition.definedName().orElseThrow();
           case Definition.ChangeAccess(AccessChange change) -> change.tag();
           case Definition.ChangeConnector(ConnectorChange change) -> change.name();
+          case Definition.Migrate migrate -> migrate.migration().name();
           case Definition.Alter alter -> alter.table();
           case Definition.ChangeTables _,
               Definition.Batch _,

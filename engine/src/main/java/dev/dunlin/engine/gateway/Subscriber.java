@@ -10,6 +10,7 @@ import dev.dunlin.engine.message.ChangeRange;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.CatalogVersion;
+import dev.dunlin.plan.Migrations;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
@@ -65,6 +66,9 @@ final class Subscriber {
 
   /** Whether the relation has given way to other columns, so that only its changes are left. */
   private boolean isReplaced;
+
+  /** The count of migrations at which its table was last seen to have the same columns. */
+  private long migrationsSeen;
 
   private QueryVersions queryVersions;
 
@@ -336,7 +340,7 @@ final class Subscriber {
     history.read(
         large.nextSlice(version),
         rows -> {
-          if (number != fetchCount) {
+          if (number != fetchCount || endsAtNewColumns()) {
             return;
           }
           if (large.took(heapBytes(rows), wantedBytes)) {
@@ -511,9 +515,27 @@ final class Subscriber {
     attach(newest, queryVersions);
   }
 
+  /**
+   * A table keeps its id when a column is dropped or widened, but the client's types do not fit.
+   */
+  private boolean endsAtNewColumns() {
+    CatalogVersion catalog = gatewayContext.epochCatalog().catalog();
+    if (catalog.migrations().count() != migrationsSeen
+        && catalog.find(relation.id()).orElse(null) instanceof Relation.Table now
+        && !Migrations.fitsSubscribersOf(relation.fields(), now)) {
+      subscriberBuffer.end(Migrations.columnsChanged(now));
+      return true;
+    }
+    migrationsSeen = catalog.migrations().count();
+    return false;
+  }
+
   /** {@code rows} is null for mere progress. */
   private void give(long version, @Nullable List<Tagged> rows, long bytes) {
     check(version > given, "a subscription went from version %d to %d", given, version);
+    if (endsAtNewColumns()) {
+      return;
+    }
     // Progress has no cause, and is too common to look one up for.
     ChangeCause cause = rows == null ? ChangeCause.WRITE : causeOf(version);
     given = version;

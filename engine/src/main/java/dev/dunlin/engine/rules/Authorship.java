@@ -3,6 +3,7 @@ package dev.dunlin.engine.rules;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Level;
+import dev.dunlin.plan.Migration;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.plan.access.Permissions;
@@ -52,6 +53,12 @@ public final class Authorship {
       }
       case Definition.Alter _, Definition.ChangeTables _ ->
           throw Permissions.denied("to alter a table");
+      case Definition.Migrate(Migration migration) -> {
+        if (catalog.find(migration.name()).orElse(null) instanceof Relation.Table) {
+          throw Permissions.denied("to alter a table");
+        }
+        catalog.find(migration.name()).ifPresent(view -> permissions.checkOwns(view.name()));
+      }
       case Definition.Restore _ -> throw Permissions.denied("to restore a backup");
       case Definition.ChangeConnector _ -> throw deniedConnectors();
       case Definition.Uncommitted uncommitted -> check(uncommitted.creation(), author, catalog);

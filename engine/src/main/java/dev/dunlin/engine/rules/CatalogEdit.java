@@ -7,6 +7,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Alteration;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Migration;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.StagingTable;
@@ -37,6 +38,9 @@ final class CatalogEdit {
 
     /** Throws if one is about to take this name, other than those that {@code own} has prepared. */
     void checkNameIsFree(String name, Optional<StagedName> own);
+
+    /** Throws if any other than those has this relation or its names in its definition. */
+    void checkNoneMentions(Relation relation, Optional<StagedName> own);
   }
 
   /** The views that were dropped before they were built. */
@@ -110,6 +114,9 @@ final class CatalogEdit {
       case Definition.ChangeConnector(ConnectorChange change) -> {
         return connect(change);
       }
+      case Definition.Migrate(Migration migration) -> {
+        return migrate(migration);
+      }
       case Definition.Alter alter -> {
         return alter(alter);
       }
@@ -119,7 +126,7 @@ final class CatalogEdit {
       case Definition.ReplacePlain replace -> replace(replace.view());
       case Definition.Replace replace -> {
         PlainViews.checkAllFit(replace, catalog);
-        addViews(replace.views());
+        addViews(ViewChange.of(replace.views(), catalog));
       }
       case Definition.Prepare(Definition.Batch batch) -> prepare(batch, author);
       case Definition.Batch batch when batch.preparation().isPresent() ->
@@ -153,7 +160,7 @@ final class CatalogEdit {
       if (relation instanceof Relation.Table table
           && catalog
               .find(table.id())
-              .filter(old -> old.fields().equals(table.fields()))
+              .filter(old -> old.fields().size() == table.fields().size())
               .isEmpty()) {
         tables.add(table);
       }
@@ -202,8 +209,8 @@ final class CatalogEdit {
     }
   }
 
-  private void addViews(List<Relation.View> bound) {
-    for (Relation.View numbered : ViewChange.of(bound, catalog).views()) {
+  private void addViews(ViewChange change) {
+    for (Relation.View numbered : change.views()) {
       Optional<Relation.View> last = catalog.find(numbered.name()).map(Relation.View.class::cast);
       if (last.isPresent() && predecessors.containsKey(last.get().id())) {
         // That version was never live, so subscribers go straight from the one before it.
@@ -245,7 +252,7 @@ final class CatalogEdit {
       return false;
     }
     if (create.relation() instanceof Relation.View view) {
-      addViews(List.of(view));
+      addViews(ViewChange.of(List.of(view), catalog));
       return true;
     }
     Relation relation = catalog.numbered(create.relation());
@@ -299,6 +306,18 @@ final class CatalogEdit {
     }
     catalog = catalog.altered(table, version);
     return !table.equals(relation);
+  }
+
+  private boolean migrate(Migration migration) {
+    Relation target = MigrationRules.target(migration, catalog).orElse(null);
+    if (target == null) {
+      return false;
+    }
+    builds.checkNoneMentions(target, preparation);
+    migration.newName().ifPresent(name -> builds.checkNameIsFree(name, preparation));
+    addViews(ViewChange.of(migration, catalog));
+    catalog = MigrationRules.apply(migration, target, catalog, version);
+    return true;
   }
 
   private void changeTables(Definition.ChangeTables definition) {

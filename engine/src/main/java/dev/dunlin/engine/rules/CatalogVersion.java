@@ -9,6 +9,7 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.DefinitionCodec;
 import dev.dunlin.plan.Level;
+import dev.dunlin.plan.Migrations;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
@@ -151,6 +152,11 @@ public final class CatalogVersion implements Catalog {
   }
 
   @Override
+  public Migrations migrations() {
+    return tableDates.migrations();
+  }
+
+  @Override
   public Connectors connectors() {
     return connectors;
   }
@@ -223,6 +229,7 @@ public final class CatalogVersion implements Catalog {
     connectors.write(out);
     if (level.isAtLeast(Level.V7)) {
       uncommitted.write(out);
+      migrations().write(out);
     }
     out.writeList(
         relations(),
@@ -244,6 +251,9 @@ public final class CatalogVersion implements Catalog {
             level,
             numbering,
             level.isAtLeast(Level.V7) ? OpenTransactions.read(in) : OpenTransactions.NONE);
+    if (level.isAtLeast(Level.V7)) {
+      catalog = catalog.with(catalog.tableDates.with(Migrations.read(in)));
+    }
     in.readList(from -> new Entry(DefinitionCodec.readRelation(from), QueryVersions.read(from)))
         .forEach(catalog::put);
     return catalog;
@@ -294,6 +304,14 @@ public final class CatalogVersion implements Catalog {
     next.byName.remove(require(table.id()).name());
     next.byName.put(table.name(), table);
     return next.with(tableDates.with(table, version).alteredAt(version));
+  }
+
+  /** With all its relations as a migration of one has left them, under the same ids. */
+  CatalogVersion migrated(Relation old, List<Relation> relations, long version) {
+    CatalogVersion next = without(List.of());
+    next.byName.remove(old.name());
+    relations.forEach(relation -> next.put(new Entry(relation, queryVersions(relation))));
+    return next.with(tableDates.with(migrations().after(old, this)).alteredAt(version));
   }
 
   /** See {@link TableDates#remembering}. */

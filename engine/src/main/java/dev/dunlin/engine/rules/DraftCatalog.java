@@ -3,6 +3,8 @@ package dev.dunlin.engine.rules;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Migration;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.StagedName;
 import java.util.Optional;
 import java.util.Set;
@@ -63,7 +65,11 @@ public final class DraftCatalog {
   public void vet(Definition definition, int firstNumber) {
     if (!definition.viewsToBuild().isEmpty()) {
       CatalogVersion numbers = catalog.numberingFrom(firstNumber);
-      ViewVetting.check(ViewChange.of(definition.viewsToBuild(), numbers), numbers);
+      ViewVetting.check(
+          definition instanceof Definition.Migrate(Migration migration)
+              ? ViewChange.of(migration, numbers)
+              : ViewChange.of(definition.viewsToBuild(), numbers),
+          numbers);
     }
   }
 
@@ -76,5 +82,8 @@ public final class DraftCatalog {
     /** The commit waits for any build that is in its way by then. */
     @Override
     public void checkNameIsFree(String name, Optional<StagedName> own) {}
+
+    @Override
+    public void checkNoneMentions(Relation relation, Optional<StagedName> own) {}
   }
 }

@@ -2,6 +2,7 @@ package dev.dunlin.engine.rules;
 
 import dev.dunlin.core.RelationId;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Migration;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import java.util.HashMap;
@@ -34,6 +35,8 @@ final class DraftNumbers {
               replace.plainReaders().stream().map(this::real).toList());
       case Definition.ReplacePlain(Relation.PlainView view) ->
           new Definition.ReplacePlain(real(view));
+      case Definition.Migrate(Migration migration) ->
+          new Definition.Migrate(migration.renumbered(this::real, this::real));
       default -> step;
     };
   }
@@ -75,8 +78,6 @@ final class DraftNumbers {
   }
 
   private List<Relation.PlainView.Input> real(List<Relation.PlainView.Input> inputs) {
-    return inputs.stream()
-        .map(input -> new Relation.PlainView.Input(input.name(), real(input.id()), input.columns()))
-        .toList();
+    return inputs.stream().map(input -> input.withId(real(input.id()))).toList();
   }
 }

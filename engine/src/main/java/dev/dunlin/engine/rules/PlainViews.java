@@ -52,6 +52,7 @@ final class PlainViews {
   /** Throws if something that the view reads is gone, has been replaced, or is the view itself. */
   static void checkInputs(Relation.PlainView view, CatalogVersion catalog) {
     view.inputs().forEach(input -> catalog.require(input.id()));
+    MigrationRules.checkInputsStayed(view, catalog);
     Set<RelationId> seen = new HashSet<>();
     Deque<RelationId> waiting = new ArrayDeque<>(Drops.inputs(view, catalog));
     while (!waiting.isEmpty()) {

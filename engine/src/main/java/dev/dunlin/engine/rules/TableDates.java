@@ -4,6 +4,7 @@ import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.plan.Migrations;
 import dev.dunlin.plan.Relation;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +18,12 @@ import java.util.TreeMap;
  * @param ended the retentions that have been reset or dropped, oldest first. A subscriber may
  *     resume among their expiries
  */
-public record TableDates(long lastAltered, Map<RelationId, Long> retainedFrom, List<Ended> ended) {
-  static final TableDates NONE = new TableDates(0, Map.of(), List.of());
+public record TableDates(
+    long lastAltered,
+    Map<RelationId, Long> retainedFrom,
+    List<Ended> ended,
+    Migrations migrations) {
+  static final TableDates NONE = new TableDates(0, Map.of(), List.of(), Migrations.NONE);
 
   /** A table had a retention from one version on, and has had none since {@code until}. */
   public record Ended(long from, long until) {}
@@ -43,7 +48,11 @@ public record TableDates(long lastAltered, Map<RelationId, Long> retainedFrom, L
   }
 
   TableDates alteredAt(long version) {
-    return new TableDates(version, retainedFrom, ended);
+    return new TableDates(version, retainedFrom, ended, migrations);
+  }
+
+  TableDates with(Migrations others) {
+    return new TableDates(lastAltered, retainedFrom, ended, others);
   }
 
   TableDates with(Relation relation, long version) {
@@ -53,7 +62,7 @@ public record TableDates(long lastAltered, Map<RelationId, Long> retainedFrom, L
     }
     Map<RelationId, Long> more = new TreeMap<>(retainedFrom);
     more.putIfAbsent(table.id(), version);
-    return new TableDates(lastAltered, more, ended);
+    return new TableDates(lastAltered, more, ended, migrations);
   }
 
   /**
@@ -73,16 +82,20 @@ public record TableDates(long lastAltered, Map<RelationId, Long> retainedFrom, L
 
   private TableDates with(Ended past) {
     List<Ended> latest = ended.subList(Math.max(0, ended.size() + 1 - ENDED_MAX), ended.size());
-    return new TableDates(lastAltered, retainedFrom, Lists.concat(latest, List.of(past)));
+    return new TableDates(
+        lastAltered, retainedFrom, Lists.concat(latest, List.of(past)), migrations);
   }
 
   TableDates without(Relation relation) {
     Map<RelationId, Long> fewer = new TreeMap<>(retainedFrom);
-    return fewer.remove(relation.id()) == null ? this : new TableDates(lastAltered, fewer, ended);
+    return fewer.remove(relation.id()) == null
+        ? this
+        : new TableDates(lastAltered, fewer, ended, migrations);
   }
 
   /**
    * Format 4 kept no ended retentions. The complement of the first number says that they follow.
+   * The catalog writes the migrations, from level 7 on.
    */
   void write(WireWriter out) {
     out.writeLong(~lastAltered)
@@ -95,6 +108,7 @@ public record TableDates(long lastAltered, Map<RelationId, Long> retainedFrom, L
     return new TableDates(
         first < 0 ? ~first : first,
         in.readMap(RelationId::read, WireReader::readLong),
-        first < 0 ? in.readList(from -> new Ended(from.readLong(), from.readLong())) : List.of());
+        first < 0 ? in.readList(from -> new Ended(from.readLong(), from.readLong())) : List.of(),
+        Migrations.NONE);
   }
 }

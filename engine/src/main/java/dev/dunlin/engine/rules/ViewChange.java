@@ -5,6 +5,7 @@ import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Planner;
 import dev.dunlin.operators.Faults;
 import dev.dunlin.plan.Level;
+import dev.dunlin.plan.Migration;
 import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
@@ -38,7 +39,20 @@ public record ViewChange(List<Relation.View> views, List<Relation.View> replaced
     if (last.isPresent() && !ids(replaced).equals(ids(bound))) {
       throw Violations.replaced(first.name());
     }
+    MigrationRules.checkInputsStayed(first, catalog);
+    if (!bound.stream().skip(1).allMatch(view -> MigrationRules.hasLiveNames(view, catalog))) {
+      throw Violations.replaced(first.name());
+    }
     return numbered(bound, replaced, catalog);
+  }
+
+  /** The new versions that a migration brings, once {@link MigrationRules} has checked it. */
+  static ViewChange of(Migration migration, CatalogVersion catalog) {
+    List<Relation.View> bound = migration.dependents().views();
+    return numbered(
+        bound,
+        bound.stream().map(view -> (Relation.View) catalog.require(view.id())).toList(),
+        catalog);
   }
 
   /**

@@ -115,6 +115,18 @@ final class ViewChanges implements CatalogEdit.Builds {
     }
   }
 
+  @Override
+  public void checkNoneMentions(Relation relation, Optional<StagedName> own) {
+    Optional<Long> ownTicket = own.flatMap(prepared::ticketOf);
+    if (!postponed.all().isEmpty()
+        || byTicket.entrySet().stream()
+            .filter(entry -> !ownTicket.equals(Optional.of(entry.getKey())))
+            .flatMap(entry -> entry.getValue().views().stream())
+            .anyMatch(view -> MigrationRules.mentions(view, relation))) {
+      throw Violations.replaced(relation.name());
+    }
+  }
+
   /** Starts to build some views, and returns the catalog with their numbers taken. */
   CatalogVersion begin(long ticket, List<Relation.View> bound, CatalogVersion catalog) {
     ViewChange change = ViewChange.of(bound, catalog);
@@ -284,7 +296,8 @@ final class ViewChanges implements CatalogEdit.Builds {
     List<Relation.View> bound = views.stream().map(Rebinder.Rebound::view).toList();
     List<RelationId> ids = bound.stream().map(Relation::id).toList();
     List<Relation.View> due = RebuildScope.of(ids, catalog, planner::suspension);
-    if (!due.stream().map(Relation::id).toList().equals(ids)) {
+    if (!due.stream().map(Relation::id).toList().equals(ids)
+        || !bound.stream().allMatch(view -> MigrationRules.hasLiveNames(view, catalog))) {
       return catalog;
     }
     for (int place = 0; place < due.size(); place++) {

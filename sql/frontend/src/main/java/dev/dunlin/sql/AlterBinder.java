@@ -4,6 +4,7 @@ import dev.dunlin.core.Field;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Alteration;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.grammar.SqlParser.AddColumnContext;
 import dev.dunlin.sql.grammar.SqlParser.AlterTableContext;
 import dev.dunlin.sql.grammar.SqlParser.AlterationContext;
@@ -17,13 +18,29 @@ import dev.dunlin.sql.query.Defaults;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Names;
 import java.util.HashSet;
+import java.util.Locale;
 import java.util.Optional;
 
-/** Binds one ALTER TABLE. */
+/** Binds one ALTER of a table or a view. */
 final class AlterBinder {
   private AlterBinder() {}
 
   static Definition bind(AlterTableContext node, Binding binding) {
+    Relation.Kind kind =
+        node.TABLE() != null
+            ? Relation.Kind.TABLE
+            : node.MATERIALIZED() != null ? Relation.Kind.MATERIALIZED_VIEW : Relation.Kind.VIEW;
+    if (node.alteration().stream().anyMatch(MigrationBinder::takes)) {
+      return new Definition.Migrate(MigrationBinder.bind(node, kind, binding));
+    }
+    if (kind != Relation.Kind.TABLE) {
+      throw Errors.unsupported(
+          node.alteration(0),
+          "ALTER %s ... %s"
+              .formatted(
+                  kind.words().toUpperCase(Locale.ROOT),
+                  Names.keyword(node.alteration(0).getStart())));
+    }
     String table = Names.inPublicSchema(node.name());
     return new Definition.Alter(
         table,

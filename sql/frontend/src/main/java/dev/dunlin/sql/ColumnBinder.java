@@ -57,7 +57,7 @@ record ColumnBinder(Field field, Expr initial) {
     }
   }
 
-  private static Expr initial(OperandContext node, Field field, Binding binding) {
+  static Expr initial(OperandContext node, Field field, Binding binding) {
     binding.storeIn("a column default");
     Expr value = ExpressionBinder.ofDefault(binding).bind(node);
     if (!Symbols.isConstant(value)) {

@@ -181,7 +181,7 @@ final class Definitions {
 
   /** Adds a new relation's column to those that are taken, unless it cannot have that name. */
   static void claimColumnName(String name, Set<String> taken, ParserRuleContext node) {
-    if (Range.isHidden(name)) {
+    if (Range.isHidden(name) || Field.isDropped(name)) {
       throw Errors.at(
           node,
           SqlState.DUPLICATE_COLUMN,

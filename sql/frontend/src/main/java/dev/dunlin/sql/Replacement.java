@@ -21,6 +21,7 @@ import dev.dunlin.sql.query.DerivedTable;
 import dev.dunlin.sql.query.PlainViews;
 import dev.dunlin.sql.syntax.Errors;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,9 +41,36 @@ final class Replacement implements Catalog {
   private final Catalog before;
   private final Map<RelationId, Relation.View> views = new LinkedHashMap<>();
 
+  /** For a {@link Migration}: its table, and the plain views with other column types. */
+  private final Map<RelationId, Relation> shown = new HashMap<>();
+
   private Replacement(Binding statement) {
     this.statement = statement;
     before = statement.catalog();
+  }
+
+  static Replacement showing(Relation.Table altered, Binding binding) {
+    Replacement replacement = new Replacement(binding);
+    replacement.show(altered);
+    return replacement;
+  }
+
+  void show(Relation altered) {
+    shown.put(altered.id(), altered);
+  }
+
+  List<Relation.View> newViews() {
+    return List.copyOf(views.values());
+  }
+
+  /** Binds the text of a view of either kind, and keeps nothing of it. */
+  DerivedTable rowsOf(Relation view) {
+    Binding binding = statement.over(this);
+    if (view instanceof Relation.PlainView plain) {
+      return binding.plainViews().bindAgain(plain);
+    }
+    binding.beginStandingQuery();
+    return binding.plainViews().bindAgain((Relation.View) view);
   }
 
   static Definition.Replace of(Relation.View view, Binding binding) {
@@ -98,7 +126,9 @@ final class Replacement implements Catalog {
   }
 
   private Relation newest(Relation relation) {
-    return views.containsKey(relation.id()) ? views.get(relation.id()) : relation;
+    return views.containsKey(relation.id())
+        ? views.get(relation.id())
+        : shown.getOrDefault(relation.id(), relation);
   }
 
   private Definition.Replace replace(Relation.View last, Relation.View view) {
@@ -115,15 +145,12 @@ final class Replacement implements Catalog {
     // One over another plain view still fits if that one does.
     List<Relation.PlainView> plainReaders = Readers.plainOver(replaced, before);
     for (Relation.PlainView plain : plainReaders) {
-      PlainViews texts = statement.over(this).plainViews();
-      check(plain, last, () -> texts.bindAgain(plain));
+      check(plain, last, () -> rowsOf(plain));
     }
-    return new Definition.Replace(
-        List.copyOf(views.values()), plainReaders.stream().map(Relation::id).toList());
+    return new Definition.Replace(newViews(), plainReaders.stream().map(Relation::id).toList());
   }
 
-  private void bindAgain(
-      Relation.View view, Function<Supplier<DerivedTable>, DerivedTable> checking) {
+  void bindAgain(Relation.View view, Function<Supplier<DerivedTable>, DerivedTable> checking) {
     add(view, fromText(view, checking, statement.over(this)));
   }
 

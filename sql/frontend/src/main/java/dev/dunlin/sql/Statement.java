@@ -5,6 +5,7 @@ import dev.dunlin.core.Field;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
@@ -74,7 +75,7 @@ public sealed interface Statement {
         fields.add(new Field(CAUSE, Type.TEXT, true));
       }
       // A progress row has no values.
-      for (Field field : relation.fields()) {
+      for (Field field : DroppedColumns.hiddenIn(relation).fields()) {
         // A later query version may give a wide NUMERIC another scale.
         Type type = field.type().heldAsLong() ? field.type() : Type.of(field.type().kind());
         fields.add(new Field(field.name(), type, true));

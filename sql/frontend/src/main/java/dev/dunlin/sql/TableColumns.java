@@ -8,6 +8,7 @@ import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.SessionZone;
 import dev.dunlin.expr.value.Types;
+import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.LocalEventTime;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.grammar.SqlLexer;
@@ -27,7 +28,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +49,7 @@ final class TableColumns {
   /** The places of the named columns, or of all. */
   static List<Integer> places(Relation relation, @Nullable NamesContext names) {
     if (names == null) {
-      return IntStream.range(0, relation.fields().size()).boxed().toList();
+      return DroppedColumns.livePlaces(relation.fields());
     }
     Set<Integer> places = new LinkedHashSet<>();
     for (IdentifierContext name : names.identifier()) {
@@ -63,7 +63,7 @@ final class TableColumns {
   static int place(Relation relation, IdentifierContext column) {
     String name = Names.of(column);
     for (int place = 0; place < relation.fields().size(); place++) {
-      if (relation.fields().get(place).name().equals(name)) {
+      if (relation.fields().get(place).name().equals(name) && !Field.isDropped(name)) {
         return place;
       }
     }

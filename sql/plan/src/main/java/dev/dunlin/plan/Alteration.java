@@ -28,15 +28,10 @@ public sealed interface Alteration {
       implements Alteration {
     @Override
     public Relation.Table applyTo(Relation.Table table) {
-      if (table.fields().stream().anyMatch(other -> other.name().equals(field.name()))) {
-        if (ifNotExists) {
-          return table;
-        }
-        throw new SqlException(
-            SqlState.DUPLICATE_COLUMN,
-            "column \"%s\" of relation \"%s\" already exists"
-                .formatted(field.name(), table.name()));
+      if (ifNotExists && table.fields().stream().map(Field::name).anyMatch(field.name()::equals)) {
+        return table;
       }
+      checkIsFree(table, field.name());
       if (table.fields().size() >= COLUMNS_MAX) {
         throw new SqlException(
             SqlState.TOO_MANY_COLUMNS, "tables can have at most " + COLUMNS_MAX + " columns");
@@ -137,10 +132,19 @@ public sealed interface Alteration {
     return altered;
   }
 
+  /** Throws an error for the client if the table has a column of this name. */
+  static void checkIsFree(Relation.Table table, String column) {
+    if (table.fields().stream().map(Field::name).anyMatch(column::equals)) {
+      throw new SqlException(
+          SqlState.DUPLICATE_COLUMN,
+          "column \"%s\" of relation \"%s\" already exists".formatted(column, table.name()));
+    }
+  }
+
   /** The place of a column that an option names, or an error for the client. */
   static int place(Relation.Table table, String column) {
     int place = table.fields().stream().map(Field::name).toList().indexOf(column);
-    if (place < 0) {
+    if (place < 0 || Field.isDropped(column)) {
       throw new SqlException(
           SqlState.UNDEFINED_COLUMN,
           "column \"%s\" of relation \"%s\" does not exist".formatted(column, table.name()));

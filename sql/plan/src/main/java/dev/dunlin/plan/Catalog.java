@@ -37,6 +37,10 @@ public interface Catalog {
     return Access.NONE;
   }
 
+  default Migrations migrations() {
+    return Migrations.NONE;
+  }
+
   /** The sources and sinks. */
   default Connectors connectors() {
     return Connectors.NONE;

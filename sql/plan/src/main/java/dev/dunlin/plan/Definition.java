@@ -13,6 +13,7 @@ public sealed interface Definition {
     return switch (this) {
       case Create(Relation.View view, boolean _) -> List.of(view);
       case Replace replace -> replace.views();
+      case Migrate(Migration migration) -> migration.dependents().views();
       case Uncommitted uncommitted -> uncommitted.creation().viewsToBuild();
       case Prepare(Batch batch) ->
           batch.steps().stream().flatMap(step -> step.viewsToBuild().stream()).toList();
@@ -48,6 +49,9 @@ public sealed interface Definition {
 
   /** ALTER TABLE: all of the actions, or none. */
   record Alter(String table, boolean ifExists, List<Alteration> actions) implements Definition {}
+
+  /** One that has views to build must be a step of a {@linkplain Prepare prepared} commit. */
+  record Migrate(Migration migration) implements Definition {}
 
   /** A statement on users or grants. */
   record ChangeAccess(AccessChange change) implements Definition {}

@@ -27,6 +27,7 @@ public final class DefinitionCodec {
   private static final byte ROLLBACK = 81;
   private static final byte BATCH = 82;
   private static final byte PREPARE = 83;
+  private static final byte MIGRATE = 110;
   private static final byte REPLACE = 4;
   private static final byte CREATE_PLAIN = 10;
   private static final byte REPLACE_PLAIN = 11;
@@ -70,6 +71,7 @@ public final class DefinitionCodec {
           writePlain(
               view,
               out.writeByte(view.keepsZone() ? REPLACE_PLAIN : REPLACE_PLAIN_IN_READERS_ZONE));
+      case Definition.Migrate(Migration migration) -> migration.write(out.writeByte(MIGRATE));
       case Definition.Alter alter ->
           out.writeByte(ALTER)
               .writeString(alter.table())
@@ -120,6 +122,7 @@ public final class DefinitionCodec {
           new Definition.Create(readPlain(in, tag == CREATE_PLAIN), false);
       case REPLACE_PLAIN, REPLACE_PLAIN_IN_READERS_ZONE ->
           new Definition.ReplacePlain(readPlain(in, tag == REPLACE_PLAIN));
+      case MIGRATE -> new Definition.Migrate(Migration.read(in));
       case ALTER ->
           new Definition.Alter(in.readString(), in.readBoolean(), in.readList(Alteration::read));
       case CHANGE_TABLES ->
@@ -271,14 +274,32 @@ public final class DefinitionCodec {
         in.readList(DefinitionCodec::readInput));
   }
 
+  /** The complement of the id says that what migrations need follows, which format 6 lacked. */
   private static void writeInput(Relation.PlainView.Input input, WireWriter out) {
+    boolean isPlain =
+        input.equals(new Relation.PlainView.Input(input.name(), input.id(), input.columns(), 0));
     out.writeString(input.name())
-        .writeInt(input.id().number())
+        .writeInt(isPlain ? input.id().number() : ~input.id().number())
         .writeList(input.columns(), (column, to) -> to.writeString(column));
+    if (!isPlain) {
+      out.writeString(input.writtenName())
+          .writeList(input.writtenColumns(), (column, to) -> to.writeString(column))
+          .writeLong(input.boundAt());
+    }
   }
 
   private static Relation.PlainView.Input readInput(WireReader in) {
-    return new Relation.PlainView.Input(
-        in.readString(), RelationId.read(in), in.readList(WireReader::readString));
+    String name = in.readString();
+    int id = in.readInt();
+    List<String> columns = in.readList(WireReader::readString);
+    return id >= 0
+        ? new Relation.PlainView.Input(name, new RelationId(id), columns, 0)
+        : new Relation.PlainView.Input(
+            name,
+            new RelationId(~id),
+            columns,
+            in.readString(),
+            in.readList(WireReader::readString),
+            in.readLong());
   }
 }

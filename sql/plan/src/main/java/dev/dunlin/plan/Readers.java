@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Finds the views that depend on a materialized one. */
+/** Finds the views that depend on a relation. */
 public final class Readers {
   private Readers() {}
 
@@ -24,6 +24,22 @@ public final class Readers {
       }
     }
     return List.copyOf(found.values());
+  }
+
+  /** What a view's own text names. A table has none. */
+  public static List<Relation.PlainView.Input> inputsOf(Relation relation) {
+    return switch (relation) {
+      case Relation.Table _ -> List.of();
+      case Relation.View view -> view.text().inputs();
+      case Relation.PlainView view -> view.inputs();
+    };
+  }
+
+  /** The ids of the views of either kind whose own texts name any of some relations, by name. */
+  public static Map<String, RelationId> naming(Set<String> names, Catalog catalog) {
+    return catalog.relations().stream()
+        .filter(view -> inputsOf(view).stream().anyMatch(input -> names.contains(input.name())))
+        .collect(Collectors.toMap(Relation::name, Relation::id));
   }
 
   /** The plain views whose own texts name any of some views. */

@@ -164,6 +164,10 @@ public sealed interface Relation {
         return new Text(sql, zone, inputs, plainViews, ZoneRuleDigest.of(query), unmasked);
       }
 
+      public Text withInputs(List<PlainView.Input> others) {
+        return new Text(sql, zone, others, plainViews, zoneRules, unmasked);
+      }
+
       public Text with(List<UnmaskedRead> reads) {
         return new Text(sql, zone, inputs, plainViews, zoneRules, reads);
       }
@@ -198,6 +202,11 @@ public sealed interface Relation {
 
     public View sortedBy(List<SortKey> keys) {
       return new View(id, name, fields, key, queryVersion, origin, text, query, planVersion, keys);
+    }
+
+    View with(String otherName, Text otherText) {
+      return new View(
+          id, otherName, fields, key, queryVersion, origin, otherText, query, planVersion, order);
     }
 
     public View withQuery(Rel other) {
@@ -264,8 +273,33 @@ public sealed interface Relation {
      * A relation with the columns that it had then, so that {@code *} keeps its meaning.
      *
      * @param id the one that it had then, which a replace changes
+     * @param columns by the names that they have now, as {@code name} is
+     * @param writtenName as the view's text has it, and so are {@code writtenColumns}
+     * @param boundAt the {@link Migrations#count} when the text was written
      */
-    public record Input(String name, RelationId id, List<String> columns) {}
+    public record Input(
+        String name,
+        RelationId id,
+        List<String> columns,
+        String writtenName,
+        List<String> writtenColumns,
+        long boundAt) {
+      public Input(String name, RelationId id, List<String> columns, long boundAt) {
+        this(name, id, columns, name, columns, boundAt);
+      }
+
+      public Input withId(RelationId number) {
+        return new Input(name, number, columns, writtenName, writtenColumns, boundAt);
+      }
+
+      Input renamed(String newName, List<String> newColumns) {
+        return new Input(newName, id, newColumns, writtenName, writtenColumns, boundAt);
+      }
+    }
+
+    public PlainView with(String otherName, List<Field> otherFields, List<Input> otherInputs) {
+      return new PlainView(id, otherName, otherFields, sql, zone, keepsZone, otherInputs);
+    }
 
     @Override
     public Optional<List<Integer>> key() {

@@ -11,6 +11,7 @@ import dev.dunlin.expr.value.Timestamps;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,11 +95,26 @@ public record TableOptions(
 
   /** These options for rows that have more columns at their front. */
   TableOptions shifted(int by) {
+    return with(
+            fills,
+            checks.stream()
+                .map(each -> new Check(each.name(), each.condition().shifted(by)))
+                .toList())
+        .moved(column -> column + by);
+  }
+
+  /** With the revision and the event time at other places. */
+  TableOptions moved(IntUnaryOperator place) {
     return new TableOptions(
-        revision.stream().map(column -> column + by).findFirst(),
-        retention.map(kept -> new Retention(kept.column() + by, kept.micros(), kept.zone())),
+        revision.stream().map(place).findFirst(),
+        retention.map(
+            kept -> new Retention(place.applyAsInt(kept.column()), kept.micros(), kept.zone())),
         fills,
-        checks.stream().map(each -> new Check(each.name(), each.condition().shifted(by))).toList());
+        checks);
+  }
+
+  TableOptions with(List<Expr.Literal> otherFills, List<Check> otherChecks) {
+    return new TableOptions(revision, retention, otherFills, otherChecks);
   }
 
   void write(WireWriter out) {

@@ -185,6 +185,7 @@ public final class Violations {
   private static String failingRow(Relation.Table table, Batch rows, int row) {
     List<Integer> shown =
         IntStream.range(RowIds.widthIn(table), Math.min(rows.width(), table.fields().size()))
+            .filter(c -> !table.fields().get(c).isDropped())
             .boxed()
             .toList();
     return "Failing row contains (%s).".formatted(cells(table, rows, row, shown));

@@ -287,6 +287,32 @@ class AvroTest {
   }
 
   @Test
+  void aSinkAndASourceFollowTheMigrationsOfTheirTables(Rig rig) throws Exception {
+    String columns = "(junk TEXT, id INT PRIMARY KEY, %s INT)";
+    Feed copy =
+        Feed.create(
+            rig, "moved_copy", 1, columns.formatted("m"), ", paths = 'm: n'" + topics.options());
+    rig.sql("CREATE TABLE moved " + columns.formatted("n"));
+    rig.sql("INSERT INTO moved VALUES ('a', 1, 1), ('b', 2, 2)");
+    rig.sql(
+        "CREATE SINK moved_out FROM moved WITH (%s, format = 'avro'%s)"
+            .formatted(rig.options(copy.name()), topics.options()));
+    rig.awaitRows("SELECT * FROM moved_copy ORDER BY id", "a|1|1", "b|2|2");
+    rig.sql(
+        "ALTER TABLE moved_copy DROP junk, ALTER m TYPE bigint; ALTER TABLE moved_copy RENAME m TO k");
+    rig.sql(
+        "ALTER TABLE moved_copy RENAME TO moved_copy_2; CREATE TABLE moved_copy (id INT, n BIGINT)");
+    rig.sql(
+        "ALTER TABLE moved DROP junk, ALTER n TYPE bigint; ALTER TABLE moved RENAME TO moved_2");
+    rig.sql("UPDATE moved_2 SET n = 9000000000; DELETE FROM moved_2 WHERE id = 2");
+    rig.awaitRows("SELECT id, k FROM moved_copy_2", "1|9000000000");
+    assertThat(rig.sql("TABLE moved_copy")).isEmpty();
+    assertThat(copy.rejects()).isEmpty();
+    assertThatThrownBy(() -> rig.sql("ALTER TABLE moved_copy_rejects DROP reason"))
+        .hasMessageContaining("needs it as it is");
+  }
+
+  @Test
   void optionsThatCannotWorkAreRefused(Rig rig) throws Exception {
     rig.createTopic("misfit", 1);
     rig.sql("CREATE TABLE misfit (id INT PRIMARY KEY)");

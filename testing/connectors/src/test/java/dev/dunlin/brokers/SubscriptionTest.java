@@ -373,6 +373,28 @@ class SubscriptionTest {
     pair.awaitSame("SELECT count(*) FROM @");
   }
 
+  @Test
+  void aMigrationIsRepeatedHereWhileTheViewsStay() throws Exception {
+    String sums = "SELECT %s, count(*) FROM @ GROUP BY 1 ORDER BY 1";
+    pair.there(
+        "CREATE TABLE @ (junk text, id int PRIMARY KEY, n int); INSERT INTO @ VALUES ('a', 1, 7)");
+    pair.subscribe("@");
+    pair.here("CREATE MATERIALIZED VIEW @_v AS " + sums.formatted("n"));
+    pair.awaitSame("SELECT * FROM @");
+    String migration = "ALTER TABLE @ DROP junk, ALTER n TYPE bigint; ALTER TABLE @ RENAME n TO m";
+    pair.there(migration + "; INSERT INTO @ VALUES (2, 9000000000)");
+    pair.here(migration);
+    pair.awaitState("stalled", "dropped or renamed here%REFRESH PUBLICATION");
+    pair.here("ALTER SUBSCRIPTION @_s REFRESH PUBLICATION");
+    pair.awaitSame("SELECT * FROM @ ORDER BY 1");
+    pair.there("INSERT INTO @ VALUES (3, 9000000000)");
+    pair.awaitSame("SELECT * FROM @ ORDER BY 1");
+    assertThat(pair.here("SELECT n, count FROM @_v ORDER BY 1"))
+        .isEqualTo(pair.there(sums.formatted("m")));
+    assertThatThrownBy(() -> pair.here("ALTER TABLE @ RENAME TO @_other"))
+        .hasMessageContaining("needs it as it is");
+  }
+
   private void disable() throws Exception {
     pair.awaitState("running", "");
     pair.here("ALTER SUBSCRIPTION @_s DISABLE");

@@ -151,8 +151,9 @@ public final class RowLoader {
     StringBuilder marks = new StringBuilder(width);
     boolean isWhole = true;
     for (int c = 0; c < width; c++) {
-      isWhole &= source.fields[c] != ABSENT;
-      marks.append(source.fields[c] == ABSENT ? Mutation.Put.OMITTED : Mutation.Put.GIVEN);
+      boolean isGiven = source.fields[c] != ABSENT || table.fields().get(c).isDropped();
+      isWhole &= isGiven;
+      marks.append(isGiven ? Mutation.Put.GIVEN : Mutation.Put.OMITTED);
     }
     return isWhole ? null : shapes.computeIfAbsent(marks.toString(), text -> text);
   }

@@ -21,6 +21,8 @@ import dev.dunlin.expr.TextFormat;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.DroppedColumns;
+import dev.dunlin.plan.Migrations;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.TableOptions;
@@ -337,10 +339,7 @@ public final class DirectSession {
       throws IOException, InterruptedException {
     post(call, () -> feeds.announce(call));
     postConfirmed(
-        call,
-        catalog ->
-            feeds.start(
-                call, () -> find(request.relation(), request.stamp(), catalog.get()), request));
+        call, catalog -> feeds.start(call, () -> findToFollow(request, catalog.get()), request));
   }
 
   private void spend(int bytes) throws IOException, InterruptedException {
@@ -379,8 +378,9 @@ public final class DirectSession {
                     SqlState.UNAVAILABLE, "a definition has changed meanwhile: ask again")));
   }
 
-  private void save(long call, Request.Write request, Relation relation)
+  private void save(long call, Request.Write request, Described target)
       throws IOException, InterruptedException {
+    Relation relation = target.relation();
     if (!(relation instanceof Relation.Table table)) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE,
@@ -389,17 +389,18 @@ public final class DirectSession {
     database.checkRoomForWrite();
     Batch sent = BatchCodec.read(new WireReader(request.rows().array()), CellCheck.CELLS_MAX);
     // The client may have described the table before it gained its last columns.
-    List<Field> known =
-        table
-            .fields()
-            .subList(
-                0, Math.clamp(sent.width(), AddedColumns.firstWidth(table), table.fields().size()));
+    List<Integer> live = DroppedColumns.livePlaces(target.columns());
+    int widthMin = (int) live.stream().filter(c -> c < AddedColumns.firstWidth(table)).count();
+    List<Integer> places = live.subList(0, Math.clamp(sent.width(), widthMin, live.size()));
+    List<Field> known = places.stream().map(table.fields()::get).toList();
     int cost = (int) Math.min(BUDGET_BYTES, REQUEST_COST_BYTES + CellCheck.checkWrite(known, sent));
     principal.checkMayPut(table, sent);
-    Batch rows = normalizeJson(table, sent);
+    Batch rows =
+        normalizeJson(
+            table, DroppedColumns.areIn(table) ? DroppedColumns.spread(sent, places, table) : sent);
     // It must not wipe what others have saved in columns that it does not know.
     Mutation put =
-        known.size() < table.fields().size() && table.key().isPresent()
+        rows.width() < table.fields().size() && table.key().isPresent()
             ? Mutation.Put.ofFirstColumns(rows)
             : new Mutation.Put(rows);
     ClientMemory.Share positions = memory.open("this write");
@@ -462,15 +463,16 @@ public final class DirectSession {
     if (!principal.permissions().sees(relation)) {
       principal.check(Privilege.SELECT, relation);
     }
+    Relation shown = DroppedColumns.hiddenIn(relation);
     TableOptions options =
-        relation instanceof Relation.Table table ? table.options() : TableOptions.NONE;
+        shown instanceof Relation.Table table ? table.options() : TableOptions.NONE;
     return new Response.Described(
         new RelationInfo(
             relation.origin(),
             relation.name(),
             relation instanceof Relation.Table,
-            relation.fields(),
-            relation.key(),
+            shown.fields(),
+            shown.key(),
             options.revision(),
             options
                 .retention()
@@ -480,15 +482,27 @@ public final class DirectSession {
             request.asksStamp() ? RelationStamps.of(relation, catalog) : 0));
   }
 
-  private static Relation find(RelationId origin, long stamp, Catalog catalog) {
+  /** A relation, with its columns as they were when the client described it. */
+  private record Described(Relation relation, List<Field> columns) {}
+
+  private static Described find(RelationId origin, long stamp, Catalog catalog) {
     Relation relation = catalog.findByOrigin(origin).orElseThrow(() -> catalog.whyEnded(origin));
-    if (stamp != 0 && !RelationStamps.fits(relation, stamp, catalog)) {
-      throw Violations.dropped()
-          .withDetail(
-              "The cluster has gone back to before it was created or altered. Describe it again.");
-    }
+    List<Field> columns =
+        RelationStamps.columnsOf(relation, stamp, catalog)
+            .orElseThrow(() ->
+                Violations.dropped()
+                    .withDetail(
+                        "The cluster has gone back to before it was created or altered, or it has been altered too often since. Describe it again."));
     Violations.checkStored(relation);
-    return relation;
+    return new Described(relation, columns);
+  }
+
+  private static Relation findToFollow(Request.Subscribe request, Catalog catalog) {
+    Described found = find(request.relation(), request.stamp(), catalog);
+    if (!Migrations.fitsSubscribersOf(found.columns(), found.relation())) {
+      throw Migrations.columnsChanged(found.relation());
+    }
+    return found.relation();
   }
 
   private static void checkName(String name) {

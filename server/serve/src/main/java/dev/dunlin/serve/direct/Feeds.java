@@ -7,6 +7,7 @@ import dev.dunlin.core.Changes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.LiveColumns;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.Privilege;
@@ -77,7 +78,8 @@ final class Feeds {
     Feed feed =
         new Feed(
             call,
-            failedRows.applyTo(subscription, database, request.snapshot()),
+            LiveColumns.of(
+                relation, failedRows.applyTo(subscription, database, request.snapshot())),
             principal.guard(List.of(relation)),
             failedRows);
     feeds.put(call, feed);

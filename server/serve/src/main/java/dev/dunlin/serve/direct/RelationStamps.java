@@ -4,44 +4,66 @@ import dev.dunlin.core.Field;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.DroppedColumns;
+import dev.dunlin.plan.Migrations;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Tells a relation from one that had its number in a lost history. A cluster that has gone back, as
  * to a backup, gives those numbers and the places of added columns out again, but its versions
  * skip. A view's stamp is the first version that is known to have had its origin. A table's is a
- * hash of that, its name and its added columns.
+ * hash of that, its name and its added columns, and after a migration of all its columns.
  */
 final class RelationStamps {
   private RelationStamps() {}
 
   static long of(Relation relation, Catalog catalog) {
-    return all(relation, catalog).getLast();
+    return all(relation, catalog.migrations().shapesOf(relation).getLast(), catalog).getLast();
   }
 
-  /** Whether a client that was given this stamp means this relation. */
-  static boolean fits(Relation relation, long stamp, Catalog catalog) {
-    boolean isFirstForgotten = !oldest(relation, catalog).id().equals(relation.origin());
-    return isFirstForgotten
-        ? catalog.numbering().epochOf(stamp).isPresent()
-        : all(relation, catalog).contains(stamp);
+  /** The columns that the client with this stamp knows. Empty if it means another relation. */
+  static Optional<List<Field>> columnsOf(Relation relation, long stamp, Catalog catalog) {
+    if (stamp == 0) {
+      // A client that asks for no stamp cannot say which of the dropped columns it knows.
+      return Optional.of(relation.fields()).filter(_ -> !DroppedColumns.areIn(relation));
+    }
+    if (!oldest(relation, catalog).id().equals(relation.origin())) {
+      return Optional.of(relation.fields())
+          .filter(_ -> catalog.numbering().epochOf(stamp).isPresent());
+    }
+    return catalog.migrations().shapesOf(relation).reversed().stream()
+        .filter(shape -> all(relation, shape, catalog).contains(stamp))
+        .map(Migrations.Shape::fields)
+        .findFirst();
   }
 
-  /** One for each set of columns that it has had, oldest first. */
-  private static List<Long> all(Relation relation, Catalog catalog) {
+  /** One for each number of added columns that it may have had in this shape, fewest first. */
+  private static List<Long> all(Relation relation, Migrations.Shape shape, Catalog catalog) {
     long version = catalog.numbering().versionOf(oldest(relation, catalog).firstVersion());
     if (!(relation instanceof Relation.Table table)) {
       return List.of(version);
     }
-    List<Long> stamps = new ArrayList<>(List.of(mixed(version, table.name())));
-    for (Field added :
-        table.fields().subList(AddedColumns.firstWidth(table), table.fields().size())) {
-      stamps.add(mixed(stamps.getLast(), added.name() + " " + added.type().sqlName()));
+    int firstWidth = AddedColumns.firstWidth(table);
+    long first = mixed(version, shape.name());
+    if (shape.after() > 0) {
+      first = Hashing.combine(first, shape.after());
+      for (Field field : shape.fields().subList(0, firstWidth)) {
+        first = mixed(first, field);
+      }
+    }
+    List<Long> stamps = new ArrayList<>(List.of(first));
+    for (Field added : shape.fields().subList(firstWidth, shape.fields().size())) {
+      stamps.add(mixed(stamps.getLast(), added));
     }
     return stamps;
+  }
+
+  private static long mixed(long stamp, Field column) {
+    return mixed(stamp, column.name() + " " + column.type().sqlName());
   }
 
   private static long mixed(long stamp, String text) {

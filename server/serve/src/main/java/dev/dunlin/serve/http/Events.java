@@ -5,6 +5,7 @@ import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.StagingTable;
 import dev.dunlin.serve.json.JsonCells;
@@ -121,7 +122,12 @@ final class Events implements Replies {
     out.writeRaw(RETRY + "event: columns\ndata: ").writeStartObject();
     json.writeColumns(own);
     Optional<List<Integer>> key =
-        sessions.database().catalog().find(relation).flatMap(Relation::key);
+        sessions
+            .database()
+            .catalog()
+            .find(relation)
+            .map(DroppedColumns::hiddenIn)
+            .flatMap(Relation::key);
     out.writePOJOProperty(
             "key",
             key.map(places -> places.stream().map(own::get).map(Field::name).toList()).orElse(null))

@@ -1,6 +1,7 @@
 package dev.dunlin.serve.kafka;
 
 import dev.dunlin.core.Changes;
+import dev.dunlin.engine.api.LiveColumns;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.plan.Relation;
 import java.util.Arrays;
@@ -54,7 +55,8 @@ final class OversizedRecord {
         new SinkRecords(shift.connector, relation, encoding, 1, new StandingErrors());
     AtomicBoolean isFound = new AtomicBoolean();
     try (Subscription subscription =
-        shift.database.subscribe(relation, OptionalLong.of(after), false, 0)) {
+        LiveColumns.of(
+            relation, shift.database.subscribe(relation, OptionalLong.of(after), false, 0))) {
       Changes changes;
       do {
         shift.checkRunning();

@@ -120,6 +120,7 @@ final class RowMaker {
     for (int c = 0; c < defaults.size(); c++) {
       if (!given.has(c)
           && !isStamped(c)
+          && !table.fields().get(c).isDropped()
           && !table.primaryKey().contains(c)
           && table.defaults().get(c) instanceof Expr.Literal) {
         omitted.add(c);

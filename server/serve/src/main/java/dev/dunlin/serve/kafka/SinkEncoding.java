@@ -2,6 +2,7 @@ package dev.dunlin.serve.kafka;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Changes;
+import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.serve.registry.RegistryException;
@@ -27,10 +28,9 @@ interface SinkEncoding {
 
   /** For Avro this registers the schemas, and so blocks. */
   static SinkEncoding of(Connector sink, Relation relation) {
+    Relation shown = DroppedColumns.hiddenIn(relation);
     try {
-      return sink.format().equals("avro")
-          ? new AvroEncoding(sink, relation)
-          : new JsonEncoding(relation);
+      return sink.format().equals("avro") ? new AvroEncoding(sink, shown) : new JsonEncoding(shown);
     } catch (RegistryException failure) {
       throw failure.forClient();
     }

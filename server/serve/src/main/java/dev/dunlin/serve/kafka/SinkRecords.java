@@ -10,6 +10,7 @@ import dev.dunlin.core.ChangeCause;
 import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.Marks;
+import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import java.util.ArrayDeque;
@@ -60,7 +61,7 @@ final class SinkRecords {
     this.sink = sink;
     this.partitionCount = partitionCount;
     topic = sink.topic();
-    key = relation.key().orElseThrow();
+    key = DroppedColumns.hiddenIn(relation).key().orElseThrow();
   }
 
   /** A name for all that decides the form of a relation's records. */

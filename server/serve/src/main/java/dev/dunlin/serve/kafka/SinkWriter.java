@@ -3,11 +3,11 @@ package dev.dunlin.serve.kafka;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.api.LiveColumns;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.serve.json.JsonCells;
@@ -85,11 +85,8 @@ final class SinkWriter {
     this.consumer = consumer;
     Connector sink = shift.connector;
     Catalog catalog = shift.database.catalog();
-    if (catalog.connectors().isDropped(sink.id())) {
-      throw Violations.dropped();
-    }
+    relation = ConnectorTables.relationOf(sink, catalog);
     ConnectorTables.check(sink, catalog);
-    relation = catalog.find(sink.relation()).orElseThrow();
     JsonCells.checkNoOpColumn(relation.fields());
     encoding = SinkEncoding.of(sink, relation);
     shape = topic.shape();
@@ -186,7 +183,10 @@ final class SinkWriter {
               shift.connector, relation, encoding, partitionCount, new StandingErrors());
       // The snapshot must be later than any version in the topic.
       try (Subscription subscription =
-          shift.database.subscribe(relation, OptionalLong.empty(), true, bookmark.version() + 1)) {
+          LiveColumns.of(
+              relation,
+              shift.database.subscribe(
+                  relation, OptionalLong.empty(), true, bookmark.version() + 1))) {
         writeAfter(writeSnapshot(subscription, records, old), subscription, records);
       }
     }
@@ -214,7 +214,8 @@ final class SinkWriter {
   /** Says false if the changes after that version are not to be had. */
   private boolean followAfter(long version, SinkRecords records) {
     try (Subscription subscription =
-        shift.database.subscribe(relation, OptionalLong.of(version), false, 0)) {
+        LiveColumns.of(
+            relation, shift.database.subscribe(relation, OptionalLong.of(version), false, 0))) {
       Changes changes;
       try {
         if (shift.oversized.isOutdated(version, shift, relation, encoding)) {

@@ -16,13 +16,13 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Functions;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.AddedColumns;
-import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.ConnectorTables;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -55,7 +55,7 @@ final class SourceWrites {
   SourceWrites(Shift shift, Runnable renewLag) {
     this.shift = shift;
     this.renewLag = renewLag;
-    table = find(shift.connector.relation());
+    table = findTable();
     reads = SettledReads.of(shift, table);
     lookup = new KeyLookup(reads);
   }
@@ -65,7 +65,7 @@ final class SourceWrites {
   }
 
   boolean isTableAltered() {
-    return !find(table.name()).equals(table);
+    return !findTable().equals(table);
   }
 
   boolean isSettled() {
@@ -99,7 +99,13 @@ final class SourceWrites {
       }
       Waves.Wave wave = waves.next();
       if (!wave.rejects().isEmpty()) {
-        Relation.Table rejects = find(shift.connector.rejects());
+        Relation.Table rejects =
+            (Relation.Table)
+                shift
+                    .database
+                    .catalog()
+                    .find(shift.connector.rejects())
+                    .orElseThrow(Violations::dropped);
         send(rejects, new Mutation.Insert(AddedColumns.fit(wave.rejects(), rejects), true));
         finish();
         shift.rejects.add(shift.connector, wave.rejects().size());
@@ -215,7 +221,13 @@ final class SourceWrites {
   }
 
   private List<RejectedValues.Reject> rejectsOf(List<String> keys) {
-    Relation.Table rejects = find(shift.connector.rejects());
+    Relation.Table rejects =
+        (Relation.Table)
+            shift
+                .database
+                .catalog()
+                .find(shift.connector.rejects())
+                .orElseThrow(Violations::dropped);
     List<String> names = rejects.fields().stream().map(Field::name).toList();
     int key = names.indexOf("key");
     List<Expr> keyAndChoices = new ArrayList<>(List.of(new Expr.Input(key, Type.TEXT)));
@@ -249,12 +261,8 @@ final class SourceWrites {
     sent = Optional.of(new Sent(write, shift.database.write(write)));
   }
 
-  private Relation.Table find(String name) {
-    Catalog catalog = shift.database.catalog();
-    if (catalog.connectors().isDropped(shift.connector.id())) {
-      throw Violations.dropped();
-    }
-    return (Relation.Table) catalog.find(name).orElseThrow();
+  private Relation.Table findTable() {
+    return (Relation.Table) ConnectorTables.relationOf(shift.connector, shift.database.catalog());
   }
 
   private static boolean mayPass(SqlException error) {

@@ -92,6 +92,8 @@ final class UnknownFields {
         columns.set(c);
       }
     }
-    return columns.stream().filter(c -> c != stampedColumn).toArray();
+    return columns.stream()
+        .filter(c -> c != stampedColumn && !table.fields().get(c).isDropped())
+        .toArray();
   }
 }

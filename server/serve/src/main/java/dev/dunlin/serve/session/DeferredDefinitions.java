@@ -124,6 +124,10 @@ final class DeferredDefinitions {
             || pending.isIndependent(definition, Catalogs.confirmed(session.database())));
   }
 
+  boolean rebuildsViewsOver(Relation.Table table) {
+    return pending.rebuildsViewsOver(table.id());
+  }
+
   /** Starts to create a relation that only this transaction sees. */
   PendingDefinition create(Definition creation) {
     StagedName holder = pending.hold(creation.definedName().orElseThrow());

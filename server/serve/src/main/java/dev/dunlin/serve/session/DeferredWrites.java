@@ -9,6 +9,7 @@ import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.rules.DraftCatalog;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
@@ -172,7 +173,11 @@ final class DeferredWrites {
       if (hasName && !isNamed()) {
         commit();
       }
-      decide(session.isLast(statement));
+      // Only a prepared commit can switch a table and its rebuilt views in one version.
+      boolean needsCommit =
+          statement instanceof Statement.Define(Definition.Migrate migrate)
+              && !migrate.viewsToBuild().isEmpty();
+      decide(session.isLast(statement) && !needsCommit);
     }
   }
 
@@ -264,6 +269,12 @@ final class DeferredWrites {
   Database.Saved save(Relation.Table table, Mutation mutation, boolean returning) {
     if (DraftCatalog.isDraft(table.id())) {
       throw SqlException.notSupported("writing to a source's rejects before that is committed");
+    }
+    if (definitions.rebuildsViewsOver(table)) {
+      // The rows are saved in the last version of the old views, whose plans would misread them.
+      throw SqlException.notSupported(
+              "writing to a table in the transaction that has changed a column which its materialized views use")
+          .withDetail("Write before the ALTER TABLE, or after the COMMIT.");
     }
     Naming names = naming();
     Mutation filled =

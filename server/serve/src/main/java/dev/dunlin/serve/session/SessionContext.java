@@ -10,6 +10,7 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Migrations;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
@@ -94,6 +95,11 @@ final class SessionContext implements BindContext, Catalog {
   @Override
   public Access access() {
     return fetched().access();
+  }
+
+  @Override
+  public Migrations migrations() {
+    return fetched().migrations();
   }
 
   @Override

@@ -9,7 +9,9 @@ import dev.dunlin.core.ObjectColumn;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
+import dev.dunlin.engine.api.LiveColumns;
 import dev.dunlin.engine.api.Subscription;
+import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.serve.login.FailedRows;
 import dev.dunlin.serve.login.SoundVersions;
@@ -62,19 +64,24 @@ final class SubscriptionRows implements Rows {
     session.checkMaySubscribe();
     this.session = session;
     relation = statement.relation();
-    noRows = Batch.empty(relation.types());
+    noRows = Batch.empty(DroppedColumns.hiddenIn(relation).types());
     showsCause = statement.showsCause();
     resumeAfter = statement.after();
     resumeAfter.ifPresent(version -> session.principal().checkMayResume(relation, version));
     failedRows = new FailedRows(session.principal(), relation, resumeAfter.isPresent());
     subscription =
-        failedRows.applyTo(
-            session
-                .database()
-                .subscribe(
-                    relation, statement.after(), statement.snapshot(), session.versions().floor()),
-            session.database(),
-            statement.snapshot());
+        LiveColumns.of(
+            relation,
+            failedRows.applyTo(
+                session
+                    .database()
+                    .subscribe(
+                        relation,
+                        statement.after(),
+                        statement.snapshot(),
+                        session.versions().floor()),
+                session.database(),
+                statement.snapshot()));
     subscription.reportProgressEvery(TimeUnit.NANOSECONDS.toMillis(IDLE_PROGRESS_NANOS) / 4);
     if (statement.after().isEmpty() && !statement.snapshot()) {
       awaitStart();
@@ -172,7 +179,10 @@ final class SubscriptionRows implements Rows {
   private Batch takeProgress() {
     Changes progress = unsent.remove();
     resumeAfter = OptionalLong.of(progress.version());
-    Batch nulls = new BatchBuilder(relation.types(), 1).add(1, new Object[noRows.width()]).build();
+    Batch nulls =
+        new BatchBuilder(DroppedColumns.hiddenIn(relation).types(), 1)
+            .add(1, new Object[noRows.width()])
+            .build();
     return labelled(progress, new String[] {"progress"}, nulls);
   }
 

@@ -125,6 +125,7 @@ record Writes(Session session, Reads reads) {
       case Definition.ChangeAccess(AccessChange change) -> change.tag();
       case Definition.ChangeConnector(ConnectorChange change) -> change.tag();
       case Definition.Alter _, Definition.ChangeTables _ -> "ALTER TABLE";
+      case Definition.Migrate migrate -> "ALTER " + kind(migrate.migration().kind());
       case Definition.Restore _ -> "RESTORE";
       case Definition.Uncommitted uncommitted -> tag(uncommitted.creation());
       case Definition.Batch _, Definition.Prepare _ -> "COMMIT";
@@ -189,7 +190,9 @@ record Writes(Session session, Reads reads) {
       session.notice(
           "nothing to do for %s \"%s\", skipping".formatted(change.kind().word(), change.name()));
     } else if (definition instanceof Definition.Alter alter) {
-      session.notice(nothingToAlter(alter));
+      session.notice(nothingToAlter(alter.table()));
+    } else if (definition instanceof Definition.Migrate migrate) {
+      session.notice(nothingToAlter(migrate.migration().name()));
     }
   }
 
@@ -197,8 +200,8 @@ record Writes(Session session, Reads reads) {
     return "relation \"" + create.relation().name() + "\" already exists, skipping";
   }
 
-  private static String nothingToAlter(Definition.Alter alter) {
-    return "nothing to alter in relation \"" + alter.table() + "\", skipping";
+  private static String nothingToAlter(String name) {
+    return "nothing to alter in relation \"" + name + "\", skipping";
   }
 
   private static String nothingToDrop(Definition.Drop drop) {

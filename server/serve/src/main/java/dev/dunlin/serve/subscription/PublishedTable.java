@@ -90,7 +90,7 @@ record PublishedTable(String schema, String name, String publication, UpstreamTa
       throw Stalls.of(
           "the column \"%s\" of \"%s\" is %s here, and has another type in the database"
               .formatted(column, local.name(), type.sqlName()),
-          "Drop the subscription and the table, and create the subscription again.");
+          "Widen it here, or drop it and add it again, and then refresh the subscription.");
     }
     return place;
   }

@@ -2,12 +2,14 @@ package dev.dunlin.serve.system;
 
 import static dev.dunlin.core.Invariants.check;
 
+import dev.dunlin.core.Field;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.ExprText;
 import dev.dunlin.expr.TextFormat;
 import dev.dunlin.expr.value.Timestamps;
+import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RetentionZone;
 import dev.dunlin.plan.TableOptions;
@@ -124,9 +126,33 @@ final class Describing {
   static @Nullable String definition(Relation relation) {
     return switch (relation) {
       case Relation.Table _ -> null;
-      case Relation.View view -> " " + view.sql() + ";";
-      case Relation.PlainView view -> " " + view.sql() + ";";
+      case Relation.View view -> " " + noted(view.sql(), view) + ";";
+      case Relation.PlainView view -> " " + noted(view.sql(), view) + ";";
     };
+  }
+
+  /** A view's text as it was written, after a comment for each name that has changed since. */
+  static String noted(String sql, Relation view) {
+    StringBuilder notes = new StringBuilder();
+    for (Relation.PlainView.Input input : Readers.inputsOf(view)) {
+      note("", input.writtenName(), input.name(), notes);
+      for (int c = 0; c < input.columns().size(); c++) {
+        note(
+            input.writtenName() + ".",
+            input.writtenColumns().get(c),
+            input.columns().get(c),
+            notes);
+      }
+    }
+    return notes.append(sql).toString();
+  }
+
+  private static void note(String prefix, String written, String now, StringBuilder notes) {
+    if (!written.equals(now) && !Field.isDropped(now)) {
+      notes
+          .append("-- %s%s is now named %s".formatted(prefix, written, now).replaceAll("\\R", " "))
+          .append('\n');
+    }
   }
 
   static @Nullable String defaultText(Relation relation, int column) {

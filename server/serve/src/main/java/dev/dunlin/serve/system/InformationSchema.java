@@ -5,6 +5,7 @@ import static dev.dunlin.serve.system.Describing.SCHEMA;
 
 import dev.dunlin.core.Field;
 import dev.dunlin.core.Type;
+import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.serve.wire.PgType;
 import dev.dunlin.sql.syntax.Names;
@@ -85,7 +86,7 @@ record InformationSchema(PostgresCatalog of, CatalogRows rows) {
   }
 
   private void columns(Relation relation) {
-    for (int c = 0; c < relation.fields().size(); c++) {
+    for (int c : DroppedColumns.livePlaces(relation.fields())) {
       Field field = relation.fields().get(c);
       Type type = field.type();
       add(relation)

@@ -7,6 +7,7 @@ import static dev.dunlin.serve.system.Describing.SCHEMA;
 import static dev.dunlin.serve.system.Describing.SCHEMA_OID;
 
 import dev.dunlin.core.Field;
+import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.serve.wire.PgType;
 import dev.dunlin.sql.syntax.Names;
@@ -152,7 +153,7 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
 
   private void attributes() {
     for (Relation relation : of.catalog().relations()) {
-      for (int c = 0; c < relation.fields().size(); c++) {
+      for (int c : DroppedColumns.livePlaces(relation.fields())) {
         Field field = relation.fields().get(c);
         attribute(Describing.oid(relation), c, field)
             .set("attnotnull", !field.nullable())

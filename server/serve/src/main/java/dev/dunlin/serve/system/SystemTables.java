@@ -164,7 +164,7 @@ public record SystemTables(
                 .map(relations::get)
                 .map(Relation::name)
                 .collect(Collectors.joining(", ")),
-            view.sql(),
+            Describing.noted(view.sql(), view),
             Zones.name(view.text().zone()),
             cost.map(Costs.Cost::cpuMillis).orElse(null),
             cost.map(Costs.Cost::bytes).orElse(null),

@@ -2,6 +2,7 @@ package dev.dunlin.serve.transaction;
 
 import dev.dunlin.core.RelationId;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Migrations;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
@@ -39,6 +40,11 @@ public class MappedCatalog implements Catalog {
   @Override
   public Access access() {
     return whole.access();
+  }
+
+  @Override
+  public Migrations migrations() {
+    return whole.migrations();
   }
 
   @Override

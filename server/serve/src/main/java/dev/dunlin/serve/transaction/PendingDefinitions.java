@@ -51,8 +51,8 @@ public final class PendingDefinitions {
       Optional<Relation.Table> widened,
       Optional<StagedName> staged,
       Map<String, Object> meant) {
-    private boolean definesView() {
-      return definition.definedName().isPresent();
+    private boolean canBeBoundAgain() {
+      return definition.definedName().isPresent() || definition instanceof Definition.Migrate;
     }
 
     private Stream<Definition.ChangeTables.Altered> alters() {
@@ -63,6 +63,8 @@ public final class PendingDefinitions {
 
     private boolean givesName(String name) {
       return definition.definedName().filter(name::equals).isPresent()
+          || (definition instanceof Definition.Migrate migrate
+              && migrate.migration().newName().equals(Optional.of(name)))
           || alters().anyMatch(alter -> alter.actions().contains(new Alteration.Rename(name)));
     }
   }
@@ -121,6 +123,8 @@ public final class PendingDefinitions {
     Catalog saved = beforeSteps(whole);
     return visible.find(name).isEmpty()
         && saved.find(name).isEmpty()
+        && (saved.migrations().count() == visible.migrations().count()
+            || inputsOf(definition).findAny().isEmpty())
         && steps.stream().noneMatch(step -> step.givesName(name))
         && inputsOf(definition).allMatch(input -> saved.find(input).equals(visible.find(input)));
   }
@@ -215,7 +219,12 @@ public final class PendingDefinitions {
 
   /** Which saved relations and users a definition that goes by their names is about. */
   private Map<String, Object> meantBy(Definition definition, Catalog catalog) {
-    List<String> relations = definition instanceof Definition.Drop drop ? drop.names() : List.of();
+    List<String> relations =
+        definition instanceof Definition.Drop drop
+            ? drop.names()
+            : definition instanceof Definition.Migrate migrate
+                ? List.of(migrate.migration().name())
+                : List.of();
     List<String> users = List.of();
     if (definition instanceof Definition.ChangeAccess(AccessChange change)) {
       relations = change instanceof AccessChange.Grant grant ? grant.relations() : List.of();
@@ -245,6 +254,14 @@ public final class PendingDefinitions {
                 .equals(Optional.of(user.name())))
         .forEach(user -> meant.put("user " + user.name(), user.id()));
     return meant;
+  }
+
+  public boolean rebuildsViewsOver(RelationId table) {
+    return steps.stream()
+        .anyMatch(step ->
+            step.definition() instanceof Definition.Migrate migrate
+                && migrate.migration().origin().equals(table)
+                && !migrate.viewsToBuild().isEmpty());
   }
 
   public boolean drops(RelationId table) {
@@ -370,12 +387,12 @@ public final class PendingDefinitions {
               SqlState.OUTDATED_PLAN, "Another session has made a new " + now.getKey() + ".");
         }
       }
-      if (!(isRebinding && step.definesView())) {
+      if (!(isRebinding && step.canBeBoundAgain())) {
         try {
           next = after(next, step.definition(), step.firstNumber());
           continue;
         } catch (SqlException error) {
-          if (!step.definesView()) {
+          if (!step.canBeBoundAgain()) {
             throw error;
           }
         }
@@ -384,7 +401,7 @@ public final class PendingDefinitions {
       Definition again = step.binder().apply(next.catalog());
       steps.set(
           place,
-          new Step(again, nextNumber, step.binder(), step.widened(), step.staged(), Map.of()));
+          new Step(again, nextNumber, step.binder(), step.widened(), step.staged(), step.meant()));
       next = after(next, again, nextNumber);
       nextNumber = Math.max(nextNumber, next.nextNumber());
     }

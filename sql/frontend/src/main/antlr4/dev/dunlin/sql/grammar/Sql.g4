@@ -41,7 +41,8 @@ definition
     ( '(' (tableElement (',' tableElement)*)? ')' (WITH tableOptions)? unsupportedTableOption?
     | names? AS query (WITH NO? DATA)?
     )                                                                               # createTable
-  | ALTER TABLE (IF EXISTS)? ONLY? name alteration (',' alteration)*                # alterTable
+  | ALTER (TABLE | MATERIALIZED? VIEW) (IF EXISTS)? ONLY? name
+    alteration (',' alteration)*                                                    # alterTable
   | CREATE (OR REPLACE)? MATERIALIZED VIEW ifNotExists? name names? (WITH tableOptions)?
     AS query (WITH NO? DATA)?                                                       # createView
   | CREATE (OR REPLACE)? VIEW name names? (WITH tableOptions)?
@@ -59,6 +60,12 @@ alteration
   : ADD COLUMN? ifNotExists? tableElement                                 # addColumn
   | SET tableOptions                                                      # setOptions
   | RESET tableOptions                                                    # resetOptions
+  | IDENTIFIER (COLUMN? column=identifier)? TO newName=identifier         # rename
+  | ALTER COLUMN? identifier
+    ( (SET | DROP) NOT NULL | DROP DEFAULT | SET DEFAULT operand
+    | (SET DATA)? word=IDENTIFIER type (USING expression)?
+    )                                                                     # alterColumn
+  | DROP (COLUMN | CONSTRAINT)? (IF EXISTS)? identifier (CASCADE | RESTRICT)? # dropFromTable
   | (ALTER | DROP | NO | SET label | IDENTIFIER) rest                     # unsupportedAlteration
   ;
 

@@ -201,7 +201,7 @@ public final class Binding {
     if (plainViews.isInside()) {
       // A view reads with its owner's rights, which are judged by the inputs that it was defined
       // with.
-      return found.filter(plainViews::isInput);
+      return found;
     }
     found.ifPresent(context::checkRead);
     return found;
@@ -210,7 +210,7 @@ public final class Binding {
   private Optional<Relation> inPublicSchema(NameContext name) {
     List<String> parts = Names.relation(name);
     return parts.size() == 1 || parts.getFirst().equals(Names.PUBLIC_SCHEMA)
-        ? catalog.find(parts.getLast())
+        ? plainViews.presentName(parts.getLast()).flatMap(catalog::find)
         : Optional.empty();
   }
 

@@ -1,5 +1,6 @@
 package dev.dunlin.sql.query;
 
+import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
@@ -19,7 +20,7 @@ public record Named(String name, Expr value) {
 
   /** Its value, for a text that uses it. */
   Expr used() {
-    if (value.equals(GONE)) {
+    if (value.equals(GONE) || Field.isDropped(name)) {
       throw new SqlException(
           SqlState.UNDEFINED_COLUMN, "column " + Errors.quote(name) + " does not exist");
     }

@@ -99,7 +99,8 @@ public final class Outputs {
     }
     List<Named> columns = new ArrayList<>();
     for (Named column : scope.columns()) {
-      if (!column.value().equals(Named.GONE) || !isOfExists(item)) {
+      if (!Field.isDropped(column.name())
+          && (!column.value().equals(Named.GONE) || !isOfExists(item))) {
         columns.add(new Named(column.name(), scope.reference(column, item, binder.binding)));
       }
     }

@@ -1,8 +1,10 @@
 package dev.dunlin.sql.query;
 
+import dev.dunlin.core.Field;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
+import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.SessionZone;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
@@ -19,6 +21,7 @@ import dev.dunlin.sql.syntax.Tokens;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -73,30 +76,43 @@ public final class PlainViews {
   }
 
   /**
-   * A relation that was created later may have the name of a system relation that the view reads.
+   * The name that a relation has now. A view's text can name only its inputs, since a later
+   * relation may have the name of a system relation that it reads.
    */
-  boolean isInput(Relation relation) {
-    return inside != null
-        && inside.stream().anyMatch(input -> input.name().equals(relation.name()));
+  Optional<String> presentName(String written) {
+    return inside == null
+        ? Optional.of(written)
+        : inside.stream()
+            .filter(input -> input.writtenName().equals(written))
+            .map(Relation.PlainView.Input::name)
+            .findFirst();
   }
 
-  /** The part of a relation's range that the text being bound can see. */
+  /** The part of a relation's range that the text being bound can see, by that text's names. */
   Range visible(Relation relation, Range range) {
+    List<Named> live =
+        range.columns().stream().filter(column -> !Field.isDropped(column.name())).toList();
     if (inside == null) {
       inputs.add(
           new Relation.PlainView.Input(
-              relation.name(), relation.id(), Named.names(range.columns())));
-      return range;
+              relation.name(),
+              relation.id(),
+              Named.names(live),
+              binding.catalog().migrations().count()));
+      return new Range(range.alias(), live, range.hidden(), range.primaryKey());
     }
     List<Named> columns = new ArrayList<>();
     for (Relation.PlainView.Input input : inside) {
       if (input.name().equals(relation.name())) {
-        for (String name : input.columns()) {
-          columns.add(
-              range.columns().stream()
+        for (int c = 0; c < input.columns().size(); c++) {
+          String name = input.columns().get(c);
+          Expr value =
+              live.stream()
                   .filter(column -> column.name().equals(name))
+                  .map(Named::value)
                   .findFirst()
-                  .orElseGet(() -> new Named(name, Named.GONE)));
+                  .orElse(Named.GONE);
+          columns.add(new Named(input.writtenColumns().get(c), value));
         }
       }
     }

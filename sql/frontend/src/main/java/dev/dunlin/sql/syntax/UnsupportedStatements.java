@@ -44,6 +44,8 @@ public final class UnsupportedStatements {
       Set.of(
           "CREATE TABLE",
           "ALTER TABLE",
+          "ALTER VIEW",
+          "ALTER MATERIALIZED VIEW",
           "CREATE VIEW",
           "CREATE OR REPLACE VIEW",
           "DROP VIEW",

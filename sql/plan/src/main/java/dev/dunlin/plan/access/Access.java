@@ -142,6 +142,11 @@ public final class Access {
     return fresh.equals(rights(relation)) ? this : withRights(List.of(relation), _ -> fresh);
   }
 
+  /** A relation keeps its owner and its grants under a new name. */
+  public Access renamed(String from, String to) {
+    return withRights(List.of(from), _ -> Rights.NONE).withRights(List.of(to), _ -> rights(from));
+  }
+
   /** Without the rights on relations that are gone. */
   public Access keeping(Predicate<String> exists) {
     List<String> gone = relations.keySet().stream().filter(exists.negate()).toList();

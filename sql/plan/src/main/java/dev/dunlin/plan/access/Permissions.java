@@ -4,6 +4,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.Violations;
@@ -77,7 +78,7 @@ public final class Permissions {
     }
     checkRead(
         catalog
-            .find(was.name())
+            .find(nameOf(was))
             .filter(now ->
                 now.origin().equals(was.origin())
                     || was.kind() == Relation.Kind.VIEW
@@ -113,7 +114,7 @@ public final class Permissions {
   }
 
   private LongStream grantDates(Privilege privilege, Relation relation) {
-    Access.Rights rights = catalog.access().rights(relation.name());
+    Access.Rights rights = catalog.access().rights(nameOf(relation));
     return LongStream.of(user.id(), Access.PUBLIC)
         .filter(id -> rights.lets(id, privilege))
         .map(id -> rights.dateOf(id, privilege));
@@ -141,7 +142,7 @@ public final class Permissions {
     for (boolean grows = true; grows; ) {
       grows = false;
       for (Relation other : catalog.relations()) {
-        if (inputs(other).stream().anyMatch(input -> reached.contains(input.name()))) {
+        if (Readers.inputsOf(other).stream().anyMatch(input -> reached.contains(input.name()))) {
           grows |= reached.add(other.name());
         }
       }
@@ -162,7 +163,7 @@ public final class Permissions {
     Permissions other =
         new Permissions(
             catalog.access().user(id).orElse(new User(Access.PUBLIC, "", "", Set.of())), catalog);
-    return inputs(view).stream()
+    return Readers.inputsOf(view).stream()
         .allMatch(input -> catalog.find(input.name()).filter(other::mayRead).isPresent());
   }
 
@@ -220,13 +221,14 @@ public final class Permissions {
         throw deniedFor(relation)
             .withDetail("It rests on a relation that the owner of a view may no longer read.");
       }
-      if (!use.reader().has(Power.READ_ALL) && followed.add(use.relation().name())) {
+      if (!use.reader().has(Power.READ_ALL) && followed.add(nameOf(use.relation()))) {
         User owner =
             catalog
                 .access()
-                .user(catalog.access().rights(use.relation().name()).owner())
+                .user(catalog.access().rights(nameOf(use.relation())).owner())
                 .orElseThrow();
-        for (Relation.PlainView.Input input : inputs(use.relation())) {
+        for (Relation.PlainView.Input input :
+            Readers.inputsOf(catalog.find(use.relation().id()).orElse(use.relation()))) {
           waiting.add(new Use(owner, catalog.find(input.name()).orElseThrow(Violations::dropped)));
         }
       }
@@ -238,7 +240,7 @@ public final class Permissions {
   }
 
   private boolean holds(User holder, Privilege privilege, Relation relation) {
-    Access.Rights rights = catalog.access().rights(relation.name());
+    Access.Rights rights = catalog.access().rights(nameOf(relation));
     boolean writesAll =
         privilege != Privilege.TRUNCATE
             && relation instanceof Relation.Table
@@ -250,12 +252,9 @@ public final class Permissions {
         || rights.of(Access.PUBLIC).contains(privilege);
   }
 
-  private static List<Relation.PlainView.Input> inputs(Relation relation) {
-    return switch (relation) {
-      case Relation.Table _ -> List.of();
-      case Relation.View view -> view.text().inputs();
-      case Relation.PlainView view -> view.inputs();
-    };
+  /** A statement that is under way may know it by an earlier name. */
+  private String nameOf(Relation relation) {
+    return catalog.findByOrigin(relation.origin()).orElse(relation).name();
   }
 
   private static SqlException deniedFor(Relation relation) {

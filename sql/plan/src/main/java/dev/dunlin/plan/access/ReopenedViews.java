@@ -16,6 +16,11 @@ public final class ReopenedViews {
     List<String> reopened =
         before.access().relationNames().stream()
             .filter(name -> isClosed(name, before))
+            .map(name ->
+                after
+                    .findByOrigin(before.find(name).orElseThrow().origin())
+                    .map(Relation::name)
+                    .orElse(name))
             .filter(name -> after.find(name).isPresent() && !isClosed(name, after))
             .toList();
     return reopened.isEmpty() ? after.access() : after.access().readableFrom(reopened, version);

@@ -140,6 +140,18 @@ public final class ConnectorTables {
     }
   }
 
+  /**
+   * That of a source or sink. It may have been renamed since this copy of the connector was made.
+   */
+  public static Relation relationOf(Connector connector, Catalog catalog) {
+    return catalog
+        .connectors()
+        .find(connector.name())
+        .filter(now -> now.id() == connector.id())
+        .flatMap(now -> catalog.find(now.relation()))
+        .orElseThrow(Violations::dropped);
+  }
+
   /** The place of the column that takes each record's timestamp. */
   public static OptionalInt timestampColumn(Connector source, Relation.Table table) {
     Optional<String> name = source.option(Option.TIMESTAMP_COLUMN);

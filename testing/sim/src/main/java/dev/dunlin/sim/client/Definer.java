@@ -122,6 +122,7 @@ final class Definer {
                             || catalog.find(step.name()).isPresent();
                     case Definition.ReplacePlain _,
                         Definition.Alter _,
+                        Definition.Migrate _,
                         Definition.ChangeTables _,
                         Definition.ChangeAccess _,
                         Definition.Restore _,

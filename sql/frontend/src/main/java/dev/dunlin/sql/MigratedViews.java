@@ -1,0 +1,139 @@
+package dev.dunlin.sql;
+
+import dev.dunlin.core.Field;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Migration;
+import dev.dunlin.plan.Readers;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Violations;
+import dev.dunlin.sql.query.Binding;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Works out what a change of a table's columns means for the views. A plan rests on the types and
+ * the NOT NULLs of the columns that it uses, so those views are bound again, and so are the views
+ * over them. The others keep their plans and their state.
+ */
+final class MigratedViews {
+  private final Catalog before;
+  private final Relation.Table table;
+  private final Replacement after;
+
+  /** Catalogs in which a text does not bind if it uses a dropped column, or any changed one. */
+  private final Replacement withoutDropped;
+
+  private final Replacement withoutChanged;
+  private final boolean drops;
+
+  private final Map<String, Boolean> isAffected = new HashMap<>();
+  private final Map<String, List<Field>> plainColumns = new HashMap<>();
+
+  private MigratedViews(Relation.Table old, Relation.Table next, Binding binding) {
+    before = binding.catalog();
+    table = next;
+    IntPredicate isChanged = c -> !old.fields().get(c).equals(next.fields().get(c));
+    IntPredicate isDropped = isChanged.and(c -> next.fields().get(c).isDropped());
+    drops = IntStream.range(0, old.fields().size()).anyMatch(isDropped);
+    after = Replacement.showing(next, binding);
+    withoutDropped = Replacement.showing(hiding(old, isDropped), binding);
+    withoutChanged = Replacement.showing(hiding(old, isChanged), binding);
+  }
+
+  /** Throws an error for the client if a view could not go on. */
+  static Migration.Dependents of(Relation.Table old, Relation.Table next, Binding binding) {
+    MigratedViews views = new MigratedViews(old, next, binding);
+    Set<String> changed = new HashSet<>(Set.of(old.name()));
+    views.before.relations().stream()
+        .filter(views::follow)
+        .map(Relation::name)
+        .forEach(changed::add);
+    return new Migration.Dependents(
+        Readers.naming(changed, views.before),
+        views.after.newViews().stream().sorted(Comparator.comparing(Relation::id)).toList(),
+        views.plainColumns);
+  }
+
+  /** Binds a view again if it must be, after its inputs, and says whether it had to. */
+  private boolean follow(Relation view) {
+    Boolean known = isAffected.get(view.name());
+    if (known != null) {
+      return known;
+    }
+    boolean mustBind = false;
+    for (Relation.PlainView.Input input : Readers.inputsOf(view)) {
+      mustBind |=
+          input.name().equals(table.name())
+              ? usesChangedColumn(view)
+              : follow(before.find(input.name()).orElseThrow(Violations::dropped));
+    }
+    if (mustBind) {
+      checked(view, () -> bindAgain(view));
+    }
+    isAffected.put(view.name(), mustBind);
+    return mustBind;
+  }
+
+  private boolean usesChangedColumn(Relation view) {
+    try {
+      var _ = withoutChanged.rowsOf(view);
+      return false;
+    } catch (SqlException _) {
+      if (drops) {
+        checked(view, () -> withoutDropped.rowsOf(view));
+      }
+      return true;
+    }
+  }
+
+  private void bindAgain(Relation view) {
+    if (view instanceof Relation.PlainView plain) {
+      List<Type> types = after.rowsOf(plain).shown().types();
+      List<Field> fields =
+          IntStream.range(0, types.size())
+              .mapToObj(c -> new Field(plain.fields().get(c).name(), types.get(c), true))
+              .toList();
+      plainColumns.put(plain.name(), fields);
+      after.show(plain.with(plain.name(), fields, plain.inputs()));
+    } else {
+      after.bindAgain((Relation.View) view, Supplier::get);
+    }
+  }
+
+  private void checked(Relation view, Runnable binding) {
+    try {
+      binding.run();
+    } catch (SqlException error) {
+      if (error.state().startsWith("5")) {
+        // A cancel or a limit says nothing of the view.
+        throw error;
+      }
+      throw new SqlException(
+              SqlState.DEPENDENTS_EXIST,
+              "cannot alter table %s because other objects depend on it".formatted(table.name()))
+          .withDetail(
+              "It would break %s %s: %s. Replace or drop that view first."
+                  .formatted(view.kind().words(), view.name(), error.getMessage()));
+    }
+  }
+
+  private static Relation.Table hiding(Relation.Table table, IntPredicate isHidden) {
+    List<Field> fields = new ArrayList<>(table.fields());
+    IntStream.range(0, fields.size())
+        .filter(isHidden)
+        .forEach(c -> fields.set(c, fields.get(c).dropped(c)));
+    return new Relation.Table(
+        table.id(), table.name(), fields, table.primaryKey(), table.defaults(), table.options());
+  }
+}

@@ -1,0 +1,119 @@
+package dev.dunlin.plan;
+
+import dev.dunlin.core.Field;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.Option;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Carries the new names of a migrated relation and of its columns into all that refers to them. A
+ * view's text stays as it was written: its {@link Relation.PlainView.Input}s say what it means now.
+ */
+public final class Renaming {
+  private final String oldName;
+  private final String newName;
+  private final Map<String, String> columns = new HashMap<>();
+
+  /** A column has the same place in both lists. */
+  public Renaming(Relation before, String newName, List<Field> newFields) {
+    oldName = before.name();
+    this.newName = newName;
+    for (int c = 0; c < newFields.size(); c++) {
+      if (!before.fields().get(c).name().equals(newFields.get(c).name())) {
+        columns.put(before.fields().get(c).name(), newFields.get(c).name());
+      }
+    }
+  }
+
+  public Relation applyTo(Relation relation) {
+    String name = nameFor(relation.name());
+    return switch (relation) {
+      case Relation.Table table -> table.named(name);
+      case Relation.PlainView view -> view.with(name, view.fields(), inputs(view.inputs()));
+      case Relation.View view ->
+          view.with(
+              name,
+              view.text()
+                  .withInputs(inputs(view.text().inputs()))
+                  .with(view.text().unmasked().stream().map(this::unmasked).toList()));
+    };
+  }
+
+  /** Throws an error for the client if the connector needs the old name. */
+  public Connector applyTo(Connector connector) {
+    if (!connector.uses(oldName)) {
+      return connector;
+    }
+    if (connector.relation().equals(oldName)) {
+      Map<Option, String> options = new TreeMap<>();
+      for (Option option : List.of(Option.TIMESTAMP_COLUMN, Option.TIMESTAMPS, Option.PATHS)) {
+        if (connector.option(option).isPresent()) {
+          options.put(option, withNewColumns(connector, option));
+        }
+      }
+      return new Connector(
+              connector.id(), connector.kind(), connector.name(), newName, connector.options())
+          .with(options);
+    }
+    if (!connector.tables().contains(oldName) || !oldName.equals(newName)) {
+      throw new SqlException(
+          SqlState.DEPENDENTS_EXIST,
+          "cannot alter table %s because %s needs it as it is".formatted(oldName, connector));
+    }
+    // The stored values came from the database's column with the old name.
+    return columns.isEmpty()
+        ? connector
+        : connector.with(
+            Map.of(
+                Option.PAST_FAULT,
+                "a column of \"%s\" was dropped or renamed here".formatted(oldName)));
+  }
+
+  /** The option is a column's name, or has entries that may begin with one and a colon. */
+  private String withNewColumns(Connector connector, Option option) {
+    boolean isName = option == Option.TIMESTAMP_COLUMN;
+    List<String> entries = new ArrayList<>();
+    for (String entry :
+        isName ? connector.option(option).stream().toList() : connector.list(option)) {
+      int end = isName ? entry.length() : entry.indexOf(':');
+      String column = end < 0 ? null : columns.get(entry.substring(0, end).strip());
+      if (column == null) {
+        entries.add(entry);
+      } else if (isName ? Field.isDropped(column) : column.matches("(?s).*[,:].*")) {
+        throw new SqlException(
+            SqlState.DEPENDENTS_EXIST,
+            "the option %s of %s needs that column as it is"
+                .formatted(option.sqlName(), connector));
+      } else if (!Field.isDropped(column)) {
+        entries.add(column + entry.substring(end));
+      }
+    }
+    return String.join(",", entries);
+  }
+
+  private List<Relation.PlainView.Input> inputs(List<Relation.PlainView.Input> inputs) {
+    return inputs.stream()
+        .map(input ->
+            input.name().equals(oldName)
+                ? input.renamed(
+                    newName,
+                    input.columns().stream().map(each -> columns.getOrDefault(each, each)).toList())
+                : input)
+        .toList();
+  }
+
+  private UnmaskedRead unmasked(UnmaskedRead read) {
+    return new UnmaskedRead(
+        nameFor(read.author()), read.tables().stream().map(this::nameFor).toList());
+  }
+
+  private String nameFor(String name) {
+    return name.equals(oldName) ? newName : name;
+  }
+}
