@@ -27,6 +27,13 @@ sealed interface ExchangeInput {
   /** Rows as they travel, not yet folded. */
   default List<Section> sections(Batch rows) {
     return switch (this) {
+      case JoinSide side when !side.preaggregation().isNone() ->
+          List.of(
+              new Section(
+                  firstLane(),
+                  target(),
+                  side.preaggregation().summed().size(),
+                  side.preaggregation().toFolded(rows, side.omitted())));
       case JoinSide _, SourceRows _ ->
           List.of(new Section(firstLane(), target(), Section.NO_FOLD, rows));
       case Rows exchangeInput ->
@@ -55,7 +62,13 @@ sealed interface ExchangeInput {
    * @param omitted the input's columns that it leaves out
    */
   record JoinSide(
-      int stage, int firstLane, Section.Target target, int join, int part, BitSet omitted)
+      int stage,
+      int firstLane,
+      Section.Target target,
+      int join,
+      int part,
+      BitSet omitted,
+      Preaggregation preaggregation)
       implements ExchangeInput {
     private static final int ROLES = 4;
 

@@ -88,7 +88,13 @@ final class ExchangeInputs {
     return (ExchangeInput.JoinSide)
         use(
             new ExchangeInput.JoinSide(
-                join.stage(), nextLane, way.target(), join.number(), part, way.omitted()));
+                join.stage(),
+                nextLane,
+                way.target(),
+                join.number(),
+                part,
+                way.omitted(),
+                way.preaggregation()));
   }
 
   void release(ExchangeInput exchangeInput) {

@@ -86,6 +86,11 @@ final class Explanation {
     } else if (operator.step() instanceof Step.Join
         && JoinLayout.of(operator) != JoinLayout.BY_KEY) {
       text.add(lowerCase(JoinLayout.of(operator)));
+    } else if (operator.edges().stream()
+        .anyMatch(edge ->
+            edge.exchangeInput() instanceof ExchangeInput.JoinSide side
+                && !side.preaggregation().isNone())) {
+      text.add("pre-aggregated");
     }
     int readers = node.viewCount() + node.allFeeds().size();
     return (readers > 1 ? text.add("shared by " + readers) : text).toString();

@@ -55,6 +55,10 @@ final class Graph implements Normaliser.Operators {
   private final SortedSet<RelationId> uncopyable = new TreeSet<>();
 
   private final SortedSet<RelationId> coarse = new TreeSet<>();
+
+  /** The joins that have lost an input with stand-ins in this epoch. */
+  private final Set<Integer> hadStandIns = new TreeSet<>();
+
   private final JoinMoves joinMoves = new JoinMoves(this, placer);
   private final AggregateMoves aggregateMoves = new AggregateMoves(this, placer);
 
@@ -71,6 +75,7 @@ final class Graph implements Normaliser.Operators {
 
   SharedPlan plan() {
     joinMoves.widen(_ -> true);
+    
     return new SharedPlan(
         nodes,
         views,
@@ -84,7 +89,9 @@ final class Graph implements Normaliser.Operators {
         prefilters);
   }
 
-  void write(WireWriter out) {
+  void endEpoch() { hadStandIns.clear(); }
+
+void write(WireWriter out) {
     placer.write(nodes, out);
     cursors.write(out);
     out.writeList(views.values(), ViewPlan::write)
@@ -196,6 +203,10 @@ final class Graph implements Normaliser.Operators {
     mayExtend = false;
     change.run();
     mayExtend = true;
+  }
+
+  boolean isCopyable(RelationId table) {
+    return !uncopyable.contains(table);
   }
 
   void markUncopyable(RelationId table) {
@@ -355,7 +366,11 @@ final class Graph implements Normaliser.Operators {
 
   void moveCursor(int source, long to) {
     Node node = nodes.find(source);
-    for (Tap tap : node == null ? List.<Tap>of() : cursors.move(node, to)) {
+    // A scan reads the version before its epoch.
+    if (node == null || JoinInputs.holdsBackScan(node) || hadStandIns.contains(source)) {
+      return;
+    }
+    for (Tap tap : cursors.move(node, to)) {
       joinMoves.mayWiden(tap.edge().target());
       if (tap.retiring()) {
         disconnect(List.of(tap.edge()));
@@ -373,36 +388,6 @@ final class Graph implements Normaliser.Operators {
             .filter(edge -> edge.number() != retired.number())
             .toList();
     update(target.withOperator(target.operator().withInput(target.operator().step(), rest)));
-  }
-
-  /**
-   * Gives a new join its inputs. If one side is a small table and the other is large, the table is
-   * copied from the start, since spreading the join later would move all rows of the large side.
-   */
-  private Operator withInputs(Operator bare, Step.Join step) {
-    JoinInputs inputs = new JoinInputs(new Node(bare), nodes);
-    boolean copies =
-        !step.isOfFirstPlanVersion()
-            && !bare.lineage().amplified()
-            && inputs.canCopy()
-            && step(step.inputs().get(1 - inputs.manySide()).getFirst().source())
-                instanceof Step.Table(Rel.Scan one)
-            && !uncopyable.contains(one.relation())
-            && step.inputs().get(inputs.manySide()).stream()
-                .anyMatch(
-                    filterProject -> cursors.isLarge(nodes.get(filterProject.source()).operator()));
-    Operator join = bare;
-    for (int side = 0; side < JoinLayout.SIDES; side++) {
-      ExchangeInput.JoinSide exchangeInput =
-          placer.exchangeInputFor(join, inputs.way(side, !copies));
-      List<Edge> edges =
-          placer.edges(
-              JoinInputs.filterProjects(step, exchangeInput), join.number(), exchangeInput);
-      join =
-          join.withExchangeInputs(Step.concat(join.exchangeInputs(), List.of(exchangeInput)))
-              .withInput(step, Step.concat(join.edges(), edges));
-    }
-    return join;
   }
 
   /** Cuts an operator off from its sources and from sharing. It feeds no other. */
@@ -469,7 +454,9 @@ final class Graph implements Normaliser.Operators {
     List<Edge> edges =
         placer.taggedFeeds(
             Family.of(old).input(step), old.number(), old.exchangeInputs().getFirst());
-    return replaceFeeds(old.withInput(step, old.edges()), old.edges(), edges);
+    Runnable change = () -> replaceFeeds(old.withInput(step, old.edges()), old.edges(), edges);
+ if (readsStandIns(old.number())) { cursors.withTaps(change); } else { change.run(); }
+ return nodes.get(old.number()).operator();
   }
 
   /** Puts new feeds in place of some of an operator's. */
@@ -498,9 +485,25 @@ final class Graph implements Normaliser.Operators {
     return nodes.get(edge.source()).taps().find(edge.number()) != null;
   }
 
-  private boolean needsTap(Edge edge) {
-    return cursors.needsTap(
-        nodes.get(edge.source()).operator(), nodes.get(edge.target()).operator());
+  /** Whether the last version of a join may have them. See {@link Preaggregation}. */
+ private boolean mayHaveStandIns(Operator source) {
+   return !cursors.isUnplanned(source.number()) && (hadStandIns.contains(source.number()) || source.edges().stream().anyMatch(Graph::bringsStandIns));
+ }
+
+ private static boolean bringsStandIns(Edge edge) {
+   return edge.exchangeInput() instanceof ExchangeInput.JoinSide side && !side.preaggregation().summed().isEmpty();
+ }
+
+ /** Whether an operator reads a join that may have stand-ins. Its new edges may then have to wait, so the old ones must retire in step with them. */
+ boolean readsStandIns(int operator) {
+   Node node = nodes.find(operator);
+   return node != null && node.operator().edges().stream().anyMatch(edge -> mayHaveStandIns(nodes.get(edge.source()).operator()));
+ }
+
+ private boolean needsTap(Edge edge) {
+    Operator source = nodes.get(edge.source()).operator();
+    return cursors.needsTap(source, nodes.get(edge.target()).operator())
+        || (mayHaveStandIns(source) && JoinInputs.hasStandInsFor(source, source.exchangeInputs(), List.of(edge)));
   }
 
   private Operator create(Step step) {
@@ -520,9 +523,10 @@ final class Graph implements Normaliser.Operators {
     Operator operator =
         switch (step) {
           case Step.Join join ->
-              withInputs(
-                  new Operator(number, step, lineage, stageFor(join, number), List.of(), List.of()),
-                  join);
+              joinMoves.withInputs(
+                  new Node(
+                      new Operator(
+                          number, step, lineage, stageFor(join, number), List.of(), List.of())));
           case Step.TimeTest test ->
               placer.placeTimeTest(
                   nodes.get(test.index().source()).operator().stage(), number, test, lineage);
@@ -636,6 +640,7 @@ final class Graph implements Normaliser.Operators {
 
   void disconnect(List<Edge> edges) {
     for (Edge edge : edges) {
+      if (bringsStandIns(edge)) { hadStandIns.add(edge.target()); }
       placer.release(edge);
       update(nodes.get(edge.source()).without(edge));
     }

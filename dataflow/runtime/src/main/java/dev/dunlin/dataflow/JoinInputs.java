@@ -7,21 +7,32 @@ import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Rel;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 
 /**
  * What the two inputs of a join must carry, and where their rows go. Only the columns that
- * something reads travel and are stored. When a new reader wants more, or the {@link JoinLayout}
- * changes, a side's rows move to another exchange input, which has a store of its own.
+ * something reads travel and are stored, in no more {@linkplain Preaggregation detail} than is
+ * read. When a new reader wants more, or the {@link JoinLayout} changes, a side's rows move to
+ * another exchange input, which has a store of its own.
  */
 final class JoinInputs {
+  /** The first plan version whose joins may be pre-aggregated. */
+  static final int PREAGGREGATION_FROM = 7;
+
   private final Node node;
   private final Step.Join step;
   private final IntFunction<Lineage> sources;
 
   /** One side's way in, less its lane. */
-  record Way(int side, boolean isByKey, BitSet omitted, Section.Target target) {}
+  record Way(
+      int side,
+      boolean isByKey,
+      BitSet omitted,
+      Preaggregation preaggregation,
+      Section.Target target) {}
 
   JoinInputs(Node node, IntTrie<Node> nodes) {
     this.node = node;
@@ -57,9 +68,40 @@ final class JoinInputs {
         && Lineage.hasKeyIn(step.inputs().get(one), sources, step.key(one));
   }
 
-  /** Whether a side lacks a column that is read. */
+  /** Whether a side lacks a column that is read, or has it in too little detail. */
   boolean isTooNarrow(int side) {
-    return current(node.operator(), side).omitted().intersects(needed(side));
+    ExchangeInput.JoinSide current = current(node.operator(), side);
+    return current.omitted().intersects(needed(side))
+        || (!current.preaggregation().isNone()
+            && !current.preaggregation().equals(preaggregation(side, current.omitted())));
+  }
+
+  /**
+   * Whether one of these inputs of a join brings stand-ins for a column whose single values one of
+   * its readers needs. That reader must get no rows before the side has been sent again in full.
+   */
+  static boolean hasStandInsFor(
+      Operator join, List<? extends ExchangeInput> inputs, List<Edge> readers) {
+    for (ExchangeInput input : inputs) {
+      if (input instanceof ExchangeInput.JoinSide side
+          && !side.preaggregation().summed().isEmpty()) {
+        Map<Integer, ColumnDetail> needed = ColumnDetail.neededBy(readers);
+        int first = firstColumn((Step.Join) join.step(), side.side());
+        if (side.preaggregation().summed().stream()
+            .anyMatch(column -> needed.get(first + column) instanceof ColumnDetail.Exact)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Whether the scan of an operator, which need not be a join, has to wait for that. */
+  static boolean holdsBackScan(Node source) {
+    return hasStandInsFor(
+        source.operator(),
+        source.operator().edges().stream().map(Edge::exchangeInput).toList(),
+        source.taps().values().stream().map(Tap::edge).toList());
   }
 
   /** The way for a side, with the columns that it has and those that are read. */
@@ -79,6 +121,7 @@ final class JoinInputs {
         side,
         isByKey,
         omitted,
+        isByKey ? preaggregation(side, omitted) : Preaggregation.NONE,
         isByKey || side == manySide()
             ? new Section.ByKey(ExchangeInput.JoinSide.placesOf(placedBy, omitted))
             : new Section.EveryShard());
@@ -88,7 +131,9 @@ final class JoinInputs {
   static List<FilterProject> filterProjects(Step.Join step, ExchangeInput.JoinSide exchangeInput) {
     List<FilterProject> input = step.inputs().get(exchangeInput.side());
     return FilterProject.project(
-        input, exchangeInput.carried(Ops.identity(FilterProject.types(input))));
+        input,
+        exchangeInput.carried(
+            exchangeInput.preaggregation().round(Ops.identity(FilterProject.types(input)))));
   }
 
   /** The columns of a side that decide what matches, and those among some of the join's result. */
@@ -102,6 +147,49 @@ final class JoinInputs {
             : read.get(leftWidth, Math.max(leftWidth, read.length()));
     step.key(side).forEach(own::set);
     return own;
+  }
+
+  /**
+   * The least detail in which a side that is placed by the join's key can carry its columns. Detail
+   * that it has stays, so that its rows never go to and fro.
+   */
+  private Preaggregation preaggregation(int side, BitSet omitted) {
+    Operator join = node.operator();
+    List<FilterProject> input = step.inputs().get(side);
+    List<Integer> carried =
+        ExchangeInput.JoinSide.without(
+            omitted, Lineage.places(0, FilterProject.types(input).size()));
+    // Rows that keep a key of their own never fold.
+    if (join.planVersion() < PREAGGREGATION_FROM
+        || step.storage() != Step.Join.Storage.READ_COLUMNS
+        || join.lineage().amplified()
+        || side != manySide()
+        || !canCopy()
+        || Lineage.hasKeyIn(input, sources, carried)) {
+      return Preaggregation.NONE;
+    }
+    ExchangeInput.JoinSide current = join.edges().isEmpty() ? null : current(join, side);
+    Map<Integer, ColumnDetail> needed = ColumnDetail.neededBy(node.allFeeds());
+    BitSet matched = columnsOf(step, side, new BitSet());
+    Map<Integer, ColumnDetail> details = new HashMap<>();
+    for (int column : carried) {
+      ColumnDetail wanted =
+          matched.get(column)
+              ? new ColumnDetail.Exact()
+              : needed.get(firstColumn(step, side) + column);
+      if (current != null && !current.omitted().get(column)) {
+        details.put(column, current.preaggregation().detailOf(column));
+      }
+      if (wanted != null) {
+        details.merge(column, wanted, ColumnDetail::and);
+      }
+    }
+    return Preaggregation.of(details);
+  }
+
+  /** Where a side's columns begin in the join's result. */
+  private static int firstColumn(Step.Join step, int side) {
+    return side == 0 ? 0 : FilterProject.types(step.left()).size();
   }
 
   private BitSet needed(int side) {

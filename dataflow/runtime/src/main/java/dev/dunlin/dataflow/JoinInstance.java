@@ -319,10 +319,28 @@ final class JoinInstance implements Multiplier {
       now.state().stored(epoch, side == 0, rows);
       now.latestTimes().values().forEach(times -> times.add(epoch, rows));
       changes.get(side).add(rows);
-      count(side, added.part(), rows, stores);
+      if (stores.isPreaggregated(added.part())) {
+        countFolded(added);
+      } else {
+        count(side, added.part(), rows, stores);
+      }
     }
     input.clear();
     now.state().begin(epoch, net(now, 0, changes.getFirst()), net(now, 1, changes.getLast()));
+  }
+
+  /**
+   * Rows that fold call for no copies of the other side. A key is hot only by those that do not.
+   */
+  private void countFolded(Added added) {
+    Batch rows = added.rows();
+    ExchangeInput.JoinSide current = JoinInputs.current(running.node.operator(), manySide);
+    if (current.part() == added.part()) {
+      List<Integer> key = ExchangeInput.JoinSide.placesOf(step.key(manySide), current.omitted());
+      Batch single =
+          rows.withColumns(rows.columns(key)).where(row -> Math.abs(rows.weights()[row]) == 1);
+      manySideKeys.add(single, Lineage.places(0, key.size()));
+    }
   }
 
   private void count(int side, int part, Batch rows, JoinStores stores) {
@@ -415,10 +433,13 @@ final class JoinInstance implements Multiplier {
                 JoinInputs.filterProjects(step, JoinInputs.current(join, 1)).getFirst());
     List<Arrangement> arrangements =
         List.of(
-            new Arrangement(left.types, leftKey, left, true),
+            new Arrangement(left.types, leftKey, left, !left.hasSums()),
             // A cache for each reader of an arrangement would undo the sharing.
             new Arrangement(
-                right.types, rightKey, shared == null ? right : shared, shared == null));
+                right.types,
+                rightKey,
+                shared == null ? right : shared,
+                shared == null && !right.hasSums()));
     JoinState state =
         new JoinState(spec, arrangements.getFirst(), arrangements.getLast(), lineage.multiplies());
     if (shared != null) {

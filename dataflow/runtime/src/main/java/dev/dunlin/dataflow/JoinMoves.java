@@ -1,6 +1,7 @@
 package dev.dunlin.dataflow;
 
 import dev.dunlin.dataflow.normal.Step;
+import dev.dunlin.plan.Rel;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -43,6 +44,10 @@ final class JoinMoves {
       int number = joinsToWiden.removeLast();
       Node node = graph.nodes().find(number);
       if (node != null
+          && graph.cursors().isUnplanned(number)
+          && node.operator().planVersion() >= JoinInputs.PREAGGREGATION_FROM) {
+        replan(node);
+      } else if (node != null
           && (graph.cursors().isUnplanned(number) || node.operator().canMove(graph.nodes()))) {
         for (int side = 0; side < JoinLayout.SIDES; side++) {
           if (new JoinInputs(node, graph.nodes()).isTooNarrow(side)) {
@@ -50,6 +55,55 @@ final class JoinMoves {
           }
         }
       }
+    }
+  }
+
+  /**
+   * A join that has no inputs, with those that its readers need. If one side is a small table and
+   * the other is large and does not fold, the table is copied from the start, since spreading the
+   * join later would move all rows of the large side.
+   */
+  Operator withInputs(Node bare) {
+    Operator join = bare.operator();
+    Step.Join step = (Step.Join) join.step();
+    JoinInputs inputs = new JoinInputs(bare, graph.nodes());
+    int many = inputs.manySide();
+    boolean copies =
+        !step.isOfFirstPlanVersion()
+            && !join.lineage().amplified()
+            && inputs.canCopy()
+            && graph.step(step.inputs().get(1 - many).getFirst().source())
+                instanceof Step.Table(Rel.Scan one)
+            && graph.isCopyable(one.relation())
+            && step.inputs().get(many).stream()
+                .anyMatch(
+                    input -> graph.cursors().isLarge(graph.nodes().get(input.source()).operator()))
+            && inputs.way(many, true).preaggregation().isNone();
+    for (int side = 0; side < JoinLayout.SIDES; side++) {
+      ExchangeInput.JoinSide input = placer.exchangeInputFor(join, inputs.way(side, !copies));
+      List<Edge> edges = placer.edges(JoinInputs.filterProjects(step, input), join.number(), input);
+      join =
+          join.withExchangeInputs(Step.concat(join.exchangeInputs(), List.of(input)))
+              .withInput(step, Step.concat(join.edges(), edges));
+    }
+    return join;
+  }
+
+  /**
+   * A join that no plan has had holds no rows, so it gets new inputs, and the old leave no trace.
+   */
+  private void replan(Node node) {
+    JoinInputs inputs = new JoinInputs(node, graph.nodes());
+    if (inputs.isTooNarrow(0) || inputs.isTooNarrow(1)) {
+      Operator old = node.operator();
+      Operator join =
+          withInputs(
+              node.withOperator(
+                  old.withExchangeInputs(List.of()).withInput(old.step(), List.of())));
+      graph.put(join);
+      graph.connect(join.edges());
+      graph.disconnect(old.edges());
+      old.exchangeInputs().forEach(placer::release);
     }
   }
 

@@ -36,7 +36,11 @@ final class JoinStores implements StoredRows {
   private final List<Part> parts = new ArrayList<>();
 
   /** {@code places} says where each column of the store is among the side's. */
-  private record Part(int number, RowSet rows, List<Integer> places) {}
+  private record Part(ExchangeInput.JoinSide input, RowSet rows, List<Integer> places) {
+    int number() {
+      return input.part();
+    }
+  }
 
   JoinStores(Operator join, int side, LsmTree tree) {
     Step.Join step = (Step.Join) join.step();
@@ -53,7 +57,7 @@ final class JoinStores implements StoredRows {
     for (ExchangeInput.JoinSide exchangeInput : exchangeInputs) {
       parts.add(
           new Part(
-              exchangeInput.part(),
+              exchangeInput,
               tree.open(
                   StoreNumbers.inTree(join.number(), exchangeInput.part()),
                   layoutOf(step, exchangeInput)),
@@ -66,10 +70,12 @@ final class JoinStores implements StoredRows {
         Layout.keyed(
             ExchangeInput.JoinSide.placesOf(
                 join.key(exchangeInput.side()), exchangeInput.omitted()));
-    return layout.withPlacement(
-        exchangeInput.target() instanceof Section.ByKey(List<Integer> placedBy)
-            ? Placement.by(placedBy)
-            : Placement.everywhere());
+    return layout
+        .withSums(exchangeInput.preaggregation().summed().size())
+        .withPlacement(
+            exchangeInput.target() instanceof Section.ByKey(List<Integer> placedBy)
+                ? Placement.by(placedBy)
+                : Placement.everywhere());
   }
 
   /** Where some columns of the side's input are in its rows. */
@@ -82,7 +88,7 @@ final class JoinStores implements StoredRows {
     for (Part part : parts) {
       if (part.number() == number) {
         part.rows().add(epoch, rows);
-        return padded(rows, part.places(), types);
+        return asSideRows(part, rows);
       }
     }
     throw new IllegalArgumentException("no inlet has part " + number);
@@ -138,10 +144,27 @@ final class JoinStores implements StoredRows {
     return parts.stream().mapToLong(part -> part.rows().latest().estimatedWeight()).sum();
   }
 
+  /** Whether it has ever given stand-ins. Those would not cancel in a cache. */
+  boolean hasSums() {
+    return parts.stream().anyMatch(part -> !part.input().preaggregation().summed().isEmpty());
+  }
+
+  boolean isPreaggregated(int number) {
+    return parts.stream()
+        .anyMatch(part -> part.number() == number && !part.input().preaggregation().isNone());
+  }
+
+  private Batch asSideRows(Part part, Batch stored) {
+    return padded(
+        part.input().preaggregation().toStandIns(stored, part.input().omitted()),
+        part.places(),
+        types);
+  }
+
   private Iterator<Batch> read(Function<Part, Iterator<Batch>> reader) {
     return Iterators.flatten(
         Iterators.map(
             parts.iterator(),
-            part -> Iterators.map(reader.apply(part), rows -> padded(rows, part.places(), types))));
+            part -> Iterators.map(reader.apply(part), rows -> asSideRows(part, rows))));
   }
 }

@@ -49,7 +49,8 @@ public final class KeySamples {
       if (exchangeInput instanceof ExchangeInput.JoinSide side && step instanceof Step.Join join) {
         List<Type> all = FilterProject.types(join.inputs().get(side.side()));
         types = join.key(side.side()).stream().map(all::get).toList();
-        handling = side.isByKey() ? Handling.ROWS : Handling.SPREAD;
+        Handling byKey = side.preaggregation().isNone() ? Handling.ROWS : Handling.FOLDED;
+        handling = side.isByKey() ? byKey : Handling.SPREAD;
       } else if (node.operator().isSplit()) {
         handling = Handling.SPLIT;
       }

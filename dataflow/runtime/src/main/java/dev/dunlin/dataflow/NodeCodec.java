@@ -29,6 +29,7 @@ final class NodeCodec {
   private static final byte ROWS = 2;
   private static final byte PARTIALS = 3;
   private static final byte JOIN_SIDE = 16;
+  private static final byte PREAGGREGATED_JOIN_SIDE = 17;
   private static final byte THRESHOLD_ROWS = 32;
   private static final int PLACED_FAMILY = -1;
 
@@ -143,11 +144,16 @@ final class NodeCodec {
       out.writeInts(key);
     }
     switch (exchangeInput) {
-      case ExchangeInput.JoinSide side ->
-          out.writeByte(JOIN_SIDE)
-              .writeInt(side.join())
-              .writeInt(side.part())
-              .writeInts(side.omitted().stream().boxed().toList());
+      case ExchangeInput.JoinSide side -> {
+        boolean isPlain = side.preaggregation().isNone();
+        out.writeByte(isPlain ? JOIN_SIDE : PREAGGREGATED_JOIN_SIDE)
+            .writeInt(side.join())
+            .writeInt(side.part())
+            .writeInts(side.omitted().stream().boxed().toList());
+        if (!isPlain) {
+          side.preaggregation().write(out);
+        }
+      }
       case ExchangeInput.Rows rows -> out.writeByte(rows.isForThresholds() ? THRESHOLD_ROWS : ROWS);
       case ExchangeInput.SourceRows _ ->
           throw new IllegalStateException("no operator has a shuffle's inlet");
@@ -164,14 +170,21 @@ final class NodeCodec {
     byte tag = in.readByte();
     ExchangeInput exchangeInput =
         switch (tag) {
-          case JOIN_SIDE, WHOLE_JOIN_SIDE -> {
+          case JOIN_SIDE, WHOLE_JOIN_SIDE, PREAGGREGATED_JOIN_SIDE -> {
             int join = in.readInt();
             int part = in.readInt();
             BitSet omitted = new BitSet();
-            if (tag == JOIN_SIDE) {
+            if (tag != WHOLE_JOIN_SIDE) {
               in.readInts().forEach(omitted::set);
             }
-            yield new ExchangeInput.JoinSide(stage, lane, target, join, part, omitted);
+            yield new ExchangeInput.JoinSide(
+                stage,
+                lane,
+                target,
+                join,
+                part,
+                omitted,
+                tag == PREAGGREGATED_JOIN_SIDE ? Preaggregation.read(in) : Preaggregation.NONE);
           }
           case ROWS, THRESHOLD_ROWS ->
               new ExchangeInput.Rows(stage, lane, target, tag == THRESHOLD_ROWS);

@@ -57,6 +57,10 @@ final class Placer {
     }
   }
 
+  void release(ExchangeInput unused) {
+    exchangeInputs.release(unused);
+  }
+
   void release(Edge edge) {
     compiledExpressions.release(edge.conditions());
     compiledExpressions.release(edge.columns());
@@ -190,7 +194,9 @@ final class Placer {
             .toList();
     int part = ExchangeInput.JoinSide.part(way.side(), way.isByKey(), alike.size());
     return alike.stream()
-        .filter(exchangeInput -> exchangeInput.omitted().equals(way.omitted()))
+        .filter(exchangeInput ->
+            exchangeInput.omitted().equals(way.omitted())
+                && exchangeInput.preaggregation().equals(way.preaggregation()))
         .findFirst()
         .orElseGet(() -> exchangeInputs.acquireJoinSide(join, part, way));
   }

@@ -11,6 +11,7 @@ import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.function.FixedWindow;
+import dev.dunlin.expr.kernel.Windows;
 import dev.dunlin.operators.Floors;
 import dev.dunlin.plan.AggregateCall;
 import java.math.BigDecimal;
@@ -114,6 +115,14 @@ final class PrefilterDesign {
    * added.
    */
   static Expr over(Expr expression, List<Expr> columns) {
+    FixedWindow window = FixedWindow.of(expression).orElse(null);
+    if (window != null && !columns.contains(expression)) {
+      for (Expr column : columns) {
+        if (FixedWindow.of(column).filter(window::contains).isPresent()) {
+          return new FixedWindow(over(column, columns), window.windows()).start();
+        }
+      }
+    }
     if (!columns.contains(expression) && expression instanceof Expr.Call call) {
       return new Expr.Call(
           call.function(),
@@ -211,7 +220,14 @@ final class PrefilterDesign {
     List<Expr> columns = new ArrayList<>(placingKey(outer.aggregate()));
     columns.add(outer.window());
     int keyCount = columns.size();
-    columns.add(outer.fixed().time());
+    // No member can tell finer times apart, and rounded ones take less room and let rows fold.
+    columns.add(
+        new FixedWindow(
+                outer.fixed().time(),
+                members.stream()
+                    .map(member -> member.fixed().windows())
+                    .reduce(outer.fixed().windows(), Windows::commonParts))
+            .start());
     for (Member member : members) {
       for (Limit limit : member.limits()) {
         limit.value().ifPresent(value -> placeAfter(keyCount, value, columns));

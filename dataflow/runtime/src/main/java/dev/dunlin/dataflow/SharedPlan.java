@@ -117,7 +117,7 @@ record SharedPlan(
     fills
         .cursors()
         .forEach((number, cursor) -> {
-          if (fills.unready().contains(number)) {
+          if (fills.unready().contains(number) || JoinInputs.holdsBackScan(nodes.get(number))) {
             return;
           }
           Node source = nodes.get(number);

@@ -173,6 +173,19 @@ final class CheckedRun implements FakeCluster.Observer {
 
   /** Opens an epoch, and lets the cluster get some way with the open ones. */
   void epoch() {
+    moveScans();
+    open();
+  }
+
+  /** The same, with an order to move an operator's scan that was given under an earlier plan. */
+  void epochWithLateSteps(int operator) {
+    long to = plan().fills().cursorOf(operator) + random.nextLong(Scan.TURN / 4);
+    moveScans();
+    tell(each -> each.moveCursor(operator, to));
+    open();
+  }
+
+  private void moveScans() {
     List.copyOf(retiring).forEach(this::retireIfReady);
     for (Scan scan : plan().scans()) {
       if (!slow || finishing) {
@@ -182,7 +195,6 @@ final class CheckedRun implements FakeCluster.Observer {
         tell(each -> each.moveCursor(scan.operator(), to));
       }
     }
-    open();
   }
 
   /** Runs to the end of an epoch in which no scan moves. */
@@ -212,6 +224,7 @@ final class CheckedRun implements FakeCluster.Observer {
     }
     expected.keySet().retainAll(built);
     versions.add(new Version(plan(), watched, expected));
+ tell(Planner::endEpoch);
     if (versions.size() % 5 == 0) {
       compareWithReread();
     }

@@ -24,7 +24,10 @@ class HotKeysTest {
   private static final String TOTALS =
       "SELECT u.b, count(*), sum(t.b) FROM t JOIN u ON u.id = t.a GROUP BY 1";
 
-  private final SqlViews sql = new SqlViews();
+  /** It needs every row of t, so those do not fold before the join. */
+ private static final String LATEST = "SELECT u.b, count(*), max(t.id) FROM t JOIN u ON u.id = t.a WHERE t.b = 0 GROUP BY 1";
+
+ private final SqlViews sql = new SqlViews();
   private final Random random = new Random(1);
   private final CheckedRun run = new CheckedRun(1, SHARDS);
   private long nextId;
@@ -37,7 +40,7 @@ class HotKeysTest {
 
   @Test
   void aKeyThatDriftsToAThirdOfAllRowsIsFoundAndItsLoadSpreads() {
-    RelationId view = add(TOTALS);
+    RelationId view = add(LATEST);
     fillKeys();
     for (int percent = 1; percent < 10; percent += 4) {
       append(percent);
@@ -109,8 +112,7 @@ class HotKeysTest {
   }
 
   @Test
-  void onlyTheRowsSinceTheSmallSideStoppedGrowingSpeakForCopies() {
-    add(TOTALS);
+  void onlyTheRowsSinceTheSmallSideStoppedGrowingSpeakForCopies() { add(LATEST);
     fillKeys();
     run.finish();
     BatchBuilder many = new BatchBuilder(RandomPlans.TABLE_TYPES, EPOCH_ROWS);
@@ -135,14 +137,13 @@ class HotKeysTest {
   void aJoinOfALargeTableWithASmallOneIsSpreadFromTheStart() {
     fillKeys();
     append(35);
-    run.buildSlowly(T);
-    add(TOTALS);
+    run.buildSlowly(T); add(LATEST);
     assertThat(layout()).isEqualTo(JoinLayout.SPREAD);
     run.finish();
     assertThat(append(35)).isLessThan(1.25);
 
     run.markUncopyable(U);
-    add(TOTALS.replace("t.a", "t.b"));
+    add(LATEST.replace("t.a", "t.b"));
     Operator later = run.plan().nodes().get(run.operators(Step.Join.class).getLast()).operator();
     assertThat(JoinLayout.of(later)).isEqualTo(JoinLayout.BY_KEY);
   }

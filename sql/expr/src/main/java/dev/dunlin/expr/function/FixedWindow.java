@@ -1,5 +1,7 @@
 package dev.dunlin.expr.function;
 
+import dev.dunlin.core.Interval;
+import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.kernel.Windows;
 import dev.dunlin.expr.value.Timestamps;
@@ -26,6 +28,17 @@ public record FixedWindow(Expr time, Windows windows) {
           default -> null;
         };
     return Optional.ofNullable(windows).map(found -> new FixedWindow(arguments.get(1), found));
+  }
+
+  /** An expression that rounds the time down so. */
+  public Expr start() {
+    return new Expr.Call(
+        "date_bin",
+        List.of(
+            new Expr.Literal(Type.INTERVAL, new Interval(0, 0, windows.stride())),
+            time,
+            new Expr.Literal(time.type(), windows.origin())),
+        time.type());
   }
 
   public long strideMicros() {

@@ -6,12 +6,24 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.value.Errors;
 import dev.dunlin.expr.value.Timestamps;
+import java.math.BigInteger;
 
 /** Windows of one fixed length, one of which starts at the origin. */
 public record Windows(long stride, long origin) {
   /** Whether the earliest time there is starts a window, so that no start is out of range. */
   public boolean alwaysInRange() {
     return Timestamps.intoWindow(Timestamps.FIRST, stride, origin) == 0;
+  }
+
+  /** The longest windows of which both these and the others are made. */
+  public Windows commonParts(Windows others) {
+    long offset = Timestamps.intoWindow(others.origin, stride, origin);
+    return new Windows(
+        BigInteger.valueOf(stride)
+            .gcd(BigInteger.valueOf(others.stride))
+            .gcd(BigInteger.valueOf(offset))
+            .longValueExact(),
+        origin);
   }
 
   /** The number of each cell's window. That of the origin is 0, and numbers may wrap round. */

@@ -1,0 +1,207 @@
+package dev.dunlin.dataflow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.Type;
+import dev.dunlin.dataflow.normal.Step;
+import dev.dunlin.plan.Relation;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Joins that keep only totals of their many side. Every version is compared with a recomputation.
+ */
+class PreaggregationTest {
+  private static final int SEEDS = Integer.getInteger("seeds", 48);
+  private static final long MINUTE = 60_000_000;
+  private static final List<Type> SALES =
+      List.of(Type.BIGINT, Type.BIGINT, Type.BIGINT, Type.TEXT, Type.TIMESTAMP);
+  private static final List<Type> SHOPS = List.of(Type.BIGINT, Type.BIGINT);
+  private static final String TOTALS =
+      "SELECT tier, date_trunc('minute', at), count(*), sum(price) FROM sales JOIN shops USING (shop) GROUP BY 1, 2";
+  private static final List<String> JOINS =
+      List.of(
+          "sales JOIN shops USING (shop)",
+          "shops JOIN sales USING (shop)",
+          "sales LEFT JOIN shops USING (shop)",
+          "sales JOIN shops USING (shop) JOIN tiers USING (tier)");
+  private static final List<String> WINDOWS =
+      List.of(
+          "date_trunc('hour', at)",
+          "date_bin('10 minutes', at, TIMESTAMP '2000-01-01')",
+          "date_bin('15 minutes', at, TIMESTAMP '2000-01-01')",
+          "date_bin('14 minutes', at, TIMESTAMP '1999-01-01 00:01')",
+          "kind");
+  private static final List<String> ADDITIVE =
+      List.of(
+          "sum(price)",
+          "avg(price)",
+          "count(price)",
+          "sum(price) FILTER (WHERE kind = 'a')",
+          "sum(price), max(kind), count(DISTINCT kind) AS kinds");
+
+  /** Each needs single prices or times. The arguments are a window and a join. */
+  private static final List<String> DETAILED =
+      List.of(
+          "SELECT tier, %s, max(price) FROM %s GROUP BY 1, 2",
+          "SELECT tier, %s, count(*) FILTER (WHERE price > 3) FROM %s GROUP BY 1, 2",
+          "SELECT tier, %s, sum(price %% 3), sum(DISTINCT price) AS once FROM %s GROUP BY 1, 2",
+          "SELECT tier, %s, min(at) FROM %s GROUP BY 1, 2", "SELECT tier, %s, count(*) FILTER (WHERE price < 0) FROM %s GROUP BY 1, 2",
+          "SELECT tier, %s, price FROM %s",
+          "SELECT %s, price, rank() OVER (PARTITION BY tier ORDER BY price) FROM %s");
+
+  @Test
+  void everyVersionIsRightWhileViewsComeThatNeedMoreDetail() {
+    int preaggregatedEpochs = 0;
+    for (int seed = 0; seed < SEEDS; seed++) {
+      Mall mall = new Mall(seed, 1 + seed % 3);
+      if (mall.random.nextBoolean()) {
+        mall.run.buildSlowly(mall.sales);
+      }
+      String from = JOINS.get(seed % JOINS.size());
+      for (int epoch = 0; epoch < 30; epoch++) {
+        if (epoch == 0 || mall.random.nextInt(4) == 0) {
+          mall.add(
+              "SELECT tier, %s, %s FROM %s GROUP BY 1, 2"
+                  .formatted(mall.pick(WINDOWS), mall.pick(ADDITIVE), from));
+        }
+        if (epoch > 8 && mall.random.nextInt(4) == 0) {
+          mall.add(mall.pick(DETAILED).formatted(mall.pick(WINDOWS), from));
+        }
+        int join = mall.pick(mall.run.operators(Step.Join.class));
+        switch (mall.random.nextInt(16)) {
+          case 0 -> mall.run.spread(join);
+          case 1 -> mall.run.gather(join);
+          case 2 -> mall.run.spread(mall.pick(mall.run.operators(Step.Aggregate.class)));
+default -> {}
+        }
+        mall.revise();
+        mall.run.epochWithLateSteps(join);
+        preaggregatedEpochs += mall.isPreaggregated() ? 1 : 0;
+      }
+      for (int turn = 0; turn < 6; turn++) {
+        mall.run.finish();
+      }
+      assertThat(mall.run.finish()).isPositive();
+assertThat(mall.run.views()).allMatch(view -> mall.run.isBuilt(view.id()));
+      mall.run.views().forEach(view -> mall.run.remove(view.id()));
+      assertThat(mall.run.plan().exchangeInputsByLane().isEmpty()).isTrue();
+    }
+    assertThat(preaggregatedEpochs).isGreaterThan(10 * SEEDS);
+  }
+
+  @Test
+  void aBusyShopsSalesFoldAndItsCorrectionCostsItsGroups() {
+    Mall mall = new Mall(1, 4);
+    mall.add(TOTALS);
+    mall.setTier(7, 1L);
+    BatchBuilder rows = new BatchBuilder(SALES, 0);
+    for (long id = 0; id < 20_000; id++) {
+      rows.add(1, id, 7L, id, "a", mall.random.nextLong(3 * MINUTE));
+    }
+    mall.run.change(mall.sales, rows.build());
+    mall.run.finish();
+    assertThat(Arrays.stream(mall.run.cluster().rowsTaken()).sum()).isLessThan(100);
+    assertThat(mall.run.cluster().surveys())
+        .flatMap(Survey::joins)
+        .as("nothing speaks for copies of the shops")
+        .allMatch(join -> join.leadRows() == 0 && join.settledChanges() == 0);
+
+    long before = mall.run.cluster().pairsTried();
+    mall.setTier(7, 2L);
+    mall.run.finish();
+    assertThat(mall.run.cluster().pairsTried() - before).isLessThan(20);
+  }
+
+  private static final class Mall {
+    final SqlViews sql = new SqlViews();
+    final RelationId sales =
+        sql.table(
+                "CREATE TABLE sales (id BIGINT PRIMARY KEY, shop BIGINT, price BIGINT, kind TEXT, at TIMESTAMP)")
+            .id();
+    final RelationId shops =
+        sql.table("CREATE TABLE shops (shop BIGINT PRIMARY KEY, tier BIGINT)").id();
+    final RelationId tiers = sql.table("CREATE TABLE tiers (tier BIGINT PRIMARY KEY)").id();
+    final Random random;
+    final CheckedRun run;
+    private final List<@Nullable Object[]> stored = new ArrayList<>();
+    private final Map<Long, Long> tierByShop = new HashMap<>();
+    private long nextId;
+
+    Mall(long seed, int shardCount) {
+      random = new Random(seed * 7919);
+      run = new CheckedRun(seed, shardCount);
+      run.change(tiers, new BatchBuilder(List.of(Type.BIGINT), 2).add(1, 0L).add(1, 1L).build());
+    }
+
+    void add(String select) {
+      Relation.View view = sql.view(select);
+      run.add(view);
+    }
+
+    boolean isPreaggregated() {
+      return run.plan().explain(run.views().getFirst().id(), RelationId::toString).stream()
+          .anyMatch(line -> line.contains("pre-aggregated"));
+    }
+
+    void revise() {
+      BatchBuilder rows = new BatchBuilder(SALES, 0);
+      for (int left = random.nextInt(15); left > 0 && !stored.isEmpty(); left--) {
+        @Nullable Object[] old = stored.remove(random.nextInt(stored.size()));
+        rows.add(-1, old);
+        if (random.nextBoolean()) {
+          stored.add(new @Nullable Object[] {old[0], old[1], price(), old[3], old[4]});
+          rows.add(1, stored.getLast());
+        }
+      }
+      for (int left = random.nextInt(30); left > 0; left--) {
+        stored.add(
+            new @Nullable Object[] {
+              nextId++,
+              orNull(random.nextLong(4)),
+              price(),
+              orNull(pick(List.of("a", "b"))),
+              orNull(random.nextLong(-20 * MINUTE, 40 * MINUTE))
+            });
+        rows.add(1, stored.getLast());
+      }
+      run.change(sales, rows.build());
+      setTier(random.nextLong(4), random.nextInt(4) == 0 ? null : random.nextLong(3));
+    }
+
+    void setTier(long shop, @Nullable Long tier) {
+      BatchBuilder rows = new BatchBuilder(SHOPS, 2);
+      Long old = tier == null ? tierByShop.remove(shop) : tierByShop.put(shop, tier);
+      if (old != null) {
+        rows.add(-1, shop, old);
+      }
+      if (tier != null) {
+        rows.add(1, shop, tier);
+      }
+      run.change(shops, rows.build());
+    }
+
+    private @Nullable Long price() {
+      return orNull(
+          random.nextInt(20) == 0
+              ? pick(List.of(Long.MIN_VALUE, Long.MAX_VALUE, 1L << 31, (1L << 31) - 1))
+              : Long.valueOf(random.nextLong(-4, 10)));
+    }
+
+    private <T> @Nullable T orNull(T value) {
+      return random.nextInt(15) == 0 ? null : value;
+    }
+
+    <T> T pick(List<T> choices) {
+      return choices.get(random.nextInt(choices.size()));
+    }
+  }
+}
