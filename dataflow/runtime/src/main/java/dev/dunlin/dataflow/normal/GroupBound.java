@@ -25,7 +25,7 @@ public record GroupBound(
     public static final int ROWS = -1;
 
     /** Values and bounds are cut to this, so that the totals of small groups cannot overflow. */
-    public static final long MAX = 1L << 56;
+    public static final long MAX = 1L << 53;
   }
 
   static GroupBound read(WireReader in) {

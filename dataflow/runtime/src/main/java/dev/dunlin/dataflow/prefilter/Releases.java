@@ -41,11 +41,7 @@ final class Releases {
   private long[] seenWeights = new long[0];
 
   /** How a cell has changed. A large cell releases all its rows. */
-  enum Change {
-    STAYS_SMALL,
-    BECOMES_LARGE,
-    BECOMES_SMALL
-  }
+ enum Change { STAYS_SMALL, BECOMES_LARGE, BECOMES_SMALL }
 
   Releases(Bounds bounds, RowPool pool) {
     this.bounds = bounds;
@@ -61,29 +57,43 @@ final class Releases {
     }
   }
 
-  /**
-   * Compares the groups of a cell before and after a change. If the cell stays small, the rows from
-   * {@code firstNew} on are that change. Otherwise the chain is the cell while it was or is small,
-   * and the change itself goes to all members.
-   */
-  void review(int cell, long window, int head, int firstNew, Change change) {
-    readChain(head);
-    int newCount = 0;
-    while (change == Change.STAYS_SMALL && newCount < length && chain[newCount] >= firstNew) {
-      newCount++;
-    }
-    int triggerCount = change == Change.STAYS_SMALL ? newCount : length;
-    for (int trigger = 0; trigger < triggerCount; trigger++) {
-      for (int word = 0; word < bounds.maskWords; word++) {
-        for (long bits = masks[trigger * bounds.maskWords + word]; bits != 0; bits &= bits - 1) {
-          int member = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-          if (findGroup(member, window, trigger)) {
-            reviewGroup(cell, member, newCount, change);
-          }
-        }
-      }
-    }
-  }
+  /** For a cell that stays small, whose rows from {@code firstNew} on are new and have been counted. */
+ void review(int cell, long window, int head, int firstNew, GroupCounters counters) {
+   length = 0;
+   int unread = readChain(head, firstNew);
+   int newCount = length;
+   for (int trigger = 0; trigger < newCount; trigger++) {
+     for (int word = 0; word < bounds.maskWords; word++) {
+       for (long bits = masks[trigger * bounds.maskWords + word]; bits != 0; bits &= bits - 1) {
+         int member = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+         int number = counters.groupOf(bounds, member, times[trigger]);
+         int progress = counters.get(number);
+         if (progress == GroupCounters.REACHED) {
+           release(cell, chain[trigger], member, 1);
+         } else if (progress == GroupCounters.UNSURE) {
+           unread = readChain(unread, 0);
+           takeGroup(member, window, trigger);
+           counters.set(number, reviewGroup(cell, member, newCount, Change.STAYS_SMALL) ? GroupCounters.REACHED : exactProgress(member, counters.usualRow));
+         }
+       }
+     }
+   }
+ }
+
+ /** For a cell that has become large or small. The chain is the cell while it was or is small, and the change itself goes to all members. */
+ void reviewAll(int cell, long window, int head, Change change) {
+   length = 0;
+   var _ = readChain(head, 0);
+   for (int trigger = 0; trigger < length; trigger++) {
+     for (int word = 0; word < bounds.maskWords; word++) {
+       for (long bits = masks[trigger * bounds.maskWords + word]; bits != 0; bits &= bits - 1) {
+         int member = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+         takeGroup(member, window, trigger);
+         var _ = reviewGroup(cell, member, 0, change);
+       }
+     }
+   }
+ }
 
   /** Gives what has been released, each row followed by its aggregate's number. */
   void flush(KeyTable keys, Consumer<Batch> out) {
@@ -109,9 +119,8 @@ final class Releases {
     out.accept(released);
   }
 
-  private void readChain(int head) {
-    length = 0;
-    for (int row = head; row != RowPool.NONE; row = pool.next(row)) {
+  /** Appends a chain's rows down to some number, and gives the row that follows them. */
+ private int readChain(int head, int lowest) { int row = head; for (; row >= lowest; row = pool.next(row)) {
       if (length == chain.length) {
         chain = Arrays.copyOf(chain, 2 * length + 1);
         times = Arrays.copyOf(times, chain.length);
@@ -128,12 +137,12 @@ final class Releases {
         masks[length * bounds.maskWords + word] = pool.mask(row, word);
       }
       length++;
-    }
+    } return row;
   }
 
-  /** Finds a member's group that has the row at a place. False if an earlier place has it too. */
-  private boolean findGroup(int member, long window, int trigger) {
-    long stride = bounds.members.get(member).strideMicros();
+  /** Takes in hand a member's group that has the row at a place. Its rows leave that member's mask, so that no group is taken twice. */
+ private void takeGroup(int member, long window, int trigger) {
+    long stride = bounds.strides[member];
     long start = times[trigger] - (times[trigger] - window) % stride;
     int word = member / Long.SIZE;
     int size = 0;
@@ -145,23 +154,38 @@ final class Releases {
       size += (int) ((masks[place * bounds.maskWords + word] >>> member) & isInWindow);
     }
     groupSize = size;
-    return group[0] == trigger;
+    for (int at = 0; at < size; at++) { masks[group[at] * bounds.maskWords + word] &= ~(1L << member); }
   }
 
-  private void reviewGroup(int cell, int member, int newCount, Change change) {
+  /** Says whether the group in hand is released after the change. */
+ private boolean reviewGroup(int cell, int member, int newCount, Change change) {
     boolean before = change == Change.BECOMES_SMALL;
     boolean after = change == Change.BECOMES_LARGE;
-    for (GroupBound.Total total : bounds.members.get(member).totals()) {
+    for (GroupBound.Total total : bounds.totals[member]) {
       before |= totalOf(total, newCount) >= total.least();
       after |= totalOf(total, 0) >= total.least();
     }
     for (int at = 0; (before || after) && at < groupSize; at++) {
       int sign = (after ? 1 : 0) - (before && group[at] >= newCount ? 1 : 0);
       if (sign != 0) {
-        release(cell, chain[group[at]], member, sign);
-      }
-    }
-  }
+        release(cell, chain[group[at]], member, sign); } } return after; }
+
+ /** Of the group in hand. */
+ private int exactProgress(int member, int usualRow) {
+   int progress = 0;
+   for (GroupBound.Total total : bounds.totals[member]) {
+     long amount = totalOf(total, 0);
+     if (total.isDistinct() && hasValue(total.column(), pool.value(usualRow, total.column()))) { amount--; }
+     progress = Math.max(progress, GroupCounters.progressOf(total, (double) amount));
+   }
+   return progress;
+ }
+
+ private boolean hasValue(int column, long value) {
+   long weight = 0;
+   for (int at = 0; at < groupSize; at++) { weight += pool.value(chain[group[at]], column) == value ? chainWeights[group[at]] : 0; }
+   return weight != 0;
+ }
 
   /** Of the group in hand, without so many of the chain's newest rows. */
   private long totalOf(GroupBound.Total total, int skipped) {

@@ -93,7 +93,10 @@ final class RowPool {
     return (int) (get(row, 0) >> Integer.SIZE);
   }
 
-  /**
+  /** The oldest row of a chain. */
+ int last(int head) { int row = head; while (next(row) != NONE) { row = next(row); } return row; }
+
+/**
    * Reads some chains side by side, which brings them into the processor's cache with misses that
    * do not wait for each other. It uses up the array.
    */
