@@ -75,7 +75,7 @@ final class Graph implements Normaliser.Operators {
 
   SharedPlan plan() {
     joinMoves.widen(_ -> true);
-    
+
     return new SharedPlan(
         nodes,
         views,
@@ -89,9 +89,11 @@ final class Graph implements Normaliser.Operators {
         prefilters);
   }
 
-  void endEpoch() { hadStandIns.clear(); }
+  void endEpoch() {
+    hadStandIns.clear();
+  }
 
-void write(WireWriter out) {
+  void write(WireWriter out) {
     placer.write(nodes, out);
     cursors.write(out);
     out.writeList(views.values(), ViewPlan::write)
@@ -455,8 +457,12 @@ void write(WireWriter out) {
         placer.taggedFeeds(
             Family.of(old).input(step), old.number(), old.exchangeInputs().getFirst());
     Runnable change = () -> replaceFeeds(old.withInput(step, old.edges()), old.edges(), edges);
- if (readsStandIns(old.number())) { cursors.withTaps(change); } else { change.run(); }
- return nodes.get(old.number()).operator();
+    if (readsStandIns(old.number())) {
+      cursors.withTaps(change);
+    } else {
+      change.run();
+    }
+    return nodes.get(old.number()).operator();
   }
 
   /** Puts new feeds in place of some of an operator's. */
@@ -486,24 +492,33 @@ void write(WireWriter out) {
   }
 
   /** Whether the last version of a join may have them. See {@link Preaggregation}. */
- private boolean mayHaveStandIns(Operator source) {
-   return !cursors.isUnplanned(source.number()) && (hadStandIns.contains(source.number()) || source.edges().stream().anyMatch(Graph::bringsStandIns));
- }
+  private boolean mayHaveStandIns(Operator source) {
+    return !cursors.isUnplanned(source.number())
+        && (hadStandIns.contains(source.number())
+            || source.edges().stream().anyMatch(Graph::bringsStandIns));
+  }
 
- private static boolean bringsStandIns(Edge edge) {
-   return edge.exchangeInput() instanceof ExchangeInput.JoinSide side && !side.preaggregation().summed().isEmpty();
- }
+  private static boolean bringsStandIns(Edge edge) {
+    return edge.exchangeInput() instanceof ExchangeInput.JoinSide side
+        && !side.preaggregation().summed().isEmpty();
+  }
 
- /** Whether an operator reads a join that may have stand-ins. Its new edges may then have to wait, so the old ones must retire in step with them. */
- boolean readsStandIns(int operator) {
-   Node node = nodes.find(operator);
-   return node != null && node.operator().edges().stream().anyMatch(edge -> mayHaveStandIns(nodes.get(edge.source()).operator()));
- }
+  /**
+   * Whether an operator reads a join that may have stand-ins. Its new edges may then have to wait,
+   * so the old ones must retire in step with them.
+   */
+  boolean readsStandIns(int operator) {
+    Node node = nodes.find(operator);
+    return node != null
+        && node.operator().edges().stream()
+            .anyMatch(edge -> mayHaveStandIns(nodes.get(edge.source()).operator()));
+  }
 
- private boolean needsTap(Edge edge) {
+  private boolean needsTap(Edge edge) {
     Operator source = nodes.get(edge.source()).operator();
     return cursors.needsTap(source, nodes.get(edge.target()).operator())
-        || (mayHaveStandIns(source) && JoinInputs.hasStandInsFor(source, source.exchangeInputs(), List.of(edge)));
+        || (mayHaveStandIns(source)
+            && JoinInputs.hasStandInsFor(source, source.exchangeInputs(), List.of(edge)));
   }
 
   private Operator create(Step step) {
@@ -640,7 +655,9 @@ void write(WireWriter out) {
 
   void disconnect(List<Edge> edges) {
     for (Edge edge : edges) {
-      if (bringsStandIns(edge)) { hadStandIns.add(edge.target()); }
+      if (bringsStandIns(edge)) {
+        hadStandIns.add(edge.target());
+      }
       placer.release(edge);
       update(nodes.get(edge.source()).without(edge));
     }

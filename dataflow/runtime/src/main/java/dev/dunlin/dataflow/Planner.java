@@ -123,8 +123,8 @@ public interface Planner {
   /** The plan with every change so far. It is the same object until the next change. */
   Plan plan();
 
- /** Gives the {@link #plan} that governs an epoch. Later calls change that of a later epoch. */
- Plan endEpoch();
+  /** Gives the {@link #plan} that governs an epoch. Later calls change that of a later epoch. */
+  Plan endEpoch();
 
   /**
    * The views that {@code adding} adds leave no expression in older operators once they are

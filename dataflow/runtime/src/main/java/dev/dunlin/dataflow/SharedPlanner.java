@@ -271,7 +271,11 @@ public final class SharedPlanner implements Planner {
         .ifPresent(it -> move(it, true));
     ValueSplit.of(operator, graph.nodes())
         .ifPresent(split -> {
-          if (graph.readsStandIns(operator)) { graph.cursors().withTaps(() -> graph.aggregateMoves().move(split)); } else { graph.aggregateMoves().move(split); }
+          if (graph.readsStandIns(operator)) {
+            graph.cursors().withTaps(() -> graph.aggregateMoves().move(split));
+          } else {
+            graph.aggregateMoves().move(split);
+          }
           plan = null;
         });
   }
@@ -293,7 +297,12 @@ public final class SharedPlanner implements Planner {
     PrefilterMove.of(operator, graph.nodes())
         .ifPresent(move -> graph.aggregateMoves().move(move, order));
     boolean goesIn = order == PrefilterOrder.IN || order == PrefilterOrder.IN_AT_ONCE;
- if (goesIn && graph.readsStandIns(operator)) { graph.cursors().withTaps(() -> graph.aggregateMoves().addThreshold(operator, PrefilterMove.Phase.ALL_ROWS)); } else if (order == PrefilterOrder.IN) {
+    if (goesIn && graph.readsStandIns(operator)) {
+      graph
+          .cursors()
+          .withTaps(
+              () -> graph.aggregateMoves().addThreshold(operator, PrefilterMove.Phase.ALL_ROWS));
+    } else if (order == PrefilterOrder.IN) {
       graph.aggregateMoves().addThreshold(operator, PrefilterMove.Phase.ALL_ROWS);
     } else if (order == PrefilterOrder.IN_AT_ONCE) {
       graph
@@ -413,9 +422,14 @@ public final class SharedPlanner implements Planner {
     return Optional.ofNullable(graph.views().find(view.number())).flatMap(ViewPlan::suspension);
   }
 
-  @Override public Plan endEpoch() { Plan last = plan(); graph.endEpoch(); return last; }
+  @Override
+  public Plan endEpoch() {
+    Plan last = plan();
+    graph.endEpoch();
+    return last;
+  }
 
-@Override
+  @Override
   public Plan plan() {
     if (plan == null) {
       plan = graph.plan();

@@ -224,7 +224,7 @@ final class CheckedRun implements FakeCluster.Observer {
     }
     expected.keySet().retainAll(built);
     versions.add(new Version(plan(), watched, expected));
- tell(Planner::endEpoch);
+    tell(Planner::endEpoch);
     if (versions.size() % 5 == 0) {
       compareWithReread();
     }

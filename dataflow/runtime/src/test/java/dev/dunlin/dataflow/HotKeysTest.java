@@ -25,9 +25,10 @@ class HotKeysTest {
       "SELECT u.b, count(*), sum(t.b) FROM t JOIN u ON u.id = t.a GROUP BY 1";
 
   /** It needs every row of t, so those do not fold before the join. */
- private static final String LATEST = "SELECT u.b, count(*), max(t.id) FROM t JOIN u ON u.id = t.a WHERE t.b = 0 GROUP BY 1";
+  private static final String LATEST =
+      "SELECT u.b, count(*), max(t.id) FROM t JOIN u ON u.id = t.a WHERE t.b = 0 GROUP BY 1";
 
- private final SqlViews sql = new SqlViews();
+  private final SqlViews sql = new SqlViews();
   private final Random random = new Random(1);
   private final CheckedRun run = new CheckedRun(1, SHARDS);
   private long nextId;
@@ -112,7 +113,8 @@ class HotKeysTest {
   }
 
   @Test
-  void onlyTheRowsSinceTheSmallSideStoppedGrowingSpeakForCopies() { add(LATEST);
+  void onlyTheRowsSinceTheSmallSideStoppedGrowingSpeakForCopies() {
+    add(LATEST);
     fillKeys();
     run.finish();
     BatchBuilder many = new BatchBuilder(RandomPlans.TABLE_TYPES, EPOCH_ROWS);
@@ -137,7 +139,8 @@ class HotKeysTest {
   void aJoinOfALargeTableWithASmallOneIsSpreadFromTheStart() {
     fillKeys();
     append(35);
-    run.buildSlowly(T); add(LATEST);
+    run.buildSlowly(T);
+    add(LATEST);
     assertThat(layout()).isEqualTo(JoinLayout.SPREAD);
     run.finish();
     assertThat(append(35)).isLessThan(1.25);

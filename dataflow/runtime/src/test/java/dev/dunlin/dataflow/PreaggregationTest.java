@@ -54,7 +54,8 @@ class PreaggregationTest {
           "SELECT tier, %s, max(price) FROM %s GROUP BY 1, 2",
           "SELECT tier, %s, count(*) FILTER (WHERE price > 3) FROM %s GROUP BY 1, 2",
           "SELECT tier, %s, sum(price %% 3), sum(DISTINCT price) AS once FROM %s GROUP BY 1, 2",
-          "SELECT tier, %s, min(at) FROM %s GROUP BY 1, 2", "SELECT tier, %s, count(*) FILTER (WHERE price < 0) FROM %s GROUP BY 1, 2",
+          "SELECT tier, %s, min(at) FROM %s GROUP BY 1, 2",
+          "SELECT tier, %s, count(*) FILTER (WHERE price < 0) FROM %s GROUP BY 1, 2",
           "SELECT tier, %s, price FROM %s",
           "SELECT %s, price, rank() OVER (PARTITION BY tier ORDER BY price) FROM %s");
 
@@ -81,7 +82,7 @@ class PreaggregationTest {
           case 0 -> mall.run.spread(join);
           case 1 -> mall.run.gather(join);
           case 2 -> mall.run.spread(mall.pick(mall.run.operators(Step.Aggregate.class)));
-default -> {}
+          default -> {}
         }
         mall.revise();
         mall.run.epochWithLateSteps(join);
@@ -91,7 +92,7 @@ default -> {}
         mall.run.finish();
       }
       assertThat(mall.run.finish()).isPositive();
-assertThat(mall.run.views()).allMatch(view -> mall.run.isBuilt(view.id()));
+      assertThat(mall.run.views()).allMatch(view -> mall.run.isBuilt(view.id()));
       mall.run.views().forEach(view -> mall.run.remove(view.id()));
       assertThat(mall.run.plan().exchangeInputsByLane().isEmpty()).isTrue();
     }

@@ -276,7 +276,7 @@ public final class CatalogStateMachine {
   }
 
   private void publish(List<Command.ControlRecord> controlRecords, long version) {
-    Plan plan = planner.plan();
+    Plan plan = planner.endEpoch();
     epochCatalog =
         new EpochCatalog(
             catalog,

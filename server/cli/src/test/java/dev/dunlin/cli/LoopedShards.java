@@ -103,7 +103,7 @@ final class LoopedShards {
       ShardFlow flow = shards.get(index).flow;
       Batch own = owners.take(changes, index);
       shards.get(index).tables.computeIfAbsent(id, _ -> new ArrayList<>()).add(own);
-      flow.open(epoch, planner.plan(), watched, Map.of(id, own));
+      flow.open(epoch, planner.endEpoch(), watched, Map.of(id, own));
       if (isCut()) {
 
         shards.get(index).state.cutAt(epoch);

@@ -18,10 +18,9 @@ import java.util.List;
  * row's <em>mask</em> has a bit for each member whose filter the row meets.
  */
 final class Bounds {
- private static final int SMALL_ROWS_PER_MEMBER = 4;
- private static final int SMALL_ROWS_MIN = 64;
- private static final int SMALL_ROWS_MAX = 512;
-
+  private static final int SMALL_ROWS_PER_MEMBER = 4;
+  private static final int SMALL_ROWS_MIN = 64;
+  private static final int SMALL_ROWS_MAX = 512;
 
   final List<Type> types;
   final int keyCount;
@@ -29,12 +28,15 @@ final class Bounds {
   final List<GroupBound> members;
   final int maskWords;
 
- /** A cell with more rows is <em>large</em>. The more members, the more groups stay below their bounds. */
- final int smallRowsMax;
+  /**
+   * A cell with more rows is <em>large</em>. The more members, the more groups stay below their
+   * bounds.
+   */
+  final int smallRowsMax;
 
- // By member.
- final long[] strides;
- final GroupBound.Total[][] totals;
+  // By member.
+  final long[] strides;
+  final GroupBound.Total[][] totals;
 
   /** The lowest bound of any member on each <em>sort</em> of total, such as the sum of a column. */
   final List<GroupBound.Total> lowest = new ArrayList<>();
@@ -47,9 +49,13 @@ final class Bounds {
     givenCount = step.givenCount();
     members = step.bounds();
     maskWords = Math.ceilDiv(members.size(), Long.SIZE);
- smallRowsMax = Math.clamp((long) SMALL_ROWS_PER_MEMBER * members.size(), SMALL_ROWS_MIN, SMALL_ROWS_MAX);
- strides = members.stream().mapToLong(GroupBound::strideMicros).toArray();
- totals = members.stream().map(member -> member.totals().toArray(GroupBound.Total[]::new)).toArray(GroupBound.Total[][]::new);
+    smallRowsMax =
+        Math.clamp((long) SMALL_ROWS_PER_MEMBER * members.size(), SMALL_ROWS_MIN, SMALL_ROWS_MAX);
+    strides = members.stream().mapToLong(GroupBound::strideMicros).toArray();
+    totals =
+        members.stream()
+            .map(member -> member.totals().toArray(GroupBound.Total[]::new))
+            .toArray(GroupBound.Total[][]::new);
 
     CompiledExpressions compiledExpressions = new CompiledExpressions();
     List<List<CompiledExpression>> conditions = new ArrayList<>();

@@ -38,7 +38,8 @@ final class GroupCounters implements KeyTable.Sized {
   /** Linear probing. A slot is 0, or has a group's number above its progress. */
   private int[] slots = new int[SLOTS_MIN];
 
-  private int size; private boolean hasUnsure;
+  private int size;
+  private boolean hasUnsure;
 
   GroupCounters(long window, int usualRow) {
     this.window = window;
@@ -84,16 +85,21 @@ final class GroupCounters implements KeyTable.Sized {
           progress = Math.min(UNSURE, progress + stepOf(bounds.totals[member], pool, row, weight));
         }
         set(group, progress);
-        highest = Math.max(highest, progress); hasUnsure |= progress == UNSURE;
+        highest = Math.max(highest, progress);
+        hasUnsure |= progress == UNSURE;
       }
     }
     return highest >= UNSURE;
   }
 
   /** Whether a row has left a group unsure since the last call, so that its cell will be read. */
- boolean takeUnsure() { boolean had = hasUnsure; hasUnsure = false; return had; }
+  boolean takeUnsure() {
+    boolean had = hasUnsure;
+    hasUnsure = false;
+    return had;
+  }
 
-/** The number of a member's group that has a time. */
+  /** The number of a member's group that has a time. */
   int groupOf(Bounds bounds, int member, long time) {
     long place = (time - window) / bounds.strides[member];
     return place < 0 || place >= WINDOWS_MAX ? UNCOUNTED : 1 + member * WINDOWS_MAX + (int) place;

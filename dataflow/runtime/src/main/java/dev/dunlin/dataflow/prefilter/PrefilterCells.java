@@ -1,6 +1,7 @@
 package dev.dunlin.dataflow.prefilter;
 
 import static java.util.Objects.requireNonNull;
+
 import com.carrotsearch.hppc.IntArrayList;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
@@ -18,11 +19,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * A cache of some of a prefilter's cells. A <em>cell</em> is the rows of one key in one of its
  * windows, so each member's group lies within a cell. Most changes leave a cell's {@link Tallies}
- * below the bounds of the members that they concern, and then no row is looked at. A cell that outgrows those gets {@link GroupCounters}. A large cell releases all its rows.
+ * below the bounds of the members that they concern, and then no row is looked at. A cell that
+ * outgrows those gets {@link GroupCounters}. A large cell releases all its rows.
  */
 final class PrefilterCells {
-  /** A deleted row stays in its chain, with its deletion. A chain of so many small cells is read anew. */
- private static final int CHAIN_CELLS_MAX = 4;
+  /**
+   * A deleted row stays in its chain, with its deletion. A chain of so many small cells is read
+   * anew.
+   */
+  private static final int CHAIN_CELLS_MAX = 4;
 
   private static final int WARM_CELLS = 64;
 
@@ -37,13 +42,13 @@ final class PrefilterCells {
   /** In a cell's chain, while a change is added: one of its groups may be at its bound. */
   private static final long MAY_REACH = Long.MIN_VALUE;
 
- /** In a cell's chain: it has counters, which are its only object. */
- private static final long IS_COUNTED = 1L << 62;
+  /** In a cell's chain: it has counters, which are its only object. */
+  private static final long IS_COUNTED = 1L << 62;
 
   /** In a cell's chain, while a change is added: its rows need not be counted. */
- private static final long WAS_LARGE = 1L << 61;
+  private static final long WAS_LARGE = 1L << 61;
 
-private final Bounds bounds;
+  private final Bounds bounds;
 
   private final KeyTable table;
   private final int numberCount;
@@ -61,9 +66,9 @@ private final Bounds bounds;
 
   private final int[] heads = new int[WARM_CELLS];
 
- /** What warming has read. Keeping it stops the compiler from dropping those reads. */
- @SuppressWarnings("UnusedVariable")
- private int warmed;
+  /** What warming has read. Keeping it stops the compiler from dropping those reads. */
+  @SuppressWarnings("UnusedVariable")
+  private int warmed;
 
   /** {@code isComplete} says that the store has no rows for the cells that will be asked for. */
   PrefilterCells(Bounds bounds, boolean isComplete) {
@@ -157,14 +162,20 @@ private final Bounds bounds;
     IntArrayList firstRows = new IntArrayList(cells.length);
     boolean[] wasLarge = new boolean[cells.length];
     for (int row = 0; row < cells.length; row++) {
-      if (row % WARM_CELLS == 0) { warmCounters(cells, row); }
-int cell = cells[row];
+      if (row % WARM_CELLS == 0) {
+        warmCounters(cells, row);
+      }
+      int cell = cells[row];
       if (head(cell) < firstNew) {
         firstRows.add(row);
         wasLarge[row] = isLarge(cell, windows, row);
- if (wasLarge[row]) { setFlag(cell, WAS_LARGE); }
+        if (wasLarge[row]) {
+          setFlag(cell, WAS_LARGE);
+        }
       }
-      if (push(cell, firstNew + row, windows.values()[row]) && out != null) { setFlag(cell, MAY_REACH); }
+      if (push(cell, firstNew + row, windows.values()[row]) && out != null) {
+        setFlag(cell, MAY_REACH);
+      }
     }
     IntArrayList staleRows = new IntArrayList(0);
     for (int at = 0; at < firstRows.size(); at++) {
@@ -179,12 +190,14 @@ int cell = cells[row];
         if (out != null) {
           releaseChange(cell, window, firstNew, wasLarge[row]);
         }
-        table.setNumber(cell, CHAIN, 0); table.setObject(cell, 0, null);
+        table.setNumber(cell, CHAIN, 0);
+        table.setObject(cell, 0, null);
       } else if (mayReach(cell)) {
         table.setNumber(cell, CHAIN, table.number(cell, CHAIN) & ~MAY_REACH);
         releases.review(cell, window, head(cell), firstNew, countersOf(cell));
       }
-      if (!isLarge && (wasLarge[row] || chainLength(cell) > (long) CHAIN_CELLS_MAX * bounds.smallRowsMax)) {
+      if (!isLarge
+          && (wasLarge[row] || chainLength(cell) > (long) CHAIN_CELLS_MAX * bounds.smallRowsMax)) {
         staleRows.add(row);
       }
     }
@@ -195,8 +208,8 @@ int cell = cells[row];
     }
     for (int row : stale) {
       if (wasLarge[row]) {
-        releases.reviewAll(cells[row], windows.values()[row], head(cells[row]),
-            Releases.Change.BECOMES_SMALL);
+        releases.reviewAll(
+            cells[row], windows.values()[row], head(cells[row]), Releases.Change.BECOMES_SMALL);
       }
     }
     releases.flush(table, out);
@@ -207,7 +220,8 @@ int cell = cells[row];
     int count = 0;
     for (int at = from; at < Math.min(firstRows.size(), from + WARM_CELLS); at++) {
       int cell = cells[firstRows.get(at)];
-      if (mayReach(cell) && !has(cell, WAS_LARGE) && countersOf(cell).takeUnsure()) { heads[count++] = head(cell);
+      if (mayReach(cell) && !has(cell, WAS_LARGE) && countersOf(cell).takeUnsure()) {
+        heads[count++] = head(cell);
       }
     }
     pool.warm(heads, count);
@@ -232,7 +246,8 @@ int cell = cells[row];
     for (int cell : cells) {
       for (int number = 0; number < numberCount; number++) {
         table.setNumber(cell, number, 0);
-      } table.setObject(cell, 0, null);
+      }
+      table.setObject(cell, 0, null);
     }
     stores.get(0, table.keys(cells), cells.length, this::pushAll);
   }
@@ -240,12 +255,15 @@ int cell = cells[row];
   private void pushAll(Batch stored) {
     Batch masked = bounds.mask(stored);
     int first = pool.addAll(masked);
- int[] cells = table.findOrAdd(masked);
- LongColumn windows = (LongColumn) masked.column(bounds.windowColumn());
- for (int row = 0; row < cells.length; row++) {
-   // Stored rows are never deletions, so a large cell stays so.
-   if (isLarge(cells[row], windows, row)) { setFlag(cells[row], WAS_LARGE); }
-   push(cells[row], first + row, windows.values()[row]); }
+    int[] cells = table.findOrAdd(masked);
+    LongColumn windows = (LongColumn) masked.column(bounds.windowColumn());
+    for (int row = 0; row < cells.length; row++) {
+      // Stored rows are never deletions, so a large cell stays so.
+      if (isLarge(cells[row], windows, row)) {
+        setFlag(cells[row], WAS_LARGE);
+      }
+      push(cells[row], first + row, windows.values()[row]);
+    }
   }
 
   /** Says whether one of the row's groups may be at its bound, with or without it. */
@@ -254,38 +272,51 @@ int cell = cells[row];
     pool.link(row, head);
     table.addNumber(cell, CHAIN, (1L << Integer.SIZE) + (row - head));
     table.addNumber(cell, ROW_COUNT, pool.weight(row));
-    if (has(cell, WAS_LARGE)) { return false; }
- if (has(cell, IS_COUNTED)) {
-   GroupCounters counters = countersOf(cell);
-   long bytes = counters.bytes();
-   boolean mayReach = counters.add(bounds, pool, row);
-   table.noteBytes(counters.bytes() - bytes);
-   return mayReach;
- }
- return tallies.add(table, cell, head == RowPool.NONE, pool, row) && startCounting(cell, row, window);
- }
+    if (has(cell, WAS_LARGE)) {
+      return false;
+    }
+    if (has(cell, IS_COUNTED)) {
+      GroupCounters counters = countersOf(cell);
+      long bytes = counters.bytes();
+      boolean mayReach = counters.add(bounds, pool, row);
+      table.noteBytes(counters.bytes() - bytes);
+      return mayReach;
+    }
+    return tallies.add(table, cell, head == RowPool.NONE, pool, row)
+        && startCounting(cell, row, window);
+  }
 
- private boolean startCounting(int cell, int head, long window) {
-   // The newest row has just brought an unusual value, if distinct values count.
-   GroupCounters counters = new GroupCounters(window, pool.last(head));
-   boolean mayReach = false;
-   for (int row = head; row != RowPool.NONE; row = pool.next(row)) { mayReach |= counters.add(bounds, pool, row); }
-   table.setObject(cell, 0, counters);
-   setFlag(cell, IS_COUNTED);
-   return mayReach;
- }
+  private boolean startCounting(int cell, int head, long window) {
+    // The newest row has just brought an unusual value, if distinct values count.
+    GroupCounters counters = new GroupCounters(window, pool.last(head));
+    boolean mayReach = false;
+    for (int row = head; row != RowPool.NONE; row = pool.next(row)) {
+      mayReach |= counters.add(bounds, pool, row);
+    }
+    table.setObject(cell, 0, counters);
+    setFlag(cell, IS_COUNTED);
+    return mayReach;
+  }
 
- private void warmCounters(int[] cells, int from) {
-   for (int row = from; row < Math.min(cells.length, from + WARM_CELLS); row++) {
-     if (has(cells[row], IS_COUNTED)) { warmed += countersOf(cells[row]).touch(); }
-   }
- }
+  private void warmCounters(int[] cells, int from) {
+    for (int row = from; row < Math.min(cells.length, from + WARM_CELLS); row++) {
+      if (has(cells[row], IS_COUNTED)) {
+        warmed += countersOf(cells[row]).touch();
+      }
+    }
+  }
 
- private GroupCounters countersOf(int cell) { return (GroupCounters) requireNonNull(table.object(cell, 0)); }
+  private GroupCounters countersOf(int cell) {
+    return (GroupCounters) requireNonNull(table.object(cell, 0));
+  }
 
- private boolean has(int cell, long flag) { return (table.number(cell, CHAIN) & flag) != 0; }
+  private boolean has(int cell, long flag) {
+    return (table.number(cell, CHAIN) & flag) != 0;
+  }
 
- private void setFlag(int cell, long flag) { table.setNumber(cell, CHAIN, table.number(cell, CHAIN) | flag); }
+  private void setFlag(int cell, long flag) {
+    table.setNumber(cell, CHAIN, table.number(cell, CHAIN) | flag);
+  }
 
   /** The newest row of a cell's chain. The low half of the number has it plus one. */
   private int head(int cell) {

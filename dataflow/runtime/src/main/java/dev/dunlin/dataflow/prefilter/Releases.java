@@ -41,7 +41,11 @@ final class Releases {
   private long[] seenWeights = new long[0];
 
   /** How a cell has changed. A large cell releases all its rows. */
- enum Change { STAYS_SMALL, BECOMES_LARGE, BECOMES_SMALL }
+  enum Change {
+    STAYS_SMALL,
+    BECOMES_LARGE,
+    BECOMES_SMALL
+  }
 
   Releases(Bounds bounds, RowPool pool) {
     this.bounds = bounds;
@@ -57,43 +61,52 @@ final class Releases {
     }
   }
 
-  /** For a cell that stays small, whose rows from {@code firstNew} on are new and have been counted. */
- void review(int cell, long window, int head, int firstNew, GroupCounters counters) {
-   length = 0;
-   int unread = readChain(head, firstNew);
-   int newCount = length;
-   for (int trigger = 0; trigger < newCount; trigger++) {
-     for (int word = 0; word < bounds.maskWords; word++) {
-       for (long bits = masks[trigger * bounds.maskWords + word]; bits != 0; bits &= bits - 1) {
-         int member = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-         int number = counters.groupOf(bounds, member, times[trigger]);
-         int progress = counters.get(number);
-         if (progress == GroupCounters.REACHED) {
-           release(cell, chain[trigger], member, 1);
-         } else if (progress == GroupCounters.UNSURE) {
-           unread = readChain(unread, 0);
-           takeGroup(member, window, trigger);
-           counters.set(number, reviewGroup(cell, member, newCount, Change.STAYS_SMALL) ? GroupCounters.REACHED : exactProgress(member, counters.usualRow));
-         }
-       }
-     }
-   }
- }
+  /**
+   * For a cell that stays small, whose rows from {@code firstNew} on are new and have been counted.
+   */
+  void review(int cell, long window, int head, int firstNew, GroupCounters counters) {
+    length = 0;
+    int unread = readChain(head, firstNew);
+    int newCount = length;
+    for (int trigger = 0; trigger < newCount; trigger++) {
+      for (int word = 0; word < bounds.maskWords; word++) {
+        for (long bits = masks[trigger * bounds.maskWords + word]; bits != 0; bits &= bits - 1) {
+          int member = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+          int number = counters.groupOf(bounds, member, times[trigger]);
+          int progress = counters.get(number);
+          if (progress == GroupCounters.REACHED) {
+            release(cell, chain[trigger], member, 1);
+          } else if (progress == GroupCounters.UNSURE) {
+            unread = readChain(unread, 0);
+            takeGroup(member, window, trigger);
+            counters.set(
+                number,
+                reviewGroup(cell, member, newCount, Change.STAYS_SMALL)
+                    ? GroupCounters.REACHED
+                    : exactProgress(member, counters.usualRow));
+          }
+        }
+      }
+    }
+  }
 
- /** For a cell that has become large or small. The chain is the cell while it was or is small, and the change itself goes to all members. */
- void reviewAll(int cell, long window, int head, Change change) {
-   length = 0;
-   var _ = readChain(head, 0);
-   for (int trigger = 0; trigger < length; trigger++) {
-     for (int word = 0; word < bounds.maskWords; word++) {
-       for (long bits = masks[trigger * bounds.maskWords + word]; bits != 0; bits &= bits - 1) {
-         int member = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-         takeGroup(member, window, trigger);
-         var _ = reviewGroup(cell, member, 0, change);
-       }
-     }
-   }
- }
+  /**
+   * For a cell that has become large or small. The chain is the cell while it was or is small, and
+   * the change itself goes to all members.
+   */
+  void reviewAll(int cell, long window, int head, Change change) {
+    length = 0;
+    var _ = readChain(head, 0);
+    for (int trigger = 0; trigger < length; trigger++) {
+      for (int word = 0; word < bounds.maskWords; word++) {
+        for (long bits = masks[trigger * bounds.maskWords + word]; bits != 0; bits &= bits - 1) {
+          int member = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+          takeGroup(member, window, trigger);
+          var _ = reviewGroup(cell, member, 0, change);
+        }
+      }
+    }
+  }
 
   /** Gives what has been released, each row followed by its aggregate's number. */
   void flush(KeyTable keys, Consumer<Batch> out) {
@@ -120,7 +133,9 @@ final class Releases {
   }
 
   /** Appends a chain's rows down to some number, and gives the row that follows them. */
- private int readChain(int head, int lowest) { int row = head; for (; row >= lowest; row = pool.next(row)) {
+  private int readChain(int head, int lowest) {
+    int row = head;
+    for (; row >= lowest; row = pool.next(row)) {
       if (length == chain.length) {
         chain = Arrays.copyOf(chain, 2 * length + 1);
         times = Arrays.copyOf(times, chain.length);
@@ -137,11 +152,15 @@ final class Releases {
         masks[length * bounds.maskWords + word] = pool.mask(row, word);
       }
       length++;
-    } return row;
+    }
+    return row;
   }
 
-  /** Takes in hand a member's group that has the row at a place. Its rows leave that member's mask, so that no group is taken twice. */
- private void takeGroup(int member, long window, int trigger) {
+  /**
+   * Takes in hand a member's group that has the row at a place. Its rows leave that member's mask,
+   * so that no group is taken twice.
+   */
+  private void takeGroup(int member, long window, int trigger) {
     long stride = bounds.strides[member];
     long start = times[trigger] - (times[trigger] - window) % stride;
     int word = member / Long.SIZE;
@@ -154,11 +173,13 @@ final class Releases {
       size += (int) ((masks[place * bounds.maskWords + word] >>> member) & isInWindow);
     }
     groupSize = size;
-    for (int at = 0; at < size; at++) { masks[group[at] * bounds.maskWords + word] &= ~(1L << member); }
+    for (int at = 0; at < size; at++) {
+      masks[group[at] * bounds.maskWords + word] &= ~(1L << member);
+    }
   }
 
   /** Says whether the group in hand is released after the change. */
- private boolean reviewGroup(int cell, int member, int newCount, Change change) {
+  private boolean reviewGroup(int cell, int member, int newCount, Change change) {
     boolean before = change == Change.BECOMES_SMALL;
     boolean after = change == Change.BECOMES_LARGE;
     for (GroupBound.Total total : bounds.totals[member]) {
@@ -168,24 +189,32 @@ final class Releases {
     for (int at = 0; (before || after) && at < groupSize; at++) {
       int sign = (after ? 1 : 0) - (before && group[at] >= newCount ? 1 : 0);
       if (sign != 0) {
-        release(cell, chain[group[at]], member, sign); } } return after; }
+        release(cell, chain[group[at]], member, sign);
+      }
+    }
+    return after;
+  }
 
- /** Of the group in hand. */
- private int exactProgress(int member, int usualRow) {
-   int progress = 0;
-   for (GroupBound.Total total : bounds.totals[member]) {
-     long amount = totalOf(total, 0);
-     if (total.isDistinct() && hasValue(total.column(), pool.value(usualRow, total.column()))) { amount--; }
-     progress = Math.max(progress, GroupCounters.progressOf(total, (double) amount));
-   }
-   return progress;
- }
+  /** Of the group in hand. */
+  private int exactProgress(int member, int usualRow) {
+    int progress = 0;
+    for (GroupBound.Total total : bounds.totals[member]) {
+      long amount = totalOf(total, 0);
+      if (total.isDistinct() && hasValue(total.column(), pool.value(usualRow, total.column()))) {
+        amount--;
+      }
+      progress = Math.max(progress, GroupCounters.progressOf(total, (double) amount));
+    }
+    return progress;
+  }
 
- private boolean hasValue(int column, long value) {
-   long weight = 0;
-   for (int at = 0; at < groupSize; at++) { weight += pool.value(chain[group[at]], column) == value ? chainWeights[group[at]] : 0; }
-   return weight != 0;
- }
+  private boolean hasValue(int column, long value) {
+    long weight = 0;
+    for (int at = 0; at < groupSize; at++) {
+      weight += pool.value(chain[group[at]], column) == value ? chainWeights[group[at]] : 0;
+    }
+    return weight != 0;
+  }
 
   /** Of the group in hand, without so many of the chain's newest rows. */
   private long totalOf(GroupBound.Total total, int skipped) {

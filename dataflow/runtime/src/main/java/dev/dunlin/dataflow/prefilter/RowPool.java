@@ -94,9 +94,15 @@ final class RowPool {
   }
 
   /** The oldest row of a chain. */
- int last(int head) { int row = head; while (next(row) != NONE) { row = next(row); } return row; }
+  int last(int head) {
+    int row = head;
+    while (next(row) != NONE) {
+      row = next(row);
+    }
+    return row;
+  }
 
-/**
+  /**
    * Reads some chains side by side, which brings them into the processor's cache with misses that
    * do not wait for each other. It uses up the array.
    */
