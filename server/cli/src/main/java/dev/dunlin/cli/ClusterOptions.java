@@ -52,7 +52,7 @@ public final class ClusterOptions {
   @Option(
       names = "--shards-per-node",
       paramLabel = "N",
-      description = "Fixed at the first start. Default: 1 for each core, and at least 3.")
+      description = "Fixed at the first start. Default: 1 for each core, and at least 3. Past 64 nodes, 1 for each 4 cores.")
   @Nullable Integer shardsPerNode;
 
   @Option(
@@ -135,7 +135,7 @@ public final class ClusterOptions {
                 : firstPort,
             cores,
             MEMORY_DEFAULT,
-            new Layout(Layout.defaultShardsPerNode(cores), Layout.GRID_WIDTH_DEFAULT, false),
+            new Layout(Layout.defaultShardsPerNode(cores, count), Layout.GRID_WIDTH_DEFAULT, false),
             Math.toIntExact(Settings.DEFAULT.epochMillis()),
             Math.toIntExact(Settings.DEFAULT.checkpointMillis()),
             Lifetimes.DEFAULT,

@@ -1,5 +1,6 @@
 package dev.dunlin.node;
 
+import java.util.Set;
 import dev.dunlin.engine.Settings;
 import java.nio.file.Path;
 import java.util.List;
@@ -66,7 +67,7 @@ public record NodeOptions(
   /** The layout of a cluster that this node founds. */
   Layout layout() {
     return new Layout(
-        shardsPerNode.orElse(Layout.defaultShardsPerNode(cores)),
+        shardsPerNode.orElse(Layout.defaultShardsPerNode(cores, Set.copyOf(join).size())),
         gridWidth.orElse(Layout.GRID_WIDTH_DEFAULT),
         standby.orElse(false));
   }
