@@ -25,32 +25,31 @@ public record Places(List<Integer> radices, List<NodeId> nodes) {
   public static final Places NONE = new Places(List.of(), List.of());
 
   /**
-   * The members in the shape with the fewest hops and the most even radices. But if all machines
-   * have as many nodes, the first hop stays inside a machine, where it costs no network and folds
-   * what leaves.
+   * Past two hops of this many places, a third is cheaper. Each link costs some frames in every
+   * epoch, and one more hop costs as much as about nine links. See journal/quiet-nodes.md.
+   */
+  private static final int USUAL_RADIX_MAX = 16;
+
+  /**
+   * The members in a shape with even radices. But if most machines have as many nodes, the first
+   * hop stays inside a machine, where it costs no network and folds what leaves.
    */
   static Places of(List<Member> members, int width) {
     if (members.isEmpty()) {
       return NONE;
     }
     List<Integer> radices = new ArrayList<>();
-    int count = 1;
     int hops = hopsFor(members.size(), width);
     Collection<List<Member>> machines =
         members.stream()
             .collect(
                 Collectors.groupingBy(Member::machine, LinkedHashMap::new, Collectors.toList()))
             .values();
-    int each = members.size() / machines.size();
+    int count = rowLengthInMachines(machines, members.size(), hops, width);
     List<Member> inOrder = members;
-    if (hops > 1
-        && each > 1
-        && each <= width
-        && hopsFor(machines.size(), width) < hops
-        && machines.stream().allMatch(machine -> machine.size() == each)) {
-      radices.add(each);
-      count = each;
-      inOrder = machines.stream().flatMap(List::stream).toList();
+    if (count > 1) {
+      radices.add(count);
+      inOrder = inRows(machines, count);
     }
     for (int hopsLeft = hops - radices.size(); hopsLeft > 0; hopsLeft--) {
       int radix = 1;
@@ -67,7 +66,7 @@ public record Places(List<Integer> radices, List<NodeId> nodes) {
 
   /** These places, changed as little as may be for the members that have come and gone. */
   public Places fitTo(List<Member> members, int width) {
-    if (2 * members.size() <= nodes.size() || hopsFor(members.size(), width) != radices.size()) {
+    if (2 * members.size() <= nodes.size() || !hasFittingHops(members.size(), width)) {
       return of(members, width);
     }
     int rowLength = nodes.size() / radices.getLast();
@@ -96,10 +95,50 @@ public record Places(List<Integer> radices, List<NodeId> nodes) {
     return place + (other / stride % radix - place / stride % radix) * stride;
   }
 
+  /** How many nodes of one machine share a first hop, or 1 if the shape ignores machines. */
+  private static int rowLengthInMachines(
+      Collection<List<Member>> machines, int memberCount, int hops, int width) {
+    int median =
+        machines.stream().map(List::size).sorted().toList().get(machines.size() / 2);
+    if (hops == 1 || machines.size() == 1) {
+      return 1;
+    }
+    if (hops == 2) {
+      boolean areAlike = machines.stream().allMatch(machine -> machine.size() == median);
+      return areAlike && Math.max(median, machines.size()) <= width ? median : 1;
+    }
+    int radixMax = Math.min(width, USUAL_RADIX_MAX);
+    int length = Math.min(median, radixMax);
+    while (median % length != 0) {
+      length--;
+    }
+    return length * Math.pow(radixMax, hops - 1) >= memberCount ? length : 1;
+  }
+
+  /** Each machine's whole rows, and then the members that are left over. */
+  private static List<Member> inRows(Collection<List<Member>> machines, int rowLength) {
+    List<Member> inOrder = new ArrayList<>();
+    List<Member> leftOver = new ArrayList<>();
+    for (List<Member> machine : machines) {
+      int whole = machine.size() - machine.size() % rowLength;
+      inOrder.addAll(machine.subList(0, whole));
+      leftOver.addAll(machine.subList(whole, machine.size()));
+    }
+    inOrder.addAll(leftOver);
+    return inOrder;
+  }
+
+  /** A cluster that shrinks keeps its extra hop, so that joins and drains at one size move nobody. */
+  private boolean hasFittingHops(int memberCount, int width) {
+    int hops = hopsFor(memberCount, width);
+    return radices.size() == hops || (radices.size() > hops && hops > 1 && width > USUAL_RADIX_MAX);
+  }
+
   private static int hopsFor(int memberCount, int width) {
     check(width >= 2, "a grid is at least 2 wide");
+    int radixMax = memberCount <= width ? width : Math.min(width, USUAL_RADIX_MAX);
     int hops = 1;
-    while (Math.pow(width, hops) < memberCount) {
+    while (Math.pow(radixMax, hops) < memberCount) {
       hops++;
     }
     return hops;

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class GridTest {
   @ParameterizedTest
-  @CsvSource({"5,32,5", "32,32,32", "9,3,3 3", "64,32,8 8", "800,32,29 28", "1025,32,11 10 10"})
+  @CsvSource({"5,32,5", "32,32,32", "9,3,3 3", "64,32,8 8", "256,32,16 16", "257,32,7 7 6", "800,32,10 9 9", "1025,32,11 10 10"})
   void radicesAreBalanced(int nodes, int width, String expected) {
     Grid grid = new Grid(Founding.roster(Members.apart(nodes), 1, width, false));
     assertThat(IntStream.range(0, grid.hops()).mapToObj(hop -> "" + grid.radix(hop)))
@@ -79,6 +79,34 @@ class GridTest {
         .containsExactly(11, 11);
   }
 
+  @ParameterizedTest
+  @CsvSource({"800,100,8 10 10,0", "799,100,8 10 10,0", "798,100,8 10 10,1", "300,15,10 6 5,0"})
+  void theFirstOfThreeHopsStaysInsideAMachine(
+      int nodes, int machines, String radices, int strangerCount) {
+    List<Member> members =
+        IntStream.range(0, nodes)
+            .mapToObj(id -> new Member(new NodeId(id), "n" + id, "m" + id % machines, ""))
+            .toList();
+    Roster roster = Founding.roster(members, 1, 32, false);
+    Grid grid = new Grid(roster);
+    assertThat(roster.places().radices().stream().map(String::valueOf))
+        .containsExactly(radices.split(" ", -1));
+    assertThat(members)
+        .filteredOn(member -> {
+          NodeId firstInRow = grid.host(grid.withDigit(grid.place(member.id()), 0, 0));
+          return !roster.member(firstInRow).orElseThrow().machine().equals(member.machine());
+        })
+        .hasSize(strangerCount);
+  }
+
+  @Test
+  void aDrainDoesNotUndoTheThirdHop() {
+    List<Member> members = Members.apart(257);
+    Places grown = Places.of(members.subList(0, 256), 32).fitTo(members, 32);
+    assertThat(grown.radices()).hasSize(3);
+    assertThat(grown.fitTo(members.subList(0, 256), 32).radices()).isEqualTo(grown.radices());
+  }
+
   @Test
   void membersKeepTheirPlacesUntilTheShapeIsOutgrownOrHalfEmpty() {
     List<Member> all = Members.apart(1000);
@@ -98,7 +126,7 @@ class GridTest {
           .containsExactlyElementsOf(members.stream().map(Member::id).toList());
       assertThat(after.radices()).allMatch(radix -> radix <= 32);
       assertThat(after.fitTo(members, 32)).isEqualTo(after);
-      if (!after.radices().getFirst().equals(before.radices().getFirst()) && members.size() > 32) {
+      if (!rowShape(after).equals(rowShape(before)) && members.size() > 32) {
         reshapedAt.add(members.size());
       } else if (members.size() > 32) {
         assertThat(
@@ -110,6 +138,10 @@ class GridTest {
       places = after;
     }
     assertThat(reshapedAt).hasSizeLessThan(15);
+  }
+
+  private static List<Integer> rowShape(Places places) {
+    return places.radices().subList(0, places.radices().size() - 1);
   }
 
   private static Grid grid(List<Member> members, List<Member> owners, int width) {
