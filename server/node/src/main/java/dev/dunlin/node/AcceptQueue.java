@@ -16,6 +16,9 @@ import java.util.function.Supplier;
 final class AcceptQueue {
   private static final long LOOK_MILLIS = 25;
 
+  /** A node that has been voted out waits longer than this before it asks to return. */
+  private static final long SETTLED_LOOK_MILLIS = 400;
+
   private Tenure emptiedIn = Tenure.FIRST;
 
   /** Makes each turn of the loop accept all that waits. */
@@ -24,17 +27,18 @@ final class AcceptQueue {
   }
 
   void follow(Supplier<Tenure> present, EventLoop loop) {
-    loop.scheduleWithFixedDelay(
-        () -> {
-          Tenure seen = present.get();
-          if (!seen.equals(emptiedIn)) {
-            // The loop turns to its sockets before it runs a task that is scheduled now.
-            loop.schedule(() -> emptiedIn = seen, 1, TimeUnit.MILLISECONDS);
-          }
-        },
-        0,
-        LOOK_MILLIS,
-        TimeUnit.MILLISECONDS);
+    loop.execute(() -> look(present, loop));
+  }
+
+  private void look(Supplier<Tenure> present, EventLoop loop) {
+    Tenure seen = present.get();
+    boolean isNew = !seen.equals(emptiedIn);
+    if (isNew) {
+      // The loop turns to its sockets before it runs a task that is scheduled now.
+      loop.schedule(() -> emptiedIn = seen, 1, TimeUnit.MILLISECONDS);
+    }
+    long restMillis = isNew || seen.equals(Tenure.OUT) ? LOOK_MILLIS : SETTLED_LOOK_MILLIS;
+    loop.schedule(() -> look(present, loop), restMillis, TimeUnit.MILLISECONDS);
   }
 
   /** For a connection that is being accepted. */

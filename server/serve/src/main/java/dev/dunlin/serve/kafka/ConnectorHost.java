@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
  */
 public final class ConnectorHost implements AutoCloseable {
   static final long LOOK_MILLIS = 100;
+  private static final long NO_CONNECTORS_LOOK_MILLIS = 500;
 
   /** Is told of the records that sources reject. Any thread may call. */
   public interface RejectCounter {
@@ -60,7 +61,7 @@ public final class ConnectorHost implements AutoCloseable {
 
   private void run() {
     try {
-      while (!Outcomes.await(closed, LOOK_MILLIS)) {
+      while (!Outcomes.await(closed, lookMillis())) {
         NodeStatus status = database.status();
         // A node that has lost all its shards is never ready, and must still give up its parts.
         if (status.ready() || !shifts.isEmpty()) {
@@ -70,6 +71,10 @@ public final class ConnectorHost implements AutoCloseable {
     } finally {
       shifts.values().forEach(Shift::stop);
     }
+  }
+
+  private long lookMillis() {
+    return placed.all().isEmpty() ? NO_CONNECTORS_LOOK_MILLIS : LOOK_MILLIS;
   }
 
   /** A node that has lost all its shards has no catalog. */

@@ -35,6 +35,7 @@ final class Traffic {
 
   private static final Duration PROBE_PAUSE = Duration.ofMillis(100);
   private static final Duration PROBE_STEP = Duration.ofMillis(3);
+  private static final Duration PROBE_LEAD_MAX = Duration.ofMillis(200);
   private static final int PROBE_PRECISION = 8;
   private static final long PROBE_NANOS_MAX = TimeUnit.MINUTES.toNanos(1);
   static final long NONE = -1;
@@ -79,6 +80,7 @@ final class Traffic {
   private final Timer freshness;
   private final AtomicBoolean isProbing = new AtomicBoolean();
   private final AtomicLong stalestNanos = new AtomicLong(NONE);
+  private volatile long lastProbeNanos;
 
   Traffic(Database database, MeterRegistry registry) {
     this.database = database;
@@ -147,7 +149,9 @@ final class Traffic {
   /** Follows one write at a time, so that the cost does not grow with the load. */
   private void probe(CompletableFuture<Database.Saved> saving, long startNanos) {
     try {
-      long waitedNanos = 0;
+      // Few writes take under half as long as the last, so the looks before that are left out.
+      long waitedNanos = Math.min(lastProbeNanos / 2, PROBE_LEAD_MAX.toNanos());
+      Thread.sleep(Duration.ofNanos(waitedNanos));
       do {
         // A longer wait needs no finer steps, and each step wakes two threads.
         Thread.sleep(
@@ -161,6 +165,7 @@ final class Traffic {
           && (saving.state() != Future.State.SUCCESS
               || database.status().version() < saving.resultNow().version()));
       freshness.record(waitedNanos, TimeUnit.NANOSECONDS);
+      lastProbeNanos = waitedNanos;
       Thread.sleep(PROBE_PAUSE);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
