@@ -11,6 +11,9 @@ final class Link {
   static final long OBSERVER_MILLIS = 250;
   static final long PARTNER_MILLIS = 1_000;
 
+  /** While data shows that links work. It keeps a partner's connection open for the next vote. */
+  private static final long RESTING_MILLIS = 10_000;
+
   private static final long LATE_MILLIS = 500;
   private static final long FAILED_MILLIS = 900;
   private static final long LASTING_MILLIS = 2_500;
@@ -47,10 +50,14 @@ final class Link {
     this.grace = grace;
   }
 
-  /** Whether to ping now. If so, the ping is taken as sent. */
-  boolean ping(long awake) {
+  /**
+   * Whether to ping now. If so, the ping is taken as sent. Data stands in for a partner's pings,
+   * but not for an observer's, whose answers bring news of the other members.
+   */
+  boolean ping(long awake, boolean isDataFlowing) {
+    long usualGap = isDataFlowing && everyMillis == PARTNER_MILLIS ? RESTING_MILLIS : everyMillis;
     boolean isWaiting = isBroken() || unansweredAwake != Self.NEVER;
-    long gap = isProbing(awake) ? 1 : isWaiting ? OBSERVER_MILLIS : everyMillis;
+    long gap = isProbing(awake) ? 1 : isWaiting ? OBSERVER_MILLIS : usualGap;
     if (awake - pingedAwake < gap) {
       return false;
     }
@@ -61,8 +68,8 @@ final class Link {
   }
 
   /** Whether the ping that goes now is to be a long one. All are, until one is answered. */
-  boolean pads(long awake) {
-    return awake - answeredPaddedAwake >= PARTNER_MILLIS;
+  boolean pads(long awake, boolean isDataFlowing) {
+    return awake - answeredPaddedAwake >= (isDataFlowing ? RESTING_MILLIS : PARTNER_MILLIS);
   }
 
   void answeredPadded(long awake) {

@@ -256,6 +256,14 @@ public final class Membership {
     }
   }
 
+  /**
+   * An epoch has just closed on all shards. That took a message on every link of the grid and of
+   * the logs, so those need no pings until epochs stop.
+   */
+  public void epochClosed() {
+    watch.epochClosed();
+  }
+
   public void setFitness(Fitness fitness) {
     petitioner.setFitness(fitness);
   }

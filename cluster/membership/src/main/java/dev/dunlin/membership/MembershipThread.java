@@ -37,6 +37,8 @@ public final class MembershipThread {
   private volatile long inTouchUntilMillis = Self.LONG_AGO;
   private volatile boolean hasEventLoopMoved;
   private volatile List<Member> awaited = List.of();
+  private volatile long openEpoch;
+  private long openEpochAtLook;
   private boolean hasStarted;
   private long stillLooks;
   private volatile long lookedMillis;
@@ -77,6 +79,11 @@ public final class MembershipThread {
   /** The event loop calls this several times a second, and with each message that it takes. */
   public void eventLoopMoved() {
     hasEventLoopMoved = true;
+  }
+
+  /** The epoch that is open on this node. Telling it wakes no thread. */
+  public void setOpenEpoch(long epoch) {
+    openEpoch = epoch;
   }
 
   public boolean isInTouch() {
@@ -167,6 +174,11 @@ public final class MembershipThread {
     } else if (++stillLooks == STILL_LOOKS_MAX) {
       out.log("the thread 'hub' is stuck, so this node answers no pings until it moves again");
     }
+    long epoch = openEpoch;
+    if (epoch > openEpochAtLook) {
+      membership.epochClosed();
+    }
+    openEpochAtLook = epoch;
     publishTouch();
     loop.schedule(LOOK_MILLIS, this::look);
   }

@@ -19,6 +19,12 @@ final class Watch {
   /** A longer gap between two ticks was this node's own pause, and does not count. */
   private static final long TICK_MILLIS_MAX = 100;
 
+  /** With no more, pings cost little. */
+  private static final int FEW_MEMBERS = 16;
+
+  /** So a link that stops the epochs is pinged as soon, on average, as if none had closed. */
+  private static final long FLOW_MILLIS = Link.PARTNER_MILLIS / 2;
+
   private final Self self;
   private final Map<String, Link> links = new TreeMap<>();
   private final Set<NodeId> acquaintances = new TreeSet<>();
@@ -31,6 +37,7 @@ final class Watch {
   private boolean hadLastingStalls;
   private long awake;
   private long tickedMillis;
+  private long epochClosedMillis = Self.LONG_AGO;
   private boolean isSeated;
 
   Watch(Self self, StartupGrace grace) {
@@ -82,11 +89,17 @@ final class Watch {
     links
         .values()
         .removeIf(link -> link.everyMillis == Self.NEVER && link.trouble(awake).isEmpty());
+    boolean isDataFlowing = view.up.size() > FEW_MEMBERS && now - epochClosedMillis < FLOW_MILLIS;
     for (Link link : links.values()) {
-      if (link.ping(awake)) {
-        view.sendDirectly(link.peer.address(), new Message.Ping(now, link.pads(awake)));
+      if (link.ping(awake, isDataFlowing)) {
+        view.sendDirectly(
+            link.peer.address(), new Message.Ping(now, link.pads(awake, isDataFlowing)));
       }
     }
+  }
+
+  void epochClosed() {
+    epochClosedMillis = self.now();
   }
 
   void answered(String address, Message.Pong pong) {

@@ -259,6 +259,28 @@ class DetectionTest {
     assertThat(world.hosts).allMatch(host -> host.membership().isInTouch());
   }
 
+  @Test
+  void closingEpochsStandInForPartnersPingsUntilTheyStop() {
+    World world = World.running(1, 60);
+    long start = world.messageCount;
+    world.assertStill(10_000);
+    long whileIdle = world.messageCount - start;
+    for (int epoch = 0; epoch < 100; epoch++) {
+      world.hosts.forEach(host -> host.membership().epochClosed());
+      world.assertStill(100);
+      assertThat(world.hosts).allMatch(host -> host.membership().isInTouch());
+    }
+    assertThat(world.messageCount - start - whileIdle).isLessThan(whileIdle * 85 / 100);
+
+    List<Host> ends =
+        world.hosts.stream()
+            .filter(host -> world.newest().shards().getFirst().group().contains(world.id(host)))
+            .limit(2)
+            .toList();
+    world.cut(ends.getFirst(), ends.getLast());
+    world.await(4_000, () -> !ends.stream().allMatch(world::isUp));
+  }
+
   private static void assertOutInOneChange(World world, List<Host> victims, long millisMax) {
     long number = world.newest().number();
     List<Host> others = world.hosts.stream().filter(host -> !victims.contains(host)).toList();

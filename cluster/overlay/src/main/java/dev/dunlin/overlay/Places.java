@@ -98,8 +98,7 @@ public record Places(List<Integer> radices, List<NodeId> nodes) {
   /** How many nodes of one machine share a first hop, or 1 if the shape ignores machines. */
   private static int rowLengthInMachines(
       Collection<List<Member>> machines, int memberCount, int hops, int width) {
-    int median =
-        machines.stream().map(List::size).sorted().toList().get(machines.size() / 2);
+    int median = machines.stream().map(List::size).sorted().toList().get(machines.size() / 2);
     if (hops == 1 || machines.size() == 1) {
       return 1;
     }
@@ -128,7 +127,9 @@ public record Places(List<Integer> radices, List<NodeId> nodes) {
     return inOrder;
   }
 
-  /** A cluster that shrinks keeps its extra hop, so that joins and drains at one size move nobody. */
+  /**
+   * A cluster that shrinks keeps its extra hop, so that joins and drains at one size move nobody.
+   */
   private boolean hasFittingHops(int memberCount, int width) {
     int hops = hopsFor(memberCount, width);
     return radices.size() == hops || (radices.size() > hops && hops > 1 && width > USUAL_RADIX_MAX);

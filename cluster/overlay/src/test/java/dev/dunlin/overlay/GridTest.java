@@ -19,7 +19,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class GridTest {
   @ParameterizedTest
-  @CsvSource({"5,32,5", "32,32,32", "9,3,3 3", "64,32,8 8", "256,32,16 16", "257,32,7 7 6", "800,32,10 9 9", "1025,32,11 10 10"})
+  @CsvSource({
+    "5,32,5",
+    "32,32,32",
+    "9,3,3 3",
+    "64,32,8 8",
+    "256,32,16 16",
+    "257,32,7 7 6",
+    "800,32,10 9 9",
+    "1025,32,11 10 10"
+  })
   void radicesAreBalanced(int nodes, int width, String expected) {
     Grid grid = new Grid(Founding.roster(Members.apart(nodes), 1, width, false));
     assertThat(IntStream.range(0, grid.hops()).mapToObj(hop -> "" + grid.radix(hop)))

@@ -52,7 +52,8 @@ public final class ClusterOptions {
   @Option(
       names = "--shards-per-node",
       paramLabel = "N",
-      description = "Fixed at the first start. Default: 1 for each core, and at least 3. Past 64 nodes, 1 for each 4 cores.")
+      description =
+          "Fixed at the first start. Default: 1 for each core, and at least 3. Past 64 nodes, 1 for each 4 cores.")
   @Nullable Integer shardsPerNode;
 
   @Option(

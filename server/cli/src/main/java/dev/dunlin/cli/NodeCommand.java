@@ -80,7 +80,8 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--shards-per-node",
       paramLabel = "N",
-      description = "Founders must agree. Default: 1 for each core, and at least 3. Past 64 nodes, 1 for each 4 cores.")
+      description =
+          "Founders must agree. Default: 1 for each core, and at least 3. Past 64 nodes, 1 for each 4 cores.")
   private @Nullable Integer shardsPerNode;
 
   @Option(

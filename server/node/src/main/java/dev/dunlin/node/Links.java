@@ -35,9 +35,9 @@ final class Links implements Environment.Network, OutLink.Listener {
   private static final long COMPLAINT_GAP_MILLIS = 100;
 
   /**
-   * With more, confirming would be most of an idle node's work, and is done in every other sweep.
+   * With more, confirming would be much of an idle node's work, and is done in every other sweep.
    */
-  private static final int FEW_LINKS = 32;
+  private static final int FEW_LINKS = 12;
 
   /** Gets what comes from the peers, on the event loop. */
   interface Receiver {

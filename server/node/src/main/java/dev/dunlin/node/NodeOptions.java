@@ -1,10 +1,10 @@
 package dev.dunlin.node;
 
-import java.util.Set;
 import dev.dunlin.engine.Settings;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
