@@ -162,6 +162,18 @@ public final class Batch {
     return signs < 0;
   }
 
+  public boolean hasErrors() {
+    for (Column column : columns) {
+      byte[] marks = column.marks();
+      for (int row = 0; marks != null && row < marks.length; row++) {
+        if (Marks.isError(marks[row])) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   public Batch negate() {
     long[] negated = new long[weights.length];
     for (int row = 0; row < negated.length; row++) {

@@ -102,6 +102,9 @@ public final class RowBytes {
   /** Where the rows from {@code from} on first reach {@code bytesMax}, or their end. */
   public static int endOfRun(Batch rows, int from, long bytesMax) {
     long fixedBytes = Long.BYTES * (rows.width() + 1L);
+    if (from == 0 && rows.estimatedBytes() < bytesMax && of(rows) < bytesMax) {
+      return rows.size();
+    }
     ObjectColumn[] objects =
         rows.columns().stream().filter(ObjectColumn.class::isInstance).toArray(ObjectColumn[]::new);
     int end = from;

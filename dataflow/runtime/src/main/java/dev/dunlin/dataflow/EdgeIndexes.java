@@ -49,7 +49,7 @@ final class EdgeIndexes {
 
   private static Optional<Fanout<ExchangeInput>> patch(Compiled old, List<Edge> edges) {
     int changesLeft = edges.size() / PATCH_ONE_IN;
-    int width = widthRead(edges);
+
     BitSet gone = new BitSet();
     List<Edge> added = new ArrayList<>();
     int before = 0;
@@ -59,7 +59,7 @@ final class EdgeIndexes {
       if (order == 0) {
         before++;
         after++;
-      } else if (--changesLeft < 0 || (order < 0 && !mayStay(old.edges().get(before), width))) {
+      } else if (--changesLeft < 0 || (order < 0 && !mayStay(old.edges().get(before), edges))) {
         return Optional.empty();
       } else if (order < 0) {
         gone.set(before++);
@@ -74,13 +74,14 @@ final class EdgeIndexes {
    * An index goes on computing its value for a feed that is gone. That must not be slow. And the
    * feed may be of a later plan, whose rows have columns that those of this one lack.
    */
-  private static boolean mayStay(Edge gone, int width) {
-    return !gone.isOpenEnded() && widthRead(List.of(gone)) <= width;
+  private static boolean mayStay(Edge gone, List<Edge> edges) {
+    int width = widthRead(gone);
+    return !gone.isOpenEnded() && edges.stream().anyMatch(edge -> widthRead(edge) >= width);
   }
 
-  private static int widthRead(List<Edge> edges) {
+  private static int widthRead(Edge edge) {
     BitSet read = new BitSet();
-    edges.forEach(edge -> edge.addInputsTo(read));
+    edge.addInputsTo(read);
     return read.length();
   }
 

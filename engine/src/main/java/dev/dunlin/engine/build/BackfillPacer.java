@@ -12,6 +12,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the steps of all scans. Only one step is under way at a time, so at most every other
@@ -55,6 +56,16 @@ final class BackfillPacer {
   /** Nothing says beforehand how wide a table's rows are, or how many views take each. */
   private static final double FIRST_ROWS = 32;
 
+  /**
+   * A new build makes the steps of its scan start small again. After so many such restarts in quick
+   * succession, the next ones only cap the steps, or a stream of query changes would let no build
+   * end.
+   */
+  private static final int RESTARTS_MAX = 2;
+
+  /** So many steps with no new build end a succession. */
+  private static final int CALM_STEPS = 8;
+
   private final BuildSettings settings;
   private final Loop clock;
 
@@ -77,6 +88,11 @@ final class BackfillPacer {
   private double weighedLoad;
   private long weighedEpoch;
   private int floods;
+  private int restarts;
+  private long calmSteps;
+
+  /** The last plan that was found to lack a logged step. */
+  private @Nullable Plan unmoved;
 
   private Map<Integer, Long> ends = Map.of();
   private List<BuildOrder.Move> unapplied = List.of();
@@ -97,9 +113,7 @@ final class BackfillPacer {
    * current}.
    */
   void observe(Plan plan, long current, long finishedNow) {
-    if (!unapplied.isEmpty()
-        && (current > loggedAfter + GOVERNS_WITHIN_EPOCHS
-            || plan.scans().stream().noneMatch(this::awaitsMove))) {
+    if (!unapplied.isEmpty() && (current > loggedAfter + GOVERNS_WITHIN_EPOCHS || hasMoved(plan))) {
       unapplied = List.of();
       stepEpoch = current;
     }
@@ -156,8 +170,18 @@ final class BackfillPacer {
                 .toList()
             : all;
     boolean amplified = scans.stream().anyMatch(Scan::amplified);
-    for (Scan scan : scans) {
-      if (scan.end() > ends.getOrDefault(scan.operator(), 0L)) {
+    List<Scan> joined =
+        scans.stream().filter(scan -> scan.end() > ends.getOrDefault(scan.operator(), 0L)).toList();
+    calmSteps = joined.isEmpty() ? calmSteps + 1 : 0;
+    restarts =
+        scans.isEmpty() || calmSteps >= CALM_STEPS
+            ? 0
+            : Math.min(restarts + (joined.isEmpty() ? 0 : 1), RESTARTS_MAX + 1);
+    for (Scan scan : joined) {
+      if (restarts > RESTARTS_MAX && floods == 0 && !scan.amplified()) {
+        // A view over a small table takes that many rows with no first step either.
+        scale = Math.min(scale, 1);
+      } else {
         scale = Math.min(scale, scan.amplified() ? AMPLIFIED_SCALE_MIN : FIRST_SCALE);
         scaleMin = FIRST_SCALE;
         rowsMax = floods > 0 ? 1 : Math.min(rowsMax, FIRST_ROWS);
@@ -196,6 +220,13 @@ final class BackfillPacer {
     lastRows = Math.max(lastRows, Math.min(share, 1) * (double) rows);
     long length = (long) Math.ceil(Math.min(share, 1) * Scan.TURN);
     return new BuildOrder.Move(scan.operator(), Math.min(scan.end(), scan.cursor() + length));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A plan is the same object until it changes.
+  private boolean hasMoved(Plan plan) {
+    boolean hasMoved = plan != unmoved && plan.scans().stream().noneMatch(this::awaitsMove);
+    unmoved = hasMoved ? null : plan;
+    return hasMoved;
   }
 
   private boolean awaitsMove(Scan scan) {

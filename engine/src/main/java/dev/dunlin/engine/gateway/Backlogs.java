@@ -14,8 +14,13 @@ final class Backlogs {
 
   /**
    * Cuts off those that are furthest behind, until the rest fit. The last is left to its own limit.
+   * Gives all that they then hold, with their snapshots.
    */
-  static void trim(Collection<Feed> feeds, Memory memory) {
+  static long trim(Collection<Feed> feeds, Memory memory) {
+    long heldBytes = weigh(feeds, 0);
+    if (heldBytes <= memory.backlogBytesMax()) {
+      return heldBytes;
+    }
     while (weigh(feeds, memory.answerBytesMax()) > memory.backlogBytesMax()) {
       List<Subscriber> behind =
           feeds.stream()
@@ -23,7 +28,7 @@ final class Backlogs {
               .filter(subscriber -> bytesOf(subscriber) > 0)
               .toList();
       if (behind.size() < 2) {
-        return;
+        break;
       }
       Collections.max(behind, Comparator.comparingLong(Backlogs::bytesOf))
           .drop(
@@ -32,10 +37,7 @@ final class Backlogs {
                   "this node's subscribers fell more than %d MB behind, and the slowest was cut off"
                       .formatted(memory.backlogBytesMax() >> 20)));
     }
-  }
 
-  /** All that they hold, with their snapshots. */
-  static long heldBytes(Collection<Feed> feeds) {
     return weigh(feeds, 0);
   }
 

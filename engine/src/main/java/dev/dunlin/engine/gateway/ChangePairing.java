@@ -38,6 +38,9 @@ final class ChangePairing {
 
   private long copiesGiven;
 
+  /** Whether each of the rows is given once, in their own order. */
+  private boolean isInOrder;
+
   /** Unless it {@code endsVersion}, more rows follow. */
   ChangePairing(
       Relation relation,
@@ -52,6 +55,12 @@ final class ChangePairing {
     this.version = version;
     this.cause = cause;
     Batch all = parts.isEmpty() ? Batch.empty(relation.types()) : Batch.concat(parts);
+    if (!all.hasDeletes() && !all.hasErrors()) {
+      // The usual case: the shards have found every replace, so nothing is left to cancel or pair.
+      picked = new int[all.size()];
+      rows = sayAsMarked(all);
+      return;
+    }
     Batch replaces = all.where(row -> all.weights()[row] == Replaces.WEIGHT);
     Batch net = Folding.consolidate(all.where(row -> all.weights()[row] != Replaces.WEIGHT));
     Batch others = hidesFailedRows ? blanked(net, relation.types()) : net;
@@ -71,6 +80,10 @@ final class ChangePairing {
    * because one row may stand for billions of copies.
    */
   Changes next() {
+    if (isInOrder && ops.size() <= PART_ROWS_MAX && done == 0) {
+      done = ops.size();
+      return new Changes(version, queryVersion, ops, cause, rows, endsVersion);
+    }
     List<ChangeOp> partOps = new ArrayList<>();
     int[] part = new int[Math.min(PART_ROWS_MAX, ops.size() - done)];
     while (done < ops.size() && partOps.size() < PART_ROWS_MAX) {
@@ -95,6 +108,25 @@ final class ChangePairing {
 
   boolean isDone() {
     return done == ops.size();
+  }
+
+  /** Gives the rows with the number of copies of each as its weight. */
+  private Batch sayAsMarked(Batch all) {
+    long[] copies = all.weights().clone();
+    for (int row = 0; row < copies.length; row++) {
+      if (copies[row] != Replaces.WEIGHT) {
+        say(ChangeOp.INSERT, row);
+      }
+    }
+    isInOrder = ops.isEmpty() || ops.size() == copies.length;
+    for (int row = 0; row < copies.length; row++) {
+      if (copies[row] == Replaces.WEIGHT) {
+        say(ChangeOp.REPLACE, row);
+        copies[row] = 1;
+      }
+      isInOrder &= copies[row] == 1;
+    }
+    return new Batch(all.columns(), copies);
   }
 
   /** Every cell of a row in error becomes that error. */

@@ -11,6 +11,7 @@ import dev.dunlin.plan.Violations;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,10 @@ final class Feed {
 
   boolean isFlowing() {
     return flowing;
+  }
+
+  Set<Integer> routes() {
+    return routes.size() == 1 ? Set.of(lastRoute) : Set.copyOf(routes.values());
   }
 
   boolean comesBy(int route, long epoch) {

@@ -16,6 +16,8 @@ import dev.dunlin.engine.rules.Watches;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,6 +42,12 @@ final class Feeds {
 
   private final GatewayContext gatewayContext;
   private final Map<RelationId, Feed> feeds = new LinkedHashMap<>();
+
+  /**
+   * The feeds that may get a version by each route. Null when a feed or its routes have changed.
+   */
+  private @Nullable Map<Integer, List<Feed>> byRoute;
+
   private final Map<RelationId, Long> keptSinceMillis = new TreeMap<>();
 
   /** The last version that the newest interruption may have lost. */
@@ -108,6 +116,7 @@ final class Feeds {
       }
     }
     feeds.values().forEach(feed -> follow(feed, tickets.contains(feed.ticket), version));
+    byRoute = null;
   }
 
   private void follow(Feed feed, boolean starts, long version) {
@@ -143,17 +152,30 @@ final class Feeds {
 
   void arrive(int route, long epoch, List<Section> sections) {
     Map<RelationId, List<Tagged>> changes = FeedExchangeMessages.open(epoch, sections);
-    for (Feed feed : feeds.values()) {
+    for (Feed feed : feedsByRoute().getOrDefault(route, List.of())) {
       if (feed.comesBy(route, epoch)) {
         feed.arrive(epoch, changes.getOrDefault(feed.origin, List.of()), unsureThrough);
       }
     }
   }
 
+  private Map<Integer, List<Feed>> feedsByRoute() {
+    if (byRoute == null) {
+      byRoute = new HashMap<>();
+      for (Feed feed : feeds.values()) {
+        for (int route : feed.routes()) {
+          byRoute.computeIfAbsent(route, _ -> new ArrayList<>()).add(feed);
+        }
+      }
+    }
+    return byRoute;
+  }
+
   void tick() {
-    Backlogs.trim(feeds.values(), gatewayContext.memory);
-    gatewayContext.unread.set(Backlogs.heldBytes(feeds.values()));
-    feeds.entrySet().removeIf(entry -> closes(entry.getKey(), entry.getValue()));
+    gatewayContext.unread.set(Backlogs.trim(feeds.values(), gatewayContext.memory));
+    if (feeds.entrySet().removeIf(entry -> closes(entry.getKey(), entry.getValue()))) {
+      byRoute = null;
+    }
     Cluster cluster = gatewayContext.cluster();
     if (cluster != null) {
       for (Feed feed : feeds.values()) {

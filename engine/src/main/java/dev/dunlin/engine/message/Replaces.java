@@ -34,10 +34,11 @@ public final class Replaces {
       }
     }
     long[] weights = changes.weights().clone();
+    boolean hasErrors = changes.hasErrors();
     boolean[] isGone = new boolean[weights.length];
     for (int row = 0; row < weights.length; row++) {
       int other = second[row];
-      if (other > 0 && isReplace(changes, row, other)) {
+      if (other > 0 && isReplace(changes, row, other, hasErrors)) {
         boolean isUnchanged = changes.sameRow(row, changes, other);
         isGone[row] = isUnchanged || weights[row] < 0;
         isGone[other] = isUnchanged || weights[other] < 0;
@@ -49,11 +50,11 @@ public final class Replaces {
   }
 
   /** What a subscriber is told of an error depends on both rows. */
-  private static boolean isReplace(Batch changes, int row, int other) {
+  private static boolean isReplace(Batch changes, int row, int other, boolean hasErrors) {
     long[] weights = changes.weights();
     return Math.abs(weights[row]) == 1
         && weights[other] == -weights[row]
-        && !Marks.isError(changes.worstMark(row))
-        && !Marks.isError(changes.worstMark(other));
+        && !(hasErrors
+            && (Marks.isError(changes.worstMark(row)) || Marks.isError(changes.worstMark(other))));
   }
 }

@@ -5,6 +5,7 @@ import dev.dunlin.core.Column;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.ObjectColumn;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,12 @@ abstract class ColumnTest implements Kernel {
     for (int i = 0; i < count; i++) {
       truths[kept[i]] = 1;
     }
-    return new LongColumn(truths, column.marks());
+    return new LongColumn(truths, marksOf(column));
+  }
+
+  /** The result's marks, given the operand. */
+  byte @Nullable [] marksOf(Column column) {
+    return column.marks();
   }
 
   @Override
@@ -47,6 +53,47 @@ abstract class ColumnTest implements Kernel {
             ? keep(rows.batch().column(input.index()), rows.places(), rows.places(), kept)
             : keep(operand.evaluate(rows), Rows.counting(rows.count()), rows.places(), kept);
     return rows.only(kept, count);
+  }
+
+  /** Whether a cell passes another test, or is an error. */
+  static final class OrError extends ColumnTest {
+    private final ColumnTest test;
+
+    OrError(ColumnTest test) {
+      super(test.operand);
+      this.test = test;
+    }
+
+    @Override
+    int keep(Column column, int[] cells, int[] places, int[] kept) {
+      int count = test.keep(column, cells, places, kept);
+      byte[] marks = column.marks();
+      if (marks == null) {
+        return count;
+      }
+      int[] passed = Arrays.copyOf(kept, count);
+      count = 0;
+      for (int i = 0, next = 0; i < kept.length; i++) {
+        boolean passes = next < passed.length && passed[next] == places[i];
+        next += passes ? 1 : 0;
+        kept[count] = places[i];
+        count += passes || Marks.isError(marks[cells[i]]) ? 1 : 0;
+      }
+      return count;
+    }
+
+    @Override
+    byte @Nullable [] marksOf(Column column) {
+      byte[] marks = column.marks();
+      if (marks == null) {
+        return null;
+      }
+      byte[] nulls = new byte[marks.length];
+      for (int row = 0; row < marks.length; row++) {
+        nulls[row] = marks[row] == Marks.NULL ? Marks.NULL : Marks.VALUE;
+      }
+      return nulls;
+    }
   }
 
   /** Whether a long is inside a closed range, or outside it. */

@@ -41,6 +41,9 @@ final class Conditionals {
 
   /** A BOOLEAN with true in place of each error. */
   static Kernel trueOrError(Kernel condition) {
+    if (condition instanceof ColumnTest test) {
+      return new ColumnTest.OrError(test);
+    }
     return rows -> {
       LongColumn truths = condition.longs(rows);
       if (truths.marks() == null) {
