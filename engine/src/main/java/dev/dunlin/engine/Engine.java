@@ -132,7 +132,8 @@ public final class Engine {
         new InputLog(
             logDisk,
             new FromLog(),
-            settings.log().withSegmentsUpTo(environment.disks().room().logSegmentBytesMax()));
+            settings.log().withSegmentsUpTo(environment.disks().room().logSegmentBytesMax()),
+            environment.random());
     syncPace = new SyncPace(environment.eventLoop(), log::flush);
     localShards =
         new LocalShards(

@@ -36,7 +36,7 @@ record Header(
   /** The header as it is stored at {@code place}. */
   byte[] encode(Place place) {
     ByteBuffer out = ByteBuffer.allocate(BYTES);
-    out.putInt(MAGIC).putShort((short) FORMAT_VERSION).putShort(kind.code);
+    out.putInt(magicAt(place)).putShort((short) FORMAT_VERSION).putShort(kind.code);
     out.putInt(shard).putInt(length).putLong(stamp).putLong(previousStamp);
     out.putLong(index).putLong(epoch).putLong(committed).putInt(checksum);
     return out.putInt(checksumAt(place, out.array(), 0)).array();
@@ -45,7 +45,8 @@ record Header(
   /** The header in {@code bytes} at {@code from}, or null if none was written for that place. */
   static @Nullable Header decode(byte[] bytes, int from, Place place) {
     ByteBuffer in = ByteBuffer.wrap(bytes, from, BYTES);
-    if (in.getInt() != MAGIC || in.getInt(from + CHECKED_BYTES) != checksumAt(place, bytes, from)) {
+    if (in.getInt() != magicAt(place)
+        || in.getInt(from + CHECKED_BYTES) != checksumAt(place, bytes, from)) {
       return null;
     }
     int version = in.getShort();
@@ -76,7 +77,12 @@ record Header(
     CRC32C checksum = new CRC32C();
     checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(place.packed()).array());
     checksum.update(bytes, from, CHECKED_BYTES);
-    return (int) checksum.getValue();
+    return (int) checksum.getValue() ^ (int) place.salt();
+  }
+
+  /** The first four bytes of every header in a place's segment. */
+  static int magicAt(Place place) {
+    return MAGIC ^ (int) (place.salt() >>> Integer.SIZE);
   }
 
   static int checksumOf(byte[] payload) {

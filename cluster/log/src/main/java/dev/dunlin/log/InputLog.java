@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,14 +63,10 @@ public final class InputLog {
    *
    * @throws UnusableLogException if it has an unknown format
    */
-  public InputLog(Disk disk, Outbox out) {
-    this(disk, out, Limits.DEFAULT);
-  }
-
-  public InputLog(Disk disk, Outbox out, Limits limits) {
+  public InputLog(Disk disk, Outbox out, Limits limits, RandomGenerator random) {
     this.out = out;
     this.limits = limits;
-    storage = new Storage(disk, limits, this::afterSync, out::mayStartSync);
+    storage = new Storage(disk, limits, random, this::afterSync, out::mayStartSync);
   }
 
   /**

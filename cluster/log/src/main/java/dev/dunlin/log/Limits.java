@@ -5,11 +5,17 @@ package dev.dunlin.log;
  *
  * @param segmentBytes of one file
  * @param pieceBytes of one read at start-up, one step of a refill, and one message
+ * @param keepsSpare whether an old segment stays, for the next to be written over
  */
-public record Limits(long segmentBytes, int pieceBytes) {
+public record Limits(long segmentBytes, int pieceBytes, boolean keepsSpare) {
   public static final Limits DEFAULT = new Limits(64L << 20, 1 << 20);
 
+  public Limits(long segmentBytes, int pieceBytes) {
+    this(segmentBytes, pieceBytes, true);
+  }
+
+  /** A disk that is too small for full segments has no room for a spare either. */
   public Limits withSegmentsUpTo(long bytes) {
-    return new Limits(Math.min(segmentBytes, bytes), pieceBytes);
+    return new Limits(Math.min(segmentBytes, bytes), pieceBytes, bytes >= segmentBytes);
   }
 }

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * Reads a node's segments once, from first to last, and tells damage from a torn tail.
  *
  * <p>Bad bytes are damage if they are known to have been synced: a seal or another segment comes
- * after them. Otherwise a crash may have torn them, and the log ends there.
+ * after them. Otherwise a crash may have torn them, or they are stale bytes of a recycled file, and
+ * the log ends there.
  */
 final class SegmentScan {
   /** Is told what the scan finds, in order. */
@@ -32,10 +33,10 @@ final class SegmentScan {
   private byte[] piece = new byte[0];
   private long pieceOffset;
 
-  private SegmentScan(Disk disk, int pieceBytes, int segment, boolean isLast) {
+  private SegmentScan(Disk disk, int pieceBytes, Place start, boolean isLast) {
     this.disk = disk;
     this.pieceBytes = pieceBytes;
-    start = new Place(segment, 0);
+    this.start = start;
     file = start.file();
     size = disk.size(file);
     syncedSize = isLast ? 0 : size;
@@ -43,15 +44,15 @@ final class SegmentScan {
 
   /** Returns the place where the log ends. */
   static Place run(Disk disk, int pieceBytes, Visitor visitor) {
-    List<Integer> segments = Place.segmentsOn(disk);
-    Place end = new Place(1, 0);
-    int expected = 1;
-    for (int segment : segments) {
-      if (segment != expected) {
+    List<Place> starts = Place.segmentsOn(disk);
+    Place end = Place.FIRST;
+    int expected = end.segment();
+    for (Place start : starts) {
+      if (start.segment() != expected) {
         visitor.damaged(new Place(expected, 0));
       }
-      end = new SegmentScan(disk, pieceBytes, segment, segment == segments.getLast()).scan(visitor);
-      expected = segment + 1;
+      end = new SegmentScan(disk, pieceBytes, start, start.equals(starts.getLast())).scan(visitor);
+      expected = start.segment() + 1;
     }
     return end;
   }
@@ -97,11 +98,14 @@ final class SegmentScan {
 
   /** The first offset from {@code from} on that has a header, or else the file's size. */
   private long nextHeader(long from) {
-    long offset = from;
-    while (offset < size && headerAt(offset) == null) {
-      offset++;
+    byte firstByte = (byte) (Header.magicAt(start) >>> (Integer.SIZE - Byte.SIZE));
+    for (long offset = from; offset + Header.BYTES <= size; offset++) {
+      int at = load(offset, Header.BYTES);
+      if (piece[at] == firstByte && headerAt(offset) != null) {
+        return offset;
+      }
     }
-    return offset;
+    return size;
   }
 
   private @Nullable Header headerAt(long offset) {

@@ -18,6 +18,7 @@ final class SegmentWriter {
   private static final int LARGE_BYTES = 16 << 10;
 
   private final Disk disk;
+  private final SegmentFiles files;
   private final long segmentBytes;
   private final Runnable atNewSegment;
   private final Runnable afterSync;
@@ -27,6 +28,7 @@ final class SegmentWriter {
   private Place end;
   private boolean isSyncing;
   private boolean hasStarted;
+  private boolean isAtNewSegment;
 
   /**
    * Goes on from {@code end}, where the scan stopped.
@@ -37,6 +39,7 @@ final class SegmentWriter {
    */
   SegmentWriter(
       Disk disk,
+      SegmentFiles files,
       long segmentBytes,
       Place end,
       Runnable atNewSegment,
@@ -44,6 +47,7 @@ final class SegmentWriter {
       IntPredicate mayStart) {
     this.mayStart = mayStart;
     this.disk = disk;
+    this.files = files;
     this.segmentBytes = segmentBytes;
     this.end = end;
     this.atNewSegment = atNewSegment;
@@ -100,7 +104,8 @@ final class SegmentWriter {
     isSyncing = true;
     boolean isFull = end.offset() >= segmentBytes;
     if (isFull) {
-      end = new Place(end.segment() + 1, 0);
+      end = files.endAt(end);
+      isAtNewSegment = true;
     }
     // First, or it would vouch for bytes that this sync does not cover.
     add(LogRecord.ofNode(Kind.SEAL, LogRecord.NO_PAYLOAD));
@@ -115,6 +120,10 @@ final class SegmentWriter {
   }
 
   private void write() {
+    if (isAtNewSegment) {
+      isAtNewSegment = false;
+      files.prepare(end);
+    }
     String file = end.file();
     int firstSmall = 0;
     for (int i = 0; i < gathered.size(); i++) {

@@ -11,12 +11,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
 
 /** This node's copy of each shard that it holds: the segments, and a history that indexes them. */
 final class Storage {
   private final Disk disk;
   private final Limits limits;
   private final Map<Integer, RecordIndex> recordIndexs;
+  private final SegmentFiles files;
   private final SegmentWriter writer;
   private final Optional<String> blindDamage;
   private final Map<Integer, Long> terms = new HashMap<>();
@@ -24,16 +26,22 @@ final class Storage {
   private boolean isManifestDue;
 
   /** Scans the disk. {@code afterSync} runs after each sync, and must call {@link #flush}. */
-  Storage(Disk disk, Limits limits, Runnable afterSync, IntPredicate mayStartSync) {
+  Storage(
+      Disk disk,
+      Limits limits,
+      RandomGenerator random,
+      Runnable afterSync,
+      IntPredicate mayStartSync) {
     this.disk = disk;
     this.limits = limits;
     Loader loader = new Loader();
     Place end = SegmentScan.run(disk, limits.pieceBytes(), loader);
     recordIndexs = loader.recordIndexs();
     blindDamage = loader.blindDamage();
+    files = new SegmentFiles(disk, limits, random);
     writer =
         new SegmentWriter(
-            disk, limits.segmentBytes(), end, this::writeManifest, afterSync, mayStartSync);
+            disk, files, limits.segmentBytes(), end, this::writeManifest, afterSync, mayStartSync);
   }
 
   /** The term in which this node holds a shard, or 0 if it does not. */
@@ -165,7 +173,7 @@ final class Storage {
     if (slot.inMemory != null) {
       return slot.inMemory.of(shard);
     }
-    Place place = Place.unpack(slot.packedPlace);
+    Place place = files.unpack(slot.packedPlace);
     String file = place.file();
     Header header = Header.decode(disk.read(file, place.offset(), Header.BYTES), 0, place);
     byte[] payload =
@@ -195,25 +203,16 @@ final class Storage {
     return piece;
   }
 
-  /** Once the manifest is synced, the earlier segments that it does not need are deleted. */
+  /** Once the manifest is synced, the earlier segments that it does not need are let go. */
   private void writeManifest() {
     isManifestDue = false;
     Map<Integer, Summary> summaries = new TreeMap<>();
     recordIndexs.forEach((shard, recordIndex) -> summaries.put(shard, recordIndex.summary()));
     Place place = writer.add(LogRecord.ofNode(Kind.MANIFEST, new LogManifest(summaries).encode()));
-    Set<Integer> unused = new TreeSet<>(Place.segmentsOn(disk)).headSet(place.segment());
+    Set<Integer> unused = files.before(place.segment());
     if (!unused.isEmpty()) {
       recordIndexs.values().forEach(recordIndex -> recordIndex.removeSegmentsInUse(unused));
     }
-    writer.whenSynced(() -> delete(unused));
-  }
-
-  private void delete(Set<Integer> segments) {
-    for (int segment : segments) {
-      String file = new Place(segment, 0).file();
-      if (disk.list().contains(file)) {
-        disk.delete(file);
-      }
-    }
+    writer.whenSynced(() -> unused.forEach(files::release));
   }
 }

@@ -163,7 +163,7 @@ class CrashTest {
       }
       group.nodes.forEach(TestGroup.Node::discardWhatHasLeft);
       group.settle();
-      group.nodes.forEach(node -> assertThat(node.disk.list()).hasSizeLessThanOrEqualTo(1));
+      group.nodes.forEach(node -> assertThat(node.segments()).hasSizeLessThanOrEqualTo(1));
     }
 
     private void crash(TestGroup.Node node) {
@@ -188,7 +188,7 @@ class CrashTest {
 
     /** A crash alone must never look like damage, or it would use up one of the faults allowed. */
     private void requireNoDamage(TestGroup.Node node) {
-      Storage storage = new Storage(node.disk, Limits.DEFAULT, () -> {}, _ -> true);
+      Storage storage = new Storage(node.disk, Limits.DEFAULT, new Random(0), () -> {}, _ -> true);
       for (ShardId shard : storage.held()) {
         assertThat(storage.recordIndex(shard.number()).summary().damage()).isEmpty();
       }

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -196,7 +197,7 @@ class DamageTest {
       torn.restore(disk.backUp());
       torn.flipBit(file, offset, 0);
       assertThat(
-              new Storage(torn, Limits.DEFAULT, () -> {}, _ -> true)
+              new Storage(torn, Limits.DEFAULT, new Random(0), () -> {}, _ -> true)
                   .recordIndex(0)
                   .summary()
                   .damage())

@@ -164,7 +164,7 @@ class InputLogTest {
     scene.owner().trim(ID, 7);
     group.settle();
     for (int survivor = 0; survivor < 3; survivor++) {
-      assertThat(scene.disk(survivor).list()).hasSize(1).doesNotContain("input-000000001.log");
+      assertThat(scene.node(survivor).segments()).hasSize(1).doesNotContain("input-000000001.log");
     }
     List<Map<String, byte[]>> disks = group.nodes.stream().map(node -> node.disk.backUp()).toList();
     for (int survivor = 0; survivor < 3; survivor++) {
@@ -234,7 +234,7 @@ class InputLogTest {
     saveEpochs(30);
     scene.owner().trim(ID, 30);
     group.settle();
-    assertThat(scene.disk(0).list()).hasSize(2);
+    assertThat(scene.node(0).segments()).hasSize(2);
 
     group.nodes.forEach(TestGroup.Node::restart);
     adoptEverywhere(List.of(busy, TestGroup.shard(1, members, List.of(), List.of(), true)));
@@ -247,10 +247,10 @@ class InputLogTest {
     saveEpochs(30);
     scene.move(List.of(0, 1, 3), List.of(2));
     saveEpochs(1);
-    assertThat(scene.disk(2).list()).hasSizeGreaterThan(5);
+    assertThat(scene.node(2).segments()).hasSizeGreaterThan(5);
     scene.owner().trim(ID, 31);
     group.settle();
-    assertThat(scene.disk(2).list()).hasSize(1);
+    assertThat(scene.node(2).segments()).hasSize(1);
   }
 
   @Test

@@ -51,7 +51,12 @@ final class TestGroup {
       roster = null;
       early.clear();
       watched = new WatchedDisk(disk, syncedTags);
-      log = new InputLog(watched, this, limits);
+      log = new InputLog(watched, this, limits, new Random(process));
+    }
+
+    /** All its files but the one spare. */
+    List<String> segments() {
+      return disk.list().stream().filter(file -> !file.equals(SegmentFiles.SPARE)).toList();
     }
 
     boolean isSeated() {

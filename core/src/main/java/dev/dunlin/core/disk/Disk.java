@@ -42,6 +42,13 @@ public interface Disk {
 
   void delete(String file);
 
+  /**
+   * Deletes a file, and makes a new, empty one over its blocks. Appends then overwrite those, so a
+   * sync has no size and no allocation to record. The old bytes past the new ones stay until the
+   * file is truncated, and the next process finds them as part of it.
+   */
+  void recycle(String file, String newFile);
+
   /** Runs {@code done} once every change asked for so far would survive a power cut. In order. */
   void sync(Runnable done);
 }

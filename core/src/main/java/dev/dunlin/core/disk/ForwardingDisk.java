@@ -47,6 +47,11 @@ public abstract class ForwardingDisk implements Disk {
   }
 
   @Override
+  public void recycle(String file, String newFile) {
+    disk.recycle(file, newFile);
+  }
+
+  @Override
   public void sync(Runnable done) {
     disk.sync(done);
   }

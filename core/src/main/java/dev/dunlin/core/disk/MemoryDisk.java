@@ -29,6 +29,16 @@ public final class MemoryDisk implements Disk {
     /** The synced contents from before a truncation, until that is synced too. */
     byte @Nullable [] beforeCut;
 
+    /** What a recycled file held. Later bytes lie over it. */
+    byte[] stale = new byte[0];
+
+    /** All that the next process would find. */
+    byte[] contents(int length) {
+      byte[] all = Arrays.copyOf(stale, Math.max(length, stale.length));
+      System.arraycopy(bytes, 0, all, 0, length);
+      return all;
+    }
+
     byte[] read(long offset, int length) {
       check(
           offset + length <= readableSize,
@@ -41,6 +51,7 @@ public final class MemoryDisk implements Disk {
     void set(byte[] contents) {
       bytes = contents;
       size = contents.length;
+      stale = new byte[0];
     }
 
     void settle(int settledSize) {
@@ -71,6 +82,11 @@ public final class MemoryDisk implements Disk {
   @Override
   public long size(String file) {
     return file(file).size;
+  }
+
+  /** With its stale bytes. */
+  public long allocatedSize(String file) {
+    return Math.max(size(file), file(file).stale.length);
   }
 
   /** How much of a file would survive a power cut for certain. */
@@ -117,9 +133,10 @@ public final class MemoryDisk implements Disk {
   @Override
   public void truncate(String name, long size) {
     File file = file(name);
-    if (size < file.syncedSize && file.beforeCut == null) {
-      file.beforeCut = Arrays.copyOf(file.bytes, file.syncedSize);
+    if (size < Math.max(file.syncedSize, file.stale.length) && file.beforeCut == null) {
+      file.beforeCut = file.contents(file.syncedSize);
     }
+    file.stale = Arrays.copyOf(file.stale, (int) Math.min(file.stale.length, size));
     file.size = (int) Math.min(file.size, size);
     file.syncedSize = Math.min(file.syncedSize, file.size);
     file.readableSize = Math.min(file.readableSize, file.size);
@@ -129,6 +146,15 @@ public final class MemoryDisk implements Disk {
   @Override
   public void delete(String file) {
     files.remove(file);
+  }
+
+  @Override
+  public void recycle(String name, String newName) {
+    File old = file(name);
+    File file = new File();
+    file.stale = old.contents(old.size);
+    files.remove(name);
+    files.put(newName, file);
   }
 
   @Override
@@ -149,7 +175,13 @@ public final class MemoryDisk implements Disk {
   public void kill() {
     process++;
     changed.clear();
-    files.values().forEach(file -> file.readableSize = file.size);
+    for (File file : files.values()) {
+      if (file.stale.length > file.size) {
+        file.bytes = file.contents(file.size);
+        file.size = file.bytes.length;
+      }
+      file.readableSize = file.size;
+    }
   }
 
   /** The power fails. What was not synced is lost, kept, cut short, or left with a hole in it. */
@@ -163,6 +195,7 @@ public final class MemoryDisk implements Disk {
       } else if (file.size > file.syncedSize) {
         tear(file, random);
       }
+      file.set(file.contents(file.size));
       file.settle(file.size);
     }
     kill();
@@ -176,7 +209,7 @@ public final class MemoryDisk implements Disk {
   /** A backup of all files. */
   public Map<String, byte[]> backUp() {
     Map<String, byte[]> backup = new TreeMap<>();
-    files.forEach((name, file) -> backup.put(name, Arrays.copyOf(file.bytes, file.size)));
+    files.forEach((name, file) -> backup.put(name, file.contents(file.size)));
     return backup;
   }
 
@@ -197,8 +230,11 @@ public final class MemoryDisk implements Disk {
     switch (random.nextInt(4)) {
       case 0 -> file.size = file.syncedSize;
       case 1 -> file.size = somewhere;
-      case 2 ->
-          Arrays.fill(file.bytes, somewhere, random.nextInt(somewhere, file.size) + 1, (byte) 0);
+      case 2 -> {
+        int end = random.nextInt(somewhere, file.size) + 1;
+        System.arraycopy(
+            Arrays.copyOf(file.stale, end), somewhere, file.bytes, somewhere, end - somewhere);
+      }
       default -> {}
     }
   }

@@ -28,7 +28,7 @@ final class BarrierSource {
     this.lastEpoch = lastEpoch;
   }
 
-  /** Gives each epoch that has newly closed, with its notices. */
+  /** Gives each epoch that has newly closed, with its control records. */
   void advance(BiConsumer<Long, List<Bytes>> closed) {
     for (Entry entry = entries.get();
         entry != null && entry.epoch() <= lastEpoch;

@@ -7,7 +7,10 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
 
-/** A notice is logged with a point of the ring, so that only one half of a shard passes it on. */
+/**
+ * A control record is logged with a point of the ring, so that only one half of a shard passes it
+ * on.
+ */
 final class ControlRecords {
   private ControlRecords() {}
 
@@ -18,7 +21,10 @@ final class ControlRecords {
         .array();
   }
 
-  /** The notice in an input of this shard's log, if it has one that is the shard's to pass on. */
+  /**
+   * The control record in an input of this shard's log, if it has one that is the shard's to pass
+   * on.
+   */
   static Optional<Bytes> fromLog(Shard shard, byte[] input) {
     if (Command.isOfPiece(input) || Command.isTick(input) || Command.isForget(input)) {
       return Optional.empty();

@@ -53,8 +53,8 @@ public final class Straggling {
 
   /**
    * A slow node owns nothing, so nothing shows when it is quick again. Its mark just ends, and it
-   * then gets only the shards that it keeps up with as a shadow. Each mark lasts longer than the
-   * last.
+   * then gets only the shards that it keeps up with as a migration replica. Each mark lasts longer
+   * than the last.
    */
   private static final long FIRST_MARK_MILLIS = 60_000;
 

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
@@ -54,6 +55,8 @@ final class FileDisk implements Disk, AutoCloseable {
   private record Truncate(String file, long size) implements Change {}
 
   private record Delete(String file) implements Change {}
+
+  private record Rename(String file, String newFile) implements Change {}
 
   private record Sync(Runnable done) implements Change {}
 
@@ -206,6 +209,14 @@ final class FileDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public void recycle(String file, String newFile) {
+    sizes.remove(file);
+    sizes.put(newFile, 0L);
+    closeReader();
+    changes.add(new Rename(file, newFile));
+  }
+
+  @Override
   public void sync(Runnable done) {
     changes.add(new Sync(done));
   }
@@ -252,6 +263,7 @@ final class FileDisk implements Disk, AutoCloseable {
             case Append append -> write(append);
             case Truncate truncate -> changing(truncate.file()).truncate(truncate.size());
             case Delete delete -> remove(delete.file());
+            case Rename rename -> rename(rename.file(), rename.newFile());
             case Sync sync -> waiting.add(sync.done());
             case Stop _ -> {
               return;
@@ -303,6 +315,15 @@ final class FileDisk implements Disk, AutoCloseable {
     Files.delete(path);
     namesChanged = true;
     closer.execute(() -> guard.run(() -> closeDeleted(channel)));
+  }
+
+  private void rename(String file, String newFile) throws IOException {
+    unsynced.remove(file);
+    if (open.containsKey(file)) {
+      open.remove(file).close();
+    }
+    Files.move(folder.resolve(file), folder.resolve(newFile), StandardCopyOption.ATOMIC_MOVE);
+    namesChanged = true;
   }
 
   private void closeDeleted(FileChannel channel) {

@@ -49,6 +49,21 @@ class FileDiskTest {
   }
 
   @Test
+  void aRecycledFileIsWrittenFromItsStartAndKeepsItsStaleBytes() throws Exception {
+    try (FileDisk disk = open()) {
+      disk.append("old", new byte[] {1, 2, 3});
+      disk.recycle("old", "new");
+      disk.append("new", new byte[] {9});
+      disk.sync(() -> {});
+      callbacks.take().run();
+      assertThat(disk.size("new")).isEqualTo(1);
+    }
+    try (FileDisk disk = open()) {
+      assertSame(disk, Map.of("new", new byte[] {9, 2, 3}), 0);
+    }
+  }
+
+  @Test
   void syncsAreAnsweredInOrder() throws Exception {
     List<Integer> answered = new ArrayList<>();
     try (FileDisk disk = open()) {

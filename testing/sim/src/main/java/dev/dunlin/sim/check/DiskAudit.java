@@ -8,10 +8,13 @@ import dev.dunlin.sim.world.Drive;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 
 /**
@@ -20,6 +23,7 @@ import java.util.zip.CRC32C;
  */
 final class DiskAudit {
   private static final int HEADER_BYTES = 64;
+  private static final Pattern SEGMENT = Pattern.compile("input-(\\d+)(?:-(\\w+))?\\.log");
   private static final int MAGIC = 0x44554E4C;
   private static final int KIND_AT = 6;
   private static final int LENGTH_AT = 12;
@@ -72,14 +76,21 @@ final class DiskAudit {
 
   /** Reads whole records up to the synced size, past any damage. Returns where it stopped. */
   private long readFrom(String file, long start) {
+    Matcher name = SEGMENT.matcher(file);
+    if (!name.matches()) {
+      return start;
+    }
+    long segment = Long.parseLong(name.group(1));
+    long salt = name.group(2) == null ? 0 : HexFormat.fromHexDigitsToLong(name.group(2));
     long end = disk.syncedSize(file);
     long offset = start;
     while (offset + HEADER_BYTES <= end) {
       byte[] bytes = disk.read(file, offset, HEADER_BYTES);
       ByteBuffer header = ByteBuffer.wrap(bytes);
       int length = header.getInt(LENGTH_AT);
-      if (header.getInt(0) != MAGIC
-          || header.getInt(HEADER_BYTES - Integer.BYTES) != headerChecksum(file, offset, bytes)) {
+      if (header.getInt(0) != (MAGIC ^ (int) (salt >>> Integer.SIZE))
+          || header.getInt(HEADER_BYTES - Integer.BYTES)
+              != (headerChecksum(segment, offset, bytes) ^ (int) salt)) {
         offset++;
         continue;
       }
@@ -111,8 +122,7 @@ final class DiskAudit {
     }
   }
 
-  private static int headerChecksum(String file, long offset, byte[] header) {
-    long segment = Long.parseLong(file, file.indexOf('-') + 1, file.indexOf('.'), 10);
+  private static int headerChecksum(long segment, long offset, byte[] header) {
     CRC32C checksum = new CRC32C();
     checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(segment << 36 | offset).array());
     checksum.update(header, 0, HEADER_BYTES - Integer.BYTES);

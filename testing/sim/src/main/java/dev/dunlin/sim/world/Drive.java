@@ -82,7 +82,7 @@ public final class Drive extends ForwardingDisk {
   }
 
   public long totalBytes() {
-    return list().stream().mapToLong(disk::size).sum();
+    return list().stream().mapToLong(disk::allocatedSize).sum();
   }
 
   @Override
@@ -97,6 +97,13 @@ public final class Drive extends ForwardingDisk {
       watcher.accept(file);
     }
     disk.delete(file);
+    badOffsets.remove(file);
+  }
+
+  @Override
+  public void recycle(String file, String newFile) {
+    watcher.accept(file);
+    disk.recycle(file, newFile);
     badOffsets.remove(file);
   }
 
