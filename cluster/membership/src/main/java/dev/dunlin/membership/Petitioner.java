@@ -142,7 +142,12 @@ final class Petitioner {
                 .map(now -> now.isUp() && now.process() != asked.getValue().process())
                 .orElse(true));
     remove.values().removeIf(asked -> self.now() >= asked.untilMillis());
-    boolean isNeeded = !view.isActive || view.up.size() <= view.majority();
+    // A bare majority can vote nobody out. But an unfit node would only be voted out again, so it
+    // stays away while it sees for itself that all of them run.
+    boolean isNeeded =
+        !view.isActive
+            || (view.up.size() <= view.majority()
+                && (fitness == Fitness.WELL || !watch.reachesAll(view.up)));
     boolean wantsSeat =
         view.seat.isEmpty()
             && !stopping

@@ -176,6 +176,11 @@ final class Watch {
     return links.values().stream().allMatch(link -> link.isSound(awake));
   }
 
+  /** False too if it does not ping one of them. */
+  boolean reachesAll(List<Member> members) {
+    return reachesAll() && members.stream().allMatch(member -> links.containsKey(member.address()));
+  }
+
   boolean hasLateLink() {
     return links.values().stream().anyMatch(link -> link.trouble(awake).isPresent());
   }

@@ -281,6 +281,21 @@ class DetectionTest {
     world.await(4_000, () -> !ends.stream().allMatch(world::isUp));
   }
 
+  @Test
+  void anAilingNodeOfFourStaysOutUntilAnotherFails() {
+    World world = World.running(1, 4);
+    Host ailing = world.hosts.get(3);
+    ailing.membership().setFitness(Fitness.AILING);
+    world.await(3_000, () -> !world.isUp(ailing));
+    world.assertStill(20_000);
+
+    Host victim = world.hosts.get(2);
+    victim.kill();
+    world.await(2_000, () -> world.isUp(ailing) && !world.isUp(victim));
+    world.run(1_000);
+    world.assertStill(10_000);
+  }
+
   private static void assertOutInOneChange(World world, List<Host> victims, long millisMax) {
     long number = world.newest().number();
     List<Host> others = world.hosts.stream().filter(host -> !victims.contains(host)).toList();
