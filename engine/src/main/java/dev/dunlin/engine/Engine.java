@@ -427,6 +427,7 @@ public final class Engine {
     standDownIfCutOff();
     pauseForCatchUp();
     migrationReplicas.tick();
+    membership.setOpenEpoch(localShards.catalogHistory().current());
     rollCall.tick();
     evacuation.tick(seat, resourcePressure);
     if (health.takeLateSync() || !localShards.haveSlack()) {
