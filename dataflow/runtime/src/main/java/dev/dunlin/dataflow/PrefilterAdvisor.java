@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds, on one shard, the shuffles whose keys seldom repeat, since most of their groups must be
- * small. It also finds the prefilters that release most of their rows, and so only stand in the
- * way. That is what a hot key makes of one.
+ * small. It also finds the prefilters that have most of their rows in large cells, and so only
+ * stand in the way. That is what a hot key makes of one.
  */
 final class PrefilterAdvisor {
   /** A key counts as repeated if it came in the same round of so many rows. */

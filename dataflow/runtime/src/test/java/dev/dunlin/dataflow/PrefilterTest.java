@@ -6,8 +6,15 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
+import dev.dunlin.dataflow.normal.FilterProject;
 import dev.dunlin.dataflow.normal.Step;
+import dev.dunlin.dataflow.prefilter.PrefilterState;
+import dev.dunlin.operators.state.InputPart;
+import dev.dunlin.operators.state.Stores;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.segment.LsmTree;
+import dev.dunlin.segment.RowSet;
+import dev.dunlin.segment.SegmentSettings;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -187,6 +194,81 @@ class PrefilterTest {
     // These files are never merged, so each scan takes longer, and the cache still grows a little.
     long appendedBytes = 120 * 100 * 3L * Long.BYTES;
     assertThat(mostBytes[1] - mostBytes[0]).isLessThan(appendedBytes / 3);
+  }
+
+  @Test
+  void aRowCostsNoMoreAsItsWindowFills() {
+    Shop shop = new Shop(1, 1);
+    for (int rule = 0; rule < 40; rule++) {
+      shop.add(
+          "SELECT card, date_trunc('hour', at) FROM t WHERE price %% %d = 0 GROUP BY 1, 2 HAVING count(*) >= 8"
+              .formatted(rule + 1));
+    }
+    shop.run.moveThreshold(
+        shop.run.operators(Step.Aggregate.class).getFirst(), PrefilterOrder.IN_AT_ONCE);
+    PrefilterMove prefilter = shop.thresholds().getFirst();
+    PrefilterState state = new PrefilterState(prefilter.step());
+    RowSet store =
+        new LsmTree(_ -> true, SegmentSettings.DEFAULT)
+            .open(1, StatefulInstance.layoutOf(prefilter.threshold(), 0));
+    int cards = 100;
+    for (int epoch = 1; epoch <= 15; epoch++) {
+      // The card, its window, its rounded time and the price.
+      BatchBuilder rows = new BatchBuilder(FilterProject.types(prefilter.step().input()), 0);
+      for (long row = 0; row < 10L * cards; row++) {
+        rows.add(1, row % cards, 0L, 0L, 720L);
+      }
+      state.apply(
+          List.of(new InputPart(0, rows.build())), new Stores.Live(_ -> store, epoch), _ -> {});
+    }
+    // 18 rules take that price. Each walks a card's first ten rows, and none of the later 140.
+    assertThat(state.rowsWalked()).isEqualTo(18L * 10 * cards);
+    assertThat(state.releasedLead()).as("nothing speaks for leaving it").isZero();
+  }
+
+  @Test
+  void everyVersionIsRightInFullCellsOfManyRules() {
+    Shop shop = new Shop(1, 2);
+    for (int rule = 0; rule < 90; rule++) {
+      String measure = shop.pick(MEASURES);
+      // Most windows of the shortest kind are too many to have counters.
+      shop.add(
+          "SELECT card, date_bin('%s', at, TIMESTAMP '2000-01-01'), %s FROM t WHERE id %% %d < 3 GROUP BY 1, 2 HAVING %s >= %d"
+              .formatted(
+                  shop.pick(List.of("10 milliseconds", "2 minutes", "4 minutes")),
+                  measure,
+                  rule + 2,
+                  measure,
+                  shop.random.nextInt(2, 12)));
+    }
+    shop.run.finish();
+    shop.run.moveThreshold(
+        shop.run.operators(Step.Aggregate.class).getFirst(), PrefilterOrder.IN_AT_ONCE);
+    List<Object[]> stored = new ArrayList<>();
+    for (long id = 0; id < 1_500; ) {
+      BatchBuilder rows = new BatchBuilder(TYPES, 0);
+      // Cells grow past the size of a small one, and shrink again.
+      for (int left = id < 1_200 ? 5 : 150; left > 0 && !stored.isEmpty(); left--) {
+        rows.add(-1, stored.remove(shop.random.nextInt(stored.size())));
+      }
+      for (int left = 50; left > 0; left--) {
+        stored.add(
+            new Object[] {
+              id++,
+              shop.random.nextLong(3),
+              shop.random.nextLong(-4, 6),
+              shop.pick(List.of("a", "b")),
+              MINUTE * shop.random.nextInt(4)
+            });
+        rows.add(1, stored.getLast());
+      }
+      shop.run.change(shop.table, rows.build());
+      shop.run.epoch();
+    }
+    assertThat(shop.run.finish()).isPositive();
+    assertThat(shop.thresholds())
+        .singleElement()
+        .matches(move -> move.members().size() > Long.SIZE);
   }
 
   private static final class Shop {

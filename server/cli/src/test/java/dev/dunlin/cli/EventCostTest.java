@@ -14,7 +14,7 @@ class EventCostTest {
   private static final Scale SCALE = new Scale(200_000, 100_000);
   private static final int SHARDS = 3;
 
-  /** By then the plan has found its thresholds, and has copied the merchants. */
+  /** By then the plan has found its thresholds, and rows have moved behind them. */
   private static final int WARM_UP_EPOCHS = 50;
 
   /** From one checkpoint to the next. */
@@ -26,6 +26,6 @@ class EventCostTest {
         FlowBenchmark.measure(QuerySet.named("full"), SCALE, SHARDS, WARM_UP_EPOCHS, EPOCHS);
     assertThat(cost.rowsSent()).as("%s", cost).isLessThan(14.0);
     assertThat(cost.garbageBytes()).as("%s", cost).isLessThan(13_000);
-    assertThat(cost.savedBytes()).as("%s", cost).isLessThan(110);
+    assertThat(cost.savedBytes()).as("%s", cost).isLessThan(90);
   }
 }

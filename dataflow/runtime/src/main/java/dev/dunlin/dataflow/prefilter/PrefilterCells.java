@@ -63,6 +63,7 @@ final class PrefilterCells {
   private long firstEpoch = Long.MAX_VALUE;
 
   private long deletionCount;
+  private long largeMatchCount;
 
   private final int[] heads = new int[WARM_CELLS];
 
@@ -97,6 +98,19 @@ final class PrefilterCells {
   /** Whether deleted rows and their deletions are two thirds of its rows, as under a retention. */
   boolean isMostlyDeleted() {
     return deletionCount >= STALE_DELETIONS_MIN && 3 * deletionCount >= pool.size();
+  }
+
+  /**
+   * The rows of large cells since the last call, each counted once for each member that took it.
+   */
+  long takeLargeMatchCount() {
+    long count = largeMatchCount;
+    largeMatchCount = 0;
+    return count;
+  }
+
+  long rowsWalked() {
+    return releases.rowsWalked();
   }
 
   boolean isComplete() {
@@ -231,7 +245,7 @@ final class PrefilterCells {
   private void releaseChange(int cell, long window, int firstNew, boolean wasLarge) {
     int row = head(cell);
     for (; row >= firstNew; row = pool.next(row)) {
-      releases.releaseToAll(cell, row);
+      largeMatchCount += releases.releaseToAll(cell, row);
     }
     if (!wasLarge) {
       releases.reviewAll(cell, window, row, Releases.Change.BECOMES_LARGE);

@@ -101,7 +101,15 @@ public final class PrefilterState implements OperatorState, Warmable {
     others = new Cache(false);
   }
 
-  /** How far the rows that members were given lead twice those that they were spared, lately. */
+  /** The rows that its caches of whole windows have looked at to find groups. */
+  public long rowsWalked() {
+    return byWindow.values().stream().mapToLong(cache -> cache.cells.rowsWalked()).sum();
+  }
+
+  /**
+   * How far the rows of large cells lead twice the others, lately. Groups of small cells do not
+   * count: they reach their bounds together as a window fills, and that passes with the window.
+   */
   public long releasedLead() {
     return releasedLead;
   }
@@ -201,7 +209,7 @@ public final class PrefilterState implements OperatorState, Warmable {
       share.cache().add(share.rows(), share.cells(), stores, out == null ? null : released::add);
     }
     byWindow.forEach((window, cache) -> renew(window, cache, masked, stores));
-    count(masked, released.stream().mapToLong(Batch::size).sum());
+    count(masked, shares.stream().mapToLong(share -> share.cache().takeLargeMatchCount()).sum());
     if (out != null) {
       out.accept(forAll(rows));
       if (!released.isEmpty()) {

@@ -35,6 +35,7 @@ final class Releases {
   private int[] group = new int[0];
 
   private int groupSize;
+  private long rowsWalked;
 
   // The values that its rows have in one column, each with the sum of their weights.
   private long[] seenValues = new long[0];
@@ -52,13 +53,15 @@ final class Releases {
     this.pool = pool;
   }
 
-  /** Gives a row to each member that takes it. */
-  void releaseToAll(int cell, int row) {
+  /** Gives a row to each member that takes it, and says how many those are. */
+  int releaseToAll(int cell, int row) {
+    int before = rows.size();
     for (int word = 0; word < bounds.maskWords; word++) {
       for (long bits = pool.mask(row, word); bits != 0; bits &= bits - 1) {
         release(cell, row, word * Long.SIZE + Long.numberOfTrailingZeros(bits), 1);
       }
     }
+    return rows.size() - before;
   }
 
   /**
@@ -106,6 +109,11 @@ final class Releases {
         }
       }
     }
+  }
+
+  /** The rows that it has looked at to find groups. */
+  long rowsWalked() {
+    return rowsWalked;
   }
 
   /** Gives what has been released, each row followed by its aggregate's number. */
@@ -173,6 +181,7 @@ final class Releases {
       size += (int) ((masks[place * bounds.maskWords + word] >>> member) & isInWindow);
     }
     groupSize = size;
+    rowsWalked += length;
     for (int at = 0; at < size; at++) {
       masks[group[at] * bounds.maskWords + word] &= ~(1L << member);
     }
