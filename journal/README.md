@@ -172,6 +172,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [rejected-corrections](rejected-corrections.md) | When a source may skip a bad record | |
 | [debezium-checks](debezium-checks.md) | What a source checks of its connector and database | |
 | [migrations-under-live-views](migrations-under-live-views.md) | Renames, dropped columns and wider types, with only the views that use them built again | |
+| [time-precision](time-precision.md) | `timestamp(p)` as a property of columns and casts, which no expression has | |
 | [avro-and-registries](avro-and-registries.md) | Avro by way of JSON, a stall for a missing schema, and the keys of an Avro sink | |
 | [postgresql-subscriptions](postgresql-subscriptions.md) | Following PostgreSQL by logical replication, with its transactions whole | |
 

@@ -24,7 +24,7 @@ public record Field(String name, Type type, boolean nullable) {
 
   public static List<Type> types(List<Field> fields) {
     Type[] types = new Type[fields.size()];
-    Arrays.setAll(types, c -> fields.get(c).type());
+    Arrays.setAll(types, c -> fields.get(c).type().ofValues());
     return List.of(types);
   }
 

@@ -14,7 +14,8 @@ import java.util.UUID;
  *       NUMERIC, {@link java.util.UUID} and {@link Interval}.
  * </ul>
  *
- * @param precision the most digits of a NUMERIC or characters of a VARCHAR, or {@link #ANY}
+ * @param precision the most digits of a NUMERIC, characters of a VARCHAR or decimals of a
+ *     timestamp's seconds, or {@link #ANY}
  * @param scale the scale that every value of a NUMERIC has, or {@link #ANY}
  */
 public record Type(Kind kind, int precision, int scale) {
@@ -84,6 +85,18 @@ public record Type(Kind kind, int precision, int scale) {
       return scale == other.scale && heldAsLong() == other.heldAsLong();
     }
     return family() == other.family();
+  }
+
+  public boolean hasTimePrecision() {
+    return precision != ANY && (kind == Kind.TIMESTAMP || kind == Kind.TIMESTAMPTZ);
+  }
+
+  /**
+   * The type that its values have in a plan. A timestamp's precision only rounds what is stored or
+   * cast, so no expression has one.
+   */
+  public Type ofValues() {
+    return hasTimePrecision() ? of(kind) : this;
   }
 
   private Kind family() {

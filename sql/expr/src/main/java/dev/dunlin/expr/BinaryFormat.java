@@ -93,7 +93,9 @@ public final class BinaryFormat {
           Timestamps.checkedDate(
               finite(in.getInt(), Integer.MAX_VALUE) + Timestamps.POSTGRES_EPOCH_DAY);
       case TIMESTAMP, TIMESTAMPTZ ->
-          Timestamps.checked(Math.addExact(finite(in.getLong(), Long.MAX_VALUE), EPOCH_MICROS));
+          Timestamps.round(
+              Timestamps.checked(Math.addExact(finite(in.getLong(), Long.MAX_VALUE), EPOCH_MICROS)),
+              type.precision());
       case UUID -> new UUID(in.getLong(), in.getLong());
       case INTERVAL -> {
         long micros = in.getLong();

@@ -4,6 +4,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.function.NumericTypes;
+import dev.dunlin.expr.function.PlanFunctions;
 import dev.dunlin.expr.function.ZonedFunctions;
 import dev.dunlin.expr.value.Conversions;
 import dev.dunlin.expr.value.Floats;
@@ -39,7 +40,7 @@ public final class Casts {
     if (!canAssign(value.type(), target)) {
       throw mismatch(value.type(), target);
     }
-    return value instanceof Expr.Literal literal
+    return value instanceof Expr.Literal literal && !target.hasTimePrecision()
         ? convertLiteral(literal, target)
         : convert(value, target);
   }
@@ -122,6 +123,11 @@ public final class Casts {
   }
 
   static Expr convert(Expr value, Type target) {
+    if (target.hasTimePrecision()) {
+      Expr decimals = new Expr.Literal(Type.INTEGER, (long) target.precision());
+      return Functions.call(
+          PlanFunctions.ROUND_TIME, List.of(convert(value, target.ofValues()), decimals));
+    }
     if (value.type().equals(target)) {
       return value;
     }

@@ -14,10 +14,18 @@ public sealed interface Expr {
   Type type();
 
   /** A column of the input, counted from 0. */
-  record Input(int index, Type type) implements Expr {}
+  record Input(int index, Type type) implements Expr {
+    public Input {
+      type = type.ofValues();
+    }
+  }
 
   /** A constant: a boxed cell (see {@link Type}), or null for NULL. */
-  record Literal(Type type, @Nullable Object cell) implements Expr {}
+  record Literal(Type type, @Nullable Object cell) implements Expr {
+    public Literal {
+      type = type.ofValues();
+    }
+  }
 
   /**
    * A function, operator or cast, with its arguments already of the types that it takes. {@link

@@ -16,6 +16,7 @@ import dev.dunlin.expr.value.IntervalParser;
 import dev.dunlin.expr.value.IntervalText;
 import dev.dunlin.expr.value.JsonText;
 import dev.dunlin.expr.value.Texts;
+import dev.dunlin.expr.value.Timestamps;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.HexFormat;
@@ -42,7 +43,9 @@ public final class TextFormat {
       case REAL, DOUBLE -> Floats.cell(type, FloatText.parse(type, text));
       case TEXT, VARCHAR, UNKNOWN -> parseText(type, text);
       case UUID -> parseUuid(text);
-      case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parse(type, text, zone);
+      case DATE -> DateTimeParser.parse(type, text, zone);
+      case TIMESTAMP, TIMESTAMPTZ ->
+          Timestamps.round(DateTimeParser.parse(type.ofValues(), text, zone), type.precision());
       case INTERVAL -> IntervalParser.parse(text);
       case JSONB -> JsonText.normalise(text);
     };

@@ -89,7 +89,7 @@ public final class InsertTemplate {
 
   private @Nullable Expr fit(Expr.Literal value, int place, ZoneId zone) {
     try {
-      return value.type().equals(types.get(place))
+      return value.type().equals(bound.table().fields().get(place).type())
           ? value
           : SessionZone.within(zone, () -> TableColumns.fit(value, bound.table(), place));
     } catch (SqlException _) {

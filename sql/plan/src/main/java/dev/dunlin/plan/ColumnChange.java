@@ -6,7 +6,6 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
-import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.ExprCodec;
 
@@ -52,7 +51,7 @@ public sealed interface ColumnChange {
       TableEditor editor = new TableEditor(table, column);
       Widening.check(editor.field(), type);
       editor.setField(new Field(column, type, editor.field().nullable()));
-      editor.setDefault(Casts.assign(table.defaults().get(editor.place), type));
+      editor.setDefault(Widening.retypedDefault(table.defaults().get(editor.place), type));
       int added = editor.place - AddedColumns.firstWidth(table);
       if (added >= 0) {
         editor.fills.set(added, new Expr.Literal(type, editor.fills.get(added).cell()));

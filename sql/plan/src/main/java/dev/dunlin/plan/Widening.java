@@ -7,6 +7,7 @@ import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Functions;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.function.PlanFunctions;
 import dev.dunlin.expr.value.Types;
 import java.util.List;
 
@@ -20,7 +21,7 @@ final class Widening {
       throw SqlException.notSupported(
               "this change of the type of column \"%s\"".formatted(column.name()))
           .withDetail(
-              "A column can become a larger integer, a longer text, or a NUMERIC with more digits and the same scale, on the same side of 18 digits."
+              "A column can become a larger integer, a longer text, a finer timestamp, or a NUMERIC with more digits and the same scale, on the same side of 18 digits."
                   + " Otherwise add a new column, fill it with UPDATE, and drop this one.");
     }
   }
@@ -31,6 +32,14 @@ final class Widening {
       case INTEGER -> Integer.SIZE;
       default -> type.precision() == Type.ANY ? Integer.MAX_VALUE : type.precision();
     };
+  }
+
+  static Expr retypedDefault(Expr value, Type type) {
+    return Casts.assign(
+        value instanceof Expr.Call call && call.function().equals(PlanFunctions.ROUND_TIME)
+            ? call.arguments().getFirst()
+            : value,
+        type);
   }
 
   /** A CHECK keeps no text, so its functions are chosen again for the column's new type. */

@@ -460,6 +460,7 @@ class SubscriptionTest {
           """
           the type point | CREATE TABLE @ (id int PRIMARY KEY, p point) | SELECT 1
           has no primary key | CREATE TABLE @ (id int) | SELECT 1
+          has another type | CREATE TABLE @ (id int PRIMARY KEY, at timestamp) | CREATE TABLE @ (id int PRIMARY KEY, at timestamp(3))
           is deferrable | CREATE TABLE @ (id int PRIMARY KEY DEFERRABLE) | SELECT 1
           is not empty | CREATE TABLE @ (id int PRIMARY KEY) | CREATE TABLE @ (id int PRIMARY KEY); INSERT INTO @ VALUES (1)
           has another type | CREATE TABLE @ (id int PRIMARY KEY, n numeric(9, 3)) | CREATE TABLE @ (id int PRIMARY KEY, n numeric(9, 2))

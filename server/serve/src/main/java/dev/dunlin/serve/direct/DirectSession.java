@@ -18,6 +18,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.expr.TextFormat;
+import dev.dunlin.expr.value.Timestamps;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Catalog;
@@ -396,7 +397,7 @@ public final class DirectSession {
     int cost = (int) Math.min(BUDGET_BYTES, REQUEST_COST_BYTES + CellCheck.checkWrite(known, sent));
     principal.checkMayPut(table, sent);
     Batch rows =
-        normalizeJson(
+        normalized(
             table, DroppedColumns.areIn(table) ? DroppedColumns.spread(sent, places, table) : sent);
     // It must not wipe what others have saved in columns that it does not know.
     Mutation put =
@@ -432,22 +433,37 @@ public final class DirectSession {
                 }));
   }
 
-  /** A JSONB cell is text in one normal form, which only the parser knows. */
-  private static Batch normalizeJson(Relation.Table table, Batch rows) {
+  /** Clients know neither the normal form of a JSONB cell, nor how a time is rounded. */
+  private static Batch normalized(Relation.Table table, Batch rows) {
     List<Column> columns = new ArrayList<>(rows.columns());
     for (int c = 0; c < columns.size(); c++) {
-      if (table.fields().get(c).type().kind() == Type.Kind.JSONB) {
-        ColumnBuilder parsed = new ColumnBuilder(Type.JSONB, rows.size());
+      Type type = table.fields().get(c).type();
+      if (type.kind() == Type.Kind.JSONB || type.hasTimePrecision()) {
+        ColumnBuilder cells = new ColumnBuilder(type, rows.size());
         for (int row = 0; row < rows.size(); row++) {
-          parsed.add(
-              rows.column(c).cell(row) instanceof String text
-                  ? TextFormat.parse(Type.JSONB, text)
-                  : null);
+          cells.add(
+              switch (rows.column(c).cell(row)) {
+                case String text -> TextFormat.parse(type, text);
+                case Long micros -> rounded(micros, table, c);
+                case null, default -> null;
+              });
         }
-        columns.set(c, parsed.build());
+        columns.set(c, cells.build());
       }
     }
     return rows.withColumns(columns);
+  }
+
+  /** The client orders its writes by their keys, so two of those must not become one here. */
+  private static long rounded(long micros, Relation.Table table, int column) {
+    Field field = table.fields().get(column);
+    long rounded = Timestamps.round(micros, field.type().precision());
+    if (rounded != micros && table.primaryKey().contains(column)) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER,
+          "the time has more decimals than the key column \"%s\"".formatted(field.name()));
+    }
+    return rounded;
   }
 
   private Response describe(Request.Describe request, Catalog catalog) {

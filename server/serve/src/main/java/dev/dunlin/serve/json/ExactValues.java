@@ -3,6 +3,7 @@ package dev.dunlin.serve.json;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
+import dev.dunlin.expr.TextFormat;
 import dev.dunlin.expr.value.DateTimeParser;
 import dev.dunlin.expr.value.Decimals;
 import dev.dunlin.expr.value.Texts;
@@ -21,6 +22,13 @@ public final class ExactValues {
 
   /** Throws if {@code cell}, which was parsed from {@code text}, is a rounded number. */
   public static void checkNotRounded(Type type, String text, Object cell, String advice) {
+    if (type.hasTimePrecision()
+        && !TextFormat.parse(type.ofValues(), text).equals(TextFormat.parse(type, text))) {
+      throw new SqlException(
+              SqlState.INVALID_PARAMETER,
+              "the time has more than the %d decimals of its column".formatted(type.precision()))
+          .withDetail(advice);
+    }
     if (type.kind() == Type.Kind.NUMERIC
         && type.scale() != Type.ANY
         && new BigDecimal(Texts.trimSpace(text)).compareTo(Decimals.value(type, cell)) != 0) {

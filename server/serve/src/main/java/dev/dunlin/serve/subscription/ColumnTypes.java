@@ -42,6 +42,9 @@ final class ColumnTypes {
 
   /** Whether a column of the local type holds every value with no rounding. TEXT holds any. */
   static boolean fits(long oid, int modifier, Type local) {
+    if (local.hasTimePrecision() && (modifier < 0 || modifier > local.precision())) {
+      return false;
+    }
     return local.equals(Type.TEXT)
         || of(oid, modifier).filter(given -> isWithin(given, local)).isPresent();
   }

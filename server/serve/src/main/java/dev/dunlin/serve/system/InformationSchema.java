@@ -5,6 +5,7 @@ import static dev.dunlin.serve.system.Describing.SCHEMA;
 
 import dev.dunlin.core.Field;
 import dev.dunlin.core.Type;
+import dev.dunlin.expr.value.Timestamps;
 import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.serve.wire.PgType;
@@ -17,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * what a dashboard comes here for.
  */
 record InformationSchema(PostgresCatalog of, CatalogRows rows) {
-  private static final int MICROSECOND_DIGITS = 6;
 
   void fill(String name) {
     switch (name) {
@@ -113,7 +113,8 @@ record InformationSchema(PostgresCatalog of, CatalogRows rows) {
   private static @Nullable Integer timeDigits(Type type) {
     return switch (type.kind()) {
       case DATE -> 0;
-      case TIMESTAMP, TIMESTAMPTZ, INTERVAL -> MICROSECOND_DIGITS;
+      case TIMESTAMP, TIMESTAMPTZ, INTERVAL ->
+          type.hasTimePrecision() ? type.precision() : Timestamps.MICROSECOND_DIGITS;
       default -> null;
     };
   }

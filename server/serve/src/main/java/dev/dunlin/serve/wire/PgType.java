@@ -106,12 +106,16 @@ public enum PgType {
     return switch (type.kind()) {
       case NUMERIC -> ((type.precision() << 16) | type.scale()) + MODIFIER_OFFSET;
       case VARCHAR -> type.precision() + MODIFIER_OFFSET;
+      case TIMESTAMP, TIMESTAMPTZ -> type.precision();
       default -> -1;
     };
   }
 
   /** The opposite of {@link #modifier}. */
   public Type modified(int modifier) {
+    if (modifier >= 0 && (this == TIMESTAMP || this == TIMESTAMPTZ)) {
+      return new Type(kind, modifier, Type.ANY);
+    }
     int packed = modifier - MODIFIER_OFFSET;
     return switch (packed < 0 ? TEXT : this) {
       case NUMERIC -> Type.numeric(packed >> 16, packed & 0xFFFF);

@@ -18,6 +18,7 @@ import dev.dunlin.expr.value.Decimals;
 import dev.dunlin.expr.value.Floats;
 import dev.dunlin.expr.value.Series;
 import dev.dunlin.expr.value.SortText;
+import dev.dunlin.expr.value.Timestamps;
 import dev.dunlin.expr.value.Zones;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -34,6 +35,9 @@ public final class PlanFunctions {
 
   /** The time after some steps from a start, in a zone. */
   public static final String SERIES_TIME = "series_time";
+
+  /** A time with so many decimals in its seconds, as a cast to {@code timestamp(p)} gives it. */
+  public static final String ROUND_TIME = "round_time";
 
   /** When a zone's clocks first show a time. */
   public static final String FIRST_READING = "first_reading";
@@ -79,6 +83,9 @@ public final class PlanFunctions {
         .define(SERIES_LENGTH, NUMERIC, NUMERIC, NUMERIC)
         .returns(BIGINT, row -> Series.length(row.decimal(0), row.decimal(1), row.decimal(2)));
     for (Type type : List.of(TIMESTAMP, TIMESTAMPTZ)) {
+      table
+          .define(ROUND_TIME, type, Type.INTEGER)
+          .returns(type, row -> Timestamps.round(row.whole(0), (int) row.whole(1)));
       table
           .define(SERIES_LENGTH, type, type, INTERVAL, TEXT)
           .returns(

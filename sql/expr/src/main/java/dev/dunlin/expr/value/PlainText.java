@@ -107,6 +107,9 @@ public final class PlainText {
       for (; at < to && at - first < FRACTION_DIGITS && isDigit(text[at]); at++) {
         fraction = fraction * 10 + (text[at] - '0');
       }
+      if (type.hasTimePrecision() && at - first > type.precision()) {
+        return NOT_PLAIN;
+      }
       local += fraction * Decimals.powerOfTen(FRACTION_DIGITS - (at - first));
     }
     if (type.kind() == Type.Kind.TIMESTAMP) {

@@ -26,6 +26,8 @@ public final class Timestamps {
 
   private static final long END_DAY = LocalDate.of(5_874_898, 1, 1).toEpochDay();
 
+  public static final int MICROSECOND_DIGITS = 6;
+
   private Timestamps() {}
 
   public static boolean isInRange(long micros) {
@@ -124,5 +126,18 @@ public final class Timestamps {
 
   public static long bin(Interval span, long micros, long origin) {
     return checked(Math.subtractExact(micros, intoWindow(micros, stride(span), origin)));
+  }
+
+  /**
+   * To so many decimals of a second, or not at all for {@link Type#ANY}. As in PostgreSQL, a tie
+   * goes away from the year 2000.
+   */
+  public static long round(long micros, int decimals) {
+    if (decimals < 0 || decimals >= MICROSECOND_DIGITS) {
+      return micros;
+    }
+    long unit = Decimals.powerOfTen(MICROSECOND_DIGITS - decimals);
+    long half = micros < POSTGRES_EPOCH_DAY * DAY ? unit / 2 - 1 : unit / 2;
+    return checked(Math.floorDiv(micros + half, unit) * unit);
   }
 }

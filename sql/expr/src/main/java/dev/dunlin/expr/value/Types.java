@@ -64,6 +64,9 @@ public final class Types {
     if (type.precision() == Type.ANY) {
       return type.sqlName();
     }
+    if (isTimestamp(type)) {
+      return type.sqlName().replaceFirst(" ", "(" + type.precision() + ") ");
+    }
     return type.sqlName()
         + "("
         + type.precision()

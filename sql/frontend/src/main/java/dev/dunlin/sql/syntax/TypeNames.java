@@ -2,6 +2,7 @@ package dev.dunlin.sql.syntax;
 
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
+import dev.dunlin.expr.value.Timestamps;
 import dev.dunlin.sql.grammar.SqlParser.ModifiersContext;
 import dev.dunlin.sql.grammar.SqlParser.ScalarTypeContext;
 import dev.dunlin.sql.grammar.SqlParser.TypeContext;
@@ -14,7 +15,6 @@ public final class TypeNames {
   private static final int VARCHAR_LENGTH_MAX = 10_485_760;
   private static final int REAL_BITS = 24;
   private static final int DOUBLE_BITS = 53;
-  private static final int MICROSECOND_DIGITS = 6;
 
   private static final Set<String> UNSUPPORTED =
       Set.of(
@@ -113,9 +113,15 @@ public final class TypeNames {
     }
     return switch (type.kind()) {
       case VARCHAR -> Type.varchar(first(modifiers, VARCHAR_LENGTH_MAX, "length for type varchar"));
-      case TIMESTAMP, TIMESTAMPTZ, INTERVAL -> {
-        if (Literals.count(modifiers.INTEGER(0)) < MICROSECOND_DIGITS) {
-          throw Errors.unsupported(node, "a time precision below microseconds");
+      case TIMESTAMP, TIMESTAMPTZ -> {
+        long decimals = Literals.count(modifiers.INTEGER(0));
+        yield decimals < Timestamps.MICROSECOND_DIGITS
+            ? new Type(type.kind(), (int) decimals, Type.ANY)
+            : type;
+      }
+      case INTERVAL -> {
+        if (Literals.count(modifiers.INTEGER(0)) < Timestamps.MICROSECOND_DIGITS) {
+          throw Errors.unsupported(node, "an interval's precision below microseconds");
         }
         yield type;
       }
