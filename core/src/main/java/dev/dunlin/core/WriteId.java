@@ -1,8 +1,6 @@
 package dev.dunlin.core;
 
 import java.util.OptionalLong;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Names a write, so that it counts once however often it is sent.
@@ -23,8 +21,7 @@ public record WriteId(String producer, long sequence) {
   public static final String GATEWAY_MARK = SCOPE_MARK + "node-";
 
   private static final String DATE_MARK = "@v";
-  private static final Pattern DATED =
-      Pattern.compile(".*" + DATE_MARK + "(\\d{1,18})", Pattern.DOTALL);
+  private static final int DATE_DIGITS_MAX = 18;
 
   /** A producer that dates itself takes a new name after this many versions. */
   private static final long VERSIONS_FOR_EACH_DATE = 4096;
@@ -52,8 +49,20 @@ public record WriteId(String producer, long sequence) {
   }
 
   public OptionalLong date() {
-    Matcher dated = DATED.matcher(producer);
-    return dated.matches() ? OptionalLong.of(Long.parseLong(dated.group(1))) : OptionalLong.empty();
+    int end = producer.length();
+    int start = end;
+    while (start > 0 && producer.charAt(start - 1) >= '0' && producer.charAt(start - 1) <= '9') {
+      start--;
+    }
+    return start < end
+            && end - start <= DATE_DIGITS_MAX
+            && producer.startsWith(DATE_MARK, start - DATE_MARK.length())
+        ? OptionalLong.of(Long.parseLong(producer, start, end, 10))
+        : OptionalLong.empty();
+  }
+
+  public boolean isDatedAfter(long version) {
+    return date().orElse(0) > version;
   }
 
   /** Its place on the ring. */

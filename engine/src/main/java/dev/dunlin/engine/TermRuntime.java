@@ -22,11 +22,13 @@ import dev.dunlin.engine.epoch.Epochs;
 import dev.dunlin.engine.epoch.Pace;
 import dev.dunlin.engine.epoch.Straggling;
 import dev.dunlin.engine.epoch.Timeline;
+import dev.dunlin.engine.epoch.WriteRoute;
 import dev.dunlin.engine.gateway.Cluster;
 import dev.dunlin.engine.gateway.Gateway;
 import dev.dunlin.engine.message.BuildOrder;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
+import dev.dunlin.engine.message.RoutedOutcome;
 import dev.dunlin.engine.message.Routes;
 import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.resident.LocalShard;
@@ -135,6 +137,7 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
             environment.calendar(),
             resourcePressure,
             straggling,
+            gateway.writers(),
             new Timeline(seat.roster.number(), eventLoop, observer::log));
     requests = new Requests(seat.self, grid, environment, localShards, epochs, gateway, this);
     ownsFirstShard = seat.roster.shards().getFirst().owner().equals(seat.self);
@@ -235,6 +238,8 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
   /**
    * On a grid of several hops, calls from every node to every other would swamp the links. Barriers
    * serve there: an owner closes an epoch only once it has heard that this node closed the last.
+   * The write route shows the same an epoch sooner: an owner answers its round only once it has
+   * this node's part.
    */
   @Override
   public BooleanSupplier reachMajority() {
@@ -244,7 +249,9 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
     long epoch = versionWithAllSaved() + 1;
     want(epoch);
     CatalogHistory catalogHistory = localShards.catalogHistory();
-    return () -> catalogHistory.current() > epoch;
+    WriteRoute route = epochs.writeRoute();
+    long sent = route.sentEpoch();
+    return () -> route.answeredEpoch() > sent || catalogHistory.current() > epoch;
   }
 
   @Override
@@ -312,10 +319,15 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
   }
 
   @Override
+  public void judged(ShardId shard, long epoch, List<RoutedOutcome> unusual) {
+    epochs.writeRoute().judged(shard, epoch, unusual);
+  }
+
+  @Override
   public void horizonMoved(long oldestWanted) {
     // A shard may finish an epoch of the last term now, and the handshake travels as an old epoch.
     if (epochs.hasCaughtUp()) {
-      trees.forgetBefore(oldestWanted);
+      trees.forgetBefore(Math.min(oldestWanted, epochs.writeRoute().oldestUnanswered()));
     }
   }
 
@@ -360,7 +372,9 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
           isFirst ? Lists.concat(sections, List.of(waitCollector.takeReport())) : sections);
       return;
     }
-    steps.gaveOutput(route, epoch);
+    if (!Routes.isOfWrites(route)) {
+      steps.gaveOutput(route, epoch);
+    }
     // A node's wish for a feed is logged, so it outlasts the node.
     trees.send(
         shard,
@@ -432,7 +446,9 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
     }
     long due = epochs.advance();
     if (epochs.hasCaughtUp()) {
-      steps.advance(finished(), epochs.versionWithAllSaved());
+      // Once its writes are sent, its close waits only for other nodes.
+      steps.advance(
+          finished(), Math.max(epochs.versionWithAllSaved(), epochs.writeRoute().sentEpoch() + 1));
     }
     requests.advance();
     if (epochs.isLive() && settleLevel() && settleNumbering()) {
@@ -504,7 +520,7 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
     @Override
     public void cameLast(NodeId sender, int route, long epoch, long millis) {
       // Nodes close an epoch each at its own time, and time that themselves.
-      if (route != Routes.BARRIER) {
+      if (route != Routes.BARRIER && !Routes.isOfWrites(route)) {
         steps.cameLast(sender, route, epoch, millis);
       }
     }
@@ -521,7 +537,7 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
 
     @Override
     public void heard(int route, long epoch) {
-      if (route == Routes.BARRIER) {
+      if (route == Routes.BARRIER || route == Routes.WRITES) {
         epochs.heardOf(epoch);
         steps.heardOf(epoch);
         queueTurn();
@@ -539,6 +555,12 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
       } else if (route == Routes.BARRIER) {
         epochs.allClosed(epoch, delivery.forNode());
         waitCollector.heard(delivery.forNode());
+        queueTurn();
+      } else if (route == Routes.WRITES) {
+        epochs.writeRoute().log(epoch, delivery.byShard(), epochs.closer());
+        queueTurn();
+      } else if (route == Routes.WRITE_OUTCOMES) {
+        epochs.writeRoute().answered(epoch, delivery.forNode());
         queueTurn();
       } else if (route == Routes.HANDSHAKE) {
         for (ShardId shard : epochs.resume(delivery.forNode())) {

@@ -28,17 +28,20 @@ import java.util.stream.IntStream;
  * @param shortages the bits of all that any owner is short of
  * @param nodesByClock how many owners' clocks showed each time of day
  * @param nodesByCost how many owners have each {@linkplain Straggling cost}
+ * @param requestsRoute whether some gateway wants the {@link WriteRoute} in the next epoch
  */
 record Barrier(
     List<Bytes> notices,
     long storedCut,
     long shortages,
     NavigableMap<Long, Long> nodesByClock,
-    NavigableMap<Long, Long> nodesByCost) {
+    NavigableMap<Long, Long> nodesByCost,
+    boolean requestsRoute) {
   private static final int NOTICES = 0;
   private static final int STATE = 1;
   private static final int CLOCKS = 2;
   private static final int COSTS = 3;
+  private static final int ROUTE_REQUESTS = 9;
   private static final List<Type> NOTICE_TYPES = List.of(Type.BIGINT, Type.BIGINT, Type.UNKNOWN);
   private static final List<Type> STATE_TYPES = List.of(Type.BIGINT, Type.BIGINT);
 
@@ -66,6 +69,10 @@ record Barrier(
     return counted(CLOCKS, now.getEpochSecond() * Timestamps.SECOND);
   }
 
+  static Section routeRequest() {
+    return counted(ROUTE_REQUESTS, 0);
+  }
+
   static Section cost(long cost) {
     return counted(COSTS, cost);
   }
@@ -84,8 +91,10 @@ record Barrier(
     List<Bytes> notices = List.of();
     long storedCut = Long.MAX_VALUE;
     Map<Long, Long> shardsByShortages = new HashMap<>();
+    boolean requestsRoute = false;
     for (Section section : sections) {
-      if (section.lane() == WaitReport.LANE) {
+      requestsRoute |= section.lane() == ROUTE_REQUESTS;
+      if (section.lane() == ROUTE_REQUESTS || section.lane() == WaitReport.LANE) {
         continue;
       }
       Batch rows = section.rows();
@@ -115,6 +124,11 @@ record Barrier(
       }
     }
     return new Barrier(
-        notices, storedCut, Shortage.ofCluster(shardsByShortages), nodesByClock, nodesByCost);
+        notices,
+        storedCut,
+        Shortage.ofCluster(shardsByShortages),
+        nodesByClock,
+        nodesByCost,
+        requestsRoute);
   }
 }

@@ -1,5 +1,7 @@
 package dev.dunlin.engine.epoch;
 
+import static dev.dunlin.core.Invariants.check;
+
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.engine.message.Command;
@@ -34,17 +36,20 @@ public final class Closer {
   private final Expiry expiry;
   private final LogAppender appender;
   private final ClockTicks ticks;
+  private final WriteRoute writeRoute;
   private final Reservations reservations = new Reservations();
 
   private int piecesSinceClose;
 
   Closer(
+      WriteRoute writeRoute,
       Ring ring,
       LocalShards localShards,
       InputLog log,
       Pace pace,
       ResourcePressure resourcePressure,
       Expiry expiry) {
+    this.writeRoute = writeRoute;
     this.ring = ring;
     this.localShards = localShards;
     this.log = log;
@@ -98,6 +103,21 @@ public final class Closer {
     }
   }
 
+  /** Logs what the write route has brought, in the epoch at which gateways will acknowledge it. */
+  void appendRouted(ShardId shard, long epoch, byte[] record) {
+    check(
+        log.openEpoch(shard) == epoch && !appender.isSetAside(epoch),
+        "the writes of epoch %d cannot be logged in epoch %d",
+        epoch,
+        log.openEpoch(shard));
+    appender.append(shard, record);
+  }
+
+  /** Whether a record for the open epoch would pass a write that came before it. */
+  boolean holdsBackWrites(ShardId shard) {
+    return reservations.holdsBackWrites(shard);
+  }
+
   /** Gives an epoch from which on none closes here, until the ticket is released. */
   public long reserve(Message.Reserve request) {
     long first = reservations.firstToPromise(request.shard(), log.openEpoch(request.shard()));
@@ -139,6 +159,12 @@ public final class Closer {
     } else if (expiry.isDue() || ticks.isDue()) {
       pace.want(current);
     }
+    int waitingWrites = writeRoute.writers().waitingCount();
+    if (waitingWrites > 1) {
+      pace.wantInTime(current);
+    } else if (waitingWrites == 1) {
+      pace.want(current);
+    }
     long dueAtMillis = pace.dueAtMillis(current, isBehind);
     if (isBehind) {
       long trickleAtMillis =
@@ -146,7 +172,15 @@ public final class Closer {
       boolean isFarBehind = resourcePressure.isTight() || unfinished > OVERLAPPING_MAX;
       dueAtMillis = isFarBehind ? trickleAtMillis : Math.min(dueAtMillis, trickleAtMillis);
     }
-    boolean due = dueAtMillis <= pace.nowMillis();
+    boolean due = dueAtMillis <= pace.nowMillis() || writeRoute.sentEpoch() == current;
+    if (due && writeRoute.isUnsent(current)) {
+      // The epoch takes no more of this node's writes, so the next one's time starts now.
+      pace.closed(current);
+      writeRoute.send(current, catalogHistory.epochCatalog().catalog());
+    }
+    if (due && writeRoute.holdsOpen(current)) {
+      return Long.MAX_VALUE;
+    }
     for (LocalShard localShard : localShards.owned()) {
       ShardId id = localShard.id();
       if (log.openEpoch(id) == current) {
@@ -165,7 +199,9 @@ public final class Closer {
           pace.want(current + 1);
         }
         reservations.opened(id, current + 1, piece -> appender.append(id, piece));
-        pace.closed(current);
+        if (writeRoute.sentEpoch() != current) {
+          pace.closed(current);
+        }
         piecesSinceClose = 0;
       }
     }

@@ -26,7 +26,10 @@ final class ControlRecords {
    * on.
    */
   static Optional<Bytes> fromLog(Shard shard, byte[] input) {
-    if (Command.isOfPiece(input) || Command.isTick(input) || Command.isForget(input)) {
+    if (Command.isOfPiece(input)
+        || Command.isRoutedWrites(input)
+        || Command.isTick(input)
+        || Command.isForget(input)) {
       return Optional.empty();
     }
     int length = input.length - Long.BYTES;

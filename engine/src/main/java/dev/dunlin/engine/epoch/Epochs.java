@@ -63,6 +63,7 @@ public final class Epochs {
   private final DiskFullPolicy diskFull;
   private final Handshake handshake;
   private final Closer closer;
+  private final WriteRoute writeRoute;
   private final Map<ShardId, BarrierSource> sources = new LinkedHashMap<>();
   private final Map<ShardId, Long> storedCuts = new HashMap<>();
   private final Map<Long, Barrier> earlyBarriers = new HashMap<>();
@@ -84,6 +85,7 @@ public final class Epochs {
       InstantSource calendar,
       ResourcePressure resourcePressure,
       Straggling straggling,
+      WriteRoute.Writers writers,
       Timeline timeline) {
     this.timeline = timeline;
     this.straggling = straggling;
@@ -100,7 +102,8 @@ public final class Epochs {
     expiry = new Expiry(localShards, log, keptChanges, resourcePressure.reserveBytes());
     diskFull = new DiskFullPolicy(catalogHistory, pace, resourcePressure, expiry, keptChanges);
     handshake = new Handshake(ring, localShards, log, exchangeSender);
-    closer = new Closer(ring, localShards, log, pace, resourcePressure, expiry);
+    writeRoute = new WriteRoute(localShards, exchangeSender, writers, this::canJudge);
+    closer = new Closer(writeRoute, ring, localShards, log, pace, resourcePressure, expiry);
     adopt(ring.roster());
   }
 
@@ -116,6 +119,10 @@ public final class Epochs {
   /** Whether a barrier comes from a majority of the voters. Newcomers own no shard at first. */
   public boolean areOwnersMajority() {
     return areOwnersMajority;
+  }
+
+  public WriteRoute writeRoute() {
+    return writeRoute;
   }
 
   public Closer closer() {
@@ -364,6 +371,9 @@ public final class Epochs {
             Barrier.part(ring.shard(shard).first(), notices, storedCut, diskFull.ownShortages()));
     if (localShard.equals(localShards.owned().getFirst())) {
       part.add(Barrier.clock(calendar.instant()));
+      if (writeRoute.writers().requestRoute()) {
+        part.add(Barrier.routeRequest());
+      }
       straggling.cost().ifPresent(cost -> part.add(Barrier.cost(cost)));
     }
     exchangeSender.send(shard, Routes.BARRIER, epoch, part);
@@ -380,6 +390,12 @@ public final class Epochs {
       }
       if (catalogHistory.isCut(catalogHistory.current())) {
         pace.cutCalled();
+      }
+      // Some nodes may have had an earlier barrier from the last term, with other requests.
+      if (barrier.requestsRoute()
+          && catalogHistory.current() > requireNonNull(start).firstLive()
+          && !catalogHistory.epochCatalog().isSetAside(catalogHistory.current())) {
+        writeRoute.requested(catalogHistory.current());
       }
       closer.setTime(ClusterTime.of(barrier.nodesByClock(), memberCount));
       straggling.heard(barrier.nodesByCost());

@@ -3,6 +3,7 @@ package dev.dunlin.engine.epoch;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
+import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,6 +43,12 @@ final class Reservations {
     return waiting == null
         ? openEpoch
         : waiting.stream().mapToLong(Early::epoch).max().orElseThrow();
+  }
+
+  /** Whether a write that is no part of a commit waits for a later epoch. */
+  boolean holdsBackWrites(ShardId shard) {
+    return early.getOrDefault(shard, List.of()).stream()
+        .anyMatch(waiting -> !Command.isPrepare(waiting.piece().array()));
   }
 
   /** An overdue epoch takes no more promises, or a row of them could keep it open for ever. */

@@ -13,6 +13,7 @@ import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.engine.api.StagedNames;
+import dev.dunlin.engine.epoch.WriteRoute;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Question;
@@ -70,7 +71,7 @@ public final class Gateway extends CompositeDatabase {
     this.membership = membership;
     context = new GatewayContext(environment);
     scatterGather = new ScatterGather(context);
-    writes = new Writes(context);
+    writes = new Writes(context, this::isInTenure);
     acknowledgments = new Acknowledgments(context);
     reads = new Reads(context, scatterGather);
     errorCensus = new ErrorCensus(context, reads);
@@ -109,6 +110,10 @@ public final class Gateway extends CompositeDatabase {
     adminGateway =
         new AdminGateway(
             context, state, membership, definitions, errorCensus, statisticsCollector, backups);
+  }
+
+  private boolean isInTenure() {
+    return !state.reviewTenure().equals(Tenure.OUT);
   }
 
   public Events events() {
@@ -220,8 +225,13 @@ public final class Gateway extends CompositeDatabase {
       context.setCluster(null);
       context.standstill = null;
       state.live = false;
+      writes.batcher().forgetRounds();
       reads.startOver();
       backups.lost();
+    }
+
+    public WriteRoute.Writers writers() {
+      return writes.batcher();
     }
 
     public void reply(Message.Reply reply) {

@@ -3,9 +3,11 @@ package dev.dunlin.engine.gateway;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Bytes;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
@@ -129,6 +131,10 @@ final class PendingWrite {
   /** When it arrived, or last got further than it had been. Starting over does not count. */
   long movedAtMillis;
 
+  /** When it was last given to the write route. */
+  long routedAtMillis;
+
+  private boolean isUncut;
   private long triedRows;
   private long triedRowsMax;
 
@@ -184,12 +190,7 @@ final class PendingWrite {
     this.onlyDeletes = onlyDeletes;
     this.result = result;
     this.gatewayContext = gatewayContext;
-    Ring ring = gatewayContext.place().ring();
-    unsettled = new ArrayList<>();
-    for (SplitWrite split : splits) {
-      tallies.put(split.id(), new Tally(split));
-      unsettled.addAll(split.shardWrites(split.rowsToSend(), 0, Database.Stretch.WHOLE, ring));
-    }
+    splits.forEach(split -> tallies.put(split.id(), new Tally(split)));
     wantsWhole =
         terms.naming().isPresent()
             || terms.definition().isPresent()
@@ -203,12 +204,52 @@ final class PendingWrite {
             || splits.stream().anyMatch(split -> split.slowCheck().isPresent())
             || wantsWhole
             || splits.stream().anyMatch(split -> split.needsTrial(gatewayContext.clockMicros));
-    long encodedBytes = 0;
+    Ring ring = gatewayContext.place().ring();
+    isUncut =
+        !needsTrial
+            && terms.equals(Terms.NONE)
+            && splits.size() == 1
+            && WriteBatcher.suits(splits.getFirst(), ring.roster());
+    unsettled = isUncut ? List.of() : cut(splits, ring);
+    long encodedBytes = isUncut ? RowBytes.of(splits.getFirst().request().mutation().rows()) : 0;
     for (ShardWrite shardWrite : unsettled) {
       encodedBytes = shardWrite.encode(gatewayContext, encodedBytes);
     }
     bytes =
         encodedBytes + terms.naming().map(given -> given.description().array().length).orElse(0);
+  }
+
+  private static List<ShardWrite> cut(List<SplitWrite> splits, Ring ring) {
+    List<ShardWrite> parts = new ArrayList<>();
+    for (SplitWrite split : splits) {
+      parts.addAll(split.shardWrites(split.rowsToSend(), 0, Database.Stretch.WHOLE, ring));
+    }
+    return parts;
+  }
+
+  /**
+   * Whether it can take the write route. Its rows are sorted by shard only if it has to leave that.
+   */
+  boolean isUncut() {
+    return isUncut;
+  }
+
+  void beginOnRoute(long nowMillis) {
+    phase = Phase.SAVING;
+    mayBeLogged = true;
+    routedAtMillis = nowMillis;
+  }
+
+  /**
+   * What it takes of the node's room while it is uncut. It is not encoded, so its weight counts.
+   */
+  ShardWrite.Piece asOnePiece() {
+    return new ShardWrite.Piece(0, Command.Write.END, rowCount(), new Bytes(new byte[0]), bytes);
+  }
+
+  /** All shards have saved all rows of an uncut write in this epoch. */
+  void savedWhole(long epoch) {
+    tallies.values().forEach(tally -> tally.savedWhole(epoch));
   }
 
   /** What its rows weigh on their shards, as far as trials have told. */
@@ -309,7 +350,10 @@ final class PendingWrite {
 
   /** Starts a phase, or starts it again. Shards may have split since the shard writes were made. */
   void begin(Phase next, Ring ring) {
-    if (phase == Phase.SAVING || phase == Phase.REFUSING) {
+    if (isUncut) {
+      isUncut = false;
+      unsettled = cut(splits, ring);
+    } else if (phase == Phase.SAVING || phase == Phase.REFUSING) {
       unsettled = List.copyOf(open.keySet());
     }
     unsettled = unsettled.stream().flatMap(shardWrite -> shardWrite.fitTo(ring).stream()).toList();

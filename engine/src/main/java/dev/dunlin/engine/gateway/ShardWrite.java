@@ -27,10 +27,10 @@ import java.util.Map;
  * on from there. So a repeat may be cut in another way than the first copy was.
  */
 final class ShardWrite {
-  private static final int PIECE_ROWS_MAX = 8192;
+  static final int PIECE_ROWS_MAX = 8192;
 
   /** A piece for each shard is on its way at once, and together they must fit in a link. */
-  private static final long PIECE_BYTES_MAX = 1 << 20;
+  static final long PIECE_BYTES_MAX = 1 << 20;
 
   /**
    * The shard write's rows from some place up to {@code to}, with what they weigh on their shard.

@@ -41,6 +41,13 @@ final class Tally {
     return hasSavedRows;
   }
 
+  void savedWhole(long epoch) {
+    Arrays.fill(positions, epoch);
+    hasSavedRows = true;
+    version = epoch;
+    rowCount = positions.length;
+  }
+
   /** An outcome from before a split has the rows of other shards too. */
   void applied(ShardWrite shardWrite, Outcome.Applied applied) {
     int[] rows = shardWrite.advance(applied.to());

@@ -9,6 +9,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Outcome;
+import dev.dunlin.engine.message.RoutedOutcome;
 import dev.dunlin.engine.rules.CatalogHistory;
 import dev.dunlin.engine.shard.Conflicts;
 import dev.dunlin.plan.StagingTable;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 
 /**
  * Takes admitted writes through their {@linkplain PendingWrite.Phase phases}: sends their pieces to
@@ -42,11 +44,6 @@ final class WritePhases {
   /** A write that weighs no more goes on from its trial at once. */
   private static final long LIGHT_BYTES = 64 << 10;
 
-  /** An untried piece may read stored rows this wide, and so many times as wide as its own. */
-  private static final long UNTRIED_ROW_BYTES = 1024;
-
-  private static final long UNTRIED_ROW_FACTOR = 8;
-
   /** {@code toSave} is what it takes of the budget. */
   private record Sent(
       PendingWrite write,
@@ -59,6 +56,7 @@ final class WritePhases {
   private final GatewayContext gatewayContext;
   private final WriteAdmission writeAdmission;
   private final Room room;
+  final WriteBatcher batcher;
 
   /** Those whose keys a large write holds. They ask again at each version. */
   private final List<Blocked> blocked = new ArrayList<>();
@@ -68,10 +66,15 @@ final class WritePhases {
   private final Attempt.Listener endings = new Endings();
   private long reviewedEpoch;
 
-  WritePhases(GatewayContext gatewayContext, WriteAdmission writeAdmission, Room room) {
+  WritePhases(
+      GatewayContext gatewayContext,
+      WriteAdmission writeAdmission,
+      Room room,
+      BooleanSupplier isInTenure) {
     this.gatewayContext = gatewayContext;
     this.writeAdmission = writeAdmission;
     this.room = room;
+    batcher = new WriteBatcher(gatewayContext, isInTenure, new FromBatcher());
   }
 
   void start(PendingWrite write) {
@@ -114,11 +117,16 @@ final class WritePhases {
     if (answered == null) {
       return false;
     }
+    settle(answered, written.outcome());
+    return true;
+  }
+
+  private void settle(Sent answered, Outcome outcome) {
     PendingWrite write = answered.write();
     ShardWrite shardWrite = answered.shardWrite();
-    switch (written.outcome()) {
+    switch (outcome) {
       case Outcome.Registered _, Outcome.Committed _, Outcome.Prepared _ ->
-          throw new IllegalStateException("no answer to a plain piece: " + written);
+          throw new IllegalStateException("no answer to a plain piece: " + outcome);
       case Outcome.Settled settled -> {
         write.isSettledInPart = true;
         shardWrite.settled(settled);
@@ -145,11 +153,20 @@ final class WritePhases {
         rejected(write, shardWrite, rejected.error());
       }
     }
-    return true;
   }
 
   void begin(PendingWrite write, PendingWrite.Phase phase) {
     withdraw(write);
+    if (phase == PendingWrite.Phase.SAVING && write.isUncut() && batcher.offer(write)) {
+      write.beginOnRoute(gatewayContext.nowMillis());
+      writeAdmission.take(write.asOnePiece());
+      writeAdmission.noteRows(write.tables().getFirst(), write.rowCount());
+      return;
+    }
+    beginInPieces(write, phase);
+  }
+
+  private void beginInPieces(PendingWrite write, PendingWrite.Phase phase) {
     write.begin(phase, gatewayContext.place().ring());
     if (phase == PendingWrite.Phase.TRYING) {
       writeAdmission.hold(write, 0);
@@ -343,8 +360,7 @@ final class WritePhases {
                 gatewayContext.place().self(),
                 piece.ticket(),
                 shardWrite.write.request().table().id(),
-                UNTRIED_ROW_BYTES
-                    + UNTRIED_ROW_FACTOR * piece.command().array().length / piece.rowCount()));
+                Message.Offer.rowBytesMaxFor(piece.command().array().length, piece.rowCount())));
   }
 
   private void transmit(
@@ -368,6 +384,9 @@ final class WritePhases {
   }
 
   private void withdraw(PendingWrite write) {
+    if (batcher.withdraw(write)) {
+      writeAdmission.abandon(write.asOnePiece());
+    }
     blocked.removeIf(entry -> entry.write().equals(write));
     writeAdmission.release(write);
     if (write.attempt != null) {
@@ -396,6 +415,41 @@ final class WritePhases {
             : new SqlException(
                 SqlState.UNAVAILABLE,
                 "the client closed its connection, and the write was not saved"));
+  }
+
+  private final class FromBatcher implements WriteBatcher.Listener {
+    @Override
+    public void answered(PendingWrite write, long epoch, Map<ShardId, Outcome> unusual) {
+      writeAdmission.saved(write.asOnePiece(), epoch, write.routedAtMillis);
+      if (unusual.isEmpty()) {
+        write.savedWhole(epoch);
+        finish(write);
+        return;
+      }
+      write.begin(PendingWrite.Phase.SAVING, gatewayContext.place().ring());
+      for (ShardWrite part : List.copyOf(write.open.keySet())) {
+        Outcome outcome = unusual.getOrDefault(part.shard.id(), RoutedOutcome.usual(epoch));
+        if (write.result.isDone()) {
+          return;
+        } else if (!(outcome instanceof Outcome.Postponed)) {
+          settle(new Sent(write, part, Optional.empty(), write.routedAtMillis), outcome);
+        } else if (write.isOrphan(false)) {
+          dropOrphan(write);
+        } else {
+          send(write, part);
+        }
+      }
+    }
+
+    @Override
+    public void leftOut(PendingWrite write) {
+      if (write.isOrphan(false)) {
+        dropOrphan(write);
+      } else {
+        withdraw(write);
+        beginInPieces(write, PendingWrite.Phase.SAVING);
+      }
+    }
   }
 
   private final class Endings implements Attempt.Listener {

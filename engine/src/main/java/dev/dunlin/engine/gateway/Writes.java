@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,12 +43,17 @@ final class Writes {
   private final WritePhases phases;
   private final RequestMemory.Account held;
 
-  Writes(GatewayContext gatewayContext) {
+  /** {@code isInTenure} first gives up the writes of any tenure that has ended. */
+  Writes(GatewayContext gatewayContext, BooleanSupplier isInTenure) {
     this.gatewayContext = gatewayContext;
     held = gatewayContext.memory.requests().newFirmAccount();
     writeAdmission = new WriteAdmission(gatewayContext.memory);
     registrations = new Registrations(gatewayContext);
-    phases = new WritePhases(gatewayContext, writeAdmission, new Room());
+    phases = new WritePhases(gatewayContext, writeAdmission, new Room(), isInTenure);
+  }
+
+  WriteBatcher batcher() {
+    return phases.batcher;
   }
 
   /** Any thread may call. */
@@ -102,7 +108,8 @@ final class Writes {
    * order it might change.
    */
   private boolean passesBacklog(PendingWrite write, Cluster cluster) {
-    return trickle.fits(write, cluster.finished(), gatewayContext.nowMillis())
+    return !phases.batcher.hasAbandonedWrites()
+        && trickle.fits(write, cluster.finished(), gatewayContext.nowMillis())
         && (!hasRoom(cluster) || cluster.isBehindWithCheckpoints())
         && (cluster.finishedFor(write.tables()) > cluster.finished() || awaitsCheckpoint(cluster))
         && !write.isOrphan(false)
@@ -116,6 +123,7 @@ final class Writes {
 
   private boolean hasRoom(Cluster cluster) {
     return !cluster.isShortOf(Shortage.RECENT)
+        && !phases.batcher.hasAbandonedWrites()
         && writeAdmission.fitsOnDisk(cluster.diskRoomBytes(), cluster.bytesCausedByRow())
         && writeAdmission.hasRoom(cluster.bytesCausedByRow());
   }

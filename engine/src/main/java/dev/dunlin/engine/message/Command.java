@@ -49,6 +49,7 @@ public sealed interface Command {
   byte UPGRADE = 60;
   byte LOAD = 70;
   byte CLOCK = 80;
+  byte ROUTED_WRITES = 90;
 
   /** Never logged. A replay gives it to the writes that format 4 logged. */
   byte FORMAT_4_WRITE = 61;
@@ -106,6 +107,14 @@ public sealed interface Command {
       return new Write(gateway, ticket, id, from, to, shard, table, report, unreturned, other);
     }
   }
+
+  /**
+   * The pieces that the write route has brought to one shard in one epoch. They are applied in
+   * order, each as a {@link Write} would be.
+   *
+   * @param shard the one that they were sent to. After a split, both halves have the record
+   */
+  record RoutedWrites(ShardId shard, List<RoutedRows> tables) implements Command {}
 
   /** What the outcome of a piece must tell. */
   enum Report {
@@ -386,6 +395,10 @@ public sealed interface Command {
     };
   }
 
+  static boolean isRoutedWrites(byte[] encoded) {
+    return encoded[0] == ROUTED_WRITES;
+  }
+
   static boolean isDecide(byte[] encoded) {
     return encoded[0] == DECIDE;
   }
@@ -495,6 +508,10 @@ public sealed interface Command {
               .writeInt(forget.producersMax())
               .writeLong(forget.arc().from())
               .writeLong(forget.arc().to());
+      case RoutedWrites routed ->
+          out.writeByte(ROUTED_WRITES)
+              .writeInt(routed.shard().number())
+              .writeList(routed.tables(), RoutedRows::write);
       case Cut _ -> out.writeByte(CUT);
       case CatalogSnapshot _ -> out.writeByte(RECAP);
       case Clock clock -> out.writeByte(CLOCK).writeLong(clock.micros());
@@ -618,6 +635,8 @@ public sealed interface Command {
           new Forget(
               in.readLong(), in.readInt(), new Arc(in.readLong(), in.readLong()), tag == FORGET);
       case FORMAT_4_FORGET -> new Forget(in.readLong(), in.readInt(), Arc.WHOLE, false);
+      case ROUTED_WRITES ->
+          new RoutedWrites(new ShardId(in.readInt()), in.readList(RoutedRows::read));
       case CUT -> new Cut();
       case CLOCK -> new Clock(in.readLong());
       case RECAP -> new CatalogSnapshot();

@@ -27,7 +27,16 @@ public sealed interface Message {
    * may have rows wider than {@code rowBytesMax}. Then answer that it is postponed.
    */
   record Offer(Append append, NodeId gateway, long ticket, RelationId table, long rowBytesMax)
-      implements Message {}
+      implements Message {
+    /** An untried piece may read stored rows this wide, and so many times as wide as its own. */
+    private static final long UNTRIED_ROW_BYTES = 1024;
+
+    private static final long UNTRIED_ROW_FACTOR = 8;
+
+    public static long rowBytesMaxFor(long bytes, int rowCount) {
+      return UNTRIED_ROW_BYTES + UNTRIED_ROW_FACTOR * bytes / rowCount;
+    }
+  }
 
   /**
    * Weigh the first rows of this {@link Command.Write}, and change none.

@@ -21,6 +21,12 @@ public final class Routes {
    */
   public static final int TABLE_STAGE = -1;
 
+  /** Carries the gateways' small writes to their shards, before the epoch closes. */
+  public static final int WRITES = Integer.MIN_VALUE + SWITCH_ROUNDS_MAX;
+
+  /** Tells the gateways that the shards have applied those, and which have ended unusually. */
+  public static final int WRITE_OUTCOMES = WRITES + 1;
+
   private static final int FIRST_STAGE_FEED = -5;
 
   private Routes() {}
@@ -28,6 +34,10 @@ public final class Routes {
   /** The route of one round of a switch. */
   public static int switchRound(int round) {
     return Integer.MIN_VALUE + round;
+  }
+
+  public static boolean isOfWrites(int route) {
+    return route == WRITES || route == WRITE_OUTCOMES;
   }
 
   public static boolean isOfSwitch(int route) {

@@ -101,6 +101,8 @@ public final class LocalShard {
     tap.took(this, new Step.Input(closed + 1, new Bytes(command)));
     if (Command.isOfPiece(command)) {
       worker.writes().apply(command, closed + 1, epochCatalog, replayed);
+    } else if (Command.isRoutedWrites(command)) {
+      worker.writes().applyRouted(command, closed + 1, epochCatalog, replayed);
     } else if (Command.isTick(command)) {
       worker.writes().tick(command, epochCatalog);
     } else if (Command.isForget(command)) {

@@ -12,6 +12,7 @@ import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.message.Message;
+import dev.dunlin.engine.message.RoutedOutcome;
 import dev.dunlin.engine.rules.CatalogHistory;
 import dev.dunlin.engine.shard.CacheBudget;
 import dev.dunlin.engine.shard.Footprint;
@@ -40,6 +41,9 @@ public final class LocalShards {
   /** Whoever runs the owned shards under the present roster. */
   public interface Listener {
     void reply(NodeId gateway, Message.Reply reply);
+
+    /** See {@link ShardWorker.EventLoop#judged}. */
+    void judged(ShardId shard, long epoch, List<RoutedOutcome> unusual);
 
     /** A shard has loaded, or has finished an epoch. */
     void queueTurn();
@@ -495,6 +499,13 @@ public final class LocalShards {
     public void reply(NodeId gateway, Message.Reply reply) {
       if (listener != null) {
         listener.reply(gateway, reply);
+      }
+    }
+
+    @Override
+    public void judged(ShardId shard, long epoch, List<RoutedOutcome> unusual) {
+      if (listener != null) {
+        listener.judged(shard, epoch, unusual);
       }
     }
 

@@ -160,7 +160,11 @@ public final class CatalogHistory {
             lastLastingEpoch = epoch;
           }
         }
-        case Command.OfPiece _, Command.Tick _, Command.Decide _, Command.Forget _ ->
+        case Command.OfPiece _,
+            Command.RoutedWrites _,
+            Command.Tick _,
+            Command.Decide _,
+            Command.Forget _ ->
             throw new IllegalStateException("a write came as a notice");
       }
     }

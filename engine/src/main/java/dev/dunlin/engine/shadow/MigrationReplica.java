@@ -199,7 +199,8 @@ final class MigrationReplica {
       }
       if (step instanceof Step.Input input) {
         localShard.take(input.command().array(), epochCatalog, true);
-        if (Command.isOfPiece(input.command().array())) {
+        if (Command.isOfPiece(input.command().array())
+            || Command.isRoutedWrites(input.command().array())) {
           readiness.tookWrite();
         }
       } else if (step instanceof Step.Close close) {

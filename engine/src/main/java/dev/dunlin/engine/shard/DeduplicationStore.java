@@ -25,6 +25,7 @@ import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.Placement;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -131,6 +132,20 @@ final class DeduplicationStore {
                     .formatted(id.producer(), id.sequence()))
             .withDetail(
                 "If it is new, give it a higher sequence, or end its producer's name with @v and a recent version."));
+  }
+
+  /** Those of some keys of which it has neither an outcome nor a trace. It takes one lookup. */
+  Set<WriteId> unseenOf(List<WriteId> ids) {
+    Set<WriteId> unseen = new LinkedHashSet<>(ids);
+    outcomes.removeKnown(unseen);
+    unseen.removeIf(forgotten::mayInclude);
+    return unseen;
+  }
+
+  /** For the first pieces of several writes, which have ended alike and return no rows. */
+  void rememberAll(List<WriteId> ids, long epoch, Outcome outcome) {
+    Bytes encoded = encode(outcome);
+    ids.forEach(id -> outcomes.add(id, 0, epoch, encoded));
   }
 
   void remember(WriteId id, int from, long epoch, Outcome outcome) {

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -120,6 +121,24 @@ final class OutcomeStore {
                     WireWriter.encode(out ->
                         chunks.values().forEach(chunk -> out.writeRaw(chunk, 0, chunk.length)))))));
     return pieces;
+  }
+
+  /** Takes from a set the writes of which it has any piece. */
+  void removeKnown(Set<WriteId> ids) {
+    ids.removeIf(open::containsKey);
+    List<Column> keys =
+        List.of(
+            new ObjectColumn(ids.stream().map(WriteId::producer).toArray(), null),
+            new LongColumn(ids.stream().mapToLong(WriteId::sequence).toArray()));
+    rows()
+        .get(
+            keys,
+            ids.size(),
+            rows -> {
+              for (int row = 0; row < rows.size(); row++) {
+                ids.remove(nameOf(rows, row));
+              }
+            });
   }
 
   static List<Column> keyOf(WriteId id) {

@@ -15,6 +15,7 @@ import dev.dunlin.dataflow.KeySamples;
 import dev.dunlin.dataflow.ShardFlow;
 import dev.dunlin.dataflow.SharedPlanner;
 import dev.dunlin.engine.message.Message;
+import dev.dunlin.engine.message.RoutedOutcome;
 import dev.dunlin.engine.message.Routes;
 import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.Watches;
@@ -52,6 +53,9 @@ public final class ShardWorker {
   /** What a shard tells the event loop. */
   public interface EventLoop {
     void reply(NodeId gateway, Message.Reply reply);
+
+    /** It has applied a {@link Command.RoutedWrites}, whose other pieces have the usual outcome. */
+    default void judged(ShardId shard, long epoch, List<RoutedOutcome> unusual) {}
 
     void finished(ShardId shard, long epoch);
 
@@ -158,7 +162,7 @@ public final class ShardWorker {
         new Answers(shard, tables, flow, history, samples, footprint, admin::passBytesMax);
     questions = new Questions(shard.id(), answers, turns, this::reply, this::rulesIfReadable);
     reads = new ShardReads(turns, questions, sender, flow);
-    writes = new ShardWrites(shard, turns, tables, () -> openEpoch, this::reply);
+    writes = new ShardWrites(shard, eventLoop, turns, tables, () -> openEpoch, this::reply);
   }
 
   public ShardWrites writes() {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardWrites {
   private final Shard shard;
+  private final ShardWorker.EventLoop eventLoop;
   private final Turns turns;
   private final Tables tables;
   private final LongSupplier openEpoch;
@@ -25,11 +26,13 @@ public final class ShardWrites {
 
   ShardWrites(
       Shard shard,
+      ShardWorker.EventLoop eventLoop,
       Turns turns,
       Tables tables,
       LongSupplier openEpoch,
       BiConsumer<NodeId, Message.Reply> replies) {
     this.shard = shard;
+    this.eventLoop = eventLoop;
     this.turns = turns;
     this.tables = tables;
     this.openEpoch = openEpoch;
@@ -59,6 +62,20 @@ public final class ShardWrites {
                               write.gateway(), new Message.Written(write.ticket(), outcome)))
                       : Optional.empty()));
     });
+  }
+
+  /** The same for a {@link Command.RoutedWrites}. */
+  public void applyRouted(byte[] command, long epoch, EpochCatalog epochCatalog, boolean replayed) {
+    turns.submit(() ->
+        tables.take(
+            (Command.RoutedWrites) Command.decode(command),
+            epoch,
+            epochCatalog.catalog(),
+            unusual -> {
+              if (!replayed) {
+                turns.tellEventLoop(() -> eventLoop.judged(shard.id(), epoch, unusual));
+              }
+            }));
   }
 
   /** Applies a logged {@link Command.Tick}. */

@@ -19,6 +19,8 @@ import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.message.Question;
+import dev.dunlin.engine.message.RoutedOutcome;
+import dev.dunlin.engine.message.RoutedRows;
 import dev.dunlin.engine.message.Slice;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.CatalogVersion;
@@ -136,6 +138,47 @@ final class Tables {
             answer.ifPresent(to -> to.accept(outcome));
           });
     }
+  }
+
+  /** Takes the pieces of many writes. {@code answer} hears of the unusual outcomes by the close. */
+  void take(
+      Command.RoutedWrites routed,
+      long epoch,
+      CatalogVersion catalog,
+      Consumer<List<RoutedOutcome>> answer) {
+    prepared.inTurn(
+        routed,
+        () -> {
+          List<RoutedOutcome> unusual = new ArrayList<>();
+          for (RoutedRows rows : routed.tables()) {
+            PieceBatch batch =
+                new PieceBatch(
+                    rows,
+                    routed.shard(),
+                    epoch,
+                    piece -> apply(piece, epoch, catalog),
+                    unusual::add);
+            if (routed.shard().equals(shard.id()) && isPlain(rows.table(), catalog)) {
+              batch.applyTo(
+                  new PieceBatch.Target(
+                      table(rows.table(), catalog),
+                      deduplicationStore,
+                      clockMicros,
+                      catalog.numbering().versionOf(epoch)));
+            } else {
+              batch.applyOneByOne();
+            }
+          }
+          answer.accept(unusual);
+        });
+  }
+
+  /** Whether a table exists, and no large write or uncommitted column concerns it. */
+  private boolean isPlain(RelationId id, CatalogVersion catalog) {
+    return catalog.find(id).isPresent()
+        && catalog.preparedTable(id).isEmpty()
+        && StagingTable.of(table(id, catalog).definition()).isEmpty()
+        && !stagingTables.isAnyOn(id);
   }
 
   /** Applies the prepared pieces of these attempts, and drops the others. Call before the close. */
@@ -446,7 +489,7 @@ final class Tables {
   }
 
   private static void requireReached(WriteId id, long epoch, CatalogVersion catalog) {
-    if (id.date().orElse(0) > catalog.numbering().versionOf(epoch)) {
+    if (id.isDatedAfter(catalog.numbering().versionOf(epoch))) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER,
           "the producer %s is dated with a version that does not exist yet"

@@ -94,7 +94,7 @@ final class LoneGateway implements Cluster, Loop {
     gatewayContext.setPlace(
         new GatewayContext.Place(new NodeId(1), new Ring(Founding.roster(members, 1, 4, false))));
     gatewayContext.setCluster(this);
-    writes = new Writes(gatewayContext);
+    writes = new Writes(gatewayContext, () -> true);
   }
 
   static Batch keys(int count) {

@@ -71,7 +71,9 @@ public final class Simulation {
     eventsMax = isLight ? LIGHT_EVENTS_MAX : HEAVY_EVENTS_MAX;
     Workload.Mix usual = isLight ? Workload.Mix.LIGHT : Workload.Mix.HEAVY;
     Workload.Mix mix = options.clients().orElse(usual);
-    stage = new Stage(Layout.draw(random), mix, random.split(), options.trace());
+    Layout layout =
+        mix == Workload.Mix.STREAMING ? Layout.drawWithSeveralHops(random) : Layout.draw(random);
+    stage = new Stage(layout, mix, random.split(), options.trace());
     kinds = options.kinds().orElse(drawKinds(seed, random.split()));
     limits = Optional.of(new SplittableRandom(~seed)).filter(_ -> seed % 3 == 2);
     if (seed % 2 != 0) {

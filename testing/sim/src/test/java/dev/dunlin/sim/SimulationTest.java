@@ -67,6 +67,21 @@ class SimulationTest {
   }
 
   @Test
+  void writesOnTheRouteKeepThePromises() {
+    Simulation.Options options =
+        new Simulation.Options(
+            Optional.empty(), Optional.empty(), Optional.of(Workload.Mix.STREAMING));
+    Seeds seeds = Seeds.run(Fault.FIRST_SEED_OF_ALL_KINDS, SEEDS_MAX / 10, options, System.out);
+    assertThat(seeds.failures()).isEmpty();
+    assertThat(seeds.tallies())
+        .containsKeys(
+            "writes saved by the route",
+            "repeats answered",
+            "writes sent to a minority",
+            "calls failed with " + SqlState.UNDEFINED_TABLE);
+  }
+
+  @Test
   void viewsThatReadTheTimeKeepThePromises() {
     Simulation.Options options =
         new Simulation.Options(Optional.empty(), Optional.empty(), Optional.of(Workload.Mix.TIMED));

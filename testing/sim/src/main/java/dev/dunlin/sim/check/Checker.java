@@ -180,6 +180,17 @@ public final class Checker {
           copies >= COPIES,
           () -> "key %s of %s is on %s disks at position %s".formatted(key, id, copies, position));
     }
+    long last = known.firstEpochFrom(saved.version());
+    if (disks.values().stream()
+        .flatMap(disk -> disk.piecesOf(id, last).stream())
+        .anyMatch(DiskAudit.Piece::isRouted)) {
+      tally("writes saved by the route");
+    }
+  }
+
+  /** How many input records all machines have synced, each counted on every replica. */
+  public long inputRecordCount() {
+    return disks.values().stream().mapToLong(DiskAudit::inputCount).sum();
   }
 
   /** Where its shard's log first has a key of an acknowledged write, at that position. */

@@ -3,6 +3,7 @@ package dev.dunlin.sim.check;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.message.RoutedRows;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.sim.world.Drive;
 import java.nio.ByteBuffer;
@@ -34,14 +35,17 @@ final class DiskAudit {
 
   private record Logged(WriteId id, long epoch) {}
 
-  /** Some rows of a write, and their record's place in its shard's log. */
-  record Piece(long index, Batch rows) {}
+  /**
+   * Some rows of a write, their record's place in its shard's log, and the way by which they came.
+   */
+  record Piece(long index, Batch rows, boolean isRouted) {}
 
   private final Drive disk;
   private final Map<String, Long> offsets = new HashMap<>();
   private final Set<String> filesWithWrites = new TreeSet<>();
   private final Map<Logged, List<Piece>> writes = new HashMap<>();
   private final List<String> replaced = new ArrayList<>();
+  private long inputCount;
 
   DiskAudit(Drive disk) {
     this.disk = disk;
@@ -61,6 +65,11 @@ final class DiskAudit {
   List<String> replaced() {
     catchUp();
     return replaced;
+  }
+
+  long inputCount() {
+    catchUp();
+    return inputCount;
   }
 
   Set<String> filesWithWrites() {
@@ -102,6 +111,7 @@ final class DiskAudit {
       checksum.update(payload);
       if (header.getInt(CHECKSUM_AT) == (int) checksum.getValue()
           && header.getShort(KIND_AT) == INPUT) {
+        inputCount++;
         note(Command.decode(payload), file, header.getLong(EPOCH_AT), header.getLong(INDEX_AT));
       }
       offset += HEADER_BYTES + length;
@@ -113,13 +123,24 @@ final class DiskAudit {
     if (command instanceof Command.Prepare prepare) {
       note(prepare.piece(), file, epoch, index);
     } else if (command instanceof Command.Write write) {
-      filesWithWrites.add(file);
-      writes
-          .computeIfAbsent(new Logged(write.id(), epoch), _ -> new ArrayList<>())
-          .add(new Piece(index, write.mutation().rows()));
+      note(file, new Logged(write.id(), epoch), new Piece(index, write.mutation().rows(), false));
+    } else if (command instanceof Command.RoutedWrites routed) {
+      for (RoutedRows rows : routed.tables()) {
+        for (int row = 0; row < rows.rows().size(); row++) {
+          note(
+              file,
+              new Logged(rows.idAt(row), epoch),
+              new Piece(index, rows.puts().slice(row, row + 1), true));
+        }
+      }
     } else if (command instanceof Command.Define(long _, long _, Definition.Replace replace)) {
       replaced.add(replace.views().getFirst().name());
     }
+  }
+
+  private void note(String file, Logged logged, Piece piece) {
+    filesWithWrites.add(file);
+    writes.computeIfAbsent(logged, _ -> new ArrayList<>()).add(piece);
   }
 
   private static int headerChecksum(long segment, long offset, byte[] header) {

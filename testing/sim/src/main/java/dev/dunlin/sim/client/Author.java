@@ -55,7 +55,7 @@ final class Author {
   }
 
   /** As the Java client writes: a key may come twice, and the later row wins. */
-  private Draft put(List<Row> rows) {
+  Draft put(List<Row> rows) {
     BatchBuilder batch = new BatchBuilder(table.types(), rows.size());
     for (Row row : rows) {
       if (users.oneIn(10)) {

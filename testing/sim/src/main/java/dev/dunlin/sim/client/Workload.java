@@ -48,6 +48,10 @@ public final class Workload {
     BANKING,
     /** Only clerks, whose writes are staged as large ones are. */
     STAGING,
+    /**
+     * As LIGHT, but many writers send mostly puts, as Java clients do, on a grid of several hops.
+     */
+    STREAMING,
     /** Only those of views that read now(), while one machine has the wrong year. */
     TIMED
   }
@@ -55,7 +59,7 @@ public final class Workload {
   /** Starts the clients. */
   public Workload(
       Scheduler scheduler, Cluster cluster, Checker checker, Mix mix, RandomGenerator random) {
-    boolean isLight = mix == Mix.LIGHT;
+    boolean isLight = mix == Mix.LIGHT || mix == Mix.STREAMING;
     long slowness = isLight ? 4 : 1;
     followersMax = isLight ? 3 : 10;
     users = new Users(scheduler, cluster, checker, random);
@@ -90,11 +94,13 @@ public final class Workload {
       }
       return;
     }
-    int writerCount = random.nextInt(1, 5);
+    boolean streams = mix == Mix.STREAMING;
+    int writerCount = streams ? 4 : random.nextInt(1, 5);
     int paymentCount = random.nextInt(8, users.oneIn(25) ? 800 : 120);
-    long writePauseMicros = slowness * writerCount * random.nextLong(4_000, 40_000);
+    long writePauseMicros = (streams ? 2 : slowness * writerCount) * random.nextLong(4_000, 40_000);
     for (int number = 0; number < writerCount; number++) {
-      users.repeat(writePauseMicros, new Writer(users, number, writerCount, paymentCount)::act);
+      users.repeat(
+          writePauseMicros, new Writer(users, number, writerCount, paymentCount, streams)::act);
     }
 
     founder.found();

@@ -23,12 +23,17 @@ final class Writer {
   private final int number;
   private final int writerCount;
   private final int paymentCount;
+
+  /** Whether it sends mostly puts, under a dated name. Those need no trial. */
+  private final boolean streams;
+
   private final Set<Key> busy = new HashSet<>();
   private final List<Sending> finished = new ArrayList<>();
   private int inFlight;
   private long sequence;
 
-  Writer(Users users, int number, int writerCount, int paymentCount) {
+  Writer(Users users, int number, int writerCount, int paymentCount, boolean streams) {
+    this.streams = streams;
     this.users = users;
     this.number = number;
     this.writerCount = writerCount;
@@ -67,9 +72,11 @@ final class Writer {
       return;
     }
     List<Row> rows = keys.stream().map(key -> shape.draw(key.number(), users.random)).toList();
-    Draft draft = new Author(users, visit, shape, table).draw(rows);
+    Author author = new Author(users, visit, shape, table);
+    Draft draft = streams && !users.oneIn(5) ? author.put(rows) : author.draw(rows);
     inFlight++;
-    WriteId id = new WriteId("writer" + number, ++sequence);
+    String producer = "writer" + number;
+    WriteId id = new WriteId(streams ? WriteId.dated(producer, 0) : producer, ++sequence);
     new Sending(users, id, table, draft, sending -> ended(sending, keys)).send(visit);
   }
 

@@ -31,6 +31,7 @@ public final class Drive extends ForwardingDisk {
   /** Of each file that has been opened. Its readers keep theirs after it is deleted. */
   private final Map<String, NavigableSet<Long>> badOffsets = new HashMap<>();
 
+  private long syncCount;
   private long lagMicros;
   private long microsPerByte;
   private long unsyncedBytes;
@@ -75,6 +76,16 @@ public final class Drive extends ForwardingDisk {
 
   void afterGrowth(Runnable watcher) {
     grown = watcher;
+  }
+
+  @Override
+  public void sync(Runnable done) {
+    syncCount++;
+    disk.sync(done);
+  }
+
+  public long syncCount() {
+    return syncCount;
   }
 
   public long syncedSize(String file) {

@@ -37,6 +37,24 @@ public record Layout(
     return draw(nodes, random);
   }
 
+  /** A grid of two hops or more, on which small writes take the write route. */
+  public static Layout drawWithSeveralHops(RandomGenerator random) {
+    boolean isLarge = random.nextInt(12) == 0;
+    Layout drawn = draw(isLarge ? random.nextInt(33, 41) : random.nextInt(5, 13), random);
+    int gridWidth = isLarge ? List.of(4, 32).get(random.nextInt(2)) : random.nextInt(2, 5);
+    return new Layout(
+        drawn.nodes,
+        gridWidth,
+        isLarge ? 1 : drawn.shardsPerNode,
+        drawn.workersMax,
+        drawn.standby,
+        drawn.settings,
+        drawn.task,
+        drawn.sync,
+        drawn.message,
+        drawn.repeatOneIn);
+  }
+
   public static Layout draw(int nodes, RandomGenerator random) {
     boolean isSquare = nodes == 9 && random.nextInt(5) > 0;
     return new Layout(

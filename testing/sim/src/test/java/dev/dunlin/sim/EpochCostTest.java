@@ -1,0 +1,112 @@
+package dev.dunlin.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.engine.Settings;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.sim.check.Checker;
+import dev.dunlin.sim.world.Cluster;
+import dev.dunlin.sim.world.Delay;
+import dev.dunlin.sim.world.Layout;
+import dev.dunlin.sim.world.NodeProcess;
+import dev.dunlin.sim.world.Traffic;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Counts what an epoch costs each node of a large cluster in which every node takes writes. */
+class EpochCostTest {
+  private static final int NODES = Integer.getInteger("nodes", 216);
+
+  /** Three hops of six places, so a node has fifteen links. */
+  private static final int GRID_WIDTH = Integer.getInteger("width", 6);
+
+  private static final int WRITE_ROWS = 19;
+  private static final long WRITE_PAUSE_MICROS = 40_000;
+  private static final int EPOCHS = 6;
+
+  private final Delay wire = new Delay(2_000, 1000, 10_000);
+  private final Console console =
+      new Console(
+          new Layout(
+              NODES,
+              GRID_WIDTH,
+              1,
+              1,
+              false,
+              Settings.DEFAULT.withEpochMillis(150),
+              new Delay(50, 1000, 1_000),
+              wire,
+              wire,
+              Integer.MAX_VALUE),
+          new SplittableRandom(1));
+  private final Cluster cluster = console.cluster;
+  private final Database first = cluster.processes().getFirst().database();
+  private final List<CompletableFuture<Database.Saved>> answers = new ArrayList<>();
+
+  @Test
+  void messagesRecordsAndSyncsDoNotGrowWithTheWrites() {
+    Checker checker = new Checker(cluster);
+    console.define(first, "CREATE TABLE t (id BIGINT PRIMARY KEY)");
+    writeFor(3);
+
+    Traffic traffic = cluster.network().startCounting();
+    long recordsBefore = checker.inputRecordCount();
+    long syncsBefore = syncCount();
+    long writesBefore = answers.size();
+    double nodeEpochs = (double) NODES * (double) writeFor(EPOCHS);
+    double rows = (double) (WRITE_ROWS * (answers.size() - writesBefore)) / nodeEpochs;
+    double messages = traffic.mean().messages() / 2 * NODES / nodeEpochs;
+    double records = (double) (checker.inputRecordCount() - recordsBefore) / 3 / nodeEpochs;
+    double syncs = (double) (syncCount() - syncsBefore) / nodeEpochs;
+    System.out.printf(
+        Locale.ROOT,
+        "for each node and epoch: %.0f rows, %.1f messages sent, %.2f records, %.1f syncs%n",
+        rows,
+        messages,
+        records,
+        syncs);
+
+    assertThat(rows).isGreaterThan(50);
+    assertThat(messages).isLessThan(60);
+    assertThat(records).isLessThan(1.5);
+    assertThat(syncs).isLessThan(4);
+    assertThat(console.outcomes(answers)).containsOnly(Console.DONE);
+    assertThat(console.read(first, "SELECT count(*) FROM t", false).rows().column(0).cell(0))
+        .isEqualTo((long) WRITE_ROWS * answers.size());
+  }
+
+  /** Says how many epochs it has written for. */
+  private long writeFor(int epochs) {
+    Relation.Table table = (Relation.Table) first.catalog().find("t").orElseThrow();
+    long start = first.status().version();
+    while (first.status().version() < start + epochs) {
+      for (NodeProcess process : cluster.processes()) {
+        long key = (long) WRITE_ROWS * answers.size();
+        Batch rows =
+            Batch.inserts(
+                List.of(new LongColumn(LongStream.range(key, key + WRITE_ROWS).toArray())),
+                WRITE_ROWS);
+        answers.add(
+            process
+                .database()
+                .write(new Database.Write(Optional.empty(), table, new Mutation.Put(rows), false)));
+        console.scheduler.runFor(WRITE_PAUSE_MICROS / NODES);
+      }
+    }
+    return first.status().version() - start;
+  }
+
+  private long syncCount() {
+    return cluster.machines().stream().mapToLong(machine -> machine.log().syncCount()).sum();
+  }
+}
