@@ -1,5 +1,6 @@
 package dev.dunlin.bench;
 
+import dev.dunlin.bench.support.Parallel;
 import dev.dunlin.bench.check.AnswerCheck;
 import dev.dunlin.bench.check.ChangeRecord;
 import dev.dunlin.bench.check.CheckResult;
@@ -59,6 +60,8 @@ public final class Testbed implements AutoCloseable {
   private static final int POSITIONS = 3;
 
   private static final long SNAPSHOT_HISTORY_MAX = 20_000_000;
+
+private static final int SUBSCRIBING_THREADS = 32;
 
   private final Workload workload;
   private final Crew crew;
@@ -298,9 +301,12 @@ public final class Testbed implements AutoCloseable {
     }
   }
 
-  private void subscribeAll() throws IOException {
-    for (StandingQuery query : subscribed) {
-      Subscriber subscriber = readers.subscribe(query.name());
+  private void subscribeAll() throws IOException, InterruptedException {
+    // Each call waits for a round trip to all shards, which calls at the same time share.
+List<Subscriber> opened = Parallel.map("could not subscribe", subscribed, SUBSCRIBING_THREADS, query -> readers.subscribe(query.name()));
+for (int place = 0; place < opened.size(); place++) {
+StandingQuery query = subscribed.get(place);
+Subscriber subscriber = opened.get(place);
       Optional<ChangeRecord> record =
           checked.contains(query)
               ? Optional.of(new ChangeRecord(subscriber.relation(), scratch))

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.rules;
 
+import dev.dunlin.plan.Rels;
 import static java.util.function.Predicate.not;
 
 import dev.dunlin.core.RelationId;
@@ -44,7 +45,9 @@ public final class CatalogVersion implements Catalog {
           Numbering.PLAIN,
           OpenTransactions.NONE);
 
-  private record Entry(Relation relation, QueryVersions versions) {}
+  private record Entry(Relation relation, QueryVersions versions, List<RelationId> scanned) {
+Entry(Relation relation, QueryVersions versions) { this(relation, versions, relation instanceof Relation.View view ? Rels.relations(view.query()) : List.of()); }
+}
 
   private static final Entry PROGRESS =
       new Entry(ConnectorTables.PROGRESS, QueryVersions.first(ConnectorTables.PROGRESS, 0));
@@ -64,6 +67,8 @@ public final class CatalogVersion implements Catalog {
 
   /** Kept, since every statement asks for it. */
   private volatile @Nullable CatalogVersion committed;
+
+private volatile @Nullable List<Relation> relations;
 
   private CatalogVersion(
       Map<RelationId, Entry> byId,
@@ -125,6 +130,19 @@ public final class CatalogVersion implements Catalog {
 
   @Override
   public List<Relation> relations() {
+List<Relation> known = relations;
+if (known == null) { known = listRelations(); relations = known; }
+return known;
+}
+
+@Override
+@SuppressWarnings("ReferenceEquality") // Comparing two plans would cost more than it saves.
+public List<RelationId> scannedBy(Relation.View view) {
+Entry entry = byId.get(view.id());
+return entry != null && entry.relation() == view ? entry.scanned() : Catalog.super.scannedBy(view);
+}
+
+private List<Relation> listRelations() {
     return byId.entrySet().stream()
         .filter(pair -> pair.getKey().equals(pair.getValue().relation().id()))
         .map(pair -> pair.getValue().relation())

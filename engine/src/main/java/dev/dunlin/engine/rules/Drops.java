@@ -88,7 +88,7 @@ public final class Drops {
   static List<RelationId> inputs(Relation relation, Catalog catalog) {
     return switch (relation) {
       case Relation.Table _ -> List.of();
-      case Relation.View view -> Lists.concat(view.plainViews(), Rels.relations(view.query()));
+      case Relation.View view -> Lists.concat(view.plainViews(), catalog.scannedBy(view));
       case Relation.PlainView view ->
           view.inputs().stream()
               .map(input -> catalog.find(input.name()).orElseThrow(Violations::dropped).id())

@@ -19,7 +19,7 @@ public final class Readers {
     for (Relation relation : catalog.relations()) {
       if (relation instanceof Relation.View view
           && view.id().compareTo(first.id()) > 0
-          && Rels.relations(view.query()).stream().anyMatch(found::containsKey)) {
+          && catalog.scannedBy(view).stream().anyMatch(found::containsKey)) {
         found.put(view.id(), view);
       }
     }
