@@ -1,6 +1,5 @@
 package dev.dunlin.bench;
 
-import dev.dunlin.bench.support.Parallel;
 import dev.dunlin.bench.check.AnswerCheck;
 import dev.dunlin.bench.check.ChangeRecord;
 import dev.dunlin.bench.check.CheckResult;
@@ -23,6 +22,7 @@ import dev.dunlin.bench.support.BenchException;
 import dev.dunlin.bench.support.Census;
 import dev.dunlin.bench.support.Crew;
 import dev.dunlin.bench.support.Jdbc;
+import dev.dunlin.bench.support.Parallel;
 import dev.dunlin.bench.tollgate.Generator;
 import dev.dunlin.bench.tollgate.StandingQuery;
 import dev.dunlin.bench.tollgate.Storms;
@@ -61,7 +61,7 @@ public final class Testbed implements AutoCloseable {
 
   private static final long SNAPSHOT_HISTORY_MAX = 20_000_000;
 
-private static final int SUBSCRIBING_THREADS = 32;
+  private static final int SUBSCRIBING_THREADS = 32;
 
   private final Workload workload;
   private final Crew crew;
@@ -303,10 +303,15 @@ private static final int SUBSCRIBING_THREADS = 32;
 
   private void subscribeAll() throws IOException, InterruptedException {
     // Each call waits for a round trip to all shards, which calls at the same time share.
-List<Subscriber> opened = Parallel.map("could not subscribe", subscribed, SUBSCRIBING_THREADS, query -> readers.subscribe(query.name()));
-for (int place = 0; place < opened.size(); place++) {
-StandingQuery query = subscribed.get(place);
-Subscriber subscriber = opened.get(place);
+    List<Subscriber> opened =
+        Parallel.map(
+            "could not subscribe",
+            subscribed,
+            SUBSCRIBING_THREADS,
+            query -> readers.subscribe(query.name()));
+    for (int place = 0; place < opened.size(); place++) {
+      StandingQuery query = subscribed.get(place);
+      Subscriber subscriber = opened.get(place);
       Optional<ChangeRecord> record =
           checked.contains(query)
               ? Optional.of(new ChangeRecord(subscriber.relation(), scratch))

@@ -30,13 +30,19 @@ public final class Folding {
 
   /** The same for a caller that knows the {@link Grouping#firstRows}, an array that it gives up. */
   public static Batch fold(Batch batch, int sumCount, int[] first) {
+    if (isFolded(batch, first)) {
+      return batch;
+    }
     int size = batch.size();
     int keyCount = batch.width() - sumCount;
     List<Column> keys = batch.columns().subList(0, keyCount);
     List<Column> sums = new ArrayList<>(batch.columns().subList(keyCount, batch.width()));
     sums.add(new LongColumn(batch.weights()));
-    if (!sums.stream().allMatch(Folding::cannotOverflow)) {
-      separateOverflows(first, sums);
+    for (Column sum : sums) {
+      if (!cannotOverflow(sum)) {
+        separateOverflows(first, sums);
+        break;
+      }
     }
 
     // Each row's entry in `first` becomes the number of its group.
@@ -67,6 +73,16 @@ public final class Folding {
     keys.forEach(key -> columns.add(key.gather(leaders, 0, kept.length)));
     columns.addAll(sums.subList(0, sumCount));
     return new Batch(columns, ((LongColumn) sums.getLast()).values());
+  }
+
+  private static boolean isFolded(Batch batch, int[] first) {
+    long[] weights = batch.weights();
+    for (int row = 0; row < weights.length; row++) {
+      if (first[row] != row || weights[row] == 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Whether any of a column's cells can be added up as longs. */

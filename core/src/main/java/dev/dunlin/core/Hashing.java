@@ -29,7 +29,9 @@ public final class Hashing {
         case ObjectColumn objects -> {
           @Nullable Object[] values = objects.values();
           for (int row = 0; row < size; row++) {
-            hashes[row] = combine(hashes[row], word(values[row]));
+            Object cell = values[row];
+            hashes[row] =
+                combine(hashes[row], cell instanceof String text ? text.hashCode() : word(cell));
           }
         }
       }

@@ -20,6 +20,7 @@ final class Epoch {
 
   final long micros;
   private final Fills fillsBefore;
+  private final BitSet filled = new BitSet(0);
   private final int firstNewOperator;
   private final Map<Integer, List<Handout>> handoutsByStage;
   final Map<RelationId, Batch> tableChanges;
@@ -52,6 +53,8 @@ final class Epoch {
     this.plan = plan;
     this.watchers = watchers;
     fillsBefore = before.fills();
+    fillsBefore.filling().forEach(filled::set);
+    plan.fills().filling().forEach(filled::set);
     firstNewOperator = before.nextOperator();
     handoutsByStage = Handout.between(before, plan);
     this.tableChanges = tableChanges;
@@ -76,13 +79,12 @@ final class Epoch {
   void removeUrgent(BitSet operators) {
     watchers.removeFrom(operators);
     operators.clear(firstNewOperator, Math.max(firstNewOperator, operators.length()));
-    fillsBefore.filling().forEach(operators::clear);
-    plan.fills().filling().forEach(operators::clear);
+    operators.andNot(filled);
   }
 
   /** Whether a build may bring an operator rows in this epoch. */
   boolean fills(int operator) {
-    return has(fillsBefore.filling(), operator) || has(plan.fills().filling(), operator);
+    return filled.get(operator);
   }
 
   /** Whether an operator is new or being filled, and no live view reads it. */

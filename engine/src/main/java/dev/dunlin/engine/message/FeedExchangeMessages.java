@@ -39,7 +39,12 @@ public final class FeedExchangeMessages {
 
   /** Whether some shard has said that of a version. */
   public static boolean areTooMany(List<Tagged> changes) {
-    return changes.stream().anyMatch(part -> part.sizeBytes() == 0);
+    for (Tagged part : changes) {
+      if (part.sizeBytes() == 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public List<Section> sections() {

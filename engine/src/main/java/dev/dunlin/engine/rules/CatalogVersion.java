@@ -1,6 +1,5 @@
 package dev.dunlin.engine.rules;
 
-import dev.dunlin.plan.Rels;
 import static java.util.function.Predicate.not;
 
 import dev.dunlin.core.RelationId;
@@ -14,6 +13,7 @@ import dev.dunlin.plan.Migrations;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.Access;
@@ -46,8 +46,13 @@ public final class CatalogVersion implements Catalog {
           OpenTransactions.NONE);
 
   private record Entry(Relation relation, QueryVersions versions, List<RelationId> scanned) {
-Entry(Relation relation, QueryVersions versions) { this(relation, versions, relation instanceof Relation.View view ? Rels.relations(view.query()) : List.of()); }
-}
+    Entry(Relation relation, QueryVersions versions) {
+      this(
+          relation,
+          versions,
+          relation instanceof Relation.View view ? Rels.relations(view.query()) : List.of());
+    }
+  }
 
   private static final Entry PROGRESS =
       new Entry(ConnectorTables.PROGRESS, QueryVersions.first(ConnectorTables.PROGRESS, 0));
@@ -68,7 +73,7 @@ Entry(Relation relation, QueryVersions versions) { this(relation, versions, rela
   /** Kept, since every statement asks for it. */
   private volatile @Nullable CatalogVersion committed;
 
-private volatile @Nullable List<Relation> relations;
+  private volatile @Nullable List<Relation> relations;
 
   private CatalogVersion(
       Map<RelationId, Entry> byId,
@@ -130,19 +135,24 @@ private volatile @Nullable List<Relation> relations;
 
   @Override
   public List<Relation> relations() {
-List<Relation> known = relations;
-if (known == null) { known = listRelations(); relations = known; }
-return known;
-}
+    List<Relation> known = relations;
+    if (known == null) {
+      known = listRelations();
+      relations = known;
+    }
+    return known;
+  }
 
-@Override
-@SuppressWarnings("ReferenceEquality") // Comparing two plans would cost more than it saves.
-public List<RelationId> scannedBy(Relation.View view) {
-Entry entry = byId.get(view.id());
-return entry != null && entry.relation() == view ? entry.scanned() : Catalog.super.scannedBy(view);
-}
+  @Override
+  @SuppressWarnings("ReferenceEquality") // Comparing two plans would cost more than it saves.
+  public List<RelationId> scannedBy(Relation.View view) {
+    Entry entry = byId.get(view.id());
+    return entry != null && entry.relation() == view
+        ? entry.scanned()
+        : Catalog.super.scannedBy(view);
+  }
 
-private List<Relation> listRelations() {
+  private List<Relation> listRelations() {
     return byId.entrySet().stream()
         .filter(pair -> pair.getKey().equals(pair.getValue().relation().id()))
         .map(pair -> pair.getValue().relation())

@@ -17,10 +17,9 @@ import dev.dunlin.engine.rules.Watches;
 import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 
 /** Gathers the changes of one shard's watched relations, for their subscribers' nodes. */
 final class Outputs {
@@ -33,6 +32,7 @@ final class Outputs {
   private static final class Gathered {
     final List<Batch> unpacked = new ArrayList<>(1);
     final List<Bytes> packed = new ArrayList<>(1);
+    long packedBytes;
 
     /** Says how many bytes that has added to the packed ones. */
     long pack(RelationId origin, long epoch, EpochCatalog epochCatalog) {
@@ -40,15 +40,18 @@ final class Outputs {
         return 0;
       }
       List<Bytes> parts =
-          ChangeHistory.encode(
-              shortened(Batch.concat(List.copyOf(unpacked)), origin, epoch, epochCatalog));
+          ChangeHistory.encode(shortened(Batch.concat(unpacked), origin, epoch, epochCatalog));
       unpacked.clear();
-      packed.addAll(parts);
-      return parts.stream().mapToLong(part -> part.array().length).sum();
+      long before = packedBytes;
+      for (Bytes part : parts) {
+        packed.add(part);
+        packedBytes += part.array().length;
+      }
+      return packedBytes - before;
     }
   }
 
-  private final Map<StageEpoch, SortedMap<RelationId, Gathered>> gathering = new HashMap<>();
+  private final Map<StageEpoch, Map<RelationId, Gathered>> gathering = new HashMap<>();
 
   private final ChangeHistory history;
   private volatile long pushBytesMax = PUSH_BYTES_MIN;
@@ -93,17 +96,16 @@ final class Outputs {
 
   /** Keeps what a stage gave in an epoch, and returns it addressed to the nodes that want it. */
   List<Section> finish(int stage, long epoch, EpochCatalog epochCatalog) {
-    SortedMap<RelationId, Gathered> gathered = gathering.remove(new StageEpoch(stage, epoch));
+    Map<RelationId, Gathered> gathered = gathering.remove(new StageEpoch(stage, epoch));
     if (gathered == null) {
       return List.of();
     }
     FeedExchangeMessages exchangeMessages = new FeedExchangeMessages();
+    long bytesMax = MeterHost.current().pushBytesMax(pushBytesMax);
     gathered.forEach((relation, changes) -> {
       changes.pack(relation, epoch, epochCatalog);
       List<Tagged> kept = history.keep(relation, epoch, changes.packed);
-      boolean areTooMany =
-          kept.stream().mapToLong(Tagged::sizeBytes).sum()
-              > MeterHost.current().pushBytesMax(pushBytesMax);
+      boolean areTooMany = changes.packedBytes > bytesMax;
       for (NodeId node :
           requireNonNull(epochCatalog.watches().byRelation().get(relation)).pushTo()) {
         if (areTooMany) {
@@ -118,7 +120,7 @@ final class Outputs {
 
   private Gathered gathered(int stage, RelationId origin, long epoch) {
     return gathering
-        .computeIfAbsent(new StageEpoch(stage, epoch), _ -> new TreeMap<>())
+        .computeIfAbsent(new StageEpoch(stage, epoch), _ -> new LinkedHashMap<>())
         .computeIfAbsent(origin, _ -> new Gathered());
   }
 

@@ -11,8 +11,10 @@ import dev.dunlin.core.Column;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.Type;
+import dev.dunlin.expr.value.Integers;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** An error is a cell like any other: it belongs to its row, and stops nothing else. */
@@ -49,6 +51,50 @@ class ErrorMarksTest {
     assertThat(outcomes(call("or", LARGE, ZERO))).containsExactly("t", "t", "NULL");
     assertThat(outcomes(call("or", Term.NULL, LARGE))).containsExactly(FAILED, "t", "NULL");
     assertThat(outcomes(call("in", X, RATIO, number("0")))).containsExactly("t", "f", "NULL");
+  }
+
+  @Test
+  void arithmeticWithAConstantEqualsThatWithAColumn() {
+    for (Type type : List.of(Type.SMALLINT, Type.INTEGER, Type.BIGINT)) {
+      long most = Integers.largest(type);
+      List<Long> edges =
+          List.of(
+              ~most,
+              -most,
+              -most / 2,
+              -7L,
+              -1L,
+              0L,
+              1L,
+              2L,
+              7L,
+              most / 4,
+              most / 2,
+              most / 2 + 1,
+              most - 1,
+              most);
+      for (String operator : List.of("+", "-", "*", "%")) {
+        for (long left : edges) {
+          edges.forEach(right -> compareWithColumn(operator, type, left, right));
+        }
+      }
+    }
+  }
+
+  private static void compareWithColumn(String operator, Type type, long left, long right) {
+    Batch rows =
+        new BatchBuilder(List.of(type, type), 2).add(1, left, right).add(1, null, right).build();
+    List<Expr> calls =
+        Stream.of(new Expr.Literal(type, right), new Expr.Input(1, type))
+            .<Expr>map(
+                second -> new Expr.Call(operator, List.of(new Expr.Input(0, type), second), type))
+            .toList();
+    Batch both = Projection.compile(calls).apply(rows);
+    for (int row = 0; row < rows.size(); row++) {
+      assertThat(both.column(0).sameCell(row, both.column(1), row))
+          .as("%d %s %d", left, operator, right)
+          .isTrue();
+    }
   }
 
   @Test

@@ -17,8 +17,10 @@ public interface Catalog {
   /** In the order of their creation. */
   List<Relation> relations();
 
-/** The tables and materialized views that a view's plan reads. */
-default List<RelationId> scannedBy(Relation.View view) { return Rels.relations(view.query()); }
+  /** The tables and materialized views that a view's plan reads. */
+  default List<RelationId> scannedBy(Relation.View view) {
+    return Rels.relations(view.query());
+  }
 
   /** Without the relations that open transactions have created. */
   default Catalog committed() {

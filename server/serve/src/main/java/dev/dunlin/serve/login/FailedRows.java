@@ -2,7 +2,6 @@ package dev.dunlin.serve.login;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Changes;
-import dev.dunlin.core.Marks;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -12,7 +11,6 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.Permissions;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.stream.IntStream;
 
 /**
  * Keeps a view's rows in error from a subscriber who may not read its tables. A row whose condition
@@ -48,9 +46,7 @@ public final class FailedRows {
   /** Throws if the changes would show such a row, and the right to see it is gone or not known. */
   public void check(Changes changes) {
     Batch rows = changes.rows();
-    if (areHidden
-        || rows.columns().stream().allMatch(column -> column.marks() == null)
-        || IntStream.range(0, rows.size()).noneMatch(row -> Marks.isError(rows.worstMark(row)))) {
+    if (areHidden || !rows.hasErrors()) {
       return;
     }
     OptionalLong from = principal.readsTablesFrom(read);

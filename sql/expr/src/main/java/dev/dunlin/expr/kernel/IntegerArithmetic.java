@@ -7,6 +7,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.value.Errors;
 import dev.dunlin.expr.value.Integers;
+import org.jspecify.annotations.Nullable;
 
 /** Checked arithmetic on the integer types. */
 public final class IntegerArithmetic implements Kernel {
@@ -29,8 +30,12 @@ public final class IntegerArithmetic implements Kernel {
 
   public IntegerArithmetic(Operation operation, Expr left, Expr right) {
     this.operation = operation;
-    this.left = Kernels.compile(left);
-    this.right = Kernels.compile(right);
+    // A constant is fastest on the right.
+    boolean swaps =
+        left instanceof Expr.Literal
+            && (operation == Operation.ADD || operation == Operation.MULTIPLY);
+    this.left = Kernels.compile(swaps ? right : left);
+    this.right = Kernels.compile(swaps ? left : right);
     largest = Integers.largest(left.type());
     overflow = Marks.error(Errors.outOfRange(left.type()));
   }
@@ -38,12 +43,13 @@ public final class IntegerArithmetic implements Kernel {
   @Override
   public Column evaluate(Rows rows) {
     LongColumn a = operand(left, rows);
-    LongColumn b = operand(right, rows);
-    if (operation == Operation.REMAINDER
-        && right instanceof Constant(boolean _, Long divisor)
-        && divisor > 0) {
-      return new LongColumn(remainders(a.values(), divisor, rows.count()), a.marks());
+    if (right instanceof Constant(boolean _, Long constant) && a.size() == rows.count()) {
+      long[] values = withConstant(a.values(), constant);
+      if (values != null) {
+        return new LongColumn(zeroed(values, a.marks()), a.marks());
+      }
     }
+    LongColumn b = operand(right, rows);
     Result result = new Result(true, rows.count()).inherit(a).inherit(b);
     switch (operation) {
       case ADD -> add(a.values(), b.values(), result);
@@ -110,12 +116,43 @@ public final class IntegerArithmetic implements Kernel {
     }
   }
 
+  /** The results in one tight loop, or null if some row may fail. */
+  private long @Nullable [] withConstant(long[] a, long constant) {
+    return switch (operation) {
+      case ADD -> linear(a, 1, constant);
+      case SUBTRACT -> linear(a, 1, -constant);
+      case MULTIPLY -> linear(a, constant, 0);
+      case REMAINDER -> constant > 0 ? remainders(a, constant) : null;
+      case DIVIDE -> null;
+    };
+  }
+
+  private long @Nullable [] linear(long[] a, long factor, long offset) {
+    long[] results = new long[a.length];
+    long bits = 0;
+    for (int row = 0; row < a.length; row++) {
+      results[row] = a[row] * factor + offset;
+      bits |= a[row] ^ (a[row] >> (Long.SIZE - 1));
+    }
+    // Half of the range leaves room for the rounding of doubles.
+    double magnitudeMax = (bits + 1.0) * Math.abs((double) factor) + Math.abs((double) offset);
+    return magnitudeMax < largest / 2.0 ? results : null;
+  }
+
+  /** A marked cell must hold 0. */
+  private static long[] zeroed(long[] values, byte @Nullable [] marks) {
+    for (int row = 0; marks != null && row < marks.length; row++) {
+      values[row] = marks[row] == Marks.VALUE ? values[row] : 0;
+    }
+    return values;
+  }
+
   /** Multiplies by the reciprocal, which gives the quotient or one less. */
-  private static long[] remainders(long[] a, long divisor, int count) {
+  private static long[] remainders(long[] a, long divisor) {
     long reciprocal = Long.divideUnsigned(-1L, divisor);
-    long[] remainders = new long[count];
-    for (int row = 0; row < count; row++) {
-      long x = cell(a, row);
+    long[] remainders = new long[a.length];
+    for (int row = 0; row < a.length; row++) {
+      long x = a[row];
       long rest = x - Math.unsignedMultiplyHigh(x, reciprocal) * divisor;
       remainders[row] = x < 0 ? x % divisor : rest >= divisor ? rest - divisor : rest;
     }
