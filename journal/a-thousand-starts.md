@@ -26,9 +26,23 @@ One run had 66 founders with TLS, heaps of 128 MB and no code cache, on four cor
 The logs name eight of the 14. In the 80 s before, seven of those had logged that they did not run for 3.5 to 8.7 s, where such a cluster allows 1.8 s. The eighth's longest stall was 1.3 s. The median of all nodes' longest was 2.7 s.
 
 So the cause is still in the code, and it is the one that was guessed: a node that gets no CPU cannot be told from one that is paused, and the busiest time is just after the roster that opens all shards.
-Nothing was changed. A longer wait after a start would leave a node that really fails then in its shards for as long, and no wait would have covered these stalls. The same density as in the first case was not run, nor more nodes.
+Nothing was changed then. A longer wait after a start would leave a node that really fails then in its shards for as long, and no wait would have covered these stalls. The same density as in the first case was not run, nor more nodes.
 
 ## With `SIGSTOP`
 
 Three to five founders were paused at random for up to 10 s at a time. In 24 of 25 runs the cluster was whole within 14 s of the last pause, though in 5 of them a member had been down. The other run found [a real stall](bugs/founding-names-a-minority.md).
 Three runs in which every node stood still for about two thirds of the time, in short pauses that never ended, were whole after 43 to 99 s.
+
+## A grace for the start
+
+Later, 81 founders on 29 cores, with a code cache, voted two of their own out 3 s after the roster that opened the shards. So it takes no extreme density.
+
+| way | outcome |
+|---|---|
+| A longer wait for any process that is new | A node that returns to a serving cluster and hangs would hold everyone up for that long |
+| **A longer wait by any process that is new, until its cluster is calm** | Chosen, past 64 members. It needs no message, and only a start of nearly all nodes makes all of a node's observers patient |
+| Calm as 10 s with no late ping | Failed in the simulated world. One node of 70 happened to see no stall among its dozen peers, and one lasting complaint is enough to vote a node out |
+| Calm also needs news of every member, and must last as long as the trouble did | Chosen. Pongs already carry that news |
+
+`LargeStartTest` pauses a third of 70 nodes for up to 9 s, four times over, after a founding and after a cold start. Nobody is voted out.
+The price is the one named above: a node that hangs or loses power during the start is voted out 20 to 30 s later. A killed one is not, since its port refuses.
