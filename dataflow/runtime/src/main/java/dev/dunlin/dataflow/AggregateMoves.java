@@ -6,7 +6,10 @@ import dev.dunlin.dataflow.normal.Step;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Gives live aggregates other feeds: through the helpers of a split, or through a threshold. */
+/**
+ * Gives live aggregates and top-Ns other feeds: through the helpers of a split, or through a
+ * threshold.
+ */
 final class AggregateMoves {
   private final Graph graph;
   private final Placer placer;
@@ -53,6 +56,19 @@ final class AggregateMoves {
           placer.taggedFeeds(family.input(split.fromHelper(measure, rows)), number, added));
     }
     graph.replaceFeeds(aggregate, aggregate.edges(), edges);
+  }
+
+  /** Puts a helper between a top-N and its sources. */
+  void move(RankSplit split) {
+    Operator top = split.operator();
+    Step.Partitioned step = split.helper(graph.rowKey(split.input()));
+    Operator helper =
+        graph.add(
+            placer
+                .placeBefore(
+                    top.stage(), graph.newNumber(), step, graph.lineage(step), graph.upstream(step))
+                .withPlanVersion(top.planVersion()));
+    refeed(top, top.edges(), List.of(split.fromHelper(helper)));
   }
 
   /** Starts to move the aggregates of a shuffle behind a threshold, if they can have one. */

@@ -22,10 +22,12 @@ final class HotValues {
   private static final int DRAWS_MAX = 16;
 
   private final Majority groups = new Majority();
+  private final HotRanks ranks = new HotRanks();
   private int aggregate = -1;
   private long draws;
 
   void add(List<Section> sections, SharedPlan plan) {
+    ranks.add(sections, plan);
     long otherRows = 0;
     long valueRows = 0;
     long keyRowsMax = 0;
@@ -79,8 +81,12 @@ final class HotValues {
     return false;
   }
 
-  /** An aggregate of the leading key, if it can be split further. */
+  /** A hot top-N, or else an aggregate of the leading key, if it can be split further. */
   Optional<Survey.Values> survey(SharedPlan plan) {
+    return ranks.survey(plan).or(() -> surveyAggregate(plan));
+  }
+
+  private Optional<Survey.Values> surveyAggregate(SharedPlan plan) {
     return aggregate < 0
         ? Optional.empty()
         : ValueSplit.of(aggregate, plan.nodes())

@@ -84,9 +84,13 @@ final class Node {
     return Step.concat(edges.values(), taps.values().stream().map(Tap::edge).toList());
   }
 
-  /** Of a {@link ValueSplit}. Every other operator is older than those that it feeds. */
+  /**
+   * Of a {@link ValueSplit} or a {@link RankSplit}. Every other operator is older than those that
+   * it feeds.
+   */
   boolean isHelper() {
-    return operator.step() instanceof Step.Aggregate
+    return (operator.step() instanceof Step.Aggregate
+            || operator.step() instanceof Step.Partitioned)
         && allFeeds().stream().anyMatch(edge -> edge.target() < operator.number());
   }
 

@@ -53,9 +53,14 @@ record Operator(
     return step instanceof Step.HavingPrefilter;
   }
 
-  /** Whether it is an aggregate with {@link ValueSplit helpers}. */
+  /**
+   * Whether it is an aggregate with {@link ValueSplit helpers}, or a top-N with {@link RankSplit
+   * one}.
+   */
   boolean isSplit() {
-    return step instanceof Step.Aggregate && exchangeInputs.size() > 1;
+    return step instanceof Step.Partitioned
+        ? edges.stream().anyMatch(edge -> edge.source() > number)
+        : step instanceof Step.Aggregate && exchangeInputs.size() > 1;
   }
 
   /** Whether the joins that it feeds are in its own stage, and read its rows in place. */

@@ -165,6 +165,17 @@ final class Placer {
         number, step, lineage, stages.acquireBefore(stage, upstream), GroupPlacement.SCATTERED);
   }
 
+  /** The same for the helper of a top-N. */
+  Operator placeBefore(
+      int stage, int number, Step.Partitioned step, Lineage lineage, Set<Integer> upstream) {
+    Family family =
+        Family.ofRows(
+            stages.acquireBefore(stage, upstream),
+            FilterProject.types(step.input()),
+            step.rel().partition().size());
+    return member(number, step, lineage, family, step.input());
+  }
+
   private Operator aggregate(
       int number, Step.Aggregate step, Lineage lineage, int stage, List<Integer> placedBy) {
     Family family = exchangeInputs.familyFor(stage, step, placedBy);

@@ -269,6 +269,11 @@ public final class SharedPlanner implements Planner {
     Spreading.of(operator, graph.nodes())
         .filter(Spreading::canSpread)
         .ifPresent(it -> move(it, true));
+    RankSplit.of(operator, graph.nodes())
+        .ifPresent(split -> {
+          graph.aggregateMoves().move(split);
+          plan = null;
+        });
     ValueSplit.of(operator, graph.nodes())
         .ifPresent(split -> {
           if (graph.readsStandIns(operator)) {

@@ -80,7 +80,7 @@ record ValueSplit(Operator aggregate, Step.Aggregate step) {
     List<FilterProject> filterProjects = new ArrayList<>();
     for (FilterProject filterProject : step.input()) {
       List<Expr> operands = measure.operands().get(filterProjects.size());
-      List<Expr> finer = isCount(measure) ? operands : List.of(bucket(operands.getFirst()));
+      List<Expr> finer = isCount(measure) ? operands : List.of(bucket(operands.subList(0, 1)));
       filterProjects.add(
           new FilterProject(
               filterProject.source(),
@@ -111,8 +111,8 @@ record ValueSplit(Operator aggregate, Step.Aggregate step) {
         measure.shape(), Collections.nCopies(armCount, measure.shape().idleOperands()));
   }
 
-  private static Expr bucket(Expr value) {
-    Expr hash = new Expr.Call(Ops.KEY_HASH, List.of(value), Type.BIGINT);
+  static Expr bucket(List<Expr> values) {
+    Expr hash = new Expr.Call(Ops.KEY_HASH, values, Type.BIGINT);
     return Functions.call("%", List.of(hash, new Expr.Literal(Type.BIGINT, BUCKET_DIVISOR)));
   }
 

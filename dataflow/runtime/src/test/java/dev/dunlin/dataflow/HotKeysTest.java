@@ -10,6 +10,7 @@ import dev.dunlin.plan.Relation;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -213,6 +214,66 @@ class HotKeysTest {
     assertThat(run.finish()).isPositive();
   }
 
+  @Test
+  void aTopNThatTakesAllRowsIsFoundAndRanksInTwoLevels() {
+    RelationId view = add("SELECT id, b FROM t ORDER BY b DESC, id LIMIT 3");
+    assertThat(mostRowsAtAShard()).isGreaterThanOrEqualTo(EPOCH_ROWS);
+    for (int epoch = 0; epoch < 4; epoch++) {
+      append(0);
+    }
+    run.spread(hotValues().getFirst());
+    append(0);
+    assertThat(hotValues()).isEmpty();
+    assertThat(mostRowsAtAShard()).isLessThan(EPOCH_ROWS / 3);
+    assertThat(run.plan().explain(view, RelationId::toString))
+        .anyMatch(it -> it.contains("split by value"));
+    run.remove(view);
+    assertThat(run.plan().nodes().isEmpty()).isTrue();
+    assertThat(run.plan().stages()).hasSize(1);
+  }
+
+  @Test
+  void aTopNWithManyPartitionsStaysAtOneLevel() {
+    add(
+        "SELECT * FROM (SELECT id, rank() OVER (PARTITION BY a ORDER BY b) AS r FROM t) x WHERE r < 3");
+    for (int epoch = 0; epoch < 5; epoch++) {
+      append(5);
+    }
+    assertThat(hotValues()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT a, b FROM t ORDER BY b LIMIT 2",
+        "SELECT s, id, 10 / a AS x FROM t ORDER BY s DESC NULLS LAST, x LIMIT 2 OFFSET 1",
+        "SELECT * FROM (SELECT b, s, row_number() OVER (PARTITION BY a % 2 ORDER BY b) AS r FROM t) x WHERE r <= 2",
+        "SELECT * FROM (SELECT id, rank() OVER (ORDER BY id % 50 DESC) AS r FROM t) x WHERE r <= 2",
+        "SELECT * FROM (SELECT id, dense_rank() OVER (ORDER BY a, s) AS r FROM t) x WHERE r <= 2",
+        "SELECT * FROM (SELECT id, row_number() OVER (PARTITION BY s ORDER BY 10 / b) AS r FROM t) x WHERE r = 1",
+        "SELECT a, b FROM (SELECT a, b FROM t UNION ALL SELECT b, a FROM w) x ORDER BY a DESC LIMIT 3",
+        "SELECT id / 2 AS k, sum(b) FROM t GROUP BY 1 ORDER BY 2 DESC LIMIT 2",
+        "SELECT t.id, u.s, t.b FROM t JOIN u ON u.id = t.a ORDER BY u.s, t.b LIMIT 1"
+      })
+  void everyVersionIsRightWhileATopNGetsItsHelper(String query) {
+    RandomPlans data = new RandomPlans(random);
+    RandomPlans.TABLES.forEach(run::buildSlowly);
+    RelationId view = add(query);
+    RandomPlans.TABLES.forEach(table -> run.change(table, data.revise(table, 600, 600)));
+    run.finish();
+    List<Integer> ranks = run.operators(Step.Partitioned.class);
+    do {
+      ranks.forEach(run::spread);
+      RandomPlans.TABLES.forEach(table -> run.change(table, data.revise(table, 200, 600)));
+      run.epoch();
+    } while (!run.plan().scans().isEmpty()
+        || ranks.stream().anyMatch(it -> RankSplit.of(it, run.plan().nodes()).isPresent()));
+    assertThat(ranks).isNotEmpty().allMatch(it -> run.plan().nodes().get(it).operator().isSplit());
+    add("SELECT count(*) FROM v" + view.number());
+    RandomPlans.TABLES.forEach(table -> run.change(table, data.revise(table, 600, 600)));
+    assertThat(run.finish()).isPositive();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"JOIN", "LEFT JOIN"})
   void aRevisionOfAColumnThatNoViewReadsMeetsNoPartner(String join) {
@@ -271,6 +332,16 @@ class HotKeysTest {
     Arrays.setAll(taken, shard -> after[shard] - taken[shard]);
     Arrays.sort(taken);
     return (double) taken[SHARDS - 1] / (double) taken[SHARDS / 2];
+  }
+
+  private long mostRowsAtAShard() {
+    long[] before = run.cluster().rowsTaken();
+    append(0);
+    long[] after = run.cluster().rowsTaken();
+    return IntStream.range(0, SHARDS)
+        .mapToLong(shard -> after[shard] - before[shard])
+        .max()
+        .orElseThrow();
   }
 
   private Batch rows(int count, int hotPercent) {
