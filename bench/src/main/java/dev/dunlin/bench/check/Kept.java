@@ -3,22 +3,37 @@ package dev.dunlin.bench.check;
 import dev.dunlin.bench.support.BenchException;
 import dev.dunlin.bench.support.Jdbc;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Which payments are left after a run with a retention: from {@code position} on, exactly those
  * with a time from {@code start} on. All that the benchmark knows of the rule of expiry is here.
  *
- * <p>Each shard expires rows in its own time, and every view equals its query over the rest. So the
- * rows at a position are known only once the retention is off, and the ragged edge is deleted.
+ * <p>A table has its rows from its horizon on, and a view lacks the groups of the short windows
+ * that start before that. A very long retention stops the horizon, and makes every window short.
+ *
+ * <p>Nodes of format 6 have no horizon. Each shard expires rows in its own time, and every view
+ * equals its query over the rest. There the retention is reset, and the ragged edge is deleted.
  *
  * @param moveMax the most that a revision has changed a payment's time
  */
-public record Kept(LocalDateTime start, long position, Duration moveMax) {
+public record Kept(LocalDateTime start, boolean isHorizon, long position, Duration moveMax) {
+  private static final Pattern WINDOW =
+      Pattern.compile(
+          "(date_(?:bin|trunc)\\([^()]*event_time[^()]*\\)) AS window_start.*? FROM (payments|kept)\\b");
+
+  private static final Pattern PAYMENTS = Pattern.compile("\\b(FROM|JOIN) (payments|kept)\\b");
+  private static final String UNDEFINED_FUNCTION = "42883";
+
   /** More than the clocks of the nodes and of this machine may differ by. */
   private static final Duration SKEW = Duration.ofSeconds(2);
 
@@ -41,10 +56,18 @@ public record Kept(LocalDateTime start, long position, Duration moveMax) {
       throws InterruptedException {
     try (Connection connection = Jdbc.connect(address)) {
       awaitExpiry(connection, ago(retention.plus(retention.dividedBy(4))));
+      if (horizon(connection).isPresent()) {
+        Jdbc.execute(connection, "ALTER TABLE payments SET (retention = '1 year')");
+        return new Kept(
+            horizon(connection).orElseThrow(),
+            true,
+            Jdbc.number(connection, "SHOW min_version"),
+            moveMax);
+      }
       Jdbc.execute(connection, "ALTER TABLE payments RESET (retention)");
       LocalDateTime start = ago(retention.minus(SKEW));
       Jdbc.execute(connection, "DELETE FROM payments WHERE event_time < '%s'".formatted(start));
-      return new Kept(start, Jdbc.number(connection, "SHOW min_version"), moveMax);
+      return new Kept(start, false, Jdbc.number(connection, "SHOW min_version"), moveMax);
     } catch (SQLException e) {
       throw new BenchException("could not end the retention", e);
     }
@@ -53,6 +76,48 @@ public record Kept(LocalDateTime start, long position, Duration moveMax) {
   /** What a payment must meet to count in the views, in SQL. */
   String condition() {
     return "event_time >= '%s'".formatted(start);
+  }
+
+  /** A view's query, less the windows that have left it. */
+  String withoutLeftWindows(String select) {
+    return WINDOW
+        .matcher(select)
+        .replaceAll(found -> {
+          String rest = restOfBlock(select, found.end());
+          if (!isHorizon || !rest.contains("GROUP BY") || PAYMENTS.matcher(rest).find()) {
+            return Matcher.quoteReplacement(found.group());
+          }
+          return Matcher.quoteReplacement(
+              "%s(SELECT * FROM %s p WHERE %s >= '%s')"
+                  .formatted(
+                      select.substring(found.start(), found.start(2)),
+                      found.group(2),
+                      found.group(1),
+                      start));
+        });
+  }
+
+  /** The text from a place on, up to the end of the query or subquery that it is in. */
+  private static String restOfBlock(String select, int from) {
+    int to = from;
+    for (int depth = 0; to < select.length() && depth >= 0; to++) {
+      depth += select.charAt(to) == '(' ? 1 : select.charAt(to) == ')' ? -1 : 0;
+    }
+    return select.substring(from, to);
+  }
+
+  private static Optional<LocalDateTime> horizon(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet row = statement.executeQuery("SELECT retention_horizon('payments')")) {
+      return row.next()
+          ? Optional.ofNullable(row.getObject(1, LocalDateTime.class))
+          : Optional.empty();
+    } catch (SQLException e) {
+      if (UNDEFINED_FUNCTION.equals(e.getSQLState())) {
+        return Optional.empty();
+      }
+      throw e;
+    }
   }
 
   /** No version of a payment from before this time can count, or replace one that does. */

@@ -69,7 +69,12 @@ final class Reference implements AutoCloseable {
 
   void define(List<StandingQuery> queries) throws SQLException {
     for (StandingQuery query : queries) {
-      Jdbc.execute(database, "CREATE OR REPLACE VIEW " + query.name() + " AS " + query.select());
+      Jdbc.execute(
+          database,
+          "CREATE OR REPLACE VIEW "
+              + query.name()
+              + " AS "
+              + kept.map(left -> left.withoutLeftWindows(query.select())).orElse(query.select()));
     }
   }
 

@@ -35,6 +35,11 @@ public final class Aggregation {
     return layout.partCount();
   }
 
+  /** The same for the parts that are stored. */
+  public int storeCount() {
+    return layout.storeCount();
+  }
+
   /** What these rows add to their groups. A part with no rows is left out. */
   public List<Part> partials(Batch rows) {
     List<Part> parts = new ArrayList<>(2);

@@ -110,24 +110,29 @@ public final class CachedPartitions implements OperatorState, Warmable {
     }
   }
 
-  private void evict(IntPredicate isQuiet) {
+  @Override
+  public void expire(long time) {
+    evict(id -> cache.hasExpired(id, time));
+  }
+
+  private void evict(IntPredicate leaves) {
     PartitionedState partitions = sorted;
     if (partitions == null) {
       return;
     }
-    int[] quiet = Ids.where(Ids.range(0, keys.size()), isQuiet);
+    int[] leaving = Ids.where(Ids.range(0, keys.size()), leaves);
     IntArrayList evicted = new IntArrayList();
-    for (int owner : partitions.partitions().find(keys.keys(quiet), quiet.length)) {
+    for (int owner : partitions.partitions().find(keys.keys(leaving), leaving.length)) {
       if (owner != RowStore.NONE) {
         partitions.sorted().list(owner, EVICTED_ROWS_MAX - (long) evicted.size(), evicted);
       }
     }
-    if (quiet.length == keys.size() || evicted.size() == EVICTED_ROWS_MAX) {
+    if (leaving.length == keys.size() || evicted.size() == EVICTED_ROWS_MAX) {
       clear();
-    } else if (quiet.length > 0) {
+    } else if (leaving.length > 0) {
       partitions.load(
           partitions.sorted().read(evicted.toArray(), step.input().types().size()).negate());
-      cache.evict(isQuiet);
+      cache.evict(leaves);
     }
   }
 

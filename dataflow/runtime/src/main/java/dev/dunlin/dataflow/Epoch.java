@@ -19,6 +19,11 @@ final class Epoch {
   final long microsBefore;
 
   final long micros;
+
+  /** Of the tables that have one. */
+  final Map<RelationId, Long> horizons;
+
+  final boolean changesRetentions;
   private final Fills fillsBefore;
   private final BitSet filled = new BitSet(0);
   private final int firstNewOperator;
@@ -46,12 +51,15 @@ final class Epoch {
       Watchers watchers,
       Map<RelationId, Batch> tableChanges,
       long microsBefore,
-      long micros) {
+      long micros,
+      Map<RelationId, Long> horizons) {
+    this.horizons = horizons;
     this.microsBefore = microsBefore;
     this.micros = micros;
     this.number = number;
     this.plan = plan;
     this.watchers = watchers;
+    changesRetentions = !plan.hasRetentionsOf(before);
     fillsBefore = before.fills();
     fillsBefore.filling().forEach(filled::set);
     plan.fills().filling().forEach(filled::set);

@@ -61,6 +61,7 @@ final class Flow implements ShardFlow {
   private final Map<RelationId, Running> tables = new TreeMap<>();
   private final Map<Integer, Running> timeTests = new TreeMap<>();
   private final DeferredInput deferredInput;
+  private final ExpiringOperators expiring = new ExpiringOperators();
   private final Halts halts = new Halts();
   private final Overruns overruns = new Overruns(halts, open);
   private final HotValues hotValues = new HotValues();
@@ -74,6 +75,7 @@ final class Flow implements ShardFlow {
   private long lastOpened;
   private long lastOpenedMicros;
   private long nextMicros;
+  private Map<RelationId, Long> nextHorizons = Map.of();
   private long finishedCut;
   private int turn;
   private boolean isHurried;
@@ -119,6 +121,11 @@ final class Flow implements ShardFlow {
   }
 
   @Override
+  public void setHorizons(Map<RelationId, Long> horizons) {
+    nextHorizons = horizons;
+  }
+
+  @Override
   public void open(
       long epoch, Plan epochPlan, Set<RelationId> watched, Map<RelationId, Batch> tableChanges) {
     check(epoch == lastOpened + 1, "epoch %d opened after %d", epoch, lastOpened);
@@ -134,7 +141,8 @@ final class Flow implements ShardFlow {
             watchers(shared, watched),
             Map.copyOf(tableChanges),
             lastOpenedMicros,
-            nextMicros));
+            nextMicros,
+            nextHorizons));
     lastOpenedMicros = nextMicros;
     if (!shared.hasOperatorsOf(lastOpenedPlan)) {
       switches.add(open.getLast());
@@ -158,6 +166,8 @@ final class Flow implements ShardFlow {
   public BooleanSupplier warm(Plan cutPlan, Set<RelationId> watched, Increment.Reader increment) {
     adopt((SharedPlan) cutPlan);
     LongStream.rangeClosed(increment.after() + 1, increment.through()).forEach(this::age);
+    // Nothing reads a warm shard, so it may have the cutoffs of the cut that it is on its way to.
+    expireAt(increment.after());
     return new Warming(operators, watchers((SharedPlan) cutPlan, watched), increment);
   }
 
@@ -199,6 +209,7 @@ final class Flow implements ShardFlow {
   @Override
   public void loaded(Plan cutPlan, long epoch) {
     adopt((SharedPlan) cutPlan);
+    expireAt(epoch);
     lastOpened = epoch;
     lastOpenedMicros = nextMicros;
     cursors.forEach(cursor -> cursor.epoch = epoch + 1);
@@ -513,7 +524,8 @@ final class Flow implements ShardFlow {
     }
     epoch.delivered[stage] = null;
     StagePass pass =
-        new StagePass(epoch, cursor.stage, overruns, operators, deferredInput, halts, shard);
+        new StagePass(
+            epoch, cursor.stage, overruns, operators, deferredInput, expiring, halts, shard);
     boolean ticks = epoch.micros != epoch.microsBefore;
     bar(pass, !sections.isEmpty() || !epoch.tableChanges.isEmpty() || epoch.hasStep() || ticks);
     hotValues.add(sections, epoch.plan);
@@ -590,6 +602,10 @@ final class Flow implements ShardFlow {
   /** Switches to a plan and builds nothing: what the builds put into state is loaded. */
   private void adopt(SharedPlan next) {
     check(open.isEmpty(), "a load while an epoch is open");
+    if (!next.hasRetentionsOf(plan)) {
+      // Rows may have expired under a horizon that it never saw.
+      dropCaches();
+    }
     if (!next.hasOperatorsOf(plan)) {
       switchTo(next, lastOpened);
     }
@@ -597,8 +613,20 @@ final class Flow implements ShardFlow {
     finishedPlan = next;
   }
 
+  /** Gives the operators the cutoffs of a cut. One that has halted has its own in the files. */
+  private void expireAt(long cut) {
+    expiring.forEachMoved(
+        nextHorizons,
+        (operator, floor) -> {
+          if (!halts.has(operator.number)) {
+            var _ = operator.expireIn(cut, floor);
+          }
+        });
+  }
+
   private void switchTo(SharedPlan next, long epoch) {
     deferredInput.closeAll();
+    boolean[] hasJoinMoved = {false};
     Map<Stage, Cursor> overtaken = new HashMap<>();
     cursors.stream()
         .filter(cursor -> cursor.epoch < epoch && !open.isEmpty())
@@ -612,13 +640,20 @@ final class Flow implements ShardFlow {
             plan.nodes(),
             (before, after) -> {
               deferredInput.review(before, after);
+              hasJoinMoved[0] |=
+                  before != null
+                      && after != null
+                      && after.operator().step() instanceof Step.Join
+                      && !before.operator().edges().equals(after.operator().edges());
               if (after == null) {
-                remove(requireNonNull(before).operator());
+                remove(requireNonNull(before).operator(), epoch);
+                return;
               } else if (before == null) {
                 add(after, epoch);
               } else {
                 update(operators.get(after.operator().number()), after);
               }
+              expiring.review(operators.get(after.operator().number()), next);
             });
     next.views()
         .compareWith(
@@ -630,6 +665,12 @@ final class Flow implements ShardFlow {
                 operator.operatorInstance.want(Floors.of(view.tail().conditions(), keyCount));
               }
             });
+    // A join may drop its rows only once the joins before it give exact times.
+    if (!next.hasRetentionsOf(plan) || hasJoinMoved[0]) {
+      next.nodes()
+          .values()
+          .forEach(node -> expiring.review(operators.get(node.operator().number()), next));
+    }
     plan = next;
     overruns.switchedTo(next);
   }
@@ -659,10 +700,14 @@ final class Flow implements ShardFlow {
     }
   }
 
-  private void remove(Operator operator) {
+  private void remove(Operator operator, long epoch) {
     // A cut from before this plan may still lack the operator's rows.
     deferredInput.catchUp(operators.get(operator.number()));
-    cacheBytes -= operators.remove(operator.number()).bytes;
+    Running removed = operators.remove(operator.number());
+    cacheBytes -= removed.bytes;
+    expiring.remove(removed);
+    removed.close(epoch);
+    plan.lifetimes().forget(operator.number());
     halts.remove(operator.number());
     timeTests.remove(operator.number());
     if (operator.step() instanceof Step.Table table) {
@@ -682,7 +727,7 @@ final class Flow implements ShardFlow {
     }
     if (overtakable == null) {
       overtakable =
-          shard.comparesVersionsAt(first.number)
+          shard.comparesVersionsAt(first.number) || !first.plan.hasRetentionsOf(plan)
               ? new BitSet()
               : Overtaking.unchangedStages(plan, first.plan);
     }

@@ -18,6 +18,7 @@ import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,7 @@ final class Graph implements Normaliser.Operators {
   private IntTrie<ViewPlan> views = new IntTrie<>();
   private int nextOperator;
   private Prefilters prefilters = Prefilters.NONE;
+  private RowLifetimes lifetimes = RowLifetimes.NONE;
 
   /** That of the view which is being added. */
   private int planVersion;
@@ -86,7 +88,8 @@ final class Graph implements Normaliser.Operators {
         new TreeSet<>(multiplying),
         new TreeSet<>(uncopyable),
         new TreeSet<>(coarse),
-        prefilters);
+        prefilters,
+        lifetimes);
   }
 
   void endEpoch() {
@@ -161,6 +164,14 @@ final class Graph implements Normaliser.Operators {
 
   void setThresholds(Prefilters changed) {
     prefilters = changed;
+  }
+
+  RowLifetimes lifetimes() {
+    return lifetimes;
+  }
+
+  void setLifetimes(RowLifetimes changed) {
+    lifetimes = changed;
   }
 
   /** The number for a new operator. */
@@ -308,6 +319,18 @@ final class Graph implements Normaliser.Operators {
   @Override
   public Step step(int operator) {
     return nodes.get(operator).operator().step();
+  }
+
+  @Override
+  public boolean expires(RelationId relation) {
+    return !Collections.disjoint(tablesOf(relation), lifetimes.tables().keySet());
+  }
+
+  Set<RelationId> tablesOf(RelationId relation) {
+    ViewPlan view = views.find(relation.number());
+    return view == null
+        ? Set.of(relation)
+        : nodes.get(view.tail().source()).operator().lineage().tables();
   }
 
   @Override

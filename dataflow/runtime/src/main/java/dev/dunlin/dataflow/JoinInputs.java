@@ -55,6 +55,33 @@ final class JoinInputs {
         .toList();
   }
 
+  /** The side that a column of a join's result comes from. */
+  static int sideOf(Step.Join step, int column) {
+    return column < FilterProject.types(step.left()).size() ? 0 : 1;
+  }
+
+  /** Its place in that side's input. */
+  static int inSide(Step.Join step, int column) {
+    return column - sideOf(step, column) * FilterProject.types(step.left()).size();
+  }
+
+  /** Whether all stored rows of its side have a column of the result. */
+  static boolean carriesExactly(Operator join, int column, IntTrie<Node> nodes) {
+    Step.Join step = (Step.Join) join.step();
+    return feedsOf(join, sideOf(step, column)).stream()
+            .map(edge -> (ExchangeInput.JoinSide) edge.exchangeInput())
+            .noneMatch(way -> way.omitted().get(inSide(step, column)))
+        && !getsRoundedTimes(join, nodes);
+  }
+
+  private static boolean getsRoundedTimes(Operator operator, IntTrie<Node> nodes) {
+    return operator.edges().stream()
+        .anyMatch(edge ->
+            edge.exchangeInput() instanceof ExchangeInput.JoinSide way
+                && (!way.preaggregation().rounded().isEmpty()
+                    || getsRoundedTimes(nodes.get(edge.source()).operator(), nodes)));
+  }
+
   /** The side that can have many rows with one key, if only one can. 0 is the left. */
   int manySide() {
     return node.operator().lineage().arcsByLeft(step) ? 0 : 1;

@@ -1,5 +1,7 @@
 package dev.dunlin.dataflow;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
@@ -13,6 +15,9 @@ import dev.dunlin.operators.join.Iterators;
 import dev.dunlin.operators.join.JoinSpec;
 import dev.dunlin.operators.join.JoinState;
 import dev.dunlin.operators.rewrite.Renumbering;
+import dev.dunlin.operators.state.Steps;
+import dev.dunlin.segment.Cutoff;
+import dev.dunlin.segment.StoreHorizon;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -53,6 +58,7 @@ final class JoinInstance implements Multiplier {
   private final Deque<WantedRows> snapshots = new ArrayDeque<>(0);
   private @Nullable Sides sides;
   private @Nullable JoinInstance arrangement;
+  private JoinStores.@Nullable Expiry expiry;
   private boolean begun;
   private long rowsWhenCounted;
 
@@ -151,6 +157,48 @@ final class JoinInstance implements Multiplier {
     while (lineage.multiplies() && !snapshots.isEmpty()) {
       advanceSnapshot();
     }
+  }
+
+  @Override
+  public boolean expireIn(long epoch, Cutoff cutoff, StoreHorizon horizon) {
+    if (cutoff.isNone()) {
+      horizon.moveTo(epoch, cutoff);
+      return false;
+    }
+    JoinStores.Expiry next = new JoinStores.Expiry(horizon, cutoff.column());
+    if (!next.equals(expiry)) {
+      expiry = next;
+      sides = null;
+    }
+    boolean rises = !horizon.latest().covers(cutoff);
+    horizon.moveTo(epoch, cutoff);
+    if (rises) {
+      Arrangement side = sides().arrangements().get(JoinInputs.sideOf(step, cutoff.column()));
+      if (horizon.risesIn(epoch)) {
+        side.expiresIn(epoch);
+      } else {
+        // It is warmed or loaded, so no version tells which rows have left.
+        side.dropCache();
+      }
+    }
+    return rises;
+  }
+
+  @Override
+  public Steps expired(long epoch) {
+    int side = JoinInputs.sideOf(step, requireNonNull(expiry).column());
+    return out -> {
+      if (!snapshots.isEmpty()) {
+        advanceSnapshot();
+        return true;
+      }
+      Sides now = sides();
+      if (!begun) {
+        now.state().beginExpiring(epoch, side == 0, now.stores().get(side).expiringIn(epoch));
+      }
+      begun = now.state().advance(joined -> out.accept(result(now, joined)));
+      return begun;
+    };
   }
 
   /** No row is joined. Each side's changes only show how often the other side was read. */
@@ -412,8 +460,8 @@ final class JoinInstance implements Multiplier {
   }
 
   private Sides open(Operator join) {
-    JoinStores left = new JoinStores(join, 0, shard.state());
-    JoinStores right = new JoinStores(join, 1, shard.state());
+    JoinStores left = new JoinStores(join, 0, shard.state(), expiry);
+    JoinStores right = new JoinStores(join, 1, shard.state(), expiry);
     int leftWidth = FilterProject.types(step.left()).size();
     BitSet present = new BitSet();
     present.set(0, leftWidth + FilterProject.types(step.right()).size());

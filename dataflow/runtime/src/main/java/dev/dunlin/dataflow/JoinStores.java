@@ -14,12 +14,15 @@ import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.Placement;
 import dev.dunlin.segment.RowSet;
 import dev.dunlin.segment.Snapshot;
+import dev.dunlin.segment.StoreHorizon;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One side of a join in a shard's LSM tree. Each exchange input that the side has had keeps a
@@ -42,7 +45,21 @@ final class JoinStores implements StoredRows {
     }
   }
 
-  JoinStores(Operator join, int side, LsmTree tree) {
+  /** A join's rows expire by a column of its result, which its horizon's cutoffs name. */
+  record Expiry(StoreHorizon horizon, int column) {
+    RowSet open(long store, Layout layout, Step.Join step, ExchangeInput.JoinSide way) {
+      IntUnaryOperator placeOf =
+          ofResult -> {
+            int inSide = JoinInputs.inSide(step, ofResult);
+            return JoinInputs.sideOf(step, ofResult) != way.side() || way.omitted().get(inSide)
+                ? Layout.NO_TIME
+                : ExchangeInput.JoinSide.placesOf(List.of(inSide), way.omitted()).getFirst();
+          };
+      return horizon.open(store, layout.withTime(placeOf.applyAsInt(column)), placeOf);
+    }
+  }
+
+  JoinStores(Operator join, int side, LsmTree tree, @Nullable Expiry expiry) {
     Step.Join step = (Step.Join) join.step();
     List<Type> all = FilterProject.types(step.inputs().get(side));
     List<ExchangeInput.JoinSide> exchangeInputs =
@@ -55,12 +72,14 @@ final class JoinStores implements StoredRows {
     exchangeInputs.forEach(exchangeInput -> omitted.and(exchangeInput.omitted()));
     types = ExchangeInput.JoinSide.without(omitted, all);
     for (ExchangeInput.JoinSide exchangeInput : exchangeInputs) {
+      long store = StoreNumbers.inTree(join.number(), exchangeInput.part());
+      Layout layout = layoutOf(step, exchangeInput);
       parts.add(
           new Part(
               exchangeInput,
-              tree.open(
-                  StoreNumbers.inTree(join.number(), exchangeInput.part()),
-                  layoutOf(step, exchangeInput)),
+              expiry == null
+                  ? tree.open(store, layout)
+                  : expiry.open(store, layout, step, exchangeInput),
               placesOf(exchangeInput.carried(Lineage.places(0, all.size())))));
     }
   }
@@ -87,8 +106,10 @@ final class JoinStores implements StoredRows {
   Batch add(long epoch, int number, Batch rows) {
     for (Part part : parts) {
       if (part.number() == number) {
-        part.rows().add(epoch, rows);
-        return asSideRows(part, rows);
+        // A backfill brings the rows of the last version, of which some may expire in this one.
+        Batch kept = part.rows().cutoffAt(epoch).kept(rows);
+        part.rows().add(epoch, kept);
+        return asSideRows(part, kept);
       }
     }
     throw new IllegalArgumentException("no inlet has part " + number);
@@ -108,7 +129,9 @@ final class JoinStores implements StoredRows {
       Snapshot rows = added.parts().get(part.number());
       return rows == null
           ? Collections.emptyIterator()
-          : Iterators.ofSteps(rows.cursor(Arc.WHOLE)::advance);
+          : Iterators.map(
+              Iterators.ofSteps(rows.cursor(Arc.WHOLE)::advance),
+              part.rows().cutoffAt(added.through())::kept);
     });
   }
 
@@ -132,6 +155,15 @@ final class JoinStores implements StoredRows {
   @Override
   public Iterator<Batch> scan(Arc arc, long version) {
     return read(part -> Iterators.ofSteps(part.rows().at(version).cursor(arc)::advance));
+  }
+
+  @Override
+  public Iterator<Batch> expiringIn(long epoch) {
+    // A store that lacks the time is empty, since its rows have moved to a later one.
+    return read(part ->
+        part.rows().layout().timeColumn() == Layout.NO_TIME
+            ? Collections.emptyIterator()
+            : Iterators.ofSteps(part.rows().expiringIn(epoch).cursor(Arc.WHOLE)::advance));
   }
 
   @Override

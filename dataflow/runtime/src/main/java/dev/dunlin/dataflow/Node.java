@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -139,6 +140,31 @@ final class Node {
 
   Node withMoreViews(int more) {
     return new Node(operator, edges, taps, viewCount + more, indexes);
+  }
+
+  /**
+   * The operator with only some of its feeds, or with all if those are most of them. {@code
+   * earlier} serves again if it has just those, since it has compiled them.
+   */
+  Node narrowedTo(Predicate<Edge> isWanted, @Nullable Node earlier) {
+    List<Edge> someEdges = edges.values().stream().filter(isWanted).toList();
+    List<Tap> someTaps = taps.values().stream().filter(tap -> isWanted.test(tap.edge())).toList();
+    if (2 * (someEdges.size() + someTaps.size()) > allFeeds().size()) {
+      return this;
+    }
+    if (earlier != null
+        && earlier.edges.values().equals(someEdges)
+        && earlier.taps.values().equals(someTaps)) {
+      return earlier;
+    }
+    Node some = new Node(operator);
+    for (Edge edge : someEdges) {
+      some = some.with(edge);
+    }
+    for (Tap tap : someTaps) {
+      some = some.with(tap);
+    }
+    return some;
   }
 
   /** Built by the first shard that has rows for it: many versions never see any. */

@@ -7,7 +7,10 @@ import dev.dunlin.dataflow.match.Fanout;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.operators.Floors;
 import dev.dunlin.operators.OneOff;
+import dev.dunlin.operators.state.Steps;
 import dev.dunlin.plan.Rel;
+import dev.dunlin.segment.Cutoff;
+import dev.dunlin.segment.StoreHorizon;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -38,6 +41,19 @@ interface OperatorInstance {
    */
   default BooleanSupplier warm(Warming.Added added) {
     return () -> false;
+  }
+
+  /**
+   * From an epoch on, it has and takes no row below a cutoff, whose column is that of its {@link
+   * Lifetime}. Says whether rows may leave it in that epoch.
+   */
+  default boolean expireIn(long epoch, Cutoff cutoff, StoreHorizon horizon) {
+    throw new UnsupportedOperationException("the operator has no lifetime");
+  }
+
+  /** The rows that leave it so. To be read after its snapshots, and before its input. */
+  default Steps expired(long epoch) {
+    throw new UnsupportedOperationException("the operator has no lifetime");
   }
 
   /** Drops all that {@link #warm} has cached. */
@@ -89,6 +105,7 @@ interface OperatorInstance {
     private final ShardFlow.Shard shard;
     private @Nullable Batch changed;
     private int given;
+    private Cutoff cutoff = Cutoff.NONE;
 
     Table(RelationId table, List<Integer> key, ShardFlow.Shard shard) {
       this.table = table;
@@ -120,6 +137,20 @@ interface OperatorInstance {
       if (changed != null) {
         rows.accept(arc.select(changed, key).negate());
       }
+      shard.expiredRows(table, epoch).finish(old -> rows.accept(arc.select(old, key)));
+    }
+
+    /** The shard has moved the horizon of the table's stores. */
+    @Override
+    public boolean expireIn(long epoch, Cutoff next, StoreHorizon unused) {
+      boolean rises = !cutoff.covers(next);
+      cutoff = next;
+      return rises;
+    }
+
+    @Override
+    public Steps expired(long epoch) {
+      return shard.expiredRows(table, epoch);
     }
   }
 

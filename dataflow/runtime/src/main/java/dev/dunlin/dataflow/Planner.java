@@ -6,6 +6,7 @@ import dev.dunlin.plan.Relation;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Builds the one plan that all standing queries share. Every node has one, gives it the same calls
@@ -22,6 +23,19 @@ public interface Planner {
    * From now on, new views take a table's rows a slice at a time, as its {@link Scan scans} move.
    */
   void markLarge(RelationId table);
+
+  /**
+   * Takes all tables that have a retention, which {@link #write} does not save. A view that lacks
+   * windows which it must now have, because they have left whole, is suspended.
+   *
+   * @param restarted those whose horizons go back
+   * @param views all that it has been given, if some may have been planned under other retentions
+   */
+  void setRetentions(
+      List<Relation.Table> tables,
+      Set<RelationId> restarted,
+      Supplier<List<Relation.View>> views,
+      Suspension suspension);
 
   /** From now on, new joins do not start with a copy of this table on every shard. */
   void markUncopyable(RelationId table);

@@ -1,6 +1,10 @@
 package dev.dunlin.dataflow;
 
+import dev.dunlin.segment.Cutoff;
+import dev.dunlin.segment.LsmTree;
+import dev.dunlin.segment.StoreHorizon;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** An operator on one shard. */
 final class Running {
@@ -15,6 +19,21 @@ final class Running {
   final boolean isOpenEnded;
 
   final Router router;
+
+  /** See {@link ExpiringOperators#phaseNumber}. */
+  final int phase;
+
+  @Nullable Lifetime lifetime;
+
+  /** Of its stores, from the time that it first has a lifetime. */
+  private @Nullable StoreHorizon horizon;
+
+  private final LsmTree tree;
+
+  /** Its node with only the readers that need its expired rows, as of these nodes. */
+  private @Nullable Node told;
+
+  private @Nullable SharedPlan toldUnder;
 
   /** A halted join gets an empty one. */
   OperatorInstance operatorInstance;
@@ -54,6 +73,8 @@ final class Running {
     this.node = node;
     this.firstEpoch = firstEpoch;
     number = node.operator().number();
+    tree = shard.state();
+    phase = ExpiringOperators.phaseNumber(node.operator().stage(), node.operator().isThreshold());
     operatorInstance = OperatorInstance.of(this, shard);
 
     router = new Router(shard.ringShare());
@@ -75,5 +96,33 @@ final class Running {
     long before = bytes;
     bytes = operatorInstance.bytes();
     growth.accept(bytes - before);
+  }
+
+  /** Sets the floor of its lifetime's column, and says whether rows may leave it in that epoch. */
+  boolean expireIn(long epoch, long floor) {
+    if (horizon == null) {
+      horizon = tree.newHorizon();
+    }
+    Cutoff cutoff =
+        lifetime == null || floor == Long.MIN_VALUE
+            ? Cutoff.NONE
+            : new Cutoff(lifetime.column(), floor);
+    return operatorInstance.expireIn(epoch, cutoff, horizon);
+  }
+
+  /** It is in no plan from this epoch on. */
+  void close(long epoch) {
+    if (horizon != null) {
+      horizon.close(epoch);
+    }
+  }
+
+  /** The readers that have to be given the rows that it drops. */
+  Node readersOfExpired(SharedPlan plan) {
+    if (told == null || toldUnder == null || !toldUnder.hasOperatorsOf(plan)) {
+      toldUnder = plan;
+      told = node.narrowedTo(edge -> plan.lifetimes().needsRetractions(edge, plan.nodes()), told);
+    }
+    return told;
   }
 }

@@ -5,6 +5,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Offload;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
+import dev.dunlin.operators.state.Steps;
 import dev.dunlin.segment.Increment;
 import dev.dunlin.segment.LsmTree;
 import dev.dunlin.store.Probe;
@@ -66,6 +67,11 @@ public interface ShardFlow {
      */
     void scanTable(RelationId table, long epoch, Arc arc, Consumer<Batch> rows);
 
+    /** The rows that a table's horizon has passed in an open epoch. */
+    default Steps expiredRows(RelationId table, long epoch) {
+      return _ -> false;
+    }
+
     /**
      * This shard's part of a route, which is a number from 0. In each epoch, every shard sends once
      * on each of the same routes, with no sections if it has nothing.
@@ -108,6 +114,12 @@ public interface ShardFlow {
    * time change in the epoch in which it does.
    */
   void setTime(long micros);
+
+  /**
+   * Sets the tables' horizons for the epochs that are opened from now on, and for the next cut that
+   * it is loaded or warmed at. The rows that expire are not among a table's changes.
+   */
+  void setHorizons(Map<RelationId, Long> horizons);
 
   /**
    * Starts the next epoch. Epochs count from 1, with no gap. If a view is new in {@code plan}, its

@@ -28,7 +28,8 @@ record SharedPlan(
     SortedSet<Integer> multiplying,
     Set<RelationId> uncopyable,
     Set<RelationId> coarse,
-    Prefilters prefilters)
+    Prefilters prefilters,
+    RowLifetimes lifetimes)
     implements Plan {
   @Override
   public int stageOf(RelationId view) {
@@ -234,7 +235,11 @@ record SharedPlan(
   /** Whether the two differ only in how far their builds have got. */
   @SuppressWarnings("ReferenceEquality") // What has not changed is the very same object.
   boolean hasOperatorsOf(SharedPlan other) {
-    return nodes == other.nodes && views == other.views;
+    return nodes == other.nodes && views == other.views && hasRetentionsOf(other);
+  }
+
+  boolean hasRetentionsOf(SharedPlan other) {
+    return lifetimes.equals(other.lifetimes);
   }
 
   /** One more than the highest stage number. */

@@ -27,6 +27,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +70,33 @@ public final class SharedPlanner implements Planner {
   }
 
   @Override
+  public void setRetentions(
+      List<Relation.Table> tables,
+      Set<RelationId> restarted,
+      Supplier<List<Relation.View>> views,
+      Suspension suspension) {
+    Map<RelationId, RowLifetimes.Retained> retained = RetentionChange.describe(tables);
+    if (retained.equals(graph.lifetimes().tables()) && restarted.isEmpty()) {
+      return;
+    }
+    RetentionChange change =
+        new RetentionChange(graph.lifetimes(), new RowLifetimes(retained), restarted);
+    Set<Integer> reached = Node.downstream(graph.nodes(), change.lackingWindows(graph.nodes()));
+    Set<RelationId> merged =
+        views.get().stream()
+            .filter(view -> has(view.id()) && suspension(view.id()).isEmpty())
+            .filter(view ->
+                change.beginsFor(graph.tablesOf(view.id()))
+                    && Normaliser.joinsWindows(view.query()))
+            .map(Relation::id)
+            .collect(Collectors.toSet());
+    graph.setLifetimes(change.after());
+    suspendAll(
+        view -> reached.contains(view.tail().source()) || merged.contains(view.id()), suspension);
+    plan = null;
+  }
+
+  @Override
   public void markUncopyable(RelationId table) {
     graph.markUncopyable(table);
     plan = null;
@@ -97,15 +126,8 @@ public final class SharedPlanner implements Planner {
 
   @Override
   public void addInSlices(Relation.View view) {
-    Rels.relations(view.query()).forEach(input -> tablesOf(input).forEach(this::markLarge));
+    Rels.relations(view.query()).forEach(input -> graph.tablesOf(input).forEach(this::markLarge));
     graph.inSlices(() -> addFilteringFirst(view));
-  }
-
-  private Set<RelationId> tablesOf(RelationId relation) {
-    ViewPlan view = graph.views().find(relation.number());
-    return view == null
-        ? Set.of(relation)
-        : graph.nodes().get(view.tail().source()).operator().lineage().tables();
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.dunlin.operators.aggregate.SelectionFolder;
 import dev.dunlin.operators.state.Steps;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -39,6 +40,7 @@ final class StagePass {
   private final Epoch epoch;
   private final IntObjectHashMap<Running> operators;
   private final DeferredInput deferredInput;
+  private final ExpiringOperators expiring;
   private final Halts halts;
   private final ShardFlow.Shard shard;
   private final PassMeter meter;
@@ -49,6 +51,9 @@ final class StagePass {
 
   /** By operator. It takes its input only after these. */
   private final Map<Integer, Deque<PartitionRead>> partitionReads = new HashMap<>(0);
+
+  /** By operator, the rows that expire and that some reader needs. They come next. */
+  private final Map<Integer, Steps> expiredRows = new HashMap<>(0);
 
   /** That of the first operator in the queue, if it has begun and is a join that multiplies. */
   private @Nullable FanOutLimit fuse;
@@ -64,11 +69,13 @@ final class StagePass {
       Overruns overruns,
       IntObjectHashMap<Running> operators,
       DeferredInput deferredInput,
+      ExpiringOperators expiring,
       Halts halts,
       ShardFlow.Shard shard) {
     this.epoch = epoch;
     this.operators = operators;
     this.deferredInput = deferredInput;
+    this.expiring = expiring;
     this.halts = halts;
     this.shard = shard;
     this.stage = stage;
@@ -111,6 +118,7 @@ final class StagePass {
       }
     }
     handOut(Operator::isThreshold);
+    expiring.forEachMoved(stage.number(), true, epoch.horizons, this::expire);
     afterThresholds = rest;
     if (queue.isEmpty() || stage.upstreamCount() == 0) {
       beginOthers(rest);
@@ -123,6 +131,7 @@ final class StagePass {
     takeHalts(sections, operator -> !operator.isThreshold());
     accept(sections);
     handOut(operator -> !operator.isThreshold());
+    expiring.forEachMoved(stage.number(), false, epoch.horizons, this::expire);
   }
 
   /** Follows the orders to halt, and passes on the halts of some operators. */
@@ -183,6 +192,30 @@ final class StagePass {
     if (!halts.has(test.number)) {
       enqueue(test);
       ((TimeTestInstance) test.operatorInstance).tick(epoch.number);
+    }
+  }
+
+  /**
+   * Most operators have nothing to do: their stores hide the rows, and their readers' stores too.
+   */
+  private void expire(Running operator, long floor) {
+    if (halts.has(operator.number)) {
+      return;
+    }
+    if (epoch.changesRetentions) {
+      // A cutoff that is given up must cover all input of the epochs before.
+      deferredInput.catchUp(operator);
+    }
+    if (!operator.expireIn(epoch.number, floor) || operator.node.operator().isThreshold()) {
+      return;
+    }
+    if (epoch.watchers.watches(operator.number)
+        || (operator.node.hasFeeds() && operator.readersOfExpired(epoch.plan).hasFeeds())) {
+      deferredInput.catchUp(operator);
+      expiredRows.put(operator.number, operator.operatorInstance.expired(epoch.number));
+      enqueue(operator);
+    } else if (operator.operatorInstance instanceof JoinInstance) {
+      enqueue(operator);
     }
   }
 
@@ -315,6 +348,14 @@ final class StagePass {
       workRows += PARTITION_STEP_ROWS;
       return true;
     }
+    Steps expired = expiredRows.isEmpty() ? null : expiredRows.get(operator.number);
+    if (expired != null) {
+      Node readers = operator.readersOfExpired(epoch.plan);
+      if (!expired.advance(rows -> pass(operator, readers, rows.negate()))) {
+        expiredRows.remove(operator.number);
+      }
+      return true;
+    }
     if (operator.scanned && !hasReaders(operator) && !operator.isOpenEnded) {
       return ((StatefulInstance) operator.operatorInstance).absorb(epoch.number);
     }
@@ -434,19 +475,26 @@ final class StagePass {
   }
 
   private void pass(Running operator, Batch changes) {
+    pass(operator, operator.node, changes);
+  }
+
+  /** {@code node} has some or all of the operator's readers. */
+  private void pass(Running operator, Node node, Batch changes) {
     if (changes.isEmpty()) {
       return;
     }
     workRows += changes.size();
     operator.rowCount += changes.size();
     meter.countSource(fuse == null ? changes.size() : fuse.give(changes.size()));
-    Node node = operator.node;
     if (node.operator().step() instanceof Step.TimeIndex) {
       for (Edge edge : node.edges().values()) {
         if (!halts.has(edge.target())) {
           add(operators.get(edge.target()), 0, changes);
         }
       }
+    } else if (!node.equals(operator.node)) {
+      // A shuffle would take them to all its aggregates.
+      node.fanoutWithout(new BitSet()).send(changes, sink);
     } else if (!node.edges().isEmpty()) {
       operator.router.send(node, changes, sink);
     }

@@ -20,10 +20,12 @@ import dev.dunlin.operators.state.Steps;
 import dev.dunlin.operators.state.Stores;
 import dev.dunlin.operators.state.Warmable;
 import dev.dunlin.plan.Rel;
+import dev.dunlin.segment.Cutoff;
 import dev.dunlin.segment.Layout;
 import dev.dunlin.segment.Placement;
 import dev.dunlin.segment.RowSet;
 import dev.dunlin.segment.Snapshot;
+import dev.dunlin.segment.StoreHorizon;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -32,6 +34,7 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An operator whose state is in the shard's LSM tree: any but a table, constants or a join. */
@@ -49,11 +52,17 @@ class StatefulInstance implements OperatorInstance {
   private final Deque<List<InputPart>> slices = new ArrayDeque<>(0);
   private List<InputPart> input = new ArrayList<>(0);
   private @Nullable Floors wanted;
+  private int timeColumn;
+  private @Nullable StoreHorizon horizon;
+
+  /** The last that its state has been told. */
+  private Cutoff cutoffOfState = Cutoff.NONE;
 
   StatefulInstance(Operator operator, ShardFlow.Shard shard) {
     this.operator = operator;
     this.shard = shard;
     keyCount = operator.step().keyTypes().size();
+    timeColumn = timeColumn(operator);
     state = newState();
   }
 
@@ -94,6 +103,42 @@ class StatefulInstance implements OperatorInstance {
   public void want(Floors floors) {
     wanted = wanted == null ? floors : wanted.or(floors);
     state.showOnly(wanted);
+  }
+
+  @Override
+  public boolean expireIn(long epoch, Cutoff cutoff, StoreHorizon ofStores) {
+    Cutoff last = ofStores.latest();
+    ofStores.moveTo(epoch, cutoff);
+    if (!cutoff.isNone() && (horizon == null || timeColumn != cutoff.column())) {
+      horizon = ofStores;
+      if (timeColumn != cutoff.column()) {
+        timeColumn = cutoff.column();
+        dropCaches();
+      }
+      stores.clear();
+      IntStream.range(0, storeCount()).forEach(this::store);
+    }
+    if (!cutoff.covers(last)) {
+      // The cache may still have expired keys, which can now come again.
+      dropCaches();
+    }
+    return !last.covers(cutoff);
+  }
+
+  @Override
+  public Steps expired(long epoch) {
+    Stores expiring = new Stores.Expiring(parts, epoch);
+    if (state instanceof CachedPartitions partitions) {
+      return partitions.snapshotInSteps(expiring, Arc.WHOLE);
+    }
+    long length = Math.ceilDiv(Arc.TURN, 1 + expiring.saved(0).scanCostRows() / SLICE_ROWS);
+    long[] cursor = {0};
+    return out -> {
+      Arc arc = new Arc(cursor[0], Math.min(Arc.TURN, cursor[0] + length));
+      state.snapshot(expiring, arc, out);
+      cursor[0] = arc.to();
+      return arc.to() < Arc.TURN;
+    };
   }
 
   @Override
@@ -138,7 +183,10 @@ class StatefulInstance implements OperatorInstance {
     if (!more.isEmpty()) {
       OperatorState trial = newState();
       trial.showOnly(Objects.requireNonNullElse(wanted, Floors.NONE));
-      trial.apply(InputPart.merge(more), new Stores.Draft(parts, version), changes::add);
+      trial.apply(
+          unexpired(InputPart.merge(more), version),
+          new Stores.Draft(parts, version),
+          changes::add);
     }
     return changes;
   }
@@ -153,6 +201,7 @@ class StatefulInstance implements OperatorInstance {
     }
     long rowCount = added.parts().values().stream().mapToLong(Snapshot::rowCount).sum();
     long arcLength = Math.ceilDiv(Arc.TURN, 1 + rowCount / SLICE_ROWS);
+    expireCache(added.through());
     long[] from = {0};
     return () -> {
       Arc arc = new Arc(from[0], Math.min(Arc.TURN, from[0] + arcLength));
@@ -161,8 +210,9 @@ class StatefulInstance implements OperatorInstance {
       added
           .parts()
           .forEach((part, rows) -> rows.scan(arc, some -> stored.add(new InputPart(part, some))));
-      if (!stored.isEmpty()) {
-        warmable.warm(InputPart.merge(stored), live(added.through()));
+      List<InputPart> kept = unexpired(InputPart.merge(stored), added.through());
+      if (!kept.isEmpty()) {
+        warmable.warm(kept, live(added.through()));
       }
       return arc.to() < Arc.TURN;
     };
@@ -210,7 +260,8 @@ class StatefulInstance implements OperatorInstance {
   private boolean applySlice(long epoch, @Nullable Consumer<Batch> changes) {
     List<InputPart> slice = slices.pollFirst();
     if (slice == null) {
-      slice = InputPart.merge(input);
+      expireCache(epoch);
+      slice = unexpired(InputPart.merge(input), epoch);
       input = new ArrayList<>(0);
       int count = (int) Math.ceilDiv(InputPart.rowCount(slice), SLICE_ROWS);
       if (count > 1) {
@@ -222,13 +273,51 @@ class StatefulInstance implements OperatorInstance {
     return !slices.isEmpty();
   }
 
+  private Cutoff cutoffAt(long version) {
+    return horizon == null ? Cutoff.NONE : horizon.at(version);
+  }
+
+  private List<InputPart> unexpired(List<InputPart> given, long epoch) {
+    Cutoff cutoff = cutoffAt(epoch);
+    if (cutoff.isNone()) {
+      return given;
+    }
+    List<InputPart> kept = new ArrayList<>(given.size());
+    for (InputPart part : given) {
+      Batch rows = cutoff.kept(part.rows());
+      if (!rows.isEmpty()) {
+        kept.add(new InputPart(part.number(), rows));
+      }
+    }
+    return kept;
+  }
+
+  private void expireCache(long epoch) {
+    Cutoff cutoff = cutoffAt(epoch);
+    if (!cutoffOfState.covers(cutoff)) {
+      state.expire(cutoff.time());
+    }
+    cutoffOfState = cutoff;
+  }
+
+  /** An aggregate's summaries follow its partials, and a top-N has two parts. */
+  private int storeCount() {
+    return switch (operator.step()) {
+      case Step.Aggregate _ -> aggregation(operator).storeCount();
+      case Step.Partitioned _ -> 2;
+      default -> 1;
+    };
+  }
+
   private RowSet store(int part) {
     RowSet rows = stores.get(part);
     if (rows == null) {
+      long store = StoreNumbers.inTree(operator.number(), part);
+      Layout layout = layoutOf(operator, part);
       rows =
-          shard
-              .state()
-              .open(StoreNumbers.inTree(operator.number(), part), layoutOf(operator, part));
+          horizon == null
+              ? shard.state().open(store, layout)
+              : horizon.open(store, layout.withTime(timeColumn));
       stores.put(part, rows);
     }
     return rows;
@@ -239,14 +328,13 @@ class StatefulInstance implements OperatorInstance {
       case Step.Aggregate _ ->
           aggregation(operator)
               .newState(
-                  timeColumn(operator),
+                  timeColumn,
                   shard.holds(Hashing.combine(0, operator.number())),
                   operator.storesDerivedRows());
       case Step.Partitioned step ->
           step.rel() instanceof Rel.Repeat repeat
               ? new RepeatState(repeat.count())
-              : new CachedPartitions(
-                  step.rel(), timeColumn(operator), operator.storesDerivedRows());
+              : new CachedPartitions(step.rel(), timeColumn, operator.storesDerivedRows());
       case Step.HavingPrefilter havingPrefilter -> new PrefilterState(havingPrefilter);
       default -> new KeptRows();
     };

@@ -31,6 +31,8 @@ public record Suspension(String reason, long lastVersion, long since, boolean ke
   public static final String UPGRADE = "an earlier release has built it, and it may be wrong";
   public static final String RESTORE = "its tables have been restored from a backup";
   public static final String REVOKE = "an owner has lost the right to read a table behind it";
+  public static final String RETENTION =
+      "a retention has changed, and windows that had left must come back";
   public static final String REBUILD_FAILED =
       "it had to be built again, and that has failed so far";
 
@@ -42,7 +44,7 @@ public record Suspension(String reason, long lastVersion, long since, boolean ke
       "a correction changed more of its rows at once than fit in memory";
 
   private static final List<String> PASSING =
-      List.of(FLOOD, ABANDONED, RECOVERY, UPGRADE, RESTORE, REVOKE);
+      List.of(FLOOD, ABANDONED, RECOVERY, UPGRADE, RESTORE, REVOKE, RETENTION);
   private static final List<String> DEFERRED = List.of(REBUILD_FAILED, NO_DISK, LARGE_CORRECTION);
 
   private static final String REBUILD =

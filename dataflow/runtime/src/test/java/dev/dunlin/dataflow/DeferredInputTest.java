@@ -81,7 +81,7 @@ class DeferredInputTest implements FakeCluster.Observer {
   }
 
   private static Epoch epoch(long number, SharedPlan before, SharedPlan plan) {
-    return new Epoch(number, before, plan, new Watchers(plan, Set.of()), Map.of(), 0, 0);
+    return new Epoch(number, before, plan, new Watchers(plan, Set.of()), Map.of(), 0, 0, Map.of());
   }
 
   @Override

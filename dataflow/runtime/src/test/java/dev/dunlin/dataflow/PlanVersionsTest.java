@@ -95,7 +95,8 @@ class PlanVersionsTest {
   }
 
   private Overruns withLater(SharedPlan before) {
-    Epoch later = new Epoch(2, before, plan(), new Watchers(plan(), Set.of()), Map.of(), 0, 0);
+    Epoch later =
+        new Epoch(2, before, plan(), new Watchers(plan(), Set.of()), Map.of(), 0, 0, Map.of());
     return new Overruns(new Halts(), List.of(later));
   }
 

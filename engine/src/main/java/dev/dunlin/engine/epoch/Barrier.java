@@ -6,6 +6,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.Type;
 import dev.dunlin.engine.message.Shortage;
@@ -36,7 +37,8 @@ record Barrier(
     long shortages,
     NavigableMap<Long, Long> nodesByClock,
     NavigableMap<Long, Long> nodesByCost,
-    boolean requestsRoute) {
+    boolean requestsRoute,
+    Map<RelationId, HorizonSteps.Limit> horizonLimits) {
   private static final int NOTICES = 0;
   private static final int STATE = 1;
   private static final int CLOCKS = 2;
@@ -88,6 +90,7 @@ record Barrier(
   static Barrier of(List<Section> sections) {
     NavigableMap<Long, Long> nodesByClock = new TreeMap<>();
     NavigableMap<Long, Long> nodesByCost = new TreeMap<>();
+    Map<RelationId, HorizonSteps.Limit> horizonLimits = new TreeMap<>();
     List<Bytes> notices = List.of();
     long storedCut = Long.MAX_VALUE;
     Map<Long, Long> shardsByShortages = new HashMap<>();
@@ -98,6 +101,10 @@ record Barrier(
         continue;
       }
       Batch rows = section.rows();
+      if (section.lane() == HorizonSteps.LANE) {
+        HorizonSteps.addLimits(rows, horizonLimits);
+        continue;
+      }
       long[] first = ((LongColumn) rows.column(0)).values();
       if (section.lane() == CLOCKS || section.lane() == COSTS) {
         NavigableMap<Long, Long> counts = section.lane() == CLOCKS ? nodesByClock : nodesByCost;
@@ -129,6 +136,7 @@ record Barrier(
         Shortage.ofCluster(shardsByShortages),
         nodesByClock,
         nodesByCost,
-        requestsRoute);
+        requestsRoute,
+        horizonLimits);
   }
 }

@@ -37,6 +37,7 @@ public final class Closer {
   private final LogAppender appender;
   private final ClockTicks ticks;
   private final WriteRoute writeRoute;
+  final HorizonSteps horizons;
   private final Reservations reservations = new Reservations();
 
   private int piecesSinceClose;
@@ -58,11 +59,10 @@ public final class Closer {
     this.expiry = expiry;
     catalogHistory = localShards.catalogHistory();
     appender = new LogAppender(catalogHistory, log, expiry);
-    ticks =
-        new ClockTicks(
-            catalogHistory,
-            localShards.owned().stream()
-                .anyMatch(localShard -> ring.shard(localShard.id()).holds(0)));
+    boolean ownsFirstShard =
+        localShards.owned().stream().anyMatch(localShard -> ring.shard(localShard.id()).holds(0));
+    ticks = new ClockTicks(catalogHistory, ownsFirstShard);
+    horizons = new HorizonSteps(localShards, ownsFirstShard);
   }
 
   /** The nodes' clocks have come with a barrier. */
@@ -195,6 +195,9 @@ public final class Closer {
         ticks
             .takeNotice()
             .ifPresent(notice -> log.append(id, ControlRecords.toLog(ring.shard(id), notice)));
+        horizons
+            .takeRecords()
+            .forEach(step -> log.append(id, ControlRecords.toLog(ring.shard(id), step)));
         if (appender.closeEpoch(id, unfinished)) {
           pace.want(current + 1);
         }

@@ -374,6 +374,7 @@ public final class Epochs {
       if (writeRoute.writers().requestRoute()) {
         part.add(Barrier.routeRequest());
       }
+      closer.horizons.report(epoch, expiry.time(), expiry.hasRoom()).ifPresent(part::add);
       straggling.cost().ifPresent(cost -> part.add(Barrier.cost(cost)));
     }
     exchangeSender.send(shard, Routes.BARRIER, epoch, part);
@@ -398,6 +399,7 @@ public final class Epochs {
         writeRoute.requested(catalogHistory.current());
       }
       closer.setTime(ClusterTime.of(barrier.nodesByClock(), memberCount));
+      closer.horizons.heard(barrier.horizonLimits(), before.catalog(), expiry.time());
       straggling.heard(barrier.nodesByCost());
       diskFull.heard(barrier.shortages(), finished(), safeCut);
       safeCut = Math.max(safeCut, barrier.storedCut());

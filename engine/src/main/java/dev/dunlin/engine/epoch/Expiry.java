@@ -94,6 +94,17 @@ final class Expiry {
 
   void setTime(ClusterTime heard) {
     time = heard;
+    if (dates().hasRetention()) {
+      localShards.ownedWorkers().forEach(worker -> worker.writes().hearTime(clockMicros()));
+    }
+  }
+
+  ClusterTime time() {
+    return time;
+  }
+
+  boolean hasRoom() {
+    return freeBytes() > 0;
   }
 
   /** A row that expires first takes more room, as a deleted one does. */
@@ -107,7 +118,9 @@ final class Expiry {
     for (ShardWorker worker : localShards.ownedWorkers()) {
       ExpiryPlan plan = worker.writes().expiryPlan();
       if (hasOldOutcomes(plan)
-          || (dates().hasRetention() && plan.tables().stream().anyMatch(this::isDue))) {
+          || (dates().hasRetention()
+              && (plan.tables().stream().anyMatch(this::isDue)
+                  || (hasRoom() && plan.hasDueStep())))) {
         return true;
       }
     }
@@ -118,8 +131,10 @@ final class Expiry {
   boolean hasOldRows() {
     return dates().hasRetention()
         && localShards.ownedWorkers().stream()
-            .flatMap(worker -> worker.writes().expiryPlan().tables().stream())
-            .anyMatch(due -> clockMicros() > due.afterMicros());
+            .map(worker -> worker.writes().expiryPlan())
+            .anyMatch(plan ->
+                plan.hasDueStep()
+                    || plan.tables().stream().anyMatch(due -> clockMicros() > due.afterMicros()));
   }
 
   /** Logs the time by which the shard's next write is judged, if that has moved. */

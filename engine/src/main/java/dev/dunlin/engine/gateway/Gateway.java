@@ -171,6 +171,7 @@ public final class Gateway extends CompositeDatabase {
       }
       state.finished = Math.max(state.finished, cluster.finished());
       context.clockMicros = cluster.clockMicros();
+      context.horizons = cluster.epochCatalog().horizons();
       if (context.cluster() == null) {
         context.setCluster(cluster);
         state.rules = cluster.epochCatalog();

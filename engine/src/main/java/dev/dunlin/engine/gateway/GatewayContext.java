@@ -12,6 +12,7 @@ import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.api.Spool;
 import dev.dunlin.engine.rules.EpochCatalog;
+import dev.dunlin.engine.rules.Horizons;
 import dev.dunlin.engine.rules.PartialVersions;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.plan.Numbering;
@@ -53,6 +54,8 @@ final class GatewayContext {
 
   /** The cluster's time of day, as last heard. Any thread may read it. */
   volatile long clockMicros;
+
+  volatile Horizons horizons = Horizons.NONE;
 
   private volatile Numbering numbering = Numbering.PLAIN;
   private volatile PartialVersions partialVersions = PartialVersions.NONE;

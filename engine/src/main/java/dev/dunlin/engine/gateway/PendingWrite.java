@@ -203,7 +203,9 @@ final class PendingWrite {
             || terms.holder().isPresent()
             || splits.stream().anyMatch(split -> split.slowCheck().isPresent())
             || wantsWhole
-            || splits.stream().anyMatch(split -> split.needsTrial(gatewayContext.clockMicros));
+            || splits.stream()
+                .anyMatch(
+                    split -> split.needsTrial(gatewayContext.clockMicros, gatewayContext.horizons));
     Ring ring = gatewayContext.place().ring();
     isUncut =
         !needsTrial

@@ -99,7 +99,7 @@ final class ReadGateway implements DatabaseReads {
                     false,
                     Reads.finish(
                         Reads.split(
-                            query, version, OptionalLong.empty(), CatalogVersion.EMPTY::require),
+                            query, version, VersionTimes.NONE, CatalogVersion.EMPTY::require),
                         List.of()));
         context.queries.execute(new LastStep<>(List.of(), answer, result));
       } else {

@@ -32,7 +32,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -380,7 +379,7 @@ final class Reads {
 
   private void ask(Read read, long epoch, boolean stale, EpochCatalog epochCatalog) {
     long version = epochCatalog.catalog().numbering().versionOf(epoch);
-    SplitQuery split = split(read.query, version, timeOf(epoch), epochCatalog.catalog()::require);
+    SplitQuery split = split(read.query, version, timesOf(epoch), epochCatalog.catalog()::require);
     Optional<LongColumn> homes = Lookup.homes(split.fragments(), epochCatalog);
     Optional<Catalog> catalog =
         Optional.of(requireNonNull(gatewayContext.readable()).rulesAfter(epoch).catalog());
@@ -420,8 +419,8 @@ final class Reads {
 
   private void askInPages(Read read, long epoch, CatalogVersion names, Optional<Catalog> catalog) {
     long version = names.numbering().versionOf(epoch);
-    OptionalLong micros = timeOf(epoch);
-    Function<Query, SplitQuery> splits = query -> split(query, version, micros, names::require);
+    VersionTimes times = timesOf(epoch);
+    Function<Query, SplitQuery> splits = query -> split(query, version, times, names::require);
     Spool spool = gatewayContext.newSpool();
     read.spool = spool;
     SpooledPages pages =
@@ -507,23 +506,19 @@ final class Reads {
     }
   }
 
-  /**
-   * Empty if no view has read the time, or if it is that of a suspended view's rows from long ago.
-   */
-  private OptionalLong timeOf(long epoch) {
-    return requireNonNull(gatewayContext.readable()).rulesAfter(epoch - 1).clock().timeOf(epoch);
+  private VersionTimes timesOf(long epoch) {
+    EpochCatalog epochCatalog = requireNonNull(gatewayContext.readable()).rulesAfter(epoch - 1);
+    return new VersionTimes(epoch, epochCatalog.clock(), epochCatalog.horizons());
   }
 
   static SplitQuery split(
-      Query query, long version, OptionalLong micros, Function<RelationId, Relation> relations) {
+      Query query, long version, VersionTimes times, Function<RelationId, Relation> relations) {
     UnaryOperator<Expr> withVersion =
         expr ->
             expr.mapLeaves(leaf ->
                 switch (leaf) {
                   case Expr.ReadVersion _ -> new Expr.Literal(Type.BIGINT, version);
-                  case Expr.VersionTime _ ->
-                      new Expr.Literal(leaf.type(), micros.isPresent() ? micros.getAsLong() : null);
-                  default -> leaf;
+                  default -> times.valueOf(leaf);
                 });
     Rel rows = Rels.mapExpressions(query.rows(), withVersion);
     return SplitQuery.of(

@@ -11,6 +11,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.rules.Horizons;
 import dev.dunlin.engine.shard.TrialMeter;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
@@ -196,7 +197,7 @@ record SplitWrite(
   }
 
   /** Whether it must be tried before any piece of it is logged. */
-  boolean needsTrial(long clockMicros) {
+  boolean needsTrial(long clockMicros, Horizons horizons) {
     // Nothing can stop an expression or a CHECK once its write is logged.
     boolean judges =
         !request.mutation().expressions().isEmpty()
@@ -208,7 +209,7 @@ record SplitWrite(
         || (hashes.size() > 1
             && (mayBeRejected()
                 || mayBeForgotten
-                || StoredWrites.mayBeTooOld(request, clockMicros)));
+                || StoredWrites.mayBeTooOld(request, clockMicros, horizons)));
   }
 
   /** Whether its keys may have stored rows, which its shards will read. */

@@ -7,11 +7,13 @@ import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.message.ClusterTime;
+import dev.dunlin.engine.rules.Horizons;
 import dev.dunlin.expr.value.Timestamps;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
+import dev.dunlin.plan.TableOptions;
 import dev.dunlin.plan.Violations;
 import java.util.Arrays;
 
@@ -42,7 +44,9 @@ final class StoredWrites {
    * Whether a shard may find a row too old. Only a shard can refuse it, since this may be a repeat
    * of a write that was saved in time.
    */
-  static boolean mayBeTooOld(Database.Write write, long clockMicros) {
+  static boolean mayBeTooOld(Database.Write write, long clockMicros, Horizons horizons) {
+    long horizon =
+        horizons.times().getOrDefault(write.table().id(), TableOptions.Retention.BEFORE_ALL_MICROS);
     return !(write.mutation() instanceof Mutation.Sourced)
         && write
             .table()
@@ -51,7 +55,9 @@ final class StoredWrites {
             .filter(kept ->
                 // The shards keep their time while the cluster cannot agree on one.
                 clockMicros == ClusterTime.UNKNOWN.earliestMicros()
-                    || kept.firstTooOld(write.mutation().rows(), clockMicros + NEAR_EXPIRY_MICROS)
+                    || kept.firstTooOld(
+                            write.mutation().rows(),
+                            Math.max(clockMicros + NEAR_EXPIRY_MICROS, horizon + kept.lagMicros()))
                         >= 0)
             .isPresent();
   }

@@ -50,6 +50,8 @@ public sealed interface Command {
   byte LOAD = 70;
   byte CLOCK = 80;
   byte ROUTED_WRITES = 90;
+  byte HORIZON = 81;
+  byte RESTART_HORIZON = 82;
 
   /** Never logged. A replay gives it to the writes that format 4 logged. */
   byte FORMAT_4_WRITE = 61;
@@ -377,6 +379,18 @@ public sealed interface Command {
   /** Moves the time of versions forward, from the next epoch on. An earlier time does nothing. */
   record Clock(long micros) implements ControlRecord {}
 
+  /**
+   * A table's rows from before a time expire in the next epoch, if that is set aside for expiry.
+   *
+   * @param now dates their tombstones
+   */
+  record Horizon(RelationId table, long micros, ClusterTime now) implements ControlRecord {}
+
+  /**
+   * A table has no horizon from the next epoch on, since wrong clocks had put that in the future.
+   */
+  record RestartHorizon(RelationId table) implements ControlRecord {}
+
   /** What one node wants of a relation's changes. */
   record Watch(NodeId node, long ticket, RelationId relation, Interest interest)
       implements ControlRecord {}
@@ -514,6 +528,13 @@ public sealed interface Command {
               .writeList(routed.tables(), RoutedRows::write);
       case Cut _ -> out.writeByte(CUT);
       case CatalogSnapshot _ -> out.writeByte(RECAP);
+      case Horizon horizon -> {
+        horizon.table().write(out.writeByte(HORIZON));
+        out.writeLong(horizon.micros())
+            .writeLong(horizon.now().earliestMicros())
+            .writeLong(horizon.now().latestMicros());
+      }
+      case RestartHorizon restart -> restart.table().write(out.writeByte(RESTART_HORIZON));
       case Clock clock -> out.writeByte(CLOCK).writeLong(clock.micros());
       case Settle settle ->
           out.writeByte(SETTLE).writeLong(settle.ticket()).writeLong(settle.sinceVersion());
@@ -638,6 +659,10 @@ public sealed interface Command {
       case ROUTED_WRITES ->
           new RoutedWrites(new ShardId(in.readInt()), in.readList(RoutedRows::read));
       case CUT -> new Cut();
+      case HORIZON ->
+          new Horizon(
+              RelationId.read(in), in.readLong(), new ClusterTime(in.readLong(), in.readLong()));
+      case RESTART_HORIZON -> new RestartHorizon(RelationId.read(in));
       case CLOCK -> new Clock(in.readLong());
       case RECAP -> new CatalogSnapshot();
       case UPGRADE -> new Upgrade(Level.read(in));

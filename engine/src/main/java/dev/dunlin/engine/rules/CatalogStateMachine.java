@@ -2,6 +2,7 @@ package dev.dunlin.engine.rules;
 
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Lists;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WireReader;
@@ -9,6 +10,7 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Planner;
 import dev.dunlin.dataflow.SharedPlanner;
+import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.api.Ticket;
 import dev.dunlin.engine.message.BuildOrder;
 import dev.dunlin.engine.message.Command;
@@ -23,6 +25,7 @@ import dev.dunlin.plan.RestoreStep;
 import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.ReopenedViews;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +33,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Applies each epoch's notices. Every node has one and gives it the same notices in the same order,
@@ -69,6 +74,10 @@ public final class CatalogStateMachine {
   private final Interests interests = new Interests();
   private final Set<Long> tableChanges = new HashSet<>();
 
+  // Of the epoch that is being applied. They wait for its definitions.
+  private final List<Command.Horizon> horizonSteps = new ArrayList<>();
+  private final Set<RelationId> restarted = new HashSet<>();
+
   /** With the version at which each came, the oldest first. */
   private final SequencedMap<Long, Long> ticketsSeen = new LinkedHashMap<>();
 
@@ -79,9 +88,19 @@ public final class CatalogStateMachine {
   private CatalogVersion catalog = CatalogVersion.EMPTY;
   private PartialVersions partialVersions = PartialVersions.NONE;
   private VersionClock clock = VersionClock.NONE;
+  private Horizons horizons = Horizons.NONE;
   private EpochCatalog epochCatalog =
       new EpochCatalog(
-          catalog, planner.plan(), Watches.NONE, List.of(), Map.of(), 0, 0, partialVersions, clock);
+          catalog,
+          planner.plan(),
+          Watches.NONE,
+          List.of(),
+          Map.of(),
+          0,
+          0,
+          partialVersions,
+          clock,
+          horizons);
 
   CatalogStateMachine(Listener listener) {
     this.listener = new TicketOutcomes(listener);
@@ -103,6 +122,10 @@ public final class CatalogStateMachine {
     if (!catalog.equals(before)) {
       viewChanges.stopUnmasked(catalog, version);
     }
+    if (!catalog.equals(before) || !restarted.isEmpty()) {
+      horizons = horizons.after(before, catalog, restarted);
+      planRetentions(this::plannedViews, version);
+    }
     catalog = viewChanges.endEpoch(catalog, version);
     if (catalog.level().isAtLeast(Level.V7)) {
       catalog = catalog.rememberingRetentionsOf(before, version);
@@ -114,6 +137,7 @@ public final class CatalogStateMachine {
       partialVersions = partialVersions.after(before, catalog, version);
       clock = clock.after(before, catalog, version);
     }
+    moveHorizons(before, version);
     publish(controlRecords, version);
     return Set.copyOf(tableChanges);
   }
@@ -124,7 +148,9 @@ public final class CatalogStateMachine {
    * depend on them.
    */
   static boolean isLasting(Command.ControlRecord controlRecord) {
-    return !(controlRecord instanceof Command.Watch || controlRecord instanceof Command.Clock);
+    return !(controlRecord instanceof Command.Watch
+        || controlRecord instanceof Command.Clock
+        || controlRecord instanceof Command.Horizon);
   }
 
   /** All that the lasting notices so far have come to. */
@@ -181,7 +207,9 @@ public final class CatalogStateMachine {
     if (level.isAtLeast(Level.V7)) {
       viewChanges.prepared.read(in);
     }
+    planRetentions(List::of, version);
     recapped = version;
+
     SqlException unknown =
         new SqlException(
             SqlState.OUTCOME_UNKNOWN, "this node was cut off, and missed how the definition ended");
@@ -193,15 +221,18 @@ public final class CatalogStateMachine {
 
   /** Notices that, in any order, have the same effect as all the passing ones so far. */
   List<Dated> standing() {
-    return Lists.concat(interests.standing(), clock.standing());
+    return Lists.concat(interests.standing(), Lists.concat(clock.standing(), horizons.standing()));
   }
 
   /** Puts the standing at {@code version} in place of the effect of all passing notices. */
   void restore(List<Dated> standing, long version) {
     interests.clear();
+    horizons = Horizons.NONE;
     for (Dated dated : standing) {
       if (dated.controlRecord() instanceof Command.Clock time) {
         clock = clock.set(time, dated.version());
+      } else if (dated.controlRecord() instanceof Command.Horizon step) {
+        horizons = horizons.after(step, dated.version());
       } else {
         take(dated.controlRecord(), dated.version());
       }
@@ -234,6 +265,8 @@ public final class CatalogStateMachine {
       }
       case Command.Upgrade(Level level) -> upgrade(level, version);
       case Command.Renumber renumber -> renumber(renumber, version);
+      case Command.Horizon step -> horizonSteps.add(step);
+      case Command.RestartHorizon(RelationId table) -> restarted.add(table);
       case Command.Clock time -> clock = clock.after(time, version);
       case Command.Watch watch ->
           interests.set(watch.relation(), watch.node(), watch.interest(), version);
@@ -275,6 +308,46 @@ public final class CatalogStateMachine {
     }
   }
 
+  /**
+   * Rows expire only in a version that has no other change, or a subscriber could not tell their
+   * expiry from a replace of its view, or from a large write.
+   */
+  private void moveHorizons(CatalogVersion before, long version) {
+    for (Command.Horizon step : horizonSteps) {
+      if (catalog.equals(before)
+          && restarted.isEmpty()
+          && catalog.tableDates().isForExpiry(version)
+          && catalog.tableDates().retainedFrom().containsKey(step.table())
+          && !partialVersions.holdsExpiryOf(step.table(), version)) {
+        horizons = horizons.after(step, version);
+      }
+    }
+    horizonSteps.clear();
+    restarted.clear();
+  }
+
+  /** Before level 7, each shard took back its old rows like any delete. */
+  private void planRetentions(Supplier<List<Relation.View>> views, long version) {
+    if (catalog.level().isAtLeast(Level.V7)) {
+      planner.setRetentions(
+          catalog.tableDates().retainedFrom().keySet().stream()
+              .map(id -> (Relation.Table) catalog.require(id))
+              .toList(),
+          restarted,
+          views,
+          new Suspension(Suspension.RETENTION, version - 1, version, false));
+    }
+  }
+
+  private List<Relation.View> plannedViews() {
+    return Stream.concat(
+            catalog.relations().stream()
+                .filter(Relation.View.class::isInstance)
+                .map(Relation.View.class::cast),
+            viewChanges.waiting().stream().flatMap(change -> change.views().stream()))
+        .toList();
+  }
+
   private void publish(List<Command.ControlRecord> controlRecords, long version) {
     Plan plan = planner.endEpoch();
     epochCatalog =
@@ -287,7 +360,8 @@ public final class CatalogStateMachine {
             recapped,
             upgraded,
             partialVersions,
-            clock);
+            clock,
+            horizons);
     listener.published(epochCatalog);
     listener.applied(controlRecords, version);
   }

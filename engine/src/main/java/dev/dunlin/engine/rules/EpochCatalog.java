@@ -23,7 +23,8 @@ public record EpochCatalog(
     long recapped,
     long upgraded,
     PartialVersions partialVersions,
-    VersionClock clock) {
+    VersionClock clock,
+    Horizons horizons) {
   /** Whether an epoch takes no write. The rules of the epoch before are enough to tell. */
   public boolean isSetAside(long epoch) {
     return catalog.tableDates().isForExpiry(epoch) || clock.isForTime(epoch);

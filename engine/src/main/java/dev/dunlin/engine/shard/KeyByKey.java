@@ -32,7 +32,7 @@ final class KeyByKey {
   KeyByKey(Table table, Command.Write write, long clockMicros) {
     this.table = table;
     this.write = write;
-    this.clockMicros = clockMicros;
+    this.clockMicros = table.clockFor(clockMicros);
     key = table.definition().primaryKey();
   }
 

@@ -19,6 +19,7 @@ import dev.dunlin.engine.message.RoutedOutcome;
 import dev.dunlin.engine.message.Routes;
 import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.Watches;
+import dev.dunlin.operators.state.Steps;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Level;
@@ -231,8 +232,10 @@ public final class ShardWorker {
 
   private void loaded(long through, EpochCatalog epochCatalog) {
     tables.opened(through, epochCatalog.catalog());
+    tables.openAt(through, epochCatalog.horizons());
     openEpoch = through + 1;
     flow.setTime(epochCatalog.clock().micros());
+    flow.setHorizons(epochCatalog.horizons().times());
     flow.loaded(epochCatalog.plan(), through);
     history.opened(through);
     questions.forgetBefore(through);
@@ -285,6 +288,7 @@ public final class ShardWorker {
       List<Long> winners,
       List<RelationId> widened) {
     turns.submit(() -> {
+      tables.enter(epoch, epochCatalog);
       tables.commit(winners, epoch, epochCatalog.catalog());
       rulesOfOpenEpochs.put(epoch, epochCatalog);
       enterNextEpoch(epoch);
@@ -301,9 +305,11 @@ public final class ShardWorker {
               tables.shown(table, rows, epochCatalog.catalog(), widened),
               epochCatalog));
       changes.values().forEach(footprint::addChanges);
+      showExpired(epoch, epochCatalog);
 
       feed(Routes.TABLE_STAGE, epoch);
       flow.setTime(epochCatalog.clock().micros());
+      flow.setHorizons(epochCatalog.horizons().times());
       flow.open(epoch, epochCatalog.plan(), epochCatalog.watches().views(), changes);
       queueAdvance();
     });
@@ -384,6 +390,20 @@ public final class ShardWorker {
     footprint.addInFlow(epoch, RowBytes.onHeap(rows));
   }
 
+  private void showExpired(long epoch, EpochCatalog epochCatalog) {
+    for (RelationId table : epochCatalog.horizons().times().keySet()) {
+      if (epochCatalog.watches().byRelation().containsKey(table)) {
+        Steps expired = tables.expiredIn(table, epoch)::advance;
+        expired.finish(rows ->
+            outputs.add(
+                table,
+                epoch,
+                tables.shown(table, rows.negate(), epochCatalog.catalog(), List.of()),
+                epochCatalog));
+      }
+    }
+  }
+
   private void feed(int stage, long epoch) {
     Watches watches = rulesOf(epoch).watches();
     List<Section> sections = outputs.finish(stage, epoch, rulesOf(epoch));
@@ -431,7 +451,7 @@ public final class ShardWorker {
       }
       finishedRules = epochCatalog;
       questions.finished(finished, epochCatalog);
-      tables.removeDropped(epochCatalog.catalog());
+      tables.removeDropped(finished, epochCatalog.catalog());
       if (history.finished(finished)) {
         tables.needsDate(finished);
       }
@@ -502,6 +522,11 @@ public final class ShardWorker {
     @Override
     public void scanTable(RelationId table, long epoch, Arc arc, Consumer<Batch> rows) {
       tables.scan(table, epoch, rulesOf(epoch).catalog(), arc, rows);
+    }
+
+    @Override
+    public Steps expiredRows(RelationId table, long epoch) {
+      return tables.expiredIn(table, epoch)::advance;
     }
 
     @Override

@@ -48,6 +48,7 @@ public final class ShardWrites {
       if (!(readable(command) instanceof Command.OfPiece write)) {
         return;
       }
+      tables.enter(epoch, epochCatalog);
       // A half cannot speak for the whole. Its gateway will ask each half again.
       boolean isAwaited = !replayed && write.shard().equals(shard.id());
       Command.meaningOf(command, epochCatalog.catalog().level())
@@ -66,23 +67,32 @@ public final class ShardWrites {
 
   /** The same for a {@link Command.RoutedWrites}. */
   public void applyRouted(byte[] command, long epoch, EpochCatalog epochCatalog, boolean replayed) {
-    turns.submit(() ->
-        tables.take(
-            (Command.RoutedWrites) Command.decode(command),
-            epoch,
-            epochCatalog.catalog(),
-            unusual -> {
-              if (!replayed) {
-                turns.tellEventLoop(() -> eventLoop.judged(shard.id(), epoch, unusual));
-              }
-            }));
+    turns.submit(() -> {
+      tables.enter(epoch, epochCatalog);
+      tables.take(
+          (Command.RoutedWrites) Command.decode(command),
+          epoch,
+          epochCatalog.catalog(),
+          unusual -> {
+            if (!replayed) {
+              turns.tellEventLoop(() -> eventLoop.judged(shard.id(), epoch, unusual));
+            }
+          });
+    });
   }
 
   /** Applies a logged {@link Command.Tick}. */
   public void tick(byte[] command, EpochCatalog epochCatalog) {
-    turns.submit(() ->
-        tables.tick(
-            (Command.Tick) Command.decode(command), openEpoch.getAsLong(), epochCatalog.catalog()));
+    turns.submit(() -> {
+      long epoch = openEpoch.getAsLong();
+      tables.enter(epoch, epochCatalog);
+      tables.tick((Command.Tick) Command.decode(command), epoch, epochCatalog.catalog());
+    });
+  }
+
+  /** Gives it the time by which it plans what expires next. It queues nothing. */
+  public void hearTime(long micros) {
+    tables.hearTime(micros);
   }
 
   /** It queues nothing. */

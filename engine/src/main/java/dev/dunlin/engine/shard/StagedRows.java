@@ -35,6 +35,12 @@ abstract sealed class StagedRows permits ListedRows, MatchedRows {
   /** A commit counts from the close of its epoch, and the catalog shows it only in the next. */
   boolean isCommitted;
 
+  /**
+   * Whether it is known to insert or put whole rows. Any other write could bring back a row that
+   * has expired since it was read, so it holds its table's horizon.
+   */
+  boolean isBlind;
+
   final MovePace pace = new MovePace(this);
   final Table staged;
   final List<Integer> key;

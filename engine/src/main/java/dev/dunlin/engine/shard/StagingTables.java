@@ -81,6 +81,10 @@ final class StagingTables {
     return left;
   }
 
+  boolean holdHorizonOf(RelationId table) {
+    return on(table).stream().anyMatch(stage -> stage instanceof ListedRows && !stage.isBlind);
+  }
+
   List<StagedRows> on(RelationId table) {
     return isAnyOn(table)
         ? all.stream().filter(rows -> rows.stagingTable.target().equals(table)).toList()

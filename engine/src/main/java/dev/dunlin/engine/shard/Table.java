@@ -14,11 +14,15 @@ import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
 import dev.dunlin.plan.TableOptions;
+import dev.dunlin.segment.Cutoff;
 import dev.dunlin.segment.Layout;
 import dev.dunlin.segment.LsmTree;
+import dev.dunlin.segment.SegmentSettings;
+import dev.dunlin.segment.StoreHorizon;
 import dev.dunlin.segment.TimeRange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +35,11 @@ import org.jspecify.annotations.Nullable;
 final class Table {
   private static final int MEASURED_ROWS = 4096;
 
-  private final LsmTree state;
+  /** A sample of the times that expire next reaches this part of the retention ahead. */
+  private static final int SAMPLED_PART = 32;
+
+  private final SegmentSettings settings;
+  private final StoreHorizon horizon;
   private final @Nullable Tombstones tombstones;
   private final List<Batch> openChanges = new ArrayList<>();
   private Relation.Table definition;
@@ -46,14 +54,16 @@ final class Table {
 
   private long measuredTo;
 
-  /** Present while it has a retention. */
+  // Present while it has a retention.
   private @Nullable Sweep sweep;
+  private @Nullable HorizonPace pace;
 
   Table(Relation.Table declared, Level level, LsmTree state) {
     this.level = level;
-    this.state = state;
+    settings = state.settings();
+    horizon = state.newHorizon();
     definition = RowIds.stored(declared);
-    rows = new TableRows(definition, state);
+    rows = new TableRows(definition, horizon);
     widestRow = new WidestRow(definition.id(), state);
     noTombstones = Tombstones.none(definition);
     tombstones =
@@ -67,7 +77,7 @@ final class Table {
     Relation.Table stored = RowIds.stored(declared);
     if (!stored.equals(definition)) {
       definition = stored;
-      rows = new TableRows(definition, state);
+      rows = new TableRows(definition, horizon);
       followRetention();
     }
   }
@@ -121,25 +131,87 @@ final class Table {
   }
 
   void apply(long epoch, Judge judge, Effects effects) {
-    Batch changes = judge.rows().changesOf(effects.puts());
+    Batch all = judge.rows().changesOf(effects.puts());
+    // A source's or a large write's rows were judged earlier. One may have expired on its way.
+    Batch changes = horizon.latest().kept(all);
     widestRow.note(epoch, changes);
     change(epoch, changes);
-    if (sweep != null) {
+    if (sweep != null && pace != null) {
       sweep.written(changes);
+      pace.written(epoch, changes);
     }
     effects
         .tombstones()
         .ifPresent(
             puts -> requireNonNull(tombstones).add(epoch, judge.tombstones().changesOf(puts)));
+    if (tombstones != null && changes.size() < all.size()) {
+      tombstones.rememberExpired(
+          epoch, horizon.latest().expired(all), definition, ClusterTime.UNKNOWN);
+    }
+  }
+
+  /**
+   * The time by which the age of a new row is judged. A longer retention leaves the horizon ahead.
+   */
+  long clockFor(long clockMicros) {
+    Cutoff cutoff = horizon.latest();
+    return definition
+        .options()
+        .retention()
+        .filter(kept -> kept.column() == cutoff.column())
+        .map(kept -> Math.max(clockMicros, cutoff.time() + kept.lagMicros()))
+        .orElse(clockMicros);
+  }
+
+  /** Takes the horizon of the cut that the shard is opened at. */
+  void openAt(long cut, Optional<Command.Horizon> step) {
+    horizon.moveTo(cut, cutoffOf(step));
+  }
+
+  /** Takes the horizon of an epoch, before any of its input. */
+  void enter(long epoch, Optional<Command.Horizon> step) {
+    Cutoff cutoff = cutoffOf(step);
+    if (cutoff.equals(horizon.latest())) {
+      return;
+    }
+    horizon.moveTo(epoch, cutoff);
+    if (step.isEmpty()) {
+      followRetention();
+      return;
+    }
+    requireNonNull(pace).stepped();
+    if (tombstones != null) {
+      Tombstones graves = tombstones;
+      LongRead.Slices expired = rows.expiredIn(epoch);
+      for (boolean more = true; more; ) {
+        more =
+            expired.advance(
+                old -> graves.rememberExpired(epoch, old, definition, step.get().now()));
+      }
+    }
+    rows.removeFilled(epoch);
+  }
+
+  /** It has been dropped, and every epoch that had it has finished. */
+  void release(long epoch) {
+    horizon.close(epoch);
+  }
+
+  private Cutoff cutoffOf(Optional<Command.Horizon> step) {
+    return step.map(to -> new Cutoff(requireNonNull(sweep).timeColumn(), to.micros()))
+        .orElse(Cutoff.NONE);
   }
 
   /** Adds those rows of a backup whose keys it does not have yet. */
   void load(long epoch, Batch saved) {
-    Batch all = AddedColumns.fit(saved, definition);
+    Batch all = horizon.latest().kept(AddedColumns.fit(saved, definition));
     Batch keys = all.withColumns(all.columns(definition.primaryKey()));
     Batch fresh = rows.known(rows.of(keys, Long.MAX_VALUE)).lookup(all).missingOf(all);
     widestRow.note(epoch, fresh);
     change(epoch, fresh);
+    if (pace != null) {
+      pace.written(epoch, fresh);
+    }
   }
 
   /** The same for tombstones, whose first columns are {@code keys}. */
@@ -161,19 +233,38 @@ final class Table {
     return known.withColumns(cells);
   }
 
-  /** Reports on its sweeps, if the table has a retention. */
-  void planExpiry(Consumer<ExpiryPlan.Due> out) {
-    if (sweep != null) {
-      out.accept(due(sweep.progress(rows.estimatedSize(), rows.meanRowBytes()), sweep, false));
-      if (tombstones != null) {
-        out.accept(
-            due(tombstones.sweep.progress(tombstones.rowCount(), 0), tombstones.sweep, true));
-      }
+  /** Reports on its sweeps, and gives its horizon's next step. It has a retention. */
+  ExpiryPlan.Step planExpiry(long epoch, long nowMicros, Consumer<ExpiryPlan.Due> out) {
+    TableOptions.Retention retention = definition.options().retention().orElseThrow();
+    ExpiryPlan.Progress sizes =
+        requireNonNull(sweep).progress(rows.estimatedSize(), rows.meanRowBytes());
+    ExpiryPlan.Step step =
+        requireNonNull(pace)
+            .next(
+                epoch,
+                horizon.latest().time(),
+                retention.horizon(nowMicros),
+                retention.micros() / SAMPLED_PART,
+                rows,
+                sizes);
+    out.accept(
+        new ExpiryPlan.Due(definition.id(), false, step.isCrowded() ? 0 : Long.MAX_VALUE, sizes));
+    if (tombstones != null) {
+      long earliest =
+          Math.clamp(tombstones.sweep.earliest(), Long.MIN_VALUE / 2, Long.MAX_VALUE / 2);
+      out.accept(
+          new ExpiryPlan.Due(
+              definition.id(),
+              true,
+              earliest + retention.tombstoneLagMicros(),
+              tombstones.sweep.progress(tombstones.rowCount(), 0)));
     }
+    return step;
   }
 
   /**
-   * Removes what is both in a slice and past the retention.
+   * Removes what is both in a slice and past the retention. From level 7 on, those are only
+   * tombstones, and a crowd of rows with the very time of the horizon.
    *
    * @param unstaged gives those of some rows that no large write is about to change. The others
    *     must stay until it has, or it would bring them back
@@ -184,7 +275,7 @@ final class Table {
       return;
     }
     TableOptions.Retention retention = definition.options().retention().orElseThrow();
-    long horizon = retention.horizon(clockMicros);
+    long earliestKept = retention.horizon(clockMicros);
     switch (slice) {
       case Slice.OnArc old when old.isOfTombstones() -> {
         if (tombstones != null && !now.isInDoubt()) {
@@ -194,13 +285,20 @@ final class Table {
                   old.arc(),
                   level.isAtLeast(Level.V6)
                       ? clockMicros - retention.tombstoneLagMicros()
-                      : horizon,
+                      : earliestKept,
                   tombstones::scan)
               .forEach(taken -> tombstones.expire(epoch, taken, now));
         }
       }
       case Slice.OnArc old -> {
-        for (Batch due : sweep.take(old.arc(), horizon, rows::scan)) {
+        if (level.isAtLeast(Level.V7)) {
+          if (horizon.latest().isNone() || horizon.risesIn(epoch)) {
+            return;
+          }
+          earliestKept = Math.min(earliestKept, horizon.latest().time() + 1);
+          requireNonNull(pace).swept(old.arc());
+        }
+        for (Batch due : sweep.take(old.arc(), earliestKept, rows::scan)) {
           Batch taken = level.isAtLeast(Level.V7) ? unstaged.apply(due) : due;
           if (taken.size() < due.size()) {
             sweep.stays(due);
@@ -211,7 +309,8 @@ final class Table {
           }
         }
       }
-      case Slice.Oldest oldest -> expireAsFormat4(epoch, oldest, sweep.timeColumn(), horizon, now);
+      case Slice.Oldest oldest ->
+          expireAsFormat4(epoch, oldest, sweep.timeColumn(), earliestKept, now);
     }
   }
 
@@ -231,13 +330,14 @@ final class Table {
 
   /** Its rows left no tombstones, and a replay must give the versions that were seen. */
   private void expireAsFormat4(
-      long epoch, Slice.Oldest slice, int timeColumn, long horizon, ClusterTime now) {
-    for (Batch old : new Sweep(timeColumn).take(Arc.WHOLE, horizon, rows::scan)) {
+      long epoch, Slice.Oldest slice, int timeColumn, long earliestKept, ClusterTime now) {
+    for (Batch old : new Sweep(timeColumn).take(Arc.WHOLE, earliestKept, rows::scan)) {
       change(epoch, slice.rowsEnd().before(old, definition.primaryKey(), timeColumn).negate());
     }
     if (tombstones != null && !now.isInDoubt()) {
       Layout layout = Tombstones.layout(definition);
-      for (Batch old : new Sweep(layout.timeColumn()).take(Arc.WHOLE, horizon, tombstones::scan)) {
+      for (Batch old :
+          new Sweep(layout.timeColumn()).take(Arc.WHOLE, earliestKept, tombstones::scan)) {
         tombstones.expire(
             epoch, slice.tombstonesEnd().before(old, layout.key(), layout.timeColumn()), now);
       }
@@ -253,13 +353,6 @@ final class Table {
 
   private void followRetention() {
     sweep = definition.options().retention().map(kept -> new Sweep(kept.column())).orElse(null);
-  }
-
-  private ExpiryPlan.Due due(ExpiryPlan.Progress progress, Sweep swept, boolean isOfTombstones) {
-    TableOptions.Retention retention = definition.options().retention().orElseThrow();
-    long afterMicros =
-        Math.clamp(swept.earliest(), Long.MIN_VALUE / 2, Long.MAX_VALUE / 2)
-            + (isOfTombstones ? retention.tombstoneLagMicros() : retention.lagMicros());
-    return new ExpiryPlan.Due(definition.id(), isOfTombstones, afterMicros, progress);
+    pace = sweep == null ? null : new HorizonPace(sweep.timeColumn(), settings);
   }
 }

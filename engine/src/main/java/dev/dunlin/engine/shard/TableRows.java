@@ -6,11 +6,12 @@ import dev.dunlin.core.RowBytes;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.TableOptions;
+import dev.dunlin.segment.Cutoff;
 import dev.dunlin.segment.Layout;
-import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.RowCursor;
 import dev.dunlin.segment.RowSet;
 import dev.dunlin.segment.Snapshot;
+import dev.dunlin.segment.StoreHorizon;
 import dev.dunlin.segment.TimeRange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -44,15 +45,21 @@ final class TableRows {
 
   private final Relation.Table table;
   private final List<RowSet> byAddedColumns;
+  private final StoreHorizon horizon;
   private final Batch noRows;
 
   /** The table is in its {@link RowIds#stored stored} form. */
-  TableRows(Relation.Table table, LsmTree state) {
+  TableRows(Relation.Table table, StoreHorizon horizon) {
+    this.horizon = horizon;
     this.table = table;
     noRows = Batch.empty(table.types());
     byAddedColumns =
         IntStream.rangeClosed(0, table.options().fills().size())
-            .mapToObj(added -> state.open(Store.ofTable(table.id(), added), layout(table, added)))
+            .mapToObj(added ->
+                horizon.open(
+                    Store.ofTable(table.id(), added),
+                    layout(table, added),
+                    column -> hasColumn(table, added, column) ? column : Layout.NO_TIME))
             .toList();
   }
 
@@ -63,7 +70,7 @@ final class TableRows {
                 .options()
                 .retention()
                 .map(TableOptions.Retention::column)
-                .filter(column -> column < AddedColumns.firstWidth(table) + addedColumns)
+                .filter(column -> hasColumn(table, addedColumns, column))
                 .orElse(Layout.NO_TIME));
   }
 
@@ -124,10 +131,52 @@ final class TableRows {
   }
 
   LongRead.Slices scanInSlices(long version) {
+    return inSlices(byAddedColumns.stream().map(rows -> rows.at(version)).toList());
+  }
+
+  /** The rows that the horizon has passed in an epoch. */
+  LongRead.Slices expiredIn(long epoch) {
+    List<Snapshot> expired = new ArrayList<>();
+    for (int added = 0; added < byAddedColumns.size() && horizon.risesIn(epoch); added++) {
+      if (hasColumn(table, added, horizon.at(epoch).column())) {
+        expired.add(byAddedColumns.get(added).expiringIn(epoch));
+      } else if (fillExpiresIn(epoch)) {
+        expired.add(byAddedColumns.get(added).at(epoch - 1));
+      }
+    }
+    return inSlices(expired);
+  }
+
+  /** Takes back the rows that expire in an epoch and are stored with no time to hide them by. */
+  void removeFilled(long epoch) {
+    for (int added = 0;
+        !hasColumn(table, added, horizon.at(epoch).column()) && fillExpiresIn(epoch);
+        added++) {
+      RowSet rows = byAddedColumns.get(added);
+      List<Batch> old = new ArrayList<>();
+      rows.latest().scan(Arc.WHOLE, old::add);
+      old.forEach(some -> rows.add(epoch, some.negate()));
+    }
+  }
+
+  /** Whether the horizon passes the time that the older rows got when the event time was added. */
+  private boolean fillExpiresIn(long epoch) {
+    Cutoff cutoff = horizon.at(epoch);
+    return table.options().fills().get(cutoff.column() - AddedColumns.firstWidth(table)).cell()
+            instanceof Long time
+        && time < cutoff.time()
+        && time >= horizon.at(epoch - 1).time();
+  }
+
+  private static boolean hasColumn(Relation.Table table, int addedColumns, int column) {
+    return column < AddedColumns.firstWidth(table) + addedColumns;
+  }
+
+  private LongRead.Slices inSlices(List<Snapshot> stores) {
     Deque<RowCursor> left = new ArrayDeque<>();
-    byAddedColumns.forEach(rows -> left.add(rows.at(version).cursor(Arc.WHOLE)));
+    stores.forEach(rows -> left.add(rows.cursor(Arc.WHOLE)));
     return out -> {
-      if (!left.getFirst().advance(widening(out))) {
+      if (!left.isEmpty() && !left.getFirst().advance(widening(out))) {
         left.removeFirst();
       }
       return !left.isEmpty();

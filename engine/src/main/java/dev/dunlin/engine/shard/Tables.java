@@ -24,6 +24,8 @@ import dev.dunlin.engine.message.RoutedRows;
 import dev.dunlin.engine.message.Slice;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.CatalogVersion;
+import dev.dunlin.engine.rules.EpochCatalog;
+import dev.dunlin.engine.rules.Horizons;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Level;
@@ -46,6 +48,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -77,7 +80,11 @@ final class Tables {
   private DeduplicationStore deduplicationStore;
   private EpochDates dates;
   private CatalogVersion followed = CatalogVersion.EMPTY;
+  private Horizons horizons = Horizons.NONE;
   private long clockMicros;
+
+  /** The time that the node has last heard of. It is not logged, so it only advises. */
+  private volatile long heardMicros;
 
   /** The last epoch in which the shard kept something that is to last for a set time. */
   private long lastToDate;
@@ -102,6 +109,7 @@ final class Tables {
     clockMicros = 0;
     clock.latest().scan(Arc.WHOLE, rows -> clockMicros += Arrays.stream(rows.weights()).sum());
     lastToDate = deduplicationStore.isEmpty() ? 0 : cut;
+    tables.values().forEach(table -> table.release(cut));
     tables.clear();
     measured.clear();
     stagingTables.clear();
@@ -112,6 +120,28 @@ final class Tables {
         deduplicationStore.openAnswersOf(relation.id());
       }
     }
+  }
+
+  /** Takes the horizons of that cut. */
+  void openAt(long cut, Horizons ofCut) {
+    horizons = ofCut;
+    tables.forEach((id, table) -> table.openAt(cut, ofCut.lastStepOf(id)));
+  }
+
+  /** To be called before each logged input of an epoch, and before its close. */
+  void enter(long epoch, EpochCatalog epochCatalog) {
+    if (!horizons.equals(epochCatalog.horizons())) {
+      horizons = epochCatalog.horizons();
+      CatalogVersion catalog = epochCatalog.catalog();
+      follow(catalog);
+      horizons.times().keySet().forEach(id -> table(id, catalog));
+      tables.forEach((id, table) -> table.enter(epoch, horizons.lastStepOf(id)));
+    }
+  }
+
+  /** Any thread may call. */
+  void hearTime(long micros) {
+    heardMicros = micros;
   }
 
   /** Takes a piece from the log. If somebody waits for it, {@code answer} hears by the close. */
@@ -370,6 +400,9 @@ final class Tables {
     KeyByKey piece = new KeyByKey(table, write, clockMicros);
     Batch rows = piece.rowsOn(shard);
     Batch all = into.takenOf(rows);
+    into.isBlind =
+        write.mutation() instanceof Mutation.Insert
+            || (write.mutation() instanceof Mutation.Put put && !put.isPartial());
     // Only the pieces of a Put may share a key. Each lies over the ones before it.
     ListedRows under =
         write.mutation() instanceof Mutation.Put && into instanceof ListedRows own ? own : null;
@@ -619,9 +652,15 @@ final class Tables {
       }
     });
     List<ExpiryPlan.Due> sweeps = new ArrayList<>();
-    tables.values().forEach(table -> table.planExpiry(sweeps::add));
+    Map<RelationId, ExpiryPlan.Step> steps = new TreeMap<>();
+    for (RelationId id : new TreeSet<>(catalog.tableDates().retainedFrom().keySet())) {
+      ExpiryPlan.Step step = table(id, catalog).planExpiry(epoch, heardMicros, sweeps::add);
+      steps.put(id, stagingTables.holdHorizonOf(id) ? ExpiryPlan.Step.HELD : step);
+    }
     expiryPlan =
         new ExpiryPlan(
+            epoch,
+            steps,
             sweeps,
             deduplicationStore.sweepProgress(),
             deduplicationStore.earliestEpoch(),
@@ -703,6 +742,12 @@ final class Tables {
     };
   }
 
+  /** The stored rows that a table's horizon has passed in an unfinished epoch. */
+  LongRead.Slices expiredIn(RelationId id, long epoch) {
+    Table table = tables.get(id);
+    return table == null ? _ -> false : table.rows().expiredIn(epoch);
+  }
+
   OptionalLong oldUses(List<WriteId> names, long upgraded) {
     return deduplicationStore.oldUses(names, upgraded);
   }
@@ -711,7 +756,12 @@ final class Tables {
     return deduplicationStore.bytes();
   }
 
-  void removeDropped(CatalogVersion catalog) {
+  void removeDropped(long finished, CatalogVersion catalog) {
+    tables.forEach((id, table) -> {
+      if (catalog.isDropped(id)) {
+        table.release(finished);
+      }
+    });
     tables.keySet().removeIf(catalog::isDropped);
     widestRowBytes.keySet().removeIf(catalog::isDropped);
     measured.removeIf(catalog::isDropped);

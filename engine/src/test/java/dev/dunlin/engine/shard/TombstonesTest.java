@@ -17,6 +17,7 @@ import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RetentionZone;
 import dev.dunlin.plan.TableOptions;
+import dev.dunlin.segment.TimeRange;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
@@ -47,6 +48,7 @@ class TombstonesTest {
                   List.of()));
 
   private final Table table = new Table(DECLARED, Level.NEWEST, SavedTree.empty());
+  private long epoch = 1;
 
   @Test
   void aDeleteUnderASlowClockOutlastsTheRevisionsBeforeIt() {
@@ -58,7 +60,7 @@ class TombstonesTest {
     expire(new ClusterTime(last, last));
 
     put(1, 4, NOW, last);
-    assertThat(table.rows().estimatedSize()).isZero();
+    assertThat(rowCount()).isZero();
   }
 
   @Test
@@ -69,7 +71,7 @@ class TombstonesTest {
     expire(new ClusterTime(later, later));
 
     put(1, 4, later, later);
-    assertThat(table.rows().estimatedSize()).isOne();
+    assertThat(rowCount()).isOne();
   }
 
   @ParameterizedTest
@@ -94,7 +96,7 @@ class TombstonesTest {
     expire(new ClusterTime(last, last));
 
     put(1, 4, last + ahead, last);
-    assertThat(table.rows().estimatedSize()).isZero();
+    assertThat(rowCount()).isZero();
   }
 
   @Test
@@ -105,12 +107,12 @@ class TombstonesTest {
     long last = gone + RETENTION;
     expire(new ClusterTime(last, last));
     put(1, 1, gone, last);
-    assertThat(table.rows().estimatedSize()).isZero();
+    assertThat(rowCount()).isZero();
 
     long later = last + SECOND;
     expire(new ClusterTime(later, later));
     put(1, 1, later, later);
-    assertThat(table.rows().estimatedSize()).isOne();
+    assertThat(rowCount()).isOne();
   }
 
   @Test
@@ -118,9 +120,9 @@ class TombstonesTest {
     put(1, 2, NOW, NOW);
     long gone = NOW + RETENTION + SECOND;
     expire(new ClusterTime(gone, gone));
-    assertThat(table.rows().estimatedSize()).isZero();
+    assertThat(rowCount()).isZero();
     put(1, 2, gone, gone);
-    assertThat(table.rows().estimatedSize()).isOne();
+    assertThat(rowCount()).isOne();
   }
 
   @Test
@@ -141,10 +143,10 @@ class TombstonesTest {
                 });
     Command.Tick tick = (Command.Tick) Command.decode(logged.toBytes());
     table.expire(1, tick.slices().getFirst(), gone, tick.time(), rows -> rows);
-    assertThat(table.rows().estimatedSize()).isZero();
+    assertThat(rowCount()).isZero();
 
     put(1, 1, gone, gone);
-    assertThat(table.rows().estimatedSize()).isOne();
+    assertThat(rowCount()).isOne();
   }
 
   private void put(long weight, long revision, long atMicros, long clockMicros) {
@@ -152,16 +154,24 @@ class TombstonesTest {
         new Mutation.Put(
             new BatchBuilder(DECLARED.types(), 1).add(weight, 1L, revision, atMicros).build());
     Judge judge = table.judgeFor(put.rows());
-    table.apply(1, judge, judge.effectsOf(put, clockMicros));
+    table.apply(epoch, judge, judge.effectsOf(put, clockMicros));
   }
 
   private void expire(ClusterTime now) {
-    table.planExpiry(due ->
-        table.expire(
-            1,
-            new Slice.OnArc(due.table(), due.isOfTombstones(), Arc.WHOLE),
-            now.earliestMicros(),
-            now,
-            rows -> rows));
+    long horizon =
+        table.definition().options().retention().orElseThrow().horizon(now.earliestMicros());
+    table.enter(++epoch, Optional.of(new Command.Horizon(DECLARED.id(), horizon, now)));
+    table.expire(
+        epoch,
+        new Slice.OnArc(DECLARED.id(), true, Arc.WHOLE),
+        now.earliestMicros(),
+        now,
+        rows -> rows);
+  }
+
+  private long rowCount() {
+    long[] count = {0};
+    table.rows().scan(Arc.WHOLE, TimeRange.ALL, rows -> count[0] += rows.size());
+    return count[0];
   }
 }

@@ -108,7 +108,8 @@ class WeighingTest {
         0,
         epoch,
         epochCatalog.partialVersions(),
-        epochCatalog.clock());
+        epochCatalog.clock(),
+        epochCatalog.horizons());
   }
 
   @Test
@@ -116,7 +117,8 @@ class WeighingTest {
     BatchBuilder rows = new BatchBuilder(RandomPlans.TABLE_TYPES, 0);
     LongStream.range(0, 20_000)
         .forEach(key -> rows.add(1, key, 2L, 3L, key == 7 ? "x".repeat(ROW_BYTES) : ""));
-    new TableRows((Relation.Table) catalog.require(TABLE), saved.tree()).add(2, rows.build());
+    new TableRows((Relation.Table) catalog.require(TABLE), saved.tree().newHorizon())
+        .add(2, rows.build());
     tables = new Tables(shard, saved.reopenAt(2));
     tables.opened(2, catalog);
 

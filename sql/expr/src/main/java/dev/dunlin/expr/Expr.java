@@ -55,6 +55,9 @@ public sealed interface Expr {
     }
   }
 
+  /** The horizon of the table with this number, at the version that a query reads. */
+  record TableHorizon(int table, Type type) implements Expr {}
+
   /** This expression with each leaf, which is anything but a call, replaced. */
   default Expr mapLeaves(UnaryOperator<Expr> change) {
     if (this instanceof Call call) {

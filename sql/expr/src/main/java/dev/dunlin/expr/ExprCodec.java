@@ -31,6 +31,7 @@ public final class ExprCodec {
               .writeList(call.arguments(), ExprCodec::write);
       case Expr.Parameter parameter -> out.writeByte(PARAMETER).writeInt(parameter.index());
       case Expr.ReadVersion _ -> out.writeByte(READ_VERSION);
+      case Expr.TableHorizon _ -> throw new IllegalArgumentException("a horizon has no value yet");
       case Expr.VersionTime _ -> out.writeByte(VERSION_TIME);
     }
   }

@@ -1,6 +1,7 @@
 package dev.dunlin.expr;
 
 import dev.dunlin.core.Type;
+import dev.dunlin.expr.function.PlanFunctions;
 import dev.dunlin.expr.function.Resolution;
 import dev.dunlin.expr.value.Texts;
 import dev.dunlin.expr.value.Types;
@@ -22,6 +23,7 @@ public final class ExprText {
       case Expr.Input input -> names.apply(input.index());
       case Expr.Parameter parameter -> "$" + (parameter.index() + 1);
       case Expr.ReadVersion _ -> "_version";
+      case Expr.TableHorizon _ -> "retention_horizon()";
       case Expr.VersionTime _ -> "now()";
       case Expr.Literal literal -> describe(literal.type(), literal.cell());
       case Expr.Call call -> describeCall(call, names);
@@ -54,7 +56,8 @@ public final class ExprText {
               + " IN ("
               + String.join(", ", parts.subList(1, parts.size()))
               + "))";
-      case Ops.LIMIT_GROWTH, Ops.AS_DEFINED -> parts.getFirst();
+      case Ops.LIMIT_GROWTH, Ops.AS_DEFINED, PlanFunctions.WINDOW_BOUND, PlanFunctions.NO_WINDOW ->
+          parts.getFirst();
       case Ops.CAST -> parts.getFirst() + "::" + Types.fullName(call.type());
       case Ops.CASE -> {
         StringBuilder text = new StringBuilder("CASE");

@@ -3,7 +3,6 @@ package dev.dunlin.plan;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
-import dev.dunlin.expr.TimeBounds;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -128,7 +127,14 @@ public final class Rels {
   /** Whether a one-off query's rows depend on the version that it reads. */
   public static boolean needsVersion(Rel rel) {
     return !relations(rel).isEmpty()
-        || !mapExpressions(rel, expr -> TimeBounds.at(0, expr)).equals(rel);
+        || !mapExpressions(
+                rel,
+                expr ->
+                    expr.mapLeaves(leaf ->
+                        leaf instanceof Expr.VersionTime || leaf instanceof Expr.TableHorizon
+                            ? new Expr.Literal(leaf.type(), null)
+                            : leaf))
+            .equals(rel);
   }
 
   /** The tables and views that a plan reads, each once. */

@@ -64,8 +64,7 @@ public final class LsmTree {
 
   private record Due(Generation generation, Memtable memtable) {}
 
-  final SegmentSettings settings;
-
+  private final SegmentSettings settings;
   private final PageCache cache = new PageCache(Long.MAX_VALUE);
   private final OpenSegments files;
   private final Deque<SegmentManifest> offered = new ArrayDeque<>();
@@ -142,6 +141,10 @@ public final class LsmTree {
 
   void closeHorizon(StoreHorizon horizon, long epoch) {
     horizons.replace(horizon, epoch);
+  }
+
+  long filesCut() {
+    return files.manifest().cut();
   }
 
   /** No earlier version is read, or has its rows or its checkpoint still to come. */
@@ -337,6 +340,10 @@ public final class LsmTree {
     return cache.bytes();
   }
 
+  public SegmentSettings settings() {
+    return settings;
+  }
+
   /** Releases its manifests. Nothing may be read afterwards. */
   public void close() {
     offered.forEach(manifest -> manifest.release().run());
@@ -407,8 +414,13 @@ public final class LsmTree {
   }
 
   Sources sources(
-      long store, Layout layout, long version, TimeRange times, @Nullable StoreHorizon horizon) {
-    if (version < readableFrom) {
+      long store,
+      Layout layout,
+      long version,
+      TimeRange times,
+      StoreHorizon.@Nullable OfStore horizon) {
+    // An epoch whose rows are still being added can be read by those who add them.
+    if (version < readableFrom && version <= earliestVersionInUse()) {
       throw new AssertionError("version %d was read after %d".formatted(version, readableFrom));
     }
     int column = layout.timeColumn();
@@ -417,7 +429,7 @@ public final class LsmTree {
     for (Memtable memtable : memtablesByStore.getOrDefault(store, List.of())) {
       memtable.addSources(version, cache, runs, recents);
     }
-    Cutoffs cutoffs = new Cutoffs(horizon == null ? Cutoff.NONE : horizon.at(version));
+    Cutoffs cutoffs = new Cutoffs(horizon == null ? Cutoff.NONE : horizon.cutoffAt(version));
     files.addCutoffs(store, cutoffs);
     if (horizon != null) {
       horizon.forEachEnded(

@@ -14,14 +14,14 @@ public final class RowSet {
   private final long store;
   private final Layout layout;
   private final boolean keepsVersions;
-  private final @Nullable StoreHorizon horizon;
+  private final StoreHorizon.@Nullable OfStore horizon;
 
   RowSet(
       LsmTree tree,
       long store,
       Layout layout,
       boolean keepsVersions,
-      @Nullable StoreHorizon horizon) {
+      StoreHorizon.@Nullable OfStore horizon) {
     this.horizon = horizon;
     this.tree = tree;
     this.store = store;
@@ -88,10 +88,11 @@ public final class RowSet {
   public Snapshot expiringIn(long epoch) {
     Cutoff before = cutoffAt(epoch - 1);
     Cutoff now = cutoffAt(epoch);
-    check(now.column() == layout.timeColumn(), "a store expires by another column than its time");
+    // Its time column may have changed since.
+    RowSet then = new RowSet(tree, store, layout.withTime(now.column()), keepsVersions, horizon);
     // The least long stands for NULL.
     long from = Math.max(Long.MIN_VALUE + 1, now.covers(before) ? before.time() : Long.MIN_VALUE);
-    return at(epoch - 1).within(new TimeRange(from, now.time() - 1)).expiring();
+    return then.at(epoch - 1).within(new TimeRange(from, now.time() - 1)).expiring();
   }
 
   KeyFilter keyFilter() {
@@ -99,11 +100,11 @@ public final class RowSet {
   }
 
   SegmentSettings settings() {
-    return tree.settings;
+    return tree.settings();
   }
 
-  Cutoff cutoffAt(long version) {
-    return horizon == null ? Cutoff.NONE : horizon.at(version);
+  public Cutoff cutoffAt(long version) {
+    return horizon == null ? Cutoff.NONE : horizon.cutoffAt(version);
   }
 
   Sources sources(long version, TimeRange times) {

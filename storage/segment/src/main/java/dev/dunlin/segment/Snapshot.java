@@ -145,9 +145,19 @@ public final class Snapshot {
     return sum(RunInfo::length, _ -> 0) / Math.max(1, sum(RunInfo::rowCount, _ -> 0));
   }
 
-  /** The sum of all weights. It counts discarded rows, and a split's other half, until merges. */
+  /** About the sum of all weights. It counts a split's other half, until merges. */
   public long estimatedWeight() {
-    return sum(RunInfo::weight, recent -> recent.weight(version));
+    Cutoff cutoff = rows.cutoffAt(version);
+    return sum(
+        run -> unexpired(run.weight(), run.timesIn(cutoff.column()), cutoff),
+        recent ->
+            unexpired(recent.weight(version), recent.times(version, cutoff.column()), cutoff));
+  }
+
+  private static long unexpired(long weight, TimeRange times, Cutoff cutoff) {
+    return times.earliest() == Long.MIN_VALUE
+        ? weight
+        : weight - (long) ((double) weight * times.shareBefore(cutoff.time()));
   }
 
   /** Bounds of the rows' times, which may be loose. {@link TimeRange#NONE} if there are no rows. */

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import java.util.function.ObjLongConsumer;
 
 /**
@@ -21,8 +22,38 @@ import java.util.function.ObjLongConsumer;
 public final class StoreHorizon {
   private record Step(long epoch, Cutoff cutoff) {}
 
+  /** The horizon in the columns of one store. */
+  final class OfStore {
+    private final Layout layout;
+    private final IntUnaryOperator placeOf;
+
+    private OfStore(Layout layout, IntUnaryOperator placeOf) {
+      this.layout = layout;
+      this.placeOf = placeOf;
+    }
+
+    Cutoff cutoffAt(long version) {
+      return placed(at(version));
+    }
+
+    /** Gives each cutoff that has been given up after the files' cut, with the epoch of that. */
+    void forEachEnded(long filesCut, long version, ObjLongConsumer<Cutoff> out) {
+      if (!ended.isEmpty()) {
+        ended.removeIf(step -> step.epoch() <= filesCut);
+        ended.stream()
+            .filter(step -> step.epoch() <= version)
+            .forEach(step -> out.accept(placed(step.cutoff()), step.epoch()));
+      }
+    }
+
+    private Cutoff placed(Cutoff cutoff) {
+      int place = cutoff.isNone() ? Layout.NO_TIME : placeOf.applyAsInt(cutoff.column());
+      return place == Layout.NO_TIME ? Cutoff.NONE : new Cutoff(place, cutoff.time());
+    }
+  }
+
   private final LsmTree tree;
-  private final Map<Long, Layout> stores = new TreeMap<>();
+  private final Map<Long, OfStore> stores = new TreeMap<>();
 
   /** Oldest first, back to the one that the earliest readable version has. */
   private final List<Step> steps = new ArrayList<>(List.of(new Step(0, Cutoff.NONE)));
@@ -36,8 +67,18 @@ public final class StoreHorizon {
 
   /** As {@link LsmTree#open}. Only the stores that have been opened here free their disk. */
   public RowSet open(long store, Layout layout) {
-    stores.put(store, layout);
-    return new RowSet(tree, store, layout, true, this);
+    return open(store, layout, column -> column);
+  }
+
+  /**
+   * The same for a store with other columns than the cutoffs name.
+   *
+   * @param placeOf where it has each of those, or {@link Layout#NO_TIME}, which lets no row expire
+   */
+  public RowSet open(long store, Layout layout, IntUnaryOperator placeOf) {
+    OfStore own = new OfStore(layout, placeOf);
+    stores.put(store, own);
+    return new RowSet(tree, store, layout, true, own);
   }
 
   /**
@@ -47,14 +88,19 @@ public final class StoreHorizon {
    * again. It must be set before its epoch adds any row, and after all earlier epochs have.
    */
   public void moveTo(long epoch, Cutoff cutoff) {
+    if (epoch <= tree.filesCut()) {
+      // The tree has just started from those files, which have all earlier cutoffs.
+      steps.clear();
+      steps.add(new Step(0, cutoff));
+      return;
+    }
     Cutoff last = latest();
     if (cutoff.equals(last)) {
       return;
     }
     check(epoch >= steps.getLast().epoch(), "a horizon is moved in a past epoch");
     if (!cutoff.covers(last)) {
-      record(epoch, last);
-      stores.keySet().forEach(store -> tree.closeMemtable(store, epoch));
+      record(epoch, last, true);
       ended.add(new Step(epoch, last));
     }
     steps.add(new Step(epoch, cutoff));
@@ -89,22 +135,20 @@ public final class StoreHorizon {
   /** All rows from one cut up to the next have been added. */
   void recordAt(long lastCut, long cut) {
     if (!at(lastCut).covers(at(cut))) {
-      record(cut, at(cut));
+      record(cut, at(cut), false);
     }
   }
 
-  /** Gives each cutoff that has been given up after the files' cut, with the epoch of that. */
-  void forEachEnded(long filesCut, long version, ObjLongConsumer<Cutoff> out) {
-    if (!ended.isEmpty()) {
-      ended.removeIf(step -> step.epoch() <= filesCut);
-      ended.stream()
-          .filter(step -> step.epoch() <= version)
-          .forEach(step -> out.accept(step.cutoff(), step.epoch()));
-    }
-  }
-
-  private void record(long epoch, Cutoff cutoff) {
-    stores.forEach((store, layout) ->
-        tree.memtable(store, layout.withTime(cutoff.column()), epoch).discardBefore(cutoff.time()));
+  private void record(long epoch, Cutoff cutoff, boolean isLast) {
+    stores.forEach((store, own) -> {
+      Cutoff placed = own.placed(cutoff);
+      if (!placed.isNone()) {
+        tree.memtable(store, own.layout.withTime(placed.column()), epoch)
+            .discardBefore(placed.time());
+        if (isLast) {
+          tree.closeMemtable(store, epoch);
+        }
+      }
+    });
   }
 }

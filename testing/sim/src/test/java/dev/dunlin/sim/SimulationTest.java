@@ -92,6 +92,17 @@ class SimulationTest {
   }
 
   @Test
+  void windowsThatExpireKeepThePromises() {
+    Simulation.Options options =
+        new Simulation.Options(
+            Optional.empty(), Optional.empty(), Optional.of(Workload.Mix.WINDOWS));
+    Seeds seeds = Seeds.run(0, SEEDS / 5, options, System.out);
+
+    assertThat(seeds.failures()).isEmpty();
+    assertThat(seeds.tallies()).containsKeys("results compared", "rows expired");
+  }
+
+  @Test
   void revisionsAndRetentionKeepThePromises() {
     Simulation.Options options =
         new Simulation.Options(

@@ -105,6 +105,11 @@ public final class AggregateLayout {
     return 1 + bags.size() + countedBags.size();
   }
 
+  /** The parts that travel, and then any summaries. */
+  public int storeCount() {
+    return partCount() + (summaries == null ? 0 : 1);
+  }
+
   /** The part that carries only the number of a bag's values, or -1 if more is needed of them. */
   public int countPartOf(int bagPart) {
     int place = countedBags.indexOf(bags.get(bagPart - 1));

@@ -143,6 +143,11 @@ public final class AggregateState implements OperatorState, Warmable {
   }
 
   @Override
+  public void expire(long time) {
+    caches.forEach(each -> each.expire(time));
+  }
+
+  @Override
   public void shrink() {
     caches.forEach(KeyCache::shrink);
   }

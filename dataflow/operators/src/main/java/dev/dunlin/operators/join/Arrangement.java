@@ -50,6 +50,10 @@ public final class Arrangement {
   private Arc cached = Arc.EMPTY;
   private long bytesMax = UNLIMITED_BYTES;
   private long cacheVersion;
+
+  /** The epoch whose expired rows the cache has yet to lose, or the highest long. */
+  private long expiryEpoch = Long.MAX_VALUE;
+
   private long fillCreditRows;
 
   /** What reads have paid for a cache, less what changes have cost it. */
@@ -83,7 +87,7 @@ public final class Arrangement {
   }
 
   /** A read that is under way goes on. */
-  private void dropCache() {
+  public void dropCache() {
     cache = null;
     cached = Arc.EMPTY;
     fillCreditRows = 0;
@@ -128,6 +132,23 @@ public final class Arrangement {
     account(-rows.size());
   }
 
+  /** Tells that stored rows expire in an epoch. It must get there before any later one is told. */
+  public void expiresIn(long epoch) {
+    expiryEpoch = epoch;
+  }
+
+  private void expireThrough(long version) {
+    if (expiryEpoch <= version) {
+      RowCache rows = cache;
+      if (rows != null) {
+        stored
+            .expiringIn(expiryEpoch)
+            .forEachRemaining(old -> rows.add(cached.select(old, key).negate()));
+      }
+      expiryEpoch = Long.MAX_VALUE;
+    }
+  }
+
   private void account(long gainRows) {
     balanceRows = Math.min(balanceMax(), balanceRows + gainRows);
     if (balanceRows <= -balanceMax()) {
@@ -140,6 +161,7 @@ public final class Arrangement {
   void advanceTo(long version) {
     check(version >= cacheVersion, "a join goes back from %d to %d", cacheVersion, version);
     cacheVersion = version;
+    expireThrough(version);
     while (!waiting.isEmpty() && waiting.getFirst().epoch() <= version) {
       Batch rows = waiting.removeFirst().rows();
       if (cache != null) {

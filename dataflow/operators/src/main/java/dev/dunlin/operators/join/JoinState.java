@@ -107,16 +107,29 @@ public final class JoinState {
    * an inner join can go by its right side.
    */
   public void beginSnapshot(long version, Arc arc, boolean byLeft) {
+    rest(version);
+    snapshot(byLeft ? spec.left : spec.right, (byLeft ? left : right).scan(arc), spec.givesPairs());
+    List<Column> padding = Batch.nulls(spec.left.types(), 1);
+    if (spec.right.standsAlone()
+        && arc.holds(Hashing.hash(spec.left.key().stream().map(padding::get).toList(), 1)[0])) {
+      snapshot(spec.right, right.scan(Arc.WHOLE), false);
+    }
+  }
+
+  /**
+   * The same for the joined rows that go with those of a side that expire in an epoch. The other
+   * side's rows never show alone.
+   */
+  public void beginExpiring(long expiryEpoch, boolean isLeft, Iterator<Batch> expiring) {
+    rest(expiryEpoch - 1);
+    snapshot(isLeft ? spec.left : spec.right, expiring, spec.givesPairs());
+  }
+
+  private void rest(long version) {
     check(tasks.isEmpty(), "a snapshot of a join in the middle of an epoch");
     epoch = version;
     left.advanceTo(version);
     right.advanceTo(version);
-    snapshot(byLeft ? spec.left : spec.right, arc, spec.givesPairs());
-    List<Column> padding = Batch.nulls(spec.left.types(), 1);
-    if (spec.right.standsAlone()
-        && arc.holds(Hashing.hash(spec.left.key().stream().map(padding::get).toList(), 1)[0])) {
-      snapshot(spec.right, Arc.WHOLE, false);
-    }
   }
 
   /** How many pairs its changes have tried. */
@@ -142,9 +155,9 @@ public final class JoinState {
     return count;
   }
 
-  private void snapshot(JoinSide side, Arc arc, boolean givesPairs) {
+  private void snapshot(JoinSide side, Iterator<Batch> stored, boolean givesPairs) {
     forEach(
-        arrangement(side).scan(arc),
+        stored,
         rows -> {
           Probe probe = givesPairs ? probe(side, rows) : firstMatches(side, rows);
           run(probe, givesPairs, false, out -> spec.emitShown(side, rows, probe.matches, out));

@@ -3,6 +3,7 @@ package dev.dunlin.operators.join;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 
@@ -16,6 +17,11 @@ public interface StoredRows {
 
   /** The rows whose keys hash onto an arc. */
   Iterator<Batch> scan(Arc arc, long version);
+
+  /** The rows that leave in an epoch with no retraction, as the version before has them. */
+  default Iterator<Batch> expiringIn(long epoch) {
+    return Collections.emptyIterator();
+  }
 
   /** About as many rows as there are, and not fewer. */
   long rowCount();

@@ -3,6 +3,7 @@ package dev.dunlin.operators.rewrite;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.function.EventTime;
 import dev.dunlin.plan.AggregateCall;
 import dev.dunlin.plan.JoinConditions;
 import dev.dunlin.plan.Rel;
@@ -217,7 +218,8 @@ final class JoinFaults {
     if (mayMatchMany) {
       AggregateCall anyMark =
           new AggregateCall(AggregateCall.Kind.MAX, mark, false, Ops.TRUE, Type.BOOLEAN);
-      rows = new Rel.Aggregate(rows, probeColumns, List.of(anyMark, ErrorExprs.count(fault)));
+      rows =
+          new Rel.Aggregate(rows, asKeys(probeColumns), List.of(anyMark, ErrorExprs.count(fault)));
       fault = ErrorExprs.any(List.of(new Expr.Input(probes.width() + 1, Type.BIGINT)));
     }
     Expr unmatched = ErrorExprs.test(Ops.IS_NULL, List.of(mark));
@@ -243,7 +245,9 @@ final class JoinFaults {
     IntStream.range(0, read.size()).filter(at -> right.risks(read.get(at))).forEach(fallible::set);
     Rel groups =
         new Rel.Aggregate(
-            right.rel(), read, List.of(ErrorExprs.count(ErrorExprs.any(right.faultColumns()))));
+            right.rel(),
+            asKeys(read),
+            List.of(ErrorExprs.count(ErrorExprs.any(right.faultColumns()))));
     Carried distinct = new Carried(groups, read.size(), faults, fallible, new BitSet());
 
     List<Rel.JoinKey> keys = new ArrayList<>();
@@ -275,5 +279,9 @@ final class JoinFaults {
     BitSet both = (BitSet) left.clone();
     right.stream().forEach(index -> both.set(offset + index));
     return both;
+  }
+
+  private static List<Expr> asKeys(List<Expr> columns) {
+    return columns.stream().map(EventTime::markNoWindow).toList();
   }
 }

@@ -3,6 +3,8 @@ package dev.dunlin.operators.rewrite;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Failures;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.function.EventTime;
+import dev.dunlin.expr.function.PlanFunctions;
 import dev.dunlin.plan.AggregateCall;
 import dev.dunlin.plan.FilterPushdown;
 import dev.dunlin.plan.Rel;
@@ -47,9 +49,9 @@ final class Slices {
         .flatMap(List::stream)
         .forEach(expr -> slices.collect(expr, false));
 
+    List<Expr> finer = slices.shared.stream().map(part -> asKey(part, keys)).toList();
     // With no key there would be a group even for no rows.
-    TwoSteps steps =
-        new TwoSteps(slices.shared.isEmpty() ? List.of(Ops.TRUE) : slices.shared, calls);
+    TwoSteps steps = new TwoSteps(finer.isEmpty() ? List.of(Ops.TRUE) : finer, calls);
     Rel partials = steps.first(FilterPushdown.filter(repeat.input(), early));
     UnaryOperator<Expr> lift = expr -> slices.lift(expr, partials.types().size());
     Rel copies = new Rel.Repeat(partials, lift.apply(repeat.count()));
@@ -60,6 +62,13 @@ final class Slices {
 
   private boolean isShared(Expr expr) {
     return !expr.inputs().get(number);
+  }
+
+  /** The finer groups may expire as windows only if those that they add up to do. */
+  private static Expr asKey(Expr part, List<Expr> keys) {
+    boolean isBound =
+        part instanceof Expr.Call call && call.function().equals(PlanFunctions.WINDOW_BOUND);
+    return isBound || keys.contains(part) ? part : EventTime.markNoWindow(part);
   }
 
   /** A part that might fail stays inside a conditional form, which may never compute it. */

@@ -45,6 +45,7 @@ public final class KeyCache {
   /** Fewer keys with no rows are not worth a pass over the table. */
   private static final int EMPTIED_KEYS_MIN = 16;
 
+  private static final int GROWTH_PART_MIN = 8;
   private static final int IDLE_AGES_MAX = 2;
   private static final int RELUCTANCE_MAX = 64;
   private static final int SAMPLES = 16;
@@ -65,6 +66,7 @@ public final class KeyCache {
   /** Every key that a later epoch has changed is in the table. Unknown until the next call. */
   private long intactAfter = UNKNOWN;
 
+  private int sizeAfterExpiry;
   private long emptiedCount;
   private long calls;
   private long callsWhenAged;
@@ -283,7 +285,7 @@ public final class KeyCache {
 
   /**
    * Hears of the keys that a call has used, and lets go of those with no rows once they may be half
-   * of all. Under a retention, whole windows would otherwise stay until they had gone quiet.
+   * of all. Windows that expiry wears down would otherwise stay until they had gone quiet.
    */
   public void dropEmptied(int[] used, IntPredicate hasRows) {
     for (int id : used) {
@@ -295,6 +297,22 @@ public final class KeyCache {
       table.retain(hasRows);
       intactAfter = UNKNOWN;
     }
+  }
+
+  /**
+   * Lets go of the keys that have expired. Nobody asks for those, so this waits until the table has
+   * grown enough to pay for a pass over it.
+   */
+  public void expire(long time) {
+    if (table.size() > sizeAfterExpiry + sizeAfterExpiry / GROWTH_PART_MIN) {
+      table.retain(id -> !hasExpired(id, time));
+      sizeAfterExpiry = table.size();
+    }
+    sizeAfterExpiry = Math.min(sizeAfterExpiry, table.size());
+  }
+
+  public boolean hasExpired(int id, long time) {
+    return table.keyCell(id, timeColumn, Long.MAX_VALUE) < time;
   }
 
   public void clear() {

@@ -44,6 +44,9 @@ public interface OperatorState {
   /** Frees the older half of the past windows, which only late revisions need. */
   default void evictPast() {}
 
+  /** The keys before this time, in its time column, have expired, and never come again. */
+  default void expire(long time) {}
+
   /** Frees much of the cache, beginning with what is least likely to be needed. */
   default void shrink() {}
 

@@ -47,7 +47,7 @@ public interface Stores {
 
     @Override
     public Snapshot saved(int part) {
-      return parts.apply(part).latest().unchangedAfter(lastChange);
+      return parts.apply(part).at(epoch).unchangedAfter(lastChange);
     }
 
     @Override
@@ -113,6 +113,24 @@ public interface Stores {
       }
       int[] first = Grouping.firstRows(both, size + some.rows().size());
       return some.rows().where(row -> first[size + row] < size);
+    }
+  }
+
+  /** The stores before an epoch, but part 0 has only the keys that expire in it. */
+  record Expiring(IntFunction<RowSet> parts, long epoch) implements Stores {
+    @Override
+    public Snapshot saved(int part) {
+      return part == 0 ? parts.apply(part).expiringIn(epoch) : parts.apply(part).at(epoch - 1);
+    }
+
+    @Override
+    public void add(int part, Batch rows) {
+      throw new UnsupportedOperationException("expiring rows are only read");
+    }
+
+    @Override
+    public Stores unchangedAfter(long other) {
+      return this;
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow.normal;
 
+import dev.dunlin.core.RelationId;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.TimeBounds;
@@ -39,6 +40,9 @@ public final class Normaliser {
 
     Step step(int operator);
 
+    /** Whether rows of a table, or of those that a view reads, expire. */
+    boolean expires(RelationId relation);
+
     /** Whether one key of a join could have many rows on both sides. */
     boolean multiplies(Step.Join join);
 
@@ -69,6 +73,16 @@ public final class Normaliser {
     return filterProjects(rel, List.of());
   }
 
+  /** Whether a plan would have other operators if its tables had a retention. */
+  public static boolean joinsWindows(Rel rel) {
+    return (rel instanceof Rel.Join join && hasTimeKey(join) && GroupJoin.of(join).isPresent())
+        || Rels.inputs(rel).stream().anyMatch(Normaliser::joinsWindows);
+  }
+
+  private static boolean hasTimeKey(Rel.Join join) {
+    return join.keys().stream().anyMatch(key -> TimeBounds.isTime(key.left().type()));
+  }
+
   private List<FilterProject> filterProjects(Rel rel, List<Expr> conditions) {
     return filterProjects(rel, conditions, Demand.all(rel.types().size()));
   }
@@ -87,6 +101,9 @@ public final class Normaliser {
       case Rel.Join join ->
           GroupJoin.of(join)
               .filter(_ -> planVersion > Relation.View.FIRST_PLAN_VERSION)
+              // Each side's windows leave by a horizon of their own, so they stay apart.
+              .filter(_ ->
+                  !hasTimeKey(join) || Rels.relations(join).stream().noneMatch(operators::expires))
               .map(groups -> filterProjects(groups, conditions))
               .orElseGet(() -> List.of(join(join, conditions)));
       case Rel.Scan scan -> FilterProject.filter(bounded(operators.read(scan)), conditions);

@@ -159,6 +159,12 @@ public final class PrefilterState implements OperatorState, Warmable {
   }
 
   @Override
+  public void expire(long time) {
+    // The least long is the window of the rows with no time.
+    byWindow.keySet().removeIf(window -> window > Long.MIN_VALUE && window < time);
+  }
+
+  @Override
   public void shrink() {
     evict(_ -> true);
   }

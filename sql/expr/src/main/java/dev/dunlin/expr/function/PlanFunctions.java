@@ -12,6 +12,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.kernel.Boxed;
 import dev.dunlin.expr.kernel.Kernel;
+import dev.dunlin.expr.kernel.Kernels;
 import dev.dunlin.expr.kernel.TimeSteps;
 import dev.dunlin.expr.kernel.Windows;
 import dev.dunlin.expr.value.Decimals;
@@ -47,6 +48,12 @@ public final class PlanFunctions {
 
   /** For a cell, a width and an origin: the number of the bucket of that width that holds it. */
   public static final String BUCKET = "bucket_number";
+
+  /** Its first argument. See {@link EventTime#markWindow}. */
+  public static final String WINDOW_BOUND = "window_bound";
+
+  /** Its argument. See {@link EventTime#markNoWindow}. */
+  public static final String NO_WINDOW = "no_window";
 
   /** For a value, whether it is descending and whether NULLs are first: its {@link SortText}. */
   public static final String SORT_TEXT = "sort_text";
@@ -126,6 +133,18 @@ public final class PlanFunctions {
         .returns(BIGINT, _ -> null)
         .neverFails()
         .specialised(PlanFunctions::buckets);
+    for (Type time : List.of(Type.DATE, TIMESTAMP, TIMESTAMPTZ)) {
+      table
+          .define(WINDOW_BOUND, time, UNKNOWN, BIGINT)
+          .returns(time, row -> row.cell(0))
+          .neverFails()
+          .specialised(PlanFunctions::firstArgument);
+      table
+          .define(NO_WINDOW, time)
+          .returns(time, row -> row.cell(0))
+          .neverFails()
+          .specialised(PlanFunctions::firstArgument);
+    }
   }
 
   private static @Nullable Kernel evenSeries(Expr.Call call) {
@@ -156,5 +175,9 @@ public final class PlanFunctions {
     int scale = Math.max(0, value.scale());
     BigInteger twice = value.abs().movePointRight(2 * scale).toBigInteger().shiftLeft(2).sqrt();
     return new BigDecimal(twice.add(BigInteger.ONE).shiftRight(1), scale);
+  }
+
+  private static Kernel firstArgument(Expr.Call call) {
+    return Kernels.compile(call.arguments().getFirst());
   }
 }

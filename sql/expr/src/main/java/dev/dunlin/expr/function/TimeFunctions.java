@@ -187,7 +187,7 @@ final class TimeFunctions {
             windows.apply(call).map(found -> found.starts(call.arguments().get(1))).orElse(null));
   }
 
-  private static @Nullable DateField constantField(List<Expr> arguments) {
+  static @Nullable DateField constantField(List<Expr> arguments) {
     return arguments.getFirst() instanceof Expr.Literal(Type _, String name)
         ? DateField.find(name)
         : null;

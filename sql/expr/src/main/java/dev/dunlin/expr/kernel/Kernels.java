@@ -22,7 +22,7 @@ public final class Kernels {
       case Expr.Input input -> new InputColumn(input.index());
       case Expr.Literal literal -> new Constant(literal.type().heldAsLong(), literal.cell());
       case Expr.Call call -> LargeCall.meterIfLarge(call, compileCall(call));
-      case Expr.Parameter _, Expr.ReadVersion _, Expr.VersionTime _ ->
+      case Expr.Parameter _, Expr.ReadVersion _, Expr.VersionTime _, Expr.TableHorizon _ ->
           throw new IllegalArgumentException("no value was given for " + expression);
     };
   }

@@ -79,7 +79,7 @@ public enum DateField {
   }
 
   /** The unit's length, or 0 if it is not made of months. */
-  int months() {
+  public int months() {
     return months;
   }
 

@@ -106,7 +106,7 @@ final class Aggregates {
   }
 
   /** One row for each group of each set of keys. */
-  Flow group(Flow rows, List<List<Expr>> sets) {
+  Flow group(Flow rows, List<List<Expr>> sets, List<Expr> ties) {
     List<Expr> keys = sets.stream().flatMap(List::stream).distinct().toList();
     if (!groupings.keySet().stream().allMatch(keys::containsAll)) {
       throw new SqlException(
@@ -115,7 +115,7 @@ final class Aggregates {
     }
     List<Flow> parts = new ArrayList<>();
     for (List<Expr> set : sets) {
-      Flow groups = groupBy(rows, set);
+      Flow groups = groupBy(rows, set, ties);
       for (Map.Entry<List<Expr>, Expr> grouping : groupings.entrySet()) {
         long bits = 0;
         for (Expr key : grouping.getKey()) {
@@ -146,7 +146,7 @@ final class Aggregates {
   }
 
   /** A sum of distinct intervals takes the first of those that are equal, as it is written. */
-  private Flow groupBy(Flow rows, List<Expr> keys) {
+  private Flow groupBy(Flow rows, List<Expr> keys, List<Expr> ties) {
     Flow ranked = rows;
     Map<AggregateCall, Expr> computed = new LinkedHashMap<>();
     for (Map.Entry<AggregateCall, Expr> entry : calls.entrySet()) {
@@ -169,7 +169,7 @@ final class Aggregates {
       }
       computed.put(call, entry.getValue());
     }
-    return ranked.group(keys, computed);
+    return ranked.group(keys, ties, computed);
   }
 
   private Expr symbol(AggregateCall call) {

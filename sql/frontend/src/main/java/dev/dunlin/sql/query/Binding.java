@@ -108,6 +108,32 @@ public final class Binding {
     throw Errors.unsupported(node, "version_time() outside a SELECT or a materialized view");
   }
 
+  /** What {@code retention_horizon} gives. */
+  Expr horizonOf(ParserRuleContext node, List<Expr> arguments) {
+    if (!readsOneVersion || isStanding || storedIn.isPresent()) {
+      throw Errors.unsupported(node, "retention_horizon() outside a SELECT");
+    }
+    if (arguments.size() != 1
+        || !(arguments.getFirst() instanceof Expr.Literal(Type _, String name))) {
+      throw Errors.at(
+          node,
+          SqlState.INVALID_PARAMETER,
+          "retention_horizon() takes a table's name as a constant");
+    }
+    if (!(catalog.find(name).orElse(null) instanceof Relation.Table table)) {
+      throw Errors.at(
+          node, SqlState.UNDEFINED_TABLE, "table " + Errors.quote(name) + " does not exist");
+    }
+    context.checkRead(table);
+    Type type =
+        table
+            .options()
+            .retention()
+            .map(kept -> Type.of(table.types().get(kept.column()).kind()))
+            .orElse(Type.TIMESTAMPTZ);
+    return new Expr.TableHorizon(table.id().number(), type);
+  }
+
   public void refuseParameters(String definition) {
     withoutParameters = Optional.of(definition);
   }

@@ -152,6 +152,9 @@ public final class Calls {
     if (late.isPresent()) {
       return late.get();
     }
+    if (name.equals("retention_horizon")) {
+      return binding.horizonOf(node, arguments);
+    }
     Optional<Expr> ofVersion =
         arguments.isEmpty() ? binding.ofVersionTime(node, name) : Optional.empty();
     if (ofVersion.isPresent()) {

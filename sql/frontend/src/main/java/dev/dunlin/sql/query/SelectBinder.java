@@ -95,10 +95,13 @@ final class SelectBinder {
         throw Errors.unsupported(node, "grouping sets in a correlated subquery");
       }
       List<Expr> keys = sets.getFirst();
-      List<Expr> all = new ArrayList<>(correlation.partition("an aggregate"));
+      List<Expr> ties = correlation.partition("an aggregate");
+      List<Expr> all = new ArrayList<>(ties);
       all.addAll(keys);
       all.addAll(dependents(keys, read));
-      flow = aggregates.group(flow, sets.size() == 1 ? List.of(all) : withDependents(sets, read));
+      flow =
+          aggregates.group(
+              flow, sets.size() == 1 ? List.of(all) : withDependents(sets, read), ties);
       // The whole condition may be a group key, whose parts are not.
       flow = flow.filter(flow.covers(having) ? List.of(having) : Ops.conjuncts(having));
       if (keys.isEmpty()) {
@@ -267,9 +270,10 @@ final class SelectBinder {
 
   private Flow distinct(Flow flow, Correlation correlation) {
     List<Expr> values = Named.values(outputs);
-    List<Expr> keys = new ArrayList<>(correlation.partition("DISTINCT"));
+    List<Expr> ties = correlation.partition("DISTINCT");
+    List<Expr> keys = new ArrayList<>(ties);
     keys.addAll(values.isEmpty() ? List.of(Ops.TRUE) : values);
-    return flow.group(keys, Map.of());
+    return flow.group(keys, ties, Map.of());
   }
 
   private void checkLeading(List<Expr> on, List<SortKey> order) {

@@ -189,7 +189,9 @@ final class Subqueries {
     calls.put(Flow.representative(value), only);
     Expr checked = apply(Ops.UNLESS_ERROR, only, apply(Ops.AT_MOST_ONE, count));
     return outer.join(
-        Rel.JoinKind.LEFT, block.flow().group(partition, calls).extend(symbol, checked), on);
+        Rel.JoinKind.LEFT,
+        block.flow().groupSubquery(partition, calls).extend(symbol, checked),
+        on);
   }
 
   /** The outer rows, each with whether an inner row meets the conditions. */
@@ -205,7 +207,7 @@ final class Subqueries {
     }
     Expr count = symbols.fresh(Type.BIGINT);
     return outer.lookUp(
-        inner.group(joined.partition("EXISTS"), Map.of(COUNT_ROWS, count)),
+        inner.groupSubquery(joined.partition("EXISTS"), Map.of(COUNT_ROWS, count)),
         joined.conditions(),
         symbol,
         isPositive(count));
@@ -278,7 +280,7 @@ final class Subqueries {
       Correlation correlation = block.correlation();
       return flow.providing(any.value)
           .lookUp(
-              any.inner.group(correlation.partition("ANY or ALL"), calls),
+              any.inner.groupSubquery(correlation.partition("ANY or ALL"), calls),
               correlation.conditions(),
               symbol,
               apply(Ops.AND, hasRows, apply(Ops.OR, outcomes.toArray(Expr[]::new))));

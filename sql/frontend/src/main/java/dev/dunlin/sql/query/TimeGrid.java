@@ -9,6 +9,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.function.EventTime;
 import dev.dunlin.expr.function.PlanFunctions;
 import dev.dunlin.expr.value.Intervals;
 import dev.dunlin.expr.value.Timestamps;
@@ -71,17 +72,19 @@ record TimeGrid(Interval slide, Interval size, Interval offset, @Nullable String
   /** Each row once for each window that holds its time, with that window's bounds. */
   Flow assign(Flow rows, Expr time, Expr start, Expr end, Symbols symbols) {
     Flow flow = rows;
-    Expr first = floor(time, length(slide));
+    Expr first = bound(time, length(slide));
     long overlap = Math.ceilDiv(length(size), length(slide));
     if (overlap > 1) {
       Expr number = symbols.fresh(Type.BIGINT);
       flow = flow.repeat(Literals.bigint(overlap), number);
-      first = apply(PlanFunctions.SERIES_TIME, first, number, span(-length(slide)), text("UTC"));
+      Expr earlier =
+          apply(PlanFunctions.SERIES_TIME, first, number, span(-length(slide)), text("UTC"));
+      first = EventTime.markWindow(earlier, first, size);
     }
     if (length(size) % length(slide) != 0) {
       long slice =
           BigInteger.valueOf(length(size)).gcd(BigInteger.valueOf(length(slide))).longValue();
-      flow = flow.filter(List.of(apply(Ops.GREATER, later(first), floor(time, slice))));
+      flow = flow.filter(List.of(apply(Ops.GREATER, later(first), bound(time, slice))));
     }
     return zone == null || isEven()
         ? flow.extend(start, first).extend(end, later(start))
@@ -92,6 +95,13 @@ record TimeGrid(Interval slide, Interval size, Interval offset, @Nullable String
     return slide.months() == 0
         && Timestamps.HOUR % length(slide) == 0
         && (zone == null || Zones.movesInStepsOf(Zones.named(zone), length(slide)));
+  }
+
+  /** A {@link #floor} that shows the size of the windows, which decides how their groups expire. */
+  private Expr bound(Expr time, long stride) {
+    Expr floor = floor(time, stride);
+    boolean isPlainBin = zone == null && slide.months() == 0 && stride == length(size);
+    return isPlainBin ? floor : EventTime.markWindow(floor, time, size);
   }
 
   /** The last multiple of a stride at or before a time. It is an instant if the grid is even. */

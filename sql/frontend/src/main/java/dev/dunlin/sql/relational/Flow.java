@@ -4,6 +4,7 @@ import dev.dunlin.core.Lists;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.function.EventTime;
 import dev.dunlin.plan.AggregateCall;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rels;
@@ -205,6 +206,16 @@ public final class Flow {
    * @param calls each aggregate with its symbol, in order
    */
   public Flow group(List<Expr> keys, Map<AggregateCall, Expr> calls) {
+    return group(keys, List.of(), calls);
+  }
+
+  /** As {@link #group}, by the values that tie a subquery to its outer row. */
+  public Flow groupSubquery(List<Expr> keys, Map<AggregateCall, Expr> calls) {
+    return group(keys, keys, calls);
+  }
+
+  /** Of the keys, the {@code ties} are only there to tie a subquery to its outer row. */
+  public Flow group(List<Expr> keys, List<Expr> ties, Map<AggregateCall, Expr> calls) {
     List<Expr> needed = new ArrayList<>(keys);
     calls.keySet().forEach(call -> needed.addAll(List.of(call.argument(), call.filter())));
     Flow source = providing(needed);
@@ -213,7 +224,13 @@ public final class Flow {
     List<Expr> cells =
         varying.isEmpty() && !keys.isEmpty()
             ? List.of(Ops.TRUE)
-            : varying.stream().map(key -> Casts.canonical(source.lower(key))).toList();
+            : varying.stream()
+                .map(key ->
+                    Casts.canonical(
+                        ties.contains(key)
+                            ? EventTime.markNoWindow(source.lower(key))
+                            : source.lower(key)))
+                .toList();
     Map<Expr, Expr> kept = new HashMap<>();
     List<AggregateCall> lowered = new ArrayList<>();
     BiConsumer<AggregateCall, Expr> compute =
@@ -226,7 +243,7 @@ public final class Flow {
     calls.forEach((call, symbol) -> compute.accept(call.map(source::lower), symbol));
     for (int place = 0; place < varying.size(); place++) {
       Expr value = source.lower(varying.get(place));
-      if (value.equals(cells.get(place))) {
+      if (value.equals(Casts.canonical(value))) {
         kept.put(varying.get(place), new Expr.Input(place, value.type()));
       } else {
         // The canonical form of 1.50 is 1.5, but the group must show a value that it holds.

@@ -70,7 +70,7 @@ public final class Nullability {
       case Expr.Input input -> inputs.get(input.index());
       case Expr.Literal literal -> literal.cell() == null;
       case Expr.ReadVersion _ -> false;
-      case Expr.Call _, Expr.Parameter _, Expr.VersionTime _ -> true;
+      case Expr.Call _, Expr.Parameter _, Expr.VersionTime _, Expr.TableHorizon _ -> true;
     };
   }
 }

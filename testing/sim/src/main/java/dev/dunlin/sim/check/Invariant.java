@@ -62,6 +62,11 @@ public enum Invariant {
    */
   ONLY_OLD_ROWS_EXPIRE,
   /**
+   * No row is before its version's horizon. Each view equals its query over the others, without the
+   * short windows that start before the horizon.
+   */
+  WINDOWS_LEAVE_WHOLE,
+  /**
    * All nodes give a version one time, at which its views equal a recomputation. It never falls, is
    * never ahead of the true time, and catches up with that once faults stop.
    */

@@ -103,7 +103,8 @@ final class Watcher {
         Row row = rows.get(place);
         ChangeOp op = part.ops().get(place);
         if (op == ChangeOp.REPLACE) {
-          held.keySet().removeIf(old -> old.get(0).equals(row.get(0)));
+          int[] key = relation.key().orElseThrow().stream().mapToInt(Integer::intValue).toArray();
+          held.keySet().removeIf(old -> old.pick(key).equals(row.pick(key)));
         } else if (op == ChangeOp.EXPIRE) {
           expired.add(row);
         }

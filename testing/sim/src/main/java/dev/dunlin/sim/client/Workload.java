@@ -33,6 +33,7 @@ public final class Workload {
   private final Set<RelationId> followed = new HashSet<>();
 
   private final List<Archive> archives = new ArrayList<>();
+  private @Nullable WindowDesk windowDesk;
   private @Nullable Bank bank;
   private @Nullable Payroll payroll;
   private @Nullable FraudDesk fraudDesk;
@@ -53,7 +54,9 @@ public final class Workload {
      */
     STREAMING,
     /** Only those of views that read now(), while one machine has the wrong year. */
-    TIMED
+    TIMED,
+    /** Only those of windows, joins and other views over a table with a retention. */
+    WINDOWS
   }
 
   /** Starts the clients. */
@@ -77,7 +80,7 @@ public final class Workload {
       users.repeat(random.nextLong(10_000, 80_000), payroll::act);
       return;
     }
-    if (mix == Mix.EXPIRING || mix == Mix.TIMED) {
+    if (mix == Mix.EXPIRING || mix == Mix.TIMED || mix == Mix.WINDOWS) {
       users.hasViewSpecs = false;
       users
           .pick(cluster.machines())
@@ -86,6 +89,11 @@ public final class Workload {
       if (mix == Mix.TIMED) {
         fraudDesk = new FraudDesk(users, clockMicros);
         users.repeat(random.nextLong(20_000, 100_000), fraudDesk::act);
+        return;
+      }
+      if (mix == Mix.WINDOWS) {
+        windowDesk = new WindowDesk(users, clockMicros);
+        users.repeat(random.nextLong(20_000, 100_000), windowDesk::act);
         return;
       }
       for (boolean hasKey : List.of(true, false)) {
@@ -150,6 +158,9 @@ public final class Workload {
 
   /** The subscribers that have not been given this version yet. */
   public List<String> behind(long version) {
+    if (windowDesk != null) {
+      return windowDesk.behind(version);
+    }
     if (fraudDesk != null) {
       return fraudDesk.behind(version);
     }
@@ -162,6 +173,9 @@ public final class Workload {
   /** Tells the model when rows expired. Call before results are compared. */
   public void verifyExpiry() {
     archives.forEach(Archive::verify);
+    if (windowDesk != null) {
+      windowDesk.verify();
+    }
     if (fraudDesk != null) {
       fraudDesk.verify();
     }
@@ -179,6 +193,10 @@ public final class Workload {
     }
     if (fraudDesk != null) {
       fraudDesk.audit(invariant);
+      return;
+    }
+    if (windowDesk != null) {
+      windowDesk.audit(invariant);
       return;
     }
     if (!archives.isEmpty()) {

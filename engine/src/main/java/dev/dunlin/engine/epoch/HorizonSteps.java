@@ -1,0 +1,174 @@
+package dev.dunlin.engine.epoch;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.Section;
+import dev.dunlin.core.Type;
+import dev.dunlin.engine.message.ClusterTime;
+import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.resident.LocalShards;
+import dev.dunlin.engine.rules.CatalogHistory;
+import dev.dunlin.engine.rules.CatalogVersion;
+import dev.dunlin.engine.rules.EpochCatalog;
+import dev.dunlin.engine.rules.Horizons;
+import dev.dunlin.engine.shard.ExpiryPlan;
+import dev.dunlin.engine.shard.ShardWorker;
+import dev.dunlin.expr.value.Timestamps;
+import dev.dunlin.plan.Level;
+import dev.dunlin.plan.StagingTable;
+import dev.dunlin.plan.TableOptions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+
+/**
+ * Moves the tables' horizons, under one roster.
+ *
+ * <p>Two epochs before each one that is set aside for expiry, every owner says in its barrier how
+ * far its shards can take each horizon. In the next epoch the owner of the first shard logs the
+ * least of those times, and that record governs the epoch for expiry on every node.
+ */
+final class HorizonSteps {
+  static final int LANE = 5;
+
+  private static final List<Type> TYPES = List.of(Type.BIGINT, Type.BIGINT, Type.BIGINT);
+
+  /**
+   * While no row is due, a horizon moves only once it lags by this, or by this part of the
+   * retention.
+   */
+  private static final long IDLE_LAG_MICROS_MAX = 60 * Timestamps.SECOND;
+
+  private static final int IDLE_LAG_PART = 16;
+
+  /**
+   * A step's length is rounded to so many bits, so that the trees fold the nodes' limits to a few.
+   */
+  private static final int STEP_BITS = 4;
+
+  /** How far all shards can take a horizon, and whether some shard has rows that are due. */
+  record Limit(long micros, boolean isDue) {
+    Limit and(Limit other) {
+      return new Limit(Math.min(micros, other.micros), isDue || other.isDue);
+    }
+  }
+
+  private final LocalShards localShards;
+  private final CatalogHistory catalogHistory;
+  private final boolean ownsFirstShard;
+
+  /** The records for the current epoch. */
+  private final List<byte[]> toLog = new ArrayList<>();
+
+  HorizonSteps(LocalShards localShards, boolean ownsFirstShard) {
+    this.localShards = localShards;
+    this.ownsFirstShard = ownsFirstShard;
+    catalogHistory = localShards.catalogHistory();
+  }
+
+  static void addLimits(Batch rows, Map<RelationId, Limit> into) {
+    long[] tables = ((LongColumn) rows.column(0)).values();
+    long[] limits = ((LongColumn) rows.column(1)).values();
+    long[] areDue = ((LongColumn) rows.column(2)).values();
+    for (int row = 0; row < rows.size(); row++) {
+      into.merge(
+          new RelationId((int) tables[row]), new Limit(limits[row], areDue[row] != 0), Limit::and);
+    }
+  }
+
+  /** This node's part of an epoch's barrier. With no room on its disk, it holds every horizon. */
+  Optional<Section> report(long epoch, ClusterTime time, boolean hasRoom) {
+    EpochCatalog epochCatalog = catalogHistory.epochCatalog();
+    CatalogVersion catalog = epochCatalog.catalog();
+    if (!catalog.tableDates().isForExpiry(epoch + 2)
+        || !catalog.tableDates().hasRetention()
+        || !catalog.level().isAtLeast(Level.V7)) {
+      return Optional.empty();
+    }
+    BatchBuilder rows = new BatchBuilder(TYPES, 1);
+    for (RelationId table : new TreeSet<>(catalog.tableDates().retainedFrom().keySet())) {
+      long target =
+          Horizons.retentionOf(table, catalog).orElseThrow().horizon(time.earliestMicros());
+      Limit limit = new Limit(hasRoom ? target : Long.MIN_VALUE, false);
+      long lastStaging = lastStagingOn(table, catalog);
+      for (ShardWorker worker : localShards.ownedWorkers()) {
+        ExpiryPlan plan = worker.writes().expiryPlan();
+        ExpiryPlan.Step step =
+            plan.epoch() < lastStaging
+                ? ExpiryPlan.Step.HELD
+                : plan.steps().getOrDefault(table, ExpiryPlan.Step.HELD);
+        limit = limit.and(new Limit(step.limit(), step.isDue()));
+      }
+      Long horizon = epochCatalog.horizons().times().get(table);
+      long micros =
+          horizon == null || limit.micros() == target
+              ? limit.micros()
+              : rounded(limit.micros(), horizon);
+      rows.add(1, (long) table.number(), micros, limit.isDue() ? 1L : 0L);
+    }
+    return Optional.of(new Section(LANE, new Section.EveryNode(), 0, rows.build()));
+  }
+
+  /**
+   * A barrier has come with these limits, which {@code before} governed. The next epoch is current.
+   */
+  void heard(Map<RelationId, Limit> limits, CatalogVersion before, ClusterTime time) {
+    toLog.clear();
+    if (ownsFirstShard && !time.equals(ClusterTime.UNKNOWN)) {
+      limits.forEach((table, limit) ->
+          recordFor(table, limit, before, time).ifPresent(step -> toLog.add(step.encode())));
+    }
+  }
+
+  /** The records to log in the current epoch, which is about to close. They come only once. */
+  List<byte[]> takeRecords() {
+    List<byte[]> records = List.copyOf(toLog);
+    toLog.clear();
+    return records;
+  }
+
+  private Optional<Command> recordFor(
+      RelationId table, Limit limit, CatalogVersion before, ClusterTime time) {
+    EpochCatalog epochCatalog = catalogHistory.epochCatalog();
+    CatalogVersion catalog = epochCatalog.catalog();
+    TableOptions.Retention retention = Horizons.retentionOf(table, catalog).orElse(null);
+    // No shard has had its say on a large write that has only just begun.
+    if (retention == null
+        || (!catalog.equals(before) && lastStagingOn(table, catalog) == catalogHistory.current())) {
+      return Optional.empty();
+    }
+    long horizon = epochCatalog.horizons().times().getOrDefault(table, Long.MIN_VALUE);
+    if (!time.isInDoubt()
+        && horizon > retention.horizon(time.latestMicros()) + retention.micros()) {
+      return Optional.of(new Command.RestartHorizon(table));
+    }
+    long target = retention.horizon(time.earliestMicros());
+    long next = Math.min(limit.micros(), target);
+    boolean isStale =
+        horizon < target - Math.min(IDLE_LAG_MICROS_MAX, retention.micros() / IDLE_LAG_PART);
+    return next > horizon && (limit.isDue() || isStale)
+        ? Optional.of(new Command.Horizon(table, next, time))
+        : Optional.empty();
+  }
+
+  /** The first epoch of a table's newest staging table, or 0. */
+  private static long lastStagingOn(RelationId table, CatalogVersion catalog) {
+    return StagingTable.allIn(catalog).stream()
+        .filter(staging -> staging.target().equals(table))
+        .mapToLong(staging -> catalog.firstVersion(staging.id()))
+        .max()
+        .orElse(0);
+  }
+
+  private static long rounded(long limit, long horizon) {
+    if (limit <= horizon) {
+      return horizon;
+    }
+    long length = limit - horizon;
+    return horizon + (length & -Math.max(1, Long.highestOneBit(length) >>> (STEP_BITS - 1)));
+  }
+}

@@ -1,0 +1,85 @@
+package dev.dunlin.engine.rules;
+
+import dev.dunlin.core.RelationId;
+import dev.dunlin.engine.message.Command;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.TableOptions;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * The horizon of each table that has one. The table holds its rows from that time on. It moves only
+ * by a {@link Command.Horizon} record, so every shard has the same one for an epoch, also in a
+ * replay. Immutable.
+ */
+public final class Horizons {
+  public static final Horizons NONE = new Horizons(new TreeMap<>());
+
+  /** The record that has set a horizon, and the first epoch that has it. */
+  private record Entry(Command.Horizon step, long since) {}
+
+  private final SortedMap<RelationId, Entry> byTable;
+  private final Map<RelationId, Long> times = new TreeMap<>();
+
+  private Horizons(SortedMap<RelationId, Entry> byTable) {
+    this.byTable = byTable;
+    byTable.forEach((table, entry) -> times.put(table, entry.step().micros()));
+  }
+
+  /** A table's retention, if it is in the catalog and has one. */
+  public static Optional<TableOptions.Retention> retentionOf(
+      RelationId id, CatalogVersion catalog) {
+    return catalog.find(id).orElse(null) instanceof Relation.Table table
+        ? table.options().retention()
+        : Optional.empty();
+  }
+
+  /** Not to be changed. */
+  public Map<RelationId, Long> times() {
+    return times;
+  }
+
+  public Optional<Command.Horizon> lastStepOf(RelationId table) {
+    return Optional.ofNullable(byTable.get(table)).map(Entry::step);
+  }
+
+  /** A table's horizon in an epoch up to the one that these are of, if that is still known. */
+  public Optional<Long> at(RelationId table, long epoch) {
+    return Optional.ofNullable(byTable.get(table))
+        .filter(entry -> entry.since() <= epoch)
+        .map(entry -> entry.step().micros());
+  }
+
+  Horizons after(Command.Horizon step, long epoch) {
+    if (step.micros() <= times.getOrDefault(step.table(), Long.MIN_VALUE)) {
+      return this;
+    }
+    SortedMap<RelationId, Entry> next = new TreeMap<>(byTable);
+    next.put(step.table(), new Entry(step, epoch));
+    return new Horizons(next);
+  }
+
+  /** A longer retention leaves a horizon where it is. None, or another event time, ends it. */
+  Horizons after(CatalogVersion before, CatalogVersion catalog, Set<RelationId> restarted) {
+    SortedMap<RelationId, Entry> next = new TreeMap<>(byTable);
+    next.keySet()
+        .removeIf(table ->
+            restarted.contains(table) || !columnOf(table, before).equals(columnOf(table, catalog)));
+    return next.size() == byTable.size() ? this : new Horizons(next);
+  }
+
+  /** Records with the effect of all so far, which checkpoints keep in their place. */
+  List<CatalogStateMachine.Dated> standing() {
+    return byTable.values().stream()
+        .map(entry -> new CatalogStateMachine.Dated(entry.since(), entry.step()))
+        .toList();
+  }
+
+  private static Optional<Integer> columnOf(RelationId table, CatalogVersion catalog) {
+    return retentionOf(table, catalog).map(TableOptions.Retention::column);
+  }
+}
