@@ -88,14 +88,17 @@ public final class CacheBudget {
       return heldBytes;
     }
 
-    /** The same for a standby. Says whether its operators' caches may stay. */
+    /**
+     * Weighs a standby's caches, and says whether they may stay. It evicts only past windows, since
+     * it would read anything else again for the next checkpoint.
+     */
     boolean settleStandby() {
       hold(flow.bytes() + state.cacheBytes());
-      long excessBytes = excessOver(partBytes());
-      Eviction eviction = resize(excessBytes, partBytes());
+      var _ = resize(0, shareBytes());
       state.limitCache(
           Math.min(shareBytes() / 2, Math.max(partBytes() / 2, state.cacheBytes() + roomBytes())));
-      return excessBytes <= 0 || eviction.freedBytes() > 0 || flow.bytes() <= partBytes();
+      // Beyond its share, it leaves room for the running shards to grow into until the next cut.
+      return heldBytes <= partBytes() || roomBytes() >= bytesMax.getAsLong() / SPARE_PART / 2;
     }
 
     private long excessOver(long shareBytes) {

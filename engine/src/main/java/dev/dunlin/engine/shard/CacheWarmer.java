@@ -28,9 +28,7 @@ final class CacheWarmer {
   /** The rows of a checkpoint are all in memory at once, so it may be this many memtables long. */
   private static final int INCREMENT_MEMTABLES_MAX = 4;
 
-  /**
-   * Caches that could not shrink are left empty for this many cuts, and twice as many each time.
-   */
+  /** Caches that did not fit are left empty for this many cuts, and twice as many each time. */
   private static final int REST_CUTS_MIN = 8;
 
   private static final int REST_CUTS_MAX = 512;
