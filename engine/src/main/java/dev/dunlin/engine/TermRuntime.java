@@ -133,7 +133,7 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
             localShards,
             log,
             new RoutedSender(),
-            new Pace(settings, seat.roster, eventLoop),
+            new Pace(settings, seat.roster, eventLoop, environment.cpuMillisPerCore()),
             environment.calendar(),
             resourcePressure,
             straggling,

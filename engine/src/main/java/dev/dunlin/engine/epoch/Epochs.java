@@ -1,5 +1,6 @@
 package dev.dunlin.engine.epoch;
 
+import dev.dunlin.engine.message.Shortage;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Bytes;
@@ -368,7 +369,7 @@ public final class Epochs {
             Math.min(storedCuts.getOrDefault(shard, 0L), localShard.savedThrough()));
     List<Section> part =
         new ArrayList<>(
-            Barrier.part(ring.shard(shard).first(), notices, storedCut, diskFull.ownShortages()));
+            Barrier.part(ring.shard(shard).first(), notices, storedCut, diskFull.ownShortages() | (pace.isShortOfCpu() ? Shortage.CPU.bit() : 0)));
     if (localShard.equals(localShards.owned().getFirst())) {
       part.add(Barrier.clock(calendar.instant()));
       if (writeRoute.writers().requestRoute()) {
@@ -401,7 +402,8 @@ public final class Epochs {
       closer.setTime(ClusterTime.of(barrier.nodesByClock(), memberCount));
       closer.horizons.heard(barrier.horizonLimits(), before.catalog(), expiry.time());
       straggling.heard(barrier.nodesByCost());
-      diskFull.heard(barrier.shortages(), finished(), safeCut);
+      pace.adjust(Shortage.CPU.isIn(barrier.shortages()));
+diskFull.heard(barrier.shortages(), finished(), safeCut);
       safeCut = Math.max(safeCut, barrier.storedCut());
     }
   }

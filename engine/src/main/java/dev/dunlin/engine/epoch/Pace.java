@@ -1,5 +1,6 @@
 package dev.dunlin.engine.epoch;
 
+import java.util.function.LongSupplier;
 import dev.dunlin.core.Loop;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.overlay.Roster;
@@ -31,8 +32,19 @@ public final class Pace {
   /** What an epoch's length may grow by, under a load of many writes. */
   private static final long SLOW_PLAN_MILLIS_MAX = 80;
 
-  /** Such an epoch stays open this many times as long as the last ones took to finish. */
-  private static final double LENGTH_OVER_WORK = 3;
+  /**
+   * Such an epoch stays open for a multiple of the time that the last ones took to finish. Every
+   * epoch has a fixed cost, so the multiple is low only while all nodes have CPU time to spare. See
+   * journal/epochs-paced-by-spare-cpu.md.
+   */
+  private static final double LENGTH_OVER_WORK_MIN = 0.5;
+
+  private static final double LENGTH_OVER_WORK_MAX = 3;
+
+  /** The multiple rises far faster than it falls, since an overload costs more than a wait. */
+  private static final double RISE_PER_MILLI = 0.0025;
+
+  private static final double FALL_PER_MILLI = 0.0005;
 
   /** An epoch that takes longer to finish is late. A large cluster gets more. */
   private static final long PROMPT_MILLIS = 400;
@@ -59,6 +71,9 @@ public final class Pace {
   private final long cutMillis;
   private boolean isCutAwaited;
   private final Loop clock;
+private final CpuLoad cpuLoad;
+private double lengthOverWork = LENGTH_OVER_WORK_MAX;
+private long adjustedAtMillis;
   private long closedAtMillis;
   private long lastClosed;
   private double usualMillis;
@@ -71,7 +86,7 @@ public final class Pace {
   private long wantedInTime;
   private long wantedAtOnce;
 
-  public Pace(Settings settings, Roster roster, Loop clock) {
+  public Pace(Settings settings, Roster roster, Loop clock, LongSupplier cpuMillisPerCore) {
     epochMillis =
         settings.epochMillis() == Settings.BY_SIZE
             ? Sizing.epochMillis(roster)
@@ -83,6 +98,8 @@ public final class Pace {
     promptMillis = PROMPT_MILLIS + PROMPT_SLACK_FACTOR * Sizing.slackMillis(roster);
     cutMillis = settings.checkpointMillis();
     this.clock = clock;
+cpuLoad = new CpuLoad(cpuMillisPerCore, clock.nowMillis());
+adjustedAtMillis = clock.nowMillis();
     closedAtMillis = clock.nowMillis();
     // Rosters can follow each other faster than cuts, so a new one does not start the wait again.
     cutAtMillis = closedAtMillis - cutMillis;
@@ -101,15 +118,28 @@ public final class Pace {
     wantedInTime = Math.max(wantedInTime, epoch);
   }
 
-  /** This node's shards have finished this epoch. */
+  /** Whether this node's next barrier should ask for longer epochs. */
+  boolean isShortOfCpu() {
+    return cpuLoad.isHigh(clock.nowMillis());
+  }
+
+  /** Takes that from each barrier. The first node to close an epoch closes it for all. */
+  void adjust(boolean isAnyShortOfCpu) {
+    long millis = Math.max(0, clock.nowMillis() - adjustedAtMillis);
+    adjustedAtMillis = clock.nowMillis();
+    double change = (double) millis * (isAnyShortOfCpu ? RISE_PER_MILLI : -FALL_PER_MILLI);
+    lengthOverWork = Math.clamp(lengthOverWork + change, LENGTH_OVER_WORK_MIN, LENGTH_OVER_WORK_MAX);
+  }
+
+/** This node's shards have finished this epoch. */
   void finished(long epoch) {
     if (unfinishedMillis() > promptMillis) {
       waryUntilMillis = clock.nowMillis() + WARY_MILLIS;
     }
     while (!unfinished.isEmpty() && unfinished.getFirst().epoch() <= epoch) {
       long millis =
-          Math.clamp(clock.nowMillis() - unfinished.removeFirst().atMillis(), 0, longestMillis);
-      workMillis += (millis - workMillis) / USUAL_EPOCHS;
+          Math.clamp(clock.nowMillis() - unfinished.removeFirst().atMillis(), 0, (long) ((double) longestMillis / LENGTH_OVER_WORK_MIN));
+workMillis += (millis - workMillis) / USUAL_EPOCHS;
     }
   }
 
@@ -137,7 +167,7 @@ public final class Pace {
     if (epoch <= wantedAtOnce) {
       millis = hurriedMillis;
     } else if (epoch <= wantedInTime) {
-      millis = Math.clamp(Math.round(LENGTH_OVER_WORK * workMillis), epochMillis, longestMillis);
+      millis = Math.clamp(Math.round(lengthOverWork * workMillis), epochMillis, longestMillis);
     } else if (epoch <= wanted || isCutAwaited) {
       millis = epochMillis;
     }
@@ -162,7 +192,7 @@ public final class Pace {
     return clock.nowMillis();
   }
 
-  /** A new shadow opens at the next safe cut, which then comes sooner, even with no input. */
+  /** A new migration replica opens at the next safe cut, which then comes sooner, even with no input. */
   void setCutAwaited(boolean awaited) {
     isCutAwaited = awaited;
   }

@@ -23,10 +23,12 @@ public enum Shortage {
   /** Room on its disk for another node's shards. A barrier has it only if many owners say so. */
   SPARE_DISK(64),
   /** The same of memory. */
-  SPARE_MEMORY(128);
+  SPARE_MEMORY(128),
+/** CPU time. It holds nothing back, and only makes epochs longer. */
+CPU(256);
 
   /** The bits from this one on tell the spare room on a disk. */
-  private static final int FIRST_ROOM_BIT = 8;
+  private static final int FIRST_ROOM_BIT = 9;
 
   /** Up to one shard in this many is few. */
   private static final int FEW_PART = 3;

@@ -15,7 +15,9 @@ class PaceTest {
   private static final long CUT_MILLIS = Settings.DEFAULT.checkpointMillis();
 
   private long nowMillis;
-  private final Pace pace = new Pace(Settings.DEFAULT, SMALL, new Clock());
+private long cpuMillis;
+private long lastEpoch;
+  private final Pace pace = new Pace(Settings.DEFAULT, SMALL, new Clock(), () -> cpuMillis);
 
   @Test
   void anEpochClosesSoonerTheMoreItIsWanted() {
@@ -58,7 +60,35 @@ class PaceTest {
     assertThat(pace.dueAtMillis(1, false)).isEqualTo(EPOCH_MILLIS);
   }
 
-  private final class Clock implements Loop {
+  @Test
+  void epochsUnderLoadAreShortOnlyWhileThereIsCpuToSpare() {
+    assertThat(lengthAfter(10_000, 0.6, 30)).isEqualTo(EPOCH_MILLIS);
+    assertThat(lengthAfter(3_000, 1, 30)).isEqualTo(90);
+    assertThat(lengthAfter(10_000, 0.6, 30)).isEqualTo(EPOCH_MILLIS);
+  }
+
+  /** As on a machine whose cores other programs take. */
+  @Test
+  void epochsThatFinishSlowlyAreLongEvenIfTheNodeUsesLittleCpu() {
+    assertThat(lengthAfter(20_000, 0.2, 300)).isEqualTo(100);
+  }
+
+  /** Runs epochs that each take so long to finish, and gives the length of the last. */
+  private long lengthAfter(long millis, double cpuPart, long workMillis) {
+    long length = 0;
+    for (long endMillis = nowMillis + millis; nowMillis < endMillis; ) {
+      pace.closed(++lastEpoch);
+      nowMillis += workMillis;
+      cpuMillis += Math.round(cpuPart * (double) workMillis);
+      pace.finished(lastEpoch);
+      pace.adjust(pace.isShortOfCpu());
+      pace.wantInTime(lastEpoch + 1);
+      length = pace.dueAtMillis(lastEpoch + 1, false) - pace.closedAtMillis();
+    }
+    return length;
+  }
+
+private final class Clock implements Loop {
     @Override
     public long nowMillis() {
       return nowMillis;
