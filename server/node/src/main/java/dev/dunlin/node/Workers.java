@@ -1,5 +1,6 @@
 package dev.dunlin.node;
 
+import java.util.concurrent.TimeUnit;
 import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.core.meter.RequestMemory;
 import dev.dunlin.core.meter.StatementMemory;
@@ -49,6 +50,7 @@ final class Workers implements AutoCloseable {
   private final Watcher watcher;
   private final List<ExecutorService> forShards;
   private final ExecutorService forChores;
+private final AgeingPool chores;
   private final ExecutorService forQueries;
 
   /** {@code directory} keeps what its next start should know of how it has ended. */
@@ -80,6 +82,7 @@ final class Workers implements AutoCloseable {
             .limit((long) THREADS_FOR_EACH_CORE * cores)
             .toList();
     forChores = Executors.newFixedThreadPool(cores, Priority.CHECKPOINTS.threads("helper-"));
+chores = new AgeingPool(guard.over(forChores), cores, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
     forQueries =
         Executors.newFixedThreadPool(
             cores,
@@ -120,7 +123,7 @@ final class Workers implements AutoCloseable {
   }
 
   Executor forChores() {
-    return guard.over(forChores);
+    return chores;
   }
 
   Executor forQueries() {
