@@ -84,7 +84,8 @@ public final class DiskFullPolicy {
     // Deletes wait for merges, which give room back only some cuts later.
     boolean awaitsMerges = diskRoomBytes() == 0 && !isShortOf(Shortage.DISK_FOR_DELETES);
     pace.setHurried(pressure.isTight() || awaitsMerges);
-    if (pressure.wantsEpochs() || awaitsMerges) {
+    // Writes are held back until a later barrier says that the memory is back.
+if (pressure.wantsEpochs() || awaitsMerges || isShortOf(Shortage.RECENT)) {
       pace.want(catalogs.current());
     }
   }
