@@ -18,6 +18,9 @@ public final class DiskFullPolicy {
    */
   private static final int REMEDY_EPOCHS = 16;
 
+/** Cuts go on for this long after a shortage, which ends before all merges have freed their room. */
+private static final long TRAILING_CUTS_MILLIS = 10_000;
+
   private final CatalogHistory catalogs;
   private final Pace pace;
   private final ResourcePressure pressure;
@@ -26,7 +29,8 @@ public final class DiskFullPolicy {
   private long shortages;
   private long followersShortages;
   private long wantsDiskUntilMillis = Long.MIN_VALUE;
-  private boolean hasHadRemedy;
+  private long cutsUntilMillis = Long.MIN_VALUE;
+private boolean hasHadRemedy;
 
   DiskFullPolicy(
       CatalogHistory catalogs,
@@ -72,7 +76,10 @@ public final class DiskFullPolicy {
     shortages = bits;
     pressure.heard(shortages);
     if (isShortOf(Shortage.DISK)) {
-      // Files are merged, and let go of, only as cuts get safe.
+cutsUntilMillis = pace.nowMillis() + TRAILING_CUTS_MILLIS;
+}
+if (pace.nowMillis() < cutsUntilMillis) {
+// Files are merged, and let go of, only as cuts get safe.
       pace.tookInput();
     }
     pressure.review();
