@@ -184,6 +184,9 @@ The last column says what of an entry has been replaced, and where to read on.
 | [cost-of-groups](cost-of-groups.md) | Where aggregates and ranks spent their time | |
 | [unlike-queries](unlike-queries.md) | What queries cost that share nothing | |
 | [waiting-in-an-epoch](waiting-in-an-epoch.md) | What a result waits for | |
+| [epochs-paced-by-spare-cpu](epochs-paced-by-spare-cpu.md) | Short epochs while every node has cores to spare | |
+| [background-work-after-a-checkpoint](background-work-after-a-checkpoint.md) | The slow results after each cut, idle priority and collectors | |
+| [recycled-log-files](recycled-log-files.md) | Log segments that are written over old ones | |
 | [whom-versions-wait-for](whom-versions-wait-for.md) | Showing the node and the step that each version waited for | |
 | [single-statements](single-statements.md) | Where one statement's time goes | |
 | [slowest-requests](slowest-requests.md) | Tail latency under 3,000 views | |

@@ -18,8 +18,10 @@ public final class DiskFullPolicy {
    */
   private static final int REMEDY_EPOCHS = 16;
 
-/** Cuts go on for this long after a shortage, which ends before all merges have freed their room. */
-private static final long TRAILING_CUTS_MILLIS = 10_000;
+  /**
+   * Cuts go on for this long after a shortage, which ends before all merges have freed their room.
+   */
+  private static final long TRAILING_CUTS_MILLIS = 10_000;
 
   private final CatalogHistory catalogs;
   private final Pace pace;
@@ -30,7 +32,7 @@ private static final long TRAILING_CUTS_MILLIS = 10_000;
   private long followersShortages;
   private long wantsDiskUntilMillis = Long.MIN_VALUE;
   private long cutsUntilMillis = Long.MIN_VALUE;
-private boolean hasHadRemedy;
+  private boolean hasHadRemedy;
 
   DiskFullPolicy(
       CatalogHistory catalogs,
@@ -76,10 +78,10 @@ private boolean hasHadRemedy;
     shortages = bits;
     pressure.heard(shortages);
     if (isShortOf(Shortage.DISK)) {
-cutsUntilMillis = pace.nowMillis() + TRAILING_CUTS_MILLIS;
-}
-if (pace.nowMillis() < cutsUntilMillis) {
-// Files are merged, and let go of, only as cuts get safe.
+      cutsUntilMillis = pace.nowMillis() + TRAILING_CUTS_MILLIS;
+    }
+    if (pace.nowMillis() < cutsUntilMillis) {
+      // Files are merged, and let go of, only as cuts get safe.
       pace.tookInput();
     }
     pressure.review();
@@ -92,7 +94,7 @@ if (pace.nowMillis() < cutsUntilMillis) {
     boolean awaitsMerges = diskRoomBytes() == 0 && !isShortOf(Shortage.DISK_FOR_DELETES);
     pace.setHurried(pressure.isTight() || awaitsMerges);
     // Writes are held back until a later barrier says that the memory is back.
-if (pressure.wantsEpochs() || awaitsMerges || isShortOf(Shortage.RECENT)) {
+    if (pressure.wantsEpochs() || awaitsMerges || isShortOf(Shortage.RECENT)) {
       pace.want(catalogs.current());
     }
   }

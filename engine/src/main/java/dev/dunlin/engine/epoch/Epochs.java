@@ -1,6 +1,5 @@
 package dev.dunlin.engine.epoch;
 
-import dev.dunlin.engine.message.Shortage;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Bytes;
@@ -8,6 +7,7 @@ import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.engine.message.Routes;
+import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.resident.LocalShard;
 import dev.dunlin.engine.resident.LocalShards;
 import dev.dunlin.engine.resident.ResourcePressure;
@@ -369,7 +369,11 @@ public final class Epochs {
             Math.min(storedCuts.getOrDefault(shard, 0L), localShard.savedThrough()));
     List<Section> part =
         new ArrayList<>(
-            Barrier.part(ring.shard(shard).first(), notices, storedCut, diskFull.ownShortages() | (pace.isShortOfCpu() ? Shortage.CPU.bit() : 0)));
+            Barrier.part(
+                ring.shard(shard).first(),
+                notices,
+                storedCut,
+                diskFull.ownShortages() | (pace.isShortOfCpu() ? Shortage.CPU.bit() : 0)));
     if (localShard.equals(localShards.owned().getFirst())) {
       part.add(Barrier.clock(calendar.instant()));
       if (writeRoute.writers().requestRoute()) {
@@ -403,7 +407,7 @@ public final class Epochs {
       closer.horizons.heard(barrier.horizonLimits(), before.catalog(), expiry.time());
       straggling.heard(barrier.nodesByCost());
       pace.adjust(Shortage.CPU.isIn(barrier.shortages()));
-diskFull.heard(barrier.shortages(), finished(), safeCut);
+      diskFull.heard(barrier.shortages(), finished(), safeCut);
       safeCut = Math.max(safeCut, barrier.storedCut());
     }
   }

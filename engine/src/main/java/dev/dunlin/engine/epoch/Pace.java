@@ -1,11 +1,11 @@
 package dev.dunlin.engine.epoch;
 
-import java.util.function.LongSupplier;
 import dev.dunlin.core.Loop;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.overlay.Roster;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.LongSupplier;
 
 /**
  * Decides when a node would like to close an epoch, or to call for a checkpoint. No answer depends
@@ -71,9 +71,9 @@ public final class Pace {
   private final long cutMillis;
   private boolean isCutAwaited;
   private final Loop clock;
-private final CpuLoad cpuLoad;
-private double lengthOverWork = LENGTH_OVER_WORK_MAX;
-private long adjustedAtMillis;
+  private final CpuLoad cpuLoad;
+  private double lengthOverWork = LENGTH_OVER_WORK_MAX;
+  private long adjustedAtMillis;
   private long closedAtMillis;
   private long lastClosed;
   private double usualMillis;
@@ -98,8 +98,8 @@ private long adjustedAtMillis;
     promptMillis = PROMPT_MILLIS + PROMPT_SLACK_FACTOR * Sizing.slackMillis(roster);
     cutMillis = settings.checkpointMillis();
     this.clock = clock;
-cpuLoad = new CpuLoad(cpuMillisPerCore, clock.nowMillis());
-adjustedAtMillis = clock.nowMillis();
+    cpuLoad = new CpuLoad(cpuMillisPerCore, clock.nowMillis());
+    adjustedAtMillis = clock.nowMillis();
     closedAtMillis = clock.nowMillis();
     // Rosters can follow each other faster than cuts, so a new one does not start the wait again.
     cutAtMillis = closedAtMillis - cutMillis;
@@ -128,18 +128,22 @@ adjustedAtMillis = clock.nowMillis();
     long millis = Math.max(0, clock.nowMillis() - adjustedAtMillis);
     adjustedAtMillis = clock.nowMillis();
     double change = (double) millis * (isAnyShortOfCpu ? RISE_PER_MILLI : -FALL_PER_MILLI);
-    lengthOverWork = Math.clamp(lengthOverWork + change, LENGTH_OVER_WORK_MIN, LENGTH_OVER_WORK_MAX);
+    lengthOverWork =
+        Math.clamp(lengthOverWork + change, LENGTH_OVER_WORK_MIN, LENGTH_OVER_WORK_MAX);
   }
 
-/** This node's shards have finished this epoch. */
+  /** This node's shards have finished this epoch. */
   void finished(long epoch) {
     if (unfinishedMillis() > promptMillis) {
       waryUntilMillis = clock.nowMillis() + WARY_MILLIS;
     }
     while (!unfinished.isEmpty() && unfinished.getFirst().epoch() <= epoch) {
       long millis =
-          Math.clamp(clock.nowMillis() - unfinished.removeFirst().atMillis(), 0, (long) ((double) longestMillis / LENGTH_OVER_WORK_MIN));
-workMillis += (millis - workMillis) / USUAL_EPOCHS;
+          Math.clamp(
+              clock.nowMillis() - unfinished.removeFirst().atMillis(),
+              0,
+              (long) ((double) longestMillis / LENGTH_OVER_WORK_MIN));
+      workMillis += (millis - workMillis) / USUAL_EPOCHS;
     }
   }
 
@@ -192,7 +196,10 @@ workMillis += (millis - workMillis) / USUAL_EPOCHS;
     return clock.nowMillis();
   }
 
-  /** A new migration replica opens at the next safe cut, which then comes sooner, even with no input. */
+  /**
+   * A new migration replica opens at the next safe cut, which then comes sooner, even with no
+   * input.
+   */
   void setCutAwaited(boolean awaited) {
     isCutAwaited = awaited;
   }

@@ -24,8 +24,8 @@ public enum Shortage {
   SPARE_DISK(64),
   /** The same of memory. */
   SPARE_MEMORY(128),
-/** CPU time. It holds nothing back, and only makes epochs longer. */
-CPU(256);
+  /** CPU time. It holds nothing back, and only makes epochs longer. */
+  CPU(256);
 
   /** The bits from this one on tell the spare room on a disk. */
   private static final int FIRST_ROOM_BIT = 9;

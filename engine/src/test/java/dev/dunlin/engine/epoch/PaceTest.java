@@ -15,8 +15,8 @@ class PaceTest {
   private static final long CUT_MILLIS = Settings.DEFAULT.checkpointMillis();
 
   private long nowMillis;
-private long cpuMillis;
-private long lastEpoch;
+  private long cpuMillis;
+  private long lastEpoch;
   private final Pace pace = new Pace(Settings.DEFAULT, SMALL, new Clock(), () -> cpuMillis);
 
   @Test
@@ -88,7 +88,7 @@ private long lastEpoch;
     return length;
   }
 
-private final class Clock implements Loop {
+  private final class Clock implements Loop {
     @Override
     public long nowMillis() {
       return nowMillis;

@@ -1,6 +1,5 @@
 package dev.dunlin.node;
 
-import java.util.concurrent.TimeUnit;
 import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.core.meter.RequestMemory;
 import dev.dunlin.core.meter.StatementMemory;
@@ -14,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -50,7 +50,7 @@ final class Workers implements AutoCloseable {
   private final Watcher watcher;
   private final List<ExecutorService> forShards;
   private final ExecutorService forChores;
-private final AgeingPool chores;
+  private final AgeingPool chores;
   private final ExecutorService forQueries;
 
   /** {@code directory} keeps what its next start should know of how it has ended. */
@@ -82,7 +82,9 @@ private final AgeingPool chores;
             .limit((long) THREADS_FOR_EACH_CORE * cores)
             .toList();
     forChores = Executors.newFixedThreadPool(cores, Priority.CHECKPOINTS.threads("helper-"));
-chores = new AgeingPool(guard.over(forChores), cores, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+    chores =
+        new AgeingPool(
+            guard.over(forChores), cores, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
     forQueries =
         Executors.newFixedThreadPool(
             cores,
