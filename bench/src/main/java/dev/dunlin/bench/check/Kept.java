@@ -10,7 +10,9 @@ import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -19,18 +21,20 @@ import java.util.regex.Pattern;
  * with a time from {@code start} on. All that the benchmark knows of the rule of expiry is here.
  *
  * <p>A table has its rows from its horizon on, and a view lacks the groups of the short windows
- * that start before that. A very long retention stops the horizon, and makes every window short.
+ * that start before that. A very long retention stops the horizon.
  *
  * <p>Nodes of format 6 have no horizon. Each shard expires rows in its own time, and every view
  * equals its query over the rest. There the retention is reset, and the ragged edge is deleted.
  *
+ * @param shortWindowMax the longest window that leaves whole
  * @param moveMax the most that a revision has changed a payment's time
  */
-public record Kept(LocalDateTime start, boolean isHorizon, long position, Duration moveMax) {
+public record Kept(LocalDateTime start, Duration shortWindowMax, long position, Duration moveMax) {
   private static final Pattern WINDOW =
       Pattern.compile(
           "(date_(?:bin|trunc)\\([^()]*event_time[^()]*\\)) AS window_start.*? FROM (payments|kept)\\b");
 
+  private static final Pattern LENGTH = Pattern.compile("'(?:([0-9.]+) )?([a-z]+?)s?'");
   private static final Pattern PAYMENTS = Pattern.compile("\\b(FROM|JOIN) (payments|kept)\\b");
   private static final String UNDEFINED_FUNCTION = "42883";
 
@@ -60,14 +64,14 @@ public record Kept(LocalDateTime start, boolean isHorizon, long position, Durati
         Jdbc.execute(connection, "ALTER TABLE payments SET (retention = '1 year')");
         return new Kept(
             horizon(connection).orElseThrow(),
-            true,
+            retention.dividedBy(4),
             Jdbc.number(connection, "SHOW min_version"),
             moveMax);
       }
       Jdbc.execute(connection, "ALTER TABLE payments RESET (retention)");
       LocalDateTime start = ago(retention.minus(SKEW));
       Jdbc.execute(connection, "DELETE FROM payments WHERE event_time < '%s'".formatted(start));
-      return new Kept(start, false, Jdbc.number(connection, "SHOW min_version"), moveMax);
+      return new Kept(start, Duration.ZERO, Jdbc.number(connection, "SHOW min_version"), moveMax);
     } catch (SQLException e) {
       throw new BenchException("could not end the retention", e);
     }
@@ -84,7 +88,9 @@ public record Kept(LocalDateTime start, boolean isHorizon, long position, Durati
         .matcher(select)
         .replaceAll(found -> {
           String rest = restOfBlock(select, found.end());
-          if (!isHorizon || !rest.contains("GROUP BY") || PAYMENTS.matcher(rest).find()) {
+          if (lengthOf(found.group(1)).compareTo(shortWindowMax) > 0
+              || !rest.contains("GROUP BY")
+              || PAYMENTS.matcher(rest).find()) {
             return Matcher.quoteReplacement(found.group());
           }
           return Matcher.quoteReplacement(
@@ -95,6 +101,14 @@ public record Kept(LocalDateTime start, boolean isHorizon, long position, Durati
                       found.group(1),
                       start));
         });
+  }
+
+  private static Duration lengthOf(String window) {
+    MatchResult length = LENGTH.matcher(window).results().findFirst().orElseThrow();
+    Duration unit =
+        ChronoUnit.valueOf(length.group(2).toUpperCase(Locale.ROOT) + "S").getDuration();
+    double count = length.group(1) == null ? 1 : Double.parseDouble(length.group(1));
+    return Duration.ofNanos(Math.round(count * (double) unit.toNanos()));
   }
 
   /** The text from a place on, up to the end of the query or subquery that it is in. */

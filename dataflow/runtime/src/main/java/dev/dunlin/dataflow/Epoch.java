@@ -21,7 +21,7 @@ final class Epoch {
   final long micros;
 
   /** Of the tables that have one. */
-  final Map<RelationId, Long> horizons;
+  final Map<RelationId, TableHorizon> horizons;
 
   final boolean changesRetentions;
   private final Fills fillsBefore;
@@ -52,7 +52,7 @@ final class Epoch {
       Map<RelationId, Batch> tableChanges,
       long microsBefore,
       long micros,
-      Map<RelationId, Long> horizons) {
+      Map<RelationId, TableHorizon> horizons) {
     this.horizons = horizons;
     this.microsBefore = microsBefore;
     this.micros = micros;

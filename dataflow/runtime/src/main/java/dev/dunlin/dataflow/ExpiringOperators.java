@@ -27,7 +27,7 @@ final class ExpiringOperators {
     /** Those whose lifetime has changed since the last pass. */
     final Set<Running> changed = new LinkedHashSet<>();
 
-    Map<RelationId, Long> horizons = Map.of();
+    Map<RelationId, TableHorizon> horizons = Map.of();
   }
 
   private final IntObjectHashMap<Phase> phases = new IntObjectHashMap<>();
@@ -67,7 +67,7 @@ final class ExpiringOperators {
   void forEachMoved(
       int stage,
       boolean areThresholds,
-      Map<RelationId, Long> horizons,
+      Map<RelationId, TableHorizon> horizons,
       ObjLongConsumer<Running> out) {
     Phase phase = phases.get(phaseNumber(stage, areThresholds));
     if (phase != null) {
@@ -76,14 +76,14 @@ final class ExpiringOperators {
   }
 
   /** The same for all operators, while no epoch is open. */
-  void forEachMoved(Map<RelationId, Long> horizons, ObjLongConsumer<Running> out) {
+  void forEachMoved(Map<RelationId, TableHorizon> horizons, ObjLongConsumer<Running> out) {
     for (ObjectCursor<Phase> phase : phases.values()) {
       forEachMoved(phase.value, horizons, out);
     }
   }
 
   private static void forEachMoved(
-      Phase phase, Map<RelationId, Long> horizons, ObjLongConsumer<Running> out) {
+      Phase phase, Map<RelationId, TableHorizon> horizons, ObjLongConsumer<Running> out) {
     if (!horizons.equals(phase.horizons)) {
       phase.horizons = horizons;
       phase.groups.forEach((lifetime, group) -> {

@@ -75,7 +75,7 @@ final class Flow implements ShardFlow {
   private long lastOpened;
   private long lastOpenedMicros;
   private long nextMicros;
-  private Map<RelationId, Long> nextHorizons = Map.of();
+  private Map<RelationId, TableHorizon> nextHorizons = Map.of();
   private long finishedCut;
   private int turn;
   private boolean isHurried;
@@ -121,7 +121,7 @@ final class Flow implements ShardFlow {
   }
 
   @Override
-  public void setHorizons(Map<RelationId, Long> horizons) {
+  public void setHorizons(Map<RelationId, TableHorizon> horizons) {
     nextHorizons = horizons;
   }
 
@@ -475,7 +475,9 @@ final class Flow implements ShardFlow {
       boolean isWhole =
           suspension.keepsRows()
               && lacking == suspension.lastVersion() + 1
-              && (!suspension.isPassing() || halts.isFlooded(view.tail().source()));
+              && (!suspension.isPassing()
+                  || suspension.reason().equals(Suspension.RETENTION)
+                  || halts.isFlooded(view.tail().source()));
       lacking = isWhole ? lacking : 0;
     }
     if (version >= lacking) {

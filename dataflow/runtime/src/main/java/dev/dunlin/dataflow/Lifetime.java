@@ -11,6 +11,9 @@ import java.util.OptionalLong;
  * @param column the one that has {@code time}, in the rows that the operator gives
  */
 record Lifetime(RelationId table, int column, EventTime time, Kind kind) {
+  /** A window leaves whole if it is at most this part of the retention. */
+  private static final int WINDOW_PART = 4;
+
   /** Which rows leave. */
   enum Kind {
     /** Just those that the operator's input loses. */
@@ -22,11 +25,20 @@ record Lifetime(RelationId table, int column, EventTime time, Kind kind) {
   }
 
   /** The least value of the column that stays under these horizons, or the least long. */
-  long floor(Map<RelationId, Long> horizons) {
-    Long horizon = horizons.get(table);
-    OptionalLong highest = horizon == null ? OptionalLong.empty() : time.highestBefore(horizon);
+  long floor(Map<RelationId, TableHorizon> horizons) {
+    TableHorizon horizon = horizons.get(table);
+    // A longer retention stops the horizon, and must not take the windows that were long until
+    // then.
+    OptionalLong highest =
+        horizon == null || !isShort(time, horizon.retentionMicros())
+            ? OptionalLong.empty()
+            : time.highestBefore(horizon.micros());
     return highest.isEmpty()
         ? Long.MIN_VALUE
         : highest.getAsLong() + (kind == Kind.PAST_WINDOWS ? 0 : 1);
+  }
+
+  static boolean isShort(EventTime window, long retentionMicros) {
+    return window.spanMicros() <= retentionMicros / WINDOW_PART;
   }
 }

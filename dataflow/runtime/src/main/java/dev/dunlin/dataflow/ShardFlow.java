@@ -119,7 +119,7 @@ public interface ShardFlow {
    * Sets the tables' horizons for the epochs that are opened from now on, and for the next cut that
    * it is loaded or warmed at. The rows that expire are not among a table's changes.
    */
-  void setHorizons(Map<RelationId, Long> horizons);
+  void setHorizons(Map<RelationId, TableHorizon> horizons);
 
   /**
    * Starts the next epoch. Epochs count from 1, with no gap. If a view is new in {@code plan}, its

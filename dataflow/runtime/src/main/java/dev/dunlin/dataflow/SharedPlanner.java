@@ -28,7 +28,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -81,18 +80,14 @@ public final class SharedPlanner implements Planner {
     }
     RetentionChange change =
         new RetentionChange(graph.lifetimes(), new RowLifetimes(retained), restarted);
-    Set<Integer> reached = Node.downstream(graph.nodes(), change.lackingWindows(graph.nodes()));
-    Set<RelationId> merged =
-        views.get().stream()
-            .filter(view -> has(view.id()) && suspension(view.id()).isEmpty())
-            .filter(view ->
-                change.beginsFor(graph.tablesOf(view.id()))
-                    && Normaliser.joinsWindows(view.query()))
-            .map(Relation::id)
-            .collect(Collectors.toSet());
+    List<Integer> outdated = new ArrayList<>(change.lackingWindows(graph.nodes()));
+    views.get().stream()
+        .filter(view -> has(view.id()) && suspension(view.id()).isEmpty())
+        .filter(view ->
+            change.beginsFor(graph.tablesOf(view.id())) && Normaliser.joinsWindows(view.query()))
+        .forEach(view -> outdated.add(tailOf(view.id())));
     graph.setLifetimes(change.after());
-    suspendAll(
-        view -> reached.contains(view.tail().source()) || merged.contains(view.id()), suspension);
+    suspendDownstream(outdated, suspension);
     plan = null;
   }
 
@@ -363,7 +358,11 @@ public final class SharedPlanner implements Planner {
     if (suspension.reason().equals(Suspension.FLOOD)) {
       graph.markCoarseJoins(operator);
     }
-    NavigableSet<Integer> reached = Node.downstream(graph.nodes(), List.of(operator));
+    suspendDownstream(List.of(operator), suspension);
+  }
+
+  private void suspendDownstream(List<Integer> operators, Suspension suspension) {
+    NavigableSet<Integer> reached = Node.downstream(graph.nodes(), operators);
     suspendAll(view -> reached.contains(view.tail().source()), suspension);
     // What is left of them is what the views keep. Readers go before their sources, and a threshold
     // or a helper goes with the last aggregate that it feeds.

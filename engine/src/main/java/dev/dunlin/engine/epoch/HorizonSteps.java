@@ -151,7 +151,7 @@ final class HorizonSteps {
     boolean isStale =
         horizon < target - Math.min(IDLE_LAG_MICROS_MAX, retention.micros() / IDLE_LAG_PART);
     return next > horizon && (limit.isDue() || isStale)
-        ? Optional.of(new Command.Horizon(table, next, time))
+        ? Optional.of(new Command.Horizon(table, next, retention.micros(), time))
         : Optional.empty();
   }
 

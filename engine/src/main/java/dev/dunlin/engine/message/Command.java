@@ -384,7 +384,8 @@ public sealed interface Command {
    *
    * @param now dates their tombstones
    */
-  record Horizon(RelationId table, long micros, ClusterTime now) implements ControlRecord {}
+  record Horizon(RelationId table, long micros, long retentionMicros, ClusterTime now)
+      implements ControlRecord {}
 
   /**
    * A table has no horizon from the next epoch on, since wrong clocks had put that in the future.
@@ -531,6 +532,7 @@ public sealed interface Command {
       case Horizon horizon -> {
         horizon.table().write(out.writeByte(HORIZON));
         out.writeLong(horizon.micros())
+            .writeLong(horizon.retentionMicros())
             .writeLong(horizon.now().earliestMicros())
             .writeLong(horizon.now().latestMicros());
       }
@@ -661,7 +663,10 @@ public sealed interface Command {
       case CUT -> new Cut();
       case HORIZON ->
           new Horizon(
-              RelationId.read(in), in.readLong(), new ClusterTime(in.readLong(), in.readLong()));
+              RelationId.read(in),
+              in.readLong(),
+              in.readLong(),
+              new ClusterTime(in.readLong(), in.readLong()));
       case RESTART_HORIZON -> new RestartHorizon(RelationId.read(in));
       case CLOCK -> new Clock(in.readLong());
       case RECAP -> new CatalogSnapshot();

@@ -335,7 +335,7 @@ public final class CatalogStateMachine {
               .toList(),
           restarted,
           views,
-          new Suspension(Suspension.RETENTION, version - 1, version, false));
+          new Suspension(Suspension.RETENTION, version - 1, version, true));
     }
   }
 

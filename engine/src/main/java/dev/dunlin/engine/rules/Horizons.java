@@ -1,6 +1,7 @@
 package dev.dunlin.engine.rules;
 
 import dev.dunlin.core.RelationId;
+import dev.dunlin.dataflow.TableHorizon;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.TableOptions;
@@ -24,10 +25,14 @@ public final class Horizons {
 
   private final SortedMap<RelationId, Entry> byTable;
   private final Map<RelationId, Long> times = new TreeMap<>();
+  private final Map<RelationId, TableHorizon> forViews = new TreeMap<>();
 
   private Horizons(SortedMap<RelationId, Entry> byTable) {
     this.byTable = byTable;
-    byTable.forEach((table, entry) -> times.put(table, entry.step().micros()));
+    byTable.forEach((table, entry) -> {
+      times.put(table, entry.step().micros());
+      forViews.put(table, new TableHorizon(entry.step().micros(), entry.step().retentionMicros()));
+    });
   }
 
   /** A table's retention, if it is in the catalog and has one. */
@@ -41,6 +46,11 @@ public final class Horizons {
   /** Not to be changed. */
   public Map<RelationId, Long> times() {
     return times;
+  }
+
+  /** Not to be changed. */
+  public Map<RelationId, TableHorizon> forViews() {
+    return forViews;
   }
 
   public Optional<Command.Horizon> lastStepOf(RelationId table) {

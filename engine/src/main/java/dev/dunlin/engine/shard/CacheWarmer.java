@@ -142,7 +142,7 @@ final class CacheWarmer {
   private void takeIncrement(EpochCatalog epochCatalog) {
     if (underWay == null) {
       Increment.Reader rows = new Increment.Reader(increments.getFirst(), shard::holds, settings);
-      flow.setHorizons(epochCatalog.horizons().times());
+      flow.setHorizons(epochCatalog.horizons().forViews());
       underWay =
           new UnderWay(rows, flow.warm(epochCatalog.plan(), epochCatalog.watches().views(), rows));
       Arrays.stream(rows.stores())

@@ -235,7 +235,7 @@ public final class ShardWorker {
     tables.openAt(through, epochCatalog.horizons());
     openEpoch = through + 1;
     flow.setTime(epochCatalog.clock().micros());
-    flow.setHorizons(epochCatalog.horizons().times());
+    flow.setHorizons(epochCatalog.horizons().forViews());
     flow.loaded(epochCatalog.plan(), through);
     history.opened(through);
     questions.forgetBefore(through);
@@ -309,7 +309,7 @@ public final class ShardWorker {
 
       feed(Routes.TABLE_STAGE, epoch);
       flow.setTime(epochCatalog.clock().micros());
-      flow.setHorizons(epochCatalog.horizons().times());
+      flow.setHorizons(epochCatalog.horizons().forViews());
       flow.open(epoch, epochCatalog.plan(), epochCatalog.watches().views(), changes);
       queueAdvance();
     });

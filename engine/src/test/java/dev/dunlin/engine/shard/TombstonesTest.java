@@ -160,7 +160,7 @@ class TombstonesTest {
   private void expire(ClusterTime now) {
     long horizon =
         table.definition().options().retention().orElseThrow().horizon(now.earliestMicros());
-    table.enter(++epoch, Optional.of(new Command.Horizon(DECLARED.id(), horizon, now)));
+    table.enter(++epoch, Optional.of(new Command.Horizon(DECLARED.id(), horizon, RETENTION, now)));
     table.expire(
         epoch,
         new Slice.OnArc(DECLARED.id(), true, Arc.WHOLE),

@@ -181,6 +181,113 @@ class RetentionTest {
   }
 
   @Test
+  void aLongerRetentionTakesNoWindowAway() {
+    console.define(database, TABLE.formatted(RETAINED));
+    console.define(
+        database,
+        "CREATE MATERIALIZED VIEW c AS SELECT date_trunc('year', at), count(*) n FROM t GROUP BY 1");
+    insert(0, 1, console.cluster.calendar());
+    console.scheduler.runFor(15 * SECOND);
+
+    console.define(database, "ALTER TABLE t SET (retention = '10 years')");
+    insert(1, 1, console.cluster.calendar());
+
+    assertThat(console.countRows(database, "SELECT * FROM c WHERE n = 2")).isOne();
+  }
+
+  @Test
+  void aWindowLeavesWholeAndAResetBringsItsRestBackToItsSubscriber() {
+    Instant start = console.cluster.calendar();
+    console.define(database, TABLE.formatted(", event_time = 'at', retention = '100 seconds'"));
+    console.define(
+        database,
+        "CREATE MATERIALIZED VIEW c AS SELECT count(*), date_bin('25 seconds', at, '%s') FROM t GROUP BY 2"
+            .formatted(start));
+    insert(0, 2, start);
+    insert(2, 1, start.plusSeconds(24));
+    Subscription changes =
+        database.subscribe(
+            database.catalog().find("c").orElseThrow(), OptionalLong.empty(), true, 0);
+    console.scheduler.runFor(115 * SECOND);
+    console.define(database, "ALTER TABLE t RESET (retention)");
+
+    List<String> seen = new ArrayList<>();
+    while (!seen.contains("INSERT 1")) {
+      Changes part = console.await(changes.next());
+      IntStream.range(0, part.ops().size())
+          .forEach(row -> seen.add(part.ops().get(row) + " " + part.rows().column(0).cell(row)));
+    }
+    assertThat(seen).endsWith("EXPIRE 3", "INSERT 1");
+  }
+
+  @Test
+  void aHorizonThatMostClocksHavePutInTheFutureComesBack() {
+    console.define(database, TABLE.formatted(RETAINED));
+    for (int days : new int[] {1000, 0}) {
+      console
+          .cluster
+          .machines()
+          .forEach(machine -> machine.setCalendarError(Duration.ofDays(days)));
+      console.scheduler.runFor(30 * SECOND);
+    }
+
+    insert(0, 1, console.cluster.calendar());
+
+    assertThat(console.countRows(database, "SELECT * FROM t")).isOne();
+  }
+
+  @Test
+  void windowsOfEachFormLeaveWholeAroundAChangeOfTheClocks() {
+    String zone = "'America/New_York'";
+    List<String> windows =
+        List.of(
+            "SELECT date_trunc('day', at, %1$s) k, date_trunc('day', at, %1$s) s FROM t",
+            "SELECT (at AT TIME ZONE %1$s)::date k, date_trunc('day', at, %1$s) s FROM t",
+            "SELECT date_trunc('week', at) + INTERVAL '7 days' k, date_trunc('week', at) s FROM t",
+            "SELECT window_end k, window_start s FROM tumble(t, at, INTERVAL '20 minutes', %1$s)",
+            "SELECT window_end k, window_start s FROM hop(t, at, INTERVAL '5 hours', INTERVAL '12 hours', %1$s)");
+    console.define(database, TABLE.formatted(""));
+    Instant change = Instant.parse("2021-11-07T06:00:00Z");
+    console.write(
+        database,
+        ++sequence,
+        IntStream.range(-300, 300)
+            .mapToObj(k -> "(%d, 1, '%s', '')".formatted(k, change.plusSeconds(420L * k)))
+            .collect(Collectors.joining(", ", "INSERT INTO t VALUES ", "")));
+    String query = "SELECT k, count(*) FROM (%s) w WHERE %s GROUP BY 1";
+    for (int place = 0; place < windows.size(); place++) {
+      console.define(
+          database,
+          "CREATE MATERIALIZED VIEW w"
+              + place
+              + " AS "
+              + query.formatted(windows.get(place).formatted(zone), "true"));
+    }
+
+    for (int minutes : new int[] {-1500, -90, -30, 30, 90, 1500}) {
+      long seconds =
+          Duration.between(change.plusSeconds(60L * minutes), console.cluster.calendar())
+              .toSeconds();
+      console.define(
+          database,
+          "ALTER TABLE t SET (event_time = 'at', retention = '%d seconds')".formatted(seconds));
+      console.scheduler.runFor(15 * SECOND);
+
+      assertThat(console.countRows(database, "TABLE t")).isEqualTo(299 - Math.floorDiv(minutes, 7));
+      for (int place = 0; place < windows.size(); place++) {
+        String expected =
+            query.formatted(windows.get(place).formatted(zone), "s >= retention_horizon('t')");
+        String differing =
+            "(TABLE w%1$d EXCEPT %2$s) UNION ALL (%2$s EXCEPT TABLE w%1$d)"
+                .formatted(place, expected);
+        assertThat(console.countRows(database, differing))
+            .as("%s at %d", expected, minutes)
+            .isZero();
+      }
+    }
+  }
+
+  @Test
   void rowsThatWaitToExpireFailNoUpdateOrDelete() {
     console.define(
         database, "CREATE TABLE t (k INT, rev INT, at TIMESTAMPTZ, v TEXT, PRIMARY KEY (k, at))");

@@ -42,7 +42,6 @@ final class WindowDesk {
   private final Users users;
   private final LongSupplier clockMicros;
 
-  /** A reset ends the subscriptions to windows, so a run has one or the other. */
   private final boolean resets;
 
   private final Deque<String> definitions = new ArrayDeque<>();
@@ -223,7 +222,7 @@ final class WindowDesk {
   }
 
   private void read(Users.Visit visit, Invariant invariant, ExpiringView view) {
-    if (!resets && watchers.size() < 3 && users.oneIn(5)) {
+    if (watchers.size() < 3 && users.oneIn(5)) {
       watchers.computeIfAbsent(
           view,
           _ -> new Watcher(users, visit.catalog().find(view.sqlName()).orElseThrow(), clockMicros));
