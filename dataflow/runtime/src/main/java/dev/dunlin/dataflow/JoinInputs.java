@@ -192,6 +192,7 @@ final class JoinInputs {
         || join.lineage().amplified()
         || side != manySide()
         || !canCopy()
+        || !join.lineage().arcsByKey(step)
         || Lineage.hasKeyIn(input, sources, carried)) {
       return Preaggregation.NONE;
     }

@@ -1,5 +1,7 @@
 package dev.dunlin.dataflow;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.BatchBuilder;
@@ -30,7 +32,8 @@ class PreaggregationTest {
   private static final List<String> JOINS =
       List.of(
           "sales JOIN shops USING (shop)",
-          "shops JOIN sales USING (shop)",
+          "shops JOIN sales USING (shop)", "(SELECT max(tier) AS tier FROM tiers) highest, sales", "sales, (SELECT max(tier) AS tier FROM shops) highest",
+"(SELECT * FROM sales UNION ALL SELECT * FROM sales WHERE kind = 'a') twice JOIN shops USING (shop)",
           "sales LEFT JOIN shops USING (shop)",
           "sales JOIN shops USING (shop) JOIN tiers USING (tier)");
   private static final List<String> WINDOWS =
@@ -122,7 +125,20 @@ class PreaggregationTest {
     assertThat(mall.run.cluster().pairsTried() - before).isLessThan(20);
   }
 
-  private static final class Mall {
+  /** Such a join has no key, so a scan goes by the hash of all columns of its many side. */
+ @ParameterizedTest @ValueSource(ints = {1, 2, 3, 4}) void aMoveOverAJoinWithOneRowLosesNoRow(int seed) { Mall mall = new Mall(seed, 2);
+   mall.run.buildSlowly(mall.sales);
+   mall.add("SELECT tier, sum(price), max(kind) FROM (SELECT max(tier) AS tier FROM tiers) highest CROSS JOIN sales GROUP BY 1");
+   mall.revise();
+   mall.run.finish();
+   mall.run.spread(mall.run.operators(Step.Aggregate.class).getLast());
+   assertThat(mall.run.plan().scans()).isNotEmpty();
+   while (!mall.run.plan().scans().isEmpty()) { mall.revise(); mall.run.epoch(); }
+ mall.deleteKind("b");
+   assertThat(mall.run.finish()).isPositive();
+ }
+
+ private static final class Mall {
     final SqlViews sql = new SqlViews();
     final RelationId sales =
         sql.table(
@@ -178,7 +194,14 @@ class PreaggregationTest {
       setTier(random.nextLong(4), random.nextInt(4) == 0 ? null : random.nextLong(3));
     }
 
-    void setTier(long shop, @Nullable Long tier) {
+    void deleteKind(String kind) {
+ BatchBuilder rows = new BatchBuilder(SALES, 0);
+ stored.stream().filter(row -> kind.equals(row[3])).forEach(row -> rows.add(-1, row));
+ stored.removeIf(row -> kind.equals(row[3]));
+ run.change(sales, rows.build());
+ }
+
+ void setTier(long shop, @Nullable Long tier) {
       BatchBuilder rows = new BatchBuilder(SHOPS, 2);
       Long old = tier == null ? tierByShop.remove(shop) : tierByShop.put(shop, tier);
       if (old != null) {
