@@ -42,6 +42,9 @@ final class Graph implements Normaliser.Operators {
   /** Stands after the thresholds in a graph that has such tables, which none of format 5 has. */
   private static final int HAS_COARSE = -2;
 
+  /** Stands after those in a graph that has tables with a retention. */
+  private static final int HAS_RETENTIONS = -3;
+
   /** The first plan version in which two equal joins may both take readers. */
   private static final int TWIN_JOINS_FROM = 6;
 
@@ -109,6 +112,9 @@ final class Graph implements Normaliser.Operators {
     if (!coarse.isEmpty()) {
       out.writeInt(HAS_COARSE).writeList(coarse, RelationId::write);
     }
+    if (!lifetimes.tables().isEmpty()) {
+      lifetimes.write(out.writeInt(HAS_RETENTIONS));
+    }
     out.writeInt(nextOperator);
   }
 
@@ -128,6 +134,10 @@ final class Graph implements Normaliser.Operators {
     }
     if (nextOperator == HAS_COARSE) {
       coarse.addAll(in.readList(RelationId::read));
+      nextOperator = in.readInt();
+    }
+    if (nextOperator == HAS_RETENTIONS) {
+      lifetimes = RowLifetimes.read(in);
       nextOperator = in.readInt();
     }
     nodes.values().stream()

@@ -23,6 +23,7 @@ final class JoinInputs {
   static final int PREAGGREGATION_FROM = 7;
 
   private final Node node;
+  private final IntTrie<Node> nodes;
   private final Step.Join step;
   private final IntFunction<Lineage> sources;
 
@@ -36,6 +37,7 @@ final class JoinInputs {
 
   JoinInputs(Node node, IntTrie<Node> nodes) {
     this.node = node;
+    this.nodes = nodes;
     step = (Step.Join) node.operator().step();
     sources = source -> nodes.get(source).operator().lineage();
   }
@@ -66,20 +68,22 @@ final class JoinInputs {
   }
 
   /** Whether all stored rows of its side have a column of the result. */
-  static boolean carriesExactly(Operator join, int column, IntTrie<Node> nodes) {
+  static boolean carries(Operator join, int column) {
     Step.Join step = (Step.Join) join.step();
     return feedsOf(join, sideOf(step, column)).stream()
-            .map(edge -> (ExchangeInput.JoinSide) edge.exchangeInput())
-            .noneMatch(way -> way.omitted().get(inSide(step, column)))
-        && !getsRoundedTimes(join, nodes);
+        .map(edge -> (ExchangeInput.JoinSide) edge.exchangeInput())
+        .noneMatch(way -> way.omitted().get(inSide(step, column)));
   }
 
-  private static boolean getsRoundedTimes(Operator operator, IntTrie<Node> nodes) {
-    return operator.edges().stream()
-        .anyMatch(edge ->
-            edge.exchangeInput() instanceof ExchangeInput.JoinSide way
-                && (!way.preaggregation().rounded().isEmpty()
-                    || getsRoundedTimes(nodes.get(edge.source()).operator(), nodes)));
+  /**
+   * Whether some stored rows of an operator, which need not be a join, have a column of its result
+   * rounded.
+   */
+  static boolean rounds(Operator join, int column) {
+    return join.step() instanceof Step.Join step
+        && feedsOf(join, sideOf(step, column)).stream()
+            .map(edge -> (ExchangeInput.JoinSide) edge.exchangeInput())
+            .anyMatch(way -> way.preaggregation().rounded().containsKey(inSide(step, column)));
   }
 
   /** The side that can have many rows with one key, if only one can. 0 is the left. */
@@ -96,11 +100,13 @@ final class JoinInputs {
   }
 
   /** Whether a side lacks a column that is read, or has it in too little detail. */
-  boolean isTooNarrow(int side) {
+  boolean isTooNarrow(int side, RowLifetimes lifetimes) {
     ExchangeInput.JoinSide current = current(node.operator(), side);
     return current.omitted().intersects(needed(side))
         || (!current.preaggregation().isNone()
-            && !current.preaggregation().equals(preaggregation(side, current.omitted())));
+            && !current
+                .preaggregation()
+                .equals(preaggregation(side, current.omitted(), lifetimes)));
   }
 
   /**
@@ -132,7 +138,7 @@ final class JoinInputs {
   }
 
   /** The way for a side, with the columns that it has and those that are read. */
-  Way way(int side, boolean isByKey) {
+  Way way(int side, boolean isByKey, RowLifetimes lifetimes) {
     List<FilterProject> input = step.inputs().get(side);
     List<Integer> placedBy =
         isByKey ? step.key(side) : side == manySide() ? Lineage.rowKey(input, sources) : List.of();
@@ -148,7 +154,7 @@ final class JoinInputs {
         side,
         isByKey,
         omitted,
-        isByKey ? preaggregation(side, omitted) : Preaggregation.NONE,
+        isByKey ? preaggregation(side, omitted, lifetimes) : Preaggregation.NONE,
         isByKey || side == manySide()
             ? new Section.ByKey(ExchangeInput.JoinSide.placesOf(placedBy, omitted))
             : new Section.EveryShard());
@@ -180,13 +186,15 @@ final class JoinInputs {
    * The least detail in which a side that is placed by the join's key can carry its columns. Detail
    * that it has stays, so that its rows never go to and fro.
    */
-  private Preaggregation preaggregation(int side, BitSet omitted) {
+  private Preaggregation preaggregation(int side, BitSet omitted, RowLifetimes lifetimes) {
     Operator join = node.operator();
     List<FilterProject> input = step.inputs().get(side);
     List<Integer> carried =
         ExchangeInput.JoinSide.without(
             omitted, Lineage.places(0, FilterProject.types(input).size()));
-    // Rows that keep a key of their own never fold.
+    // Rows that keep a key of their own never fold. A scan by other columns than the join's key
+    // would part a group's stand-ins.
+
     if (join.planVersion() < PREAGGREGATION_FROM
         || step.storage() != Step.Join.Storage.READ_COLUMNS
         || join.lineage().amplified()
@@ -198,6 +206,9 @@ final class JoinInputs {
     }
     ExchangeInput.JoinSide current = join.edges().isEmpty() ? null : current(join, side);
     Map<Integer, ColumnDetail> needed = ColumnDetail.neededBy(node.allFeeds());
+    lifetimes
+        .timeToKeepExact(node, nodes)
+        .ifPresent(time -> needed.put(time, new ColumnDetail.Exact()));
     BitSet matched = columnsOf(step, side, new BitSet());
     Map<Integer, ColumnDetail> details = new HashMap<>();
     for (int column : carried) {

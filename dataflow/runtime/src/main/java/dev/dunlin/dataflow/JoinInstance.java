@@ -55,6 +55,10 @@ final class JoinInstance implements Multiplier {
   private final Majority manySideKeys = new Majority();
   private final long[] recentChanges = new long[JoinLayout.SIDES];
   private final List<Added> input = new ArrayList<>(0);
+
+  /** By side, the input that has been stored, and is yet to be joined. */
+  private final List<List<Batch>> stored = List.of(new ArrayList<>(0), new ArrayList<>(0));
+
   private final Deque<WantedRows> snapshots = new ArrayDeque<>(0);
   private @Nullable Sides sides;
   private @Nullable JoinInstance arrangement;
@@ -143,7 +147,9 @@ final class JoinInstance implements Multiplier {
     }
     Sides now = sides();
     if (!begun) {
-      begin(now, epoch);
+      store(now, epoch);
+      now.state().begin(epoch, net(now, 0, stored.getFirst()), net(now, 1, stored.getLast()));
+      stored.forEach(List::clear);
     }
     begun = now.state().advance(rows -> changes.accept(result(now, rows)));
     return begun;
@@ -194,6 +200,7 @@ final class JoinInstance implements Multiplier {
       }
       Sides now = sides();
       if (!begun) {
+        store(now, epoch);
         now.state().beginExpiring(epoch, side == 0, now.stores().get(side).expiringIn(epoch));
       }
       begun = now.state().advance(joined -> out.accept(result(now, joined)));
@@ -355,8 +362,7 @@ final class JoinInstance implements Multiplier {
     }
   }
 
-  private void begin(Sides now, long epoch) {
-    List<List<Batch>> changes = List.of(new ArrayList<>(), new ArrayList<>());
+  private void store(Sides now, long epoch) {
     for (Added added : input) {
       int side = added.part() % JoinLayout.SIDES;
       JoinStores stores = now.stores().get(side);
@@ -366,7 +372,7 @@ final class JoinInstance implements Multiplier {
               : stores.add(epoch, added.part(), added.rows());
       now.state().stored(epoch, side == 0, rows);
       now.latestTimes().values().forEach(times -> times.add(epoch, rows));
-      changes.get(side).add(rows);
+      stored.get(side).add(rows);
       if (stores.isPreaggregated(added.part())) {
         countFolded(added);
       } else {
@@ -374,7 +380,6 @@ final class JoinInstance implements Multiplier {
       }
     }
     input.clear();
-    now.state().begin(epoch, net(now, 0, changes.getFirst()), net(now, 1, changes.getLast()));
   }
 
   /**

@@ -50,7 +50,7 @@ final class JoinMoves {
       } else if (node != null
           && (graph.cursors().isUnplanned(number) || node.operator().canMove(graph.nodes()))) {
         for (int side = 0; side < JoinLayout.SIDES; side++) {
-          if (new JoinInputs(node, graph.nodes()).isTooNarrow(side)) {
+          if (new JoinInputs(node, graph.nodes()).isTooNarrow(side, graph.lifetimes())) {
             reroute(number, side, JoinInputs.current(node.operator(), side).isByKey());
           }
         }
@@ -78,9 +78,10 @@ final class JoinMoves {
             && step.inputs().get(many).stream()
                 .anyMatch(
                     input -> graph.cursors().isLarge(graph.nodes().get(input.source()).operator()))
-            && inputs.way(many, true).preaggregation().isNone();
+            && inputs.way(many, true, graph.lifetimes()).preaggregation().isNone();
     for (int side = 0; side < JoinLayout.SIDES; side++) {
-      ExchangeInput.JoinSide input = placer.exchangeInputFor(join, inputs.way(side, !copies));
+      ExchangeInput.JoinSide input =
+          placer.exchangeInputFor(join, inputs.way(side, !copies, graph.lifetimes()));
       List<Edge> edges = placer.edges(JoinInputs.filterProjects(step, input), join.number(), input);
       join =
           join.withExchangeInputs(Step.concat(join.exchangeInputs(), List.of(input)))
@@ -94,7 +95,7 @@ final class JoinMoves {
    */
   private void replan(Node node) {
     JoinInputs inputs = new JoinInputs(node, graph.nodes());
-    if (inputs.isTooNarrow(0) || inputs.isTooNarrow(1)) {
+    if (inputs.isTooNarrow(0, graph.lifetimes()) || inputs.isTooNarrow(1, graph.lifetimes())) {
       Operator old = node.operator();
       Operator join =
           withInputs(
@@ -115,7 +116,9 @@ final class JoinMoves {
     Operator join = graph.nodes().get(number).operator();
     ExchangeInput.JoinSide exchangeInput =
         placer.exchangeInputFor(
-            join, new JoinInputs(graph.nodes().get(number), graph.nodes()).way(side, isByKey));
+            join,
+            new JoinInputs(graph.nodes().get(number), graph.nodes())
+                .way(side, isByKey, graph.lifetimes()));
     if (!join.exchangeInputs().contains(exchangeInput)) {
       join = join.withExchangeInputs(Step.concat(join.exchangeInputs(), List.of(exchangeInput)));
     }

@@ -25,8 +25,8 @@ public interface Planner {
   void markLarge(RelationId table);
 
   /**
-   * Takes all tables that have a retention, which {@link #write} does not save. A view that lacks
-   * windows which it must now have, because they have left whole, is suspended.
+   * Takes all tables that have a retention. A view that lacks windows which it must now have,
+   * because they have left whole, is suspended.
    *
    * @param restarted those whose horizons go back
    * @param views all that it has been given, if some may have been planned under other retentions

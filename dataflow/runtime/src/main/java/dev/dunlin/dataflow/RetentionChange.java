@@ -4,6 +4,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
 import dev.dunlin.plan.TableOptions;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,16 +27,24 @@ record RetentionChange(RowLifetimes before, RowLifetimes after, Set<RelationId> 
 
   /** The operators that may have dropped windows which they must now have. */
   List<Integer> lackingWindows(IntTrie<Node> nodes) {
-    return nodes.values().stream()
-        .map(Node::operator)
-        .filter(operator -> {
-          Lifetime old = before.of(operator, nodes);
-          return old != null
-              && old.kind() != Lifetime.Kind.FOLLOWS_INPUT
-              && (restarted.contains(old.table()) || !old.equals(after.of(operator, nodes)));
-        })
-        .map(Operator::number)
-        .toList();
+    List<Integer> lacking = new ArrayList<>();
+    for (Node node : nodes.values()) {
+      Operator operator = node.operator();
+      Lifetime old = before.of(operator, nodes);
+      Lifetime next = after.of(operator, nodes);
+      if (old != null
+          && (old.kind() != Lifetime.Kind.FOLLOWS_INPUT
+              || JoinInputs.rounds(operator, old.column()))
+          && (restarted.contains(old.table()) || !old.equals(next))) {
+        lacking.add(operator.number());
+      } else if (next != null && JoinInputs.rounds(operator, next.column())) {
+        // Its rows will leave too early for these readers. Their rebuild makes its times exact.
+        node.allFeeds().stream()
+            .filter(edge -> after.needsRetractions(edge, nodes))
+            .forEach(edge -> lacking.add(edge.target()));
+      }
+    }
+    return lacking;
   }
 
   /** Whether one of some tables has a retention that it did not have. */

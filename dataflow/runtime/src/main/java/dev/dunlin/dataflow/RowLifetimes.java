@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
 import dev.dunlin.dataflow.normal.FilterProject;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.function.EventTime;
@@ -15,7 +17,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -66,6 +70,23 @@ final class RowLifetimes {
     this.tables = Map.copyOf(tables);
   }
 
+  static RowLifetimes read(WireReader in) {
+    return new RowLifetimes(
+        in.readMap(
+            RelationId::read,
+            from -> new Retained(from.readInt(), Type.read(from), from.readLong())));
+  }
+
+  void write(WireWriter out) {
+    out.writeMap(
+        new TreeMap<>(tables),
+        RelationId::write,
+        (kept, to) -> {
+          kept.type().write(to.writeInt(kept.column()));
+          to.writeLong(kept.micros());
+        });
+  }
+
   Map<RelationId, Retained> tables() {
     return tables;
   }
@@ -74,7 +95,7 @@ final class RowLifetimes {
     Lifetime lifetime = timesOf(operator, nodes).lifetime();
     return lifetime != null
             && operator.step() instanceof Step.Join
-            && !JoinInputs.carriesExactly(operator, lifetime.column(), nodes)
+            && !JoinInputs.carries(operator, lifetime.column())
         ? null
         : lifetime;
   }
@@ -83,6 +104,19 @@ final class RowLifetimes {
   boolean needsRetractions(Edge edge, IntTrie<Node> nodes) {
     Operator target = nodes.get(edge.target()).operator();
     return of(target, nodes) == null || !timesOf(target, nodes).followed().contains(edge.source());
+  }
+
+  /**
+   * The column of a join's time, unless it may be {@linkplain Preaggregation rounded}. A rounded
+   * row leaves early, with the start of its window. Only readers that drop whole windows by
+   * themselves cannot tell.
+   */
+  OptionalInt timeToKeepExact(Node join, IntTrie<Node> nodes) {
+    Lifetime lifetime = timesOf(join.operator(), nodes).lifetime();
+    return lifetime != null
+            && join.allFeeds().stream().anyMatch(edge -> needsRetractions(edge, nodes))
+        ? OptionalInt.of(lifetime.column())
+        : OptionalInt.empty();
   }
 
   /** Frees what it knows of an operator that has left the plan. */

@@ -53,12 +53,20 @@ final class CheckedRun implements FakeCluster.Observer {
   private final Map<RelationId, Long> retired = new TreeMap<>();
 
   private final Set<RelationId> retiring = new TreeSet<>();
+
+  /** By view, the column and the length of the windows that it groups by. */
+  private final Map<RelationId, Window> windows = new HashMap<>();
+
+  private long retentionMicros;
+  private long horizon = Long.MIN_VALUE;
   private boolean slow;
   private boolean finishing;
   private long oldest;
   private long rowsCompared;
 
   private record Version(Plan plan, Set<RelationId> watched, Map<RelationId, List<Batch>> views) {}
+
+  private record Window(int column, long micros) {}
 
   private record Check(RelationId view, long epoch) {}
 
@@ -169,6 +177,34 @@ final class CheckedRun implements FakeCluster.Observer {
         table,
         List.of(rows),
         (old, _) -> List.of(Folding.consolidate(Batch.concat(List.of(old.getFirst(), rows)))));
+  }
+
+  /** Adds a view whose groups leave whole if their windows are short enough for the retention. */
+  void addWindowed(Relation.View view, int column, long micros) {
+    windows.put(view.id(), new Window(column, micros));
+    add(view);
+  }
+
+  /** Sets a table's retention. Removes and gives the views that have to be built again. */
+  List<Relation.View> retain(Relation.Table table) {
+    retentionMicros = table.options().retention().orElseThrow().micros();
+    Suspension why =
+        new Suspension(Suspension.RETENTION, versions.size() - 1L, versions.size(), false);
+    tell(each -> each.setRetentions(List.of(table), Set.of(), this::views, why));
+    List<Relation.View> lost =
+        views().stream().filter(view -> planner.suspension(view.id()).isPresent()).toList();
+    lost.forEach(view -> remove(view.id()));
+    return lost;
+  }
+
+  /** Moves a table's horizon in the next epoch, past these rows. */
+  void expire(RelationId table, long to, Batch rows) {
+    horizon = to;
+    cluster.expire(table, to, rows);
+    contents.computeIfPresent(
+        table,
+        (_, old) ->
+            List.of(Folding.consolidate(Batch.concat(List.of(old.getFirst(), rows.negate())))));
   }
 
   /** Opens an epoch, and lets the cluster get some way with the open ones. */
@@ -326,12 +362,23 @@ final class CheckedRun implements FakeCluster.Observer {
   }
 
   private List<Batch> recompute(Relation.View view, Map<RelationId, List<Batch>> earlierViews) {
-    return OneOff.run(
-        view.query(),
-        (scan, rows) ->
-            earlierViews
-                .getOrDefault(scan.relation(), contents.getOrDefault(scan.relation(), List.of()))
-                .forEach(rows));
+    List<Batch> result =
+        OneOff.run(
+            view.query(),
+            (scan, rows) ->
+                earlierViews
+                    .getOrDefault(
+                        scan.relation(), contents.getOrDefault(scan.relation(), List.of()))
+                    .forEach(rows));
+    Window window = windows.get(view.id());
+    return window == null || 4 * window.micros() > retentionMicros
+        ? result
+        : result.stream()
+            .map(rows ->
+                rows.where(row ->
+                    !(rows.column(window.column()).cell(row) instanceof Long start
+                        && start < horizon)))
+            .toList();
   }
 
   private static Map<List<Object>, Long> total(List<Batch> batches) {

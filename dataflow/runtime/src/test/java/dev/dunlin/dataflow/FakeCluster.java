@@ -10,6 +10,7 @@ import dev.dunlin.core.Hashing;
 import dev.dunlin.core.Offload;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
+import dev.dunlin.operators.state.Steps;
 import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.SegmentSettings;
 import java.util.ArrayDeque;
@@ -52,6 +53,8 @@ final class FakeCluster {
   private boolean hasPauses = true;
   private int cutEpochs = CUT_EPOCHS;
   private long epoch;
+  private Map<RelationId, Long> horizons = Map.of();
+  private final Map<Slot, Batch> expiredByTable = new HashMap<>();
   private long sentRows;
   private long scannedRows;
   private long sentSections;
@@ -71,6 +74,7 @@ final class FakeCluster {
   /** Opens the next epoch. Each shard will get to it in its own time. */
   long open(Plan plan, Set<RelationId> watched, Map<RelationId, Batch> changes) {
     long number = ++epoch;
+    Map<RelationId, Long> ownHorizons = horizons;
     boolean isCut = number % cutEpochs == 0;
     for (FakeShard shard : shards) {
       Map<RelationId, Batch> own = new HashMap<>();
@@ -78,6 +82,7 @@ final class FakeCluster {
           (table, rows) -> own.put(table, split(rows, List.of(0)).take(rows, shard.index)));
       shard.history.add(own);
       shard.unopened.add(() -> {
+        shard.flow.setHorizons(ownHorizons);
         shard.flow.open(number, plan, watched, own);
         if (isCut) {
           shard.cutAt(number);
@@ -85,6 +90,12 @@ final class FakeCluster {
       });
     }
     return number;
+  }
+
+  /** Moves a table's horizon in the next epoch, past these rows. */
+  void expire(RelationId table, long horizon, Batch rows) {
+    horizons = Map.of(table, horizon);
+    expiredByTable.put(new Slot(table.number(), epoch + 1), rows);
   }
 
   /** Does one thing at random, and says whether there was anything to do. */
@@ -333,12 +344,31 @@ final class FakeCluster {
     public void scanTable(RelationId table, long at, Arc arc, Consumer<Batch> rows) {
       assertThat(at).isGreaterThan(finished);
       List<Batch> changes =
-          history.stream().limit(at).map(all -> all.get(table)).filter(Objects::nonNull).toList();
+          new ArrayList<>(
+              history.stream()
+                  .limit(at)
+                  .map(all -> all.get(table))
+                  .filter(Objects::nonNull)
+                  .toList());
+      for (long past = 1; past <= at; past++) {
+        expiredRows(table, past).finish(old -> changes.add(old.negate()));
+      }
       if (!changes.isEmpty()) {
         Batch slice = arc.select(Folding.consolidate(Batch.concat(changes)), List.of(0));
         scannedRows += slice.size();
         rows.accept(slice);
       }
+    }
+
+    @Override
+    public Steps expiredRows(RelationId table, long at) {
+      Batch rows = expiredByTable.get(new Slot(table.number(), at));
+      return out -> {
+        if (rows != null) {
+          out.accept(split(rows, List.of(0)).take(rows, index));
+        }
+        return false;
+      };
     }
 
     @Override

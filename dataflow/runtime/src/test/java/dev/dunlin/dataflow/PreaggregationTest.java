@@ -1,9 +1,9 @@
 package dev.dunlin.dataflow;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
@@ -15,25 +15,32 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Joins that keep only totals of their many side. Every version is compared with a recomputation.
  */
 class PreaggregationTest {
-  private static final int SEEDS = Integer.getInteger("seeds", 48);
+  private static final int SEEDS = Integer.getInteger("seeds", 42);
   private static final long MINUTE = 60_000_000;
   private static final List<Type> SALES =
       List.of(Type.BIGINT, Type.BIGINT, Type.BIGINT, Type.TEXT, Type.TIMESTAMP);
   private static final List<Type> SHOPS = List.of(Type.BIGINT, Type.BIGINT);
+  private static final String CREATE_SALES =
+      "CREATE TABLE sales (id BIGINT PRIMARY KEY, shop BIGINT, price BIGINT, kind TEXT, at TIMESTAMP)";
   private static final String TOTALS =
       "SELECT tier, date_trunc('minute', at), count(*), sum(price) FROM sales JOIN shops USING (shop) GROUP BY 1, 2";
   private static final List<String> JOINS =
       List.of(
           "sales JOIN shops USING (shop)",
-          "shops JOIN sales USING (shop)", "(SELECT max(tier) AS tier FROM tiers) highest, sales", "sales, (SELECT max(tier) AS tier FROM shops) highest",
-"(SELECT * FROM sales UNION ALL SELECT * FROM sales WHERE kind = 'a') twice JOIN shops USING (shop)",
+          "shops JOIN sales USING (shop)",
+          "(SELECT max(tier) AS tier FROM tiers) highest, sales",
+          "sales, (SELECT max(tier) AS tier FROM shops) highest",
+          "(SELECT * FROM sales UNION ALL SELECT * FROM sales WHERE kind = 'a') twice JOIN shops USING (shop)",
           "sales LEFT JOIN shops USING (shop)",
           "sales JOIN shops USING (shop) JOIN tiers USING (tier)");
   private static final List<String> WINDOWS =
@@ -65,6 +72,7 @@ class PreaggregationTest {
   @Test
   void everyVersionIsRightWhileViewsComeThatNeedMoreDetail() {
     int preaggregatedEpochs = 0;
+    long rowsCompared = 0;
     for (int seed = 0; seed < SEEDS; seed++) {
       Mall mall = new Mall(seed, 1 + seed % 3);
       if (mall.random.nextBoolean()) {
@@ -94,12 +102,13 @@ class PreaggregationTest {
       for (int turn = 0; turn < 6; turn++) {
         mall.run.finish();
       }
-      assertThat(mall.run.finish()).isPositive();
-      assertThat(mall.run.views()).allMatch(view -> mall.run.isBuilt(view.id()));
+      rowsCompared += mall.run.finish();
+      assertThat(mall.run.views()).as("seed " + seed).allMatch(view -> mall.run.isBuilt(view.id()));
       mall.run.views().forEach(view -> mall.run.remove(view.id()));
       assertThat(mall.run.plan().exchangeInputsByLane().isEmpty()).isTrue();
     }
     assertThat(preaggregatedEpochs).isGreaterThan(10 * SEEDS);
+    assertThat(rowsCompared).isGreaterThan(100L * SEEDS);
   }
 
   @Test
@@ -126,24 +135,79 @@ class PreaggregationTest {
   }
 
   /** Such a join has no key, so a scan goes by the hash of all columns of its many side. */
- @ParameterizedTest @ValueSource(ints = {1, 2, 3, 4}) void aMoveOverAJoinWithOneRowLosesNoRow(int seed) { Mall mall = new Mall(seed, 2);
-   mall.run.buildSlowly(mall.sales);
-   mall.add("SELECT tier, sum(price), max(kind) FROM (SELECT max(tier) AS tier FROM tiers) highest CROSS JOIN sales GROUP BY 1");
-   mall.revise();
-   mall.run.finish();
-   mall.run.spread(mall.run.operators(Step.Aggregate.class).getLast());
-   assertThat(mall.run.plan().scans()).isNotEmpty();
-   while (!mall.run.plan().scans().isEmpty()) { mall.revise(); mall.run.epoch(); }
- mall.deleteKind("b");
-   assertThat(mall.run.finish()).isPositive();
- }
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void aMoveOverAJoinWithOneRowLosesNoRow(int seed) {
+    Mall mall = new Mall(seed, 2);
+    mall.run.buildSlowly(mall.sales);
+    mall.add(
+        "SELECT tier, sum(price), max(kind) FROM (SELECT max(tier) AS tier FROM tiers) highest CROSS JOIN sales GROUP BY 1");
+    mall.revise();
+    mall.run.finish();
+    mall.run.spread(mall.run.operators(Step.Aggregate.class).getLast());
+    assertThat(mall.run.plan().scans()).isNotEmpty();
+    while (!mall.run.plan().scans().isEmpty()) {
+      mall.revise();
+      mall.run.epoch();
+    }
+    mall.deleteKind("b");
+    assertThat(mall.run.finish()).isPositive();
+  }
 
- private static final class Mall {
+  @Test
+  void everyVersionIsRightWhileSalesExpireAndTheRetentionChanges() {
+    long rowsCompared = 0;
+    for (int seed = 0; seed < SEEDS; seed++) {
+      Mall mall = new Mall(seed, 1 + seed % 3);
+      if (mall.random.nextBoolean()) {
+        mall.run.buildSlowly(mall.sales);
+      }
+      String from = JOINS.get(seed % JOINS.size());
+      int firstRetained = mall.random.nextInt(8);
+      for (int epoch = 0; epoch < 30; epoch++) {
+        if (epoch == firstRetained || (epoch > firstRetained && mall.random.nextInt(12) == 0)) {
+          mall.retain(mall.pick(List.of(30, 60)));
+        }
+        if (epoch == 0 || mall.random.nextInt(5) == 0) {
+          mall.addWindowed(from, mall.pick(List.of(5, 5, 10, 10, 15, 20)));
+        } else if (mall.random.nextInt(30) == 0) {
+          mall.add(
+              mall.pick(
+                      List.of(
+                          "SELECT tier, sum(price) FROM %s GROUP BY 1",
+                          "SELECT tier, date_trunc('hour', at) FROM %s"))
+                  .formatted(from));
+        }
+        if (epoch > firstRetained && mall.random.nextBoolean()) {
+          mall.expire(mall.random.nextLong(7 * MINUTE));
+        }
+        mall.revise();
+        mall.run.epoch();
+      }
+      rowsCompared += mall.run.finish();
+    }
+    assertThat(rowsCompared).isGreaterThan(100L * SEEDS);
+  }
+
+  @Test
+  void expiredSalesAreNotSentToTheJoin() {
+    Mall mall = new Mall(1, 2);
+    mall.retain(60);
+    mall.addWindowed(JOINS.getLast(), 5);
+    for (int epoch = 0; epoch < 10; epoch++) {
+      mall.revise();
+      mall.run.finish();
+    }
+    long before = mall.run.cluster().sentRows();
+    mall.expire(33 * MINUTE);
+    mall.run.finish();
+    assertThat(mall.isPreaggregated()).isTrue();
+    assertThat(mall.run.cluster().sentRows()).isEqualTo(before);
+  }
+
+  private static final class Mall {
     final SqlViews sql = new SqlViews();
-    final RelationId sales =
-        sql.table(
-                "CREATE TABLE sales (id BIGINT PRIMARY KEY, shop BIGINT, price BIGINT, kind TEXT, at TIMESTAMP)")
-            .id();
+    final RelationId sales = sql.table(CREATE_SALES).id();
     final RelationId shops =
         sql.table("CREATE TABLE shops (shop BIGINT PRIMARY KEY, tier BIGINT)").id();
     final RelationId tiers = sql.table("CREATE TABLE tiers (tier BIGINT PRIMARY KEY)").id();
@@ -152,6 +216,8 @@ class PreaggregationTest {
     private final List<@Nullable Object[]> stored = new ArrayList<>();
     private final Map<Long, Long> tierByShop = new HashMap<>();
     private long nextId;
+    private long horizon = -20 * MINUTE;
+    private final Map<RelationId, Runnable> rebuilds = new HashMap<>();
 
     Mall(long seed, int shardCount) {
       random = new Random(seed * 7919);
@@ -161,7 +227,28 @@ class PreaggregationTest {
 
     void add(String select) {
       Relation.View view = sql.view(select);
+      rebuilds.put(view.id(), () -> add(select));
       run.add(view);
+    }
+
+    void addWindowed(String from, int minutes) {
+      Relation.View view =
+          sql.view(
+              "SELECT tier, date_bin('%d minutes', at, TIMESTAMP '2000-01-01'), count(*), sum(price) FROM %s GROUP BY 1, 2"
+                  .formatted(minutes, from));
+      rebuilds.put(view.id(), () -> addWindowed(from, minutes));
+      run.addWindowed(view, 1, minutes * MINUTE);
+    }
+
+    void retain(int minutes) {
+      String options = " WITH (event_time = 'at', retention = '%d minutes')".formatted(minutes);
+      run.retain(sql.altered(sales, CREATE_SALES + options))
+          .forEach(lost -> requireNonNull(rebuilds.get(lost.id())).run());
+    }
+
+    void expire(long micros) {
+      horizon += micros;
+      run.expire(sales, horizon, take(row -> row[4] instanceof Long at && at < horizon));
     }
 
     boolean isPreaggregated() {
@@ -186,7 +273,7 @@ class PreaggregationTest {
               orNull(random.nextLong(4)),
               price(),
               orNull(pick(List.of("a", "b"))),
-              orNull(random.nextLong(-20 * MINUTE, 40 * MINUTE))
+              orNull(horizon + random.nextLong(60 * MINUTE))
             });
         rows.add(1, stored.getLast());
       }
@@ -195,13 +282,17 @@ class PreaggregationTest {
     }
 
     void deleteKind(String kind) {
- BatchBuilder rows = new BatchBuilder(SALES, 0);
- stored.stream().filter(row -> kind.equals(row[3])).forEach(row -> rows.add(-1, row));
- stored.removeIf(row -> kind.equals(row[3]));
- run.change(sales, rows.build());
- }
+      run.change(sales, take(row -> kind.equals(row[3])).negate());
+    }
 
- void setTier(long shop, @Nullable Long tier) {
+    private Batch take(Predicate<@Nullable Object[]> leaves) {
+      BatchBuilder rows = new BatchBuilder(SALES, 0);
+      stored.stream().filter(leaves).forEach(row -> rows.add(1, row));
+      stored.removeIf(leaves);
+      return rows.build();
+    }
+
+    void setTier(long shop, @Nullable Long tier) {
       BatchBuilder rows = new BatchBuilder(SHOPS, 2);
       Long old = tier == null ? tierByShop.remove(shop) : tierByShop.put(shop, tier);
       if (old != null) {

@@ -27,6 +27,11 @@ final class SqlViews implements Catalog {
             nextId(), table.name(), table.fields(), table.primaryKey(), table.defaults()));
   }
 
+  /** A table as it would be with other options. */
+  Relation.Table altered(RelationId id, String sql) {
+    return ((Relation.Table) new SqlViews().bind(sql)).withId(id);
+  }
+
   Relation.View view(String select) {
     return view(select, true);
   }

@@ -118,10 +118,14 @@ public final class JoinState {
 
   /**
    * The same for the joined rows that go with those of a side that expire in an epoch. The other
-   * side's rows never show alone.
+   * side's rows never show alone. Right rows go like any right change, so the epoch's left changes
+   * must have been {@link #stored}.
    */
   public void beginExpiring(long expiryEpoch, boolean isLeft, Iterator<Batch> expiring) {
     rest(expiryEpoch - 1);
+    if (!isLeft) {
+      left.advanceTo(expiryEpoch);
+    }
     snapshot(isLeft ? spec.left : spec.right, expiring, spec.givesPairs());
   }
 
