@@ -77,6 +77,9 @@ final class BackfillPacer {
   private double ordinaryMillis;
   private double scale = 1;
 
+  /** A further bound on the scans of joins that multiply, which need not slow down the others. */
+  private double amplifiedScale = SCALE_MAX;
+
   /** Some steps are long however small they are, so they do not shrink for ever. */
   private double scaleMin = SCALE_MIN;
 
@@ -177,8 +180,12 @@ final class BackfillPacer {
         scans.isEmpty() || calmSteps >= CALM_STEPS
             ? 0
             : Math.min(restarts + (joined.isEmpty() ? 0 : 1), RESTARTS_MAX + 1);
+    boolean isCrowded = restarts > RESTARTS_MAX && floods == 0;
     for (Scan scan : joined) {
-      if (restarts > RESTARTS_MAX && floods == 0 && !scan.amplified()) {
+      if (scan.amplified()) {
+        amplifiedScale = AMPLIFIED_SCALE_MIN;
+      }
+      if (isCrowded) {
         // A view over a small table takes that many rows with no first step either.
         scale = Math.min(scale, 1);
       } else {
@@ -189,7 +196,7 @@ final class BackfillPacer {
         weighedLoad = 0;
       }
     }
-    scale = Math.clamp(scale, amplified ? AMPLIFIED_SCALE_MIN : scaleMin, SCALE_MAX);
+    scale = Math.clamp(scale, amplified && !isCrowded ? AMPLIFIED_SCALE_MIN : scaleMin, SCALE_MAX);
     scaleMin = Math.clamp(scale, scaleMin, SCALE_MIN);
     ends = scans.stream().collect(Collectors.toMap(Scan::operator, Scan::end));
     lastRows = 0;
@@ -216,7 +223,9 @@ final class BackfillPacer {
             rowsMax / (double) rows,
             settings.slices() > 1
                 ? 1.0 / settings.slices()
-                : scale * (double) settings.sliceRows() / (double) rows);
+                : (scan.amplified() ? Math.min(scale, amplifiedScale) : scale)
+                    * (double) settings.sliceRows()
+                    / (double) rows);
     lastRows = Math.max(lastRows, Math.min(share, 1) * (double) rows);
     long length = (long) Math.ceil(Math.min(share, 1) * Scan.TURN);
     return new BuildOrder.Move(scan.operator(), Math.min(scan.end(), scan.cursor() + length));
@@ -242,8 +251,15 @@ final class BackfillPacer {
           Math.clamp(EXTRA_SHARE * ordinaryMillis, EXTRA_MILLIS_MIN, EXTRA_MILLIS_MAX);
       double extra = millis - ordinaryMillis;
 
-      double growth = scale < SCALE_MIN && extra <= extraMax / 4 ? 4 : 2;
-      scale *= extra <= extraMax ? growth : extra <= 2 * extraMax ? 1 : 0.5;
+      scale = adjusted(scale, extra / extraMax);
+      amplifiedScale =
+          Math.clamp(adjusted(amplifiedScale, extra / extraMax), AMPLIFIED_SCALE_MIN, SCALE_MAX);
     }
+  }
+
+  /** {@code cost} is the time that a step has added, as a share of what it may add. */
+  private static double adjusted(double scale, double cost) {
+    double growth = scale < SCALE_MIN && cost <= 0.25 ? 4 : 2;
+    return scale * (cost <= 1 ? growth : cost <= 2 ? 1 : 0.5);
   }
 }

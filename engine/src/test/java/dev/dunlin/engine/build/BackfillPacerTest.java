@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One scan of a million rows, on a cluster whose epochs take no time. */
 class BackfillPacerTest implements Loop {
@@ -23,9 +25,12 @@ class BackfillPacerTest implements Loop {
   private long epoch = 1;
   private long cursor;
   private long end;
+  private boolean hasAmplifiedScan;
 
-  @Test
-  void aBuildEndsThoughAnotherJoinsAtEveryStep() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBuildEndsThoughAnotherJoinsAtEveryStep(boolean withAmplified) {
+    hasAmplifiedScan = withAmplified;
     for (int step = 0; step < 100; step++) {
       assertThat(step(true)).isLessThanOrEqualTo(BuildSettings.DEFAULT.sliceRows());
     }
@@ -48,7 +53,9 @@ class BackfillPacerTest implements Loop {
   private long step(boolean isJoined) {
     end = isJoined ? cursor + Scan.TURN : end;
     Scan scan = new Scan(0, cursor, end, Set.of(TABLE), false);
-    cursor = pacer.step(List.of(scan), Map.of(TABLE, ROWS)).getFirst().cursor();
+    List<Scan> scans =
+        hasAmplifiedScan ? List.of(scan, new Scan(1, 0, end, Set.of(TABLE), true)) : List.of(scan);
+    cursor = pacer.step(scans, Map.of(TABLE, ROWS)).getFirst().cursor();
     epoch += 2;
     pacer.observe(NO_SCANS, epoch, epoch - 1);
     pacer.observe(NO_SCANS, epoch + 1, epoch);
