@@ -7,11 +7,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,6 +25,8 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +56,12 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
   private final Tenure tenure;
   private final UnreadInput unread;
   private final Buffer output = new Buffer();
+
+  /**
+   * Wakes the reader when bytes or the end have come. The reader is a virtual thread, and waking
+   * one from a monitor's wait would take two more threads' turns.
+   */
+  private final Semaphore arrivals = new Semaphore(0);
 
   // Guarded by this.
   private final Queue<byte[]> waiting = new ArrayDeque<>();
@@ -145,6 +155,7 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
     byte[] bytes = ByteBufUtil.getBytes(buffer);
     buffer.release();
     offer(bytes);
+    arrivals.release();
   }
 
   @Override
@@ -175,7 +186,6 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
       waiting.add(bytes);
       count(bytes.length);
       adjustReading();
-      notifyAll();
     }
   }
 
@@ -208,18 +218,27 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
   public synchronized void endInput() {
     endedAtNanos = ended ? endedAtNanos : System.nanoTime();
     ended = true;
-    notifyAll();
+    arrivals.release();
   }
 
   /** The next bytes, or null at the end. */
-  private synchronized byte @Nullable [] take() throws InterruptedIOException {
+  private byte @Nullable [] take() throws InterruptedIOException {
+    var _ = arrivals.drainPermits();
     try {
-      while (waiting.isEmpty() && !ended) {
-        wait();
+      while (mustWait()) {
+        arrivals.acquire();
       }
     } catch (InterruptedException _) {
       throw interrupted();
     }
+    return poll();
+  }
+
+  private synchronized boolean mustWait() {
+    return waiting.isEmpty() && !ended;
+  }
+
+  private synchronized byte @Nullable [] poll() {
     byte[] bytes = waiting.poll();
     if (bytes != null) {
       count(-bytes.length);
@@ -317,10 +336,16 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
     public void write(byte[] bytes, int from, int length) throws IOException {
       for (int at = 0; at < length; at += WRITE_BYTES_MAX) {
         int count = Math.min(WRITE_BYTES_MAX, length - at);
-        ChannelFuture written =
-            channel.writeAndFlush(Unpooled.wrappedBuffer(bytes, from + at, count));
+        // Its listener must run even if the loop has stopped.
+        ChannelPromise written =
+            new DefaultChannelPromise(channel, ImmediateEventExecutor.INSTANCE);
+        // The future's own await is a monitor's wait.
+        CountDownLatch done = new CountDownLatch(1);
+        written.addListener(_ -> done.countDown());
+        channel.writeAndFlush(Unpooled.wrappedBuffer(bytes, from + at, count), written);
         try {
-          if (!written.await().isSuccess()) {
+          done.await();
+          if (!written.isSuccess()) {
             throw new IOException("the connection has ended", written.cause());
           }
         } catch (InterruptedException _) {

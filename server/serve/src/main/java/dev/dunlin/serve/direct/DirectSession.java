@@ -37,6 +37,7 @@ import dev.dunlin.serve.session.Catalogs;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -49,6 +50,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One connection of the Java client. It trusts nothing that it reads. */
 public final class DirectSession {
@@ -84,6 +86,12 @@ public final class DirectSession {
 
   /** The cluster that the client has come for, or 0. */
   private long clientsCluster;
+
+  /** The table of the last write. Checking a stamp costs more than decoding a small write. */
+  private @Nullable Target lastTarget;
+
+  private record Target(
+      RelationId origin, long stamp, WeakReference<Catalog> catalog, Described found) {}
 
   private interface ConfirmedTask {
     /** {@code catalog} throws if the cluster has not vouched for it. */
@@ -357,13 +365,31 @@ public final class DirectSession {
     }
     Catalog known = database.catalog();
     try {
-      save(call, request, find(request.table(), request.stamp(), known));
+      save(call, request, targetOf(request, known));
     } catch (SqlException error) {
       if (error.state().startsWith("53") || error.state().equals(SqlState.UNAVAILABLE)) {
         throw error;
       }
       postConfirmed(call, catalog -> refuse(call, error, known, catalog.get()));
     }
+  }
+
+  private Described targetOf(Request.Write request, Catalog catalog) {
+    Target target = lastTarget;
+    if (target == null
+        || !target.catalog().refersTo(catalog)
+        || target.stamp() != request.stamp()
+        || !target.origin().equals(request.table())) {
+      // An idle connection must not keep an old catalog in memory.
+      target =
+          new Target(
+              request.table(),
+              request.stamp(),
+              new WeakReference<>(catalog),
+              find(request.table(), request.stamp(), catalog));
+      lastTarget = target;
+    }
+    return target.found();
   }
 
   /** The client sends a write again after 57P03. */
