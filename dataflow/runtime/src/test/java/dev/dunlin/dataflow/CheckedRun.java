@@ -58,7 +58,7 @@ final class CheckedRun implements FakeCluster.Observer {
   private final Map<RelationId, Window> windows = new HashMap<>();
 
   private long retentionMicros;
-  private long horizon = Long.MIN_VALUE;
+  private TableHorizon horizon = new TableHorizon(Long.MIN_VALUE, 0);
   private boolean slow;
   private boolean finishing;
   private long oldest;
@@ -199,8 +199,8 @@ final class CheckedRun implements FakeCluster.Observer {
 
   /** Moves a table's horizon in the next epoch, past these rows. */
   void expire(RelationId table, long to, Batch rows) {
-    horizon = to;
-    cluster.expire(table, to, rows);
+    horizon = new TableHorizon(to, retentionMicros);
+    cluster.expire(table, horizon, rows);
     contents.computeIfPresent(
         table,
         (_, old) ->
@@ -371,13 +371,14 @@ final class CheckedRun implements FakeCluster.Observer {
                         scan.relation(), contents.getOrDefault(scan.relation(), List.of()))
                     .forEach(rows));
     Window window = windows.get(view.id());
-    return window == null || 4 * window.micros() > retentionMicros
+    return window == null
+            || 4 * window.micros() > Math.min(retentionMicros, horizon.retentionMicros())
         ? result
         : result.stream()
             .map(rows ->
                 rows.where(row ->
                     !(rows.column(window.column()).cell(row) instanceof Long start
-                        && start < horizon)))
+                        && start < horizon.micros())))
             .toList();
   }
 

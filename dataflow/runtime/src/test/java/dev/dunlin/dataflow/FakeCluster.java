@@ -53,7 +53,7 @@ final class FakeCluster {
   private boolean hasPauses = true;
   private int cutEpochs = CUT_EPOCHS;
   private long epoch;
-  private Map<RelationId, Long> horizons = Map.of();
+  private Map<RelationId, TableHorizon> horizons = Map.of();
   private final Map<Slot, Batch> expiredByTable = new HashMap<>();
   private long sentRows;
   private long scannedRows;
@@ -74,7 +74,7 @@ final class FakeCluster {
   /** Opens the next epoch. Each shard will get to it in its own time. */
   long open(Plan plan, Set<RelationId> watched, Map<RelationId, Batch> changes) {
     long number = ++epoch;
-    Map<RelationId, Long> ownHorizons = horizons;
+    Map<RelationId, TableHorizon> ownHorizons = horizons;
     boolean isCut = number % cutEpochs == 0;
     for (FakeShard shard : shards) {
       Map<RelationId, Batch> own = new HashMap<>();
@@ -93,7 +93,7 @@ final class FakeCluster {
   }
 
   /** Moves a table's horizon in the next epoch, past these rows. */
-  void expire(RelationId table, long horizon, Batch rows) {
+  void expire(RelationId table, TableHorizon horizon, Batch rows) {
     horizons = Map.of(table, horizon);
     expiredByTable.put(new Slot(table.number(), epoch + 1), rows);
   }
