@@ -86,7 +86,8 @@ final class PieceBatch {
     Judge judge = target.table().judgeFor(puts);
     Effects effects;
     try {
-      effects = judge.effectsOf(new Mutation.Put(puts), target.clockMicros());
+      effects =
+          judge.effectsOf(new Mutation.Put(puts), target.table().clockFor(target.clockMicros()));
     } catch (RuntimeException _) {
       return false;
     }

@@ -22,6 +22,8 @@ import dev.dunlin.sim.world.Layout;
 import dev.dunlin.sim.world.Machine;
 import dev.dunlin.sim.world.Network;
 import dev.dunlin.sim.world.NodeProcess;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -125,6 +127,27 @@ class WriteRouteTest {
     assertRouted(low, answers.getFirst().join());
     assertThat(count("revised WHERE v = 3")).isEqualTo(10);
     assertThat(count("revised WHERE v = 2")).isEqualTo(KEYS - 10);
+  }
+
+  @Test
+  void aRowBehindTheHorizonIsRefusedAfterTheRetentionHasGrown() {
+    console.define(
+        node(0),
+        "CREATE TABLE aging (k BIGINT PRIMARY KEY, at TIMESTAMPTZ NOT NULL) WITH (event_time = 'at', retention = '2 seconds')");
+    long then = ChronoUnit.MICROS.between(Instant.EPOCH, cluster.calendar());
+    console.await(node(0).write(put("aging", 0, KEYS, then)));
+    console.scheduler.runFor(30 * SECOND);
+    assertThat(count("aging")).isZero();
+    console.define(node(0), "ALTER TABLE aging SET (retention = '1 day')");
+    console.await(node(0).write(put("other", 0, 1, 0)));
+
+    Database.Write fresh = put("aging", 0, KEYS, then + 30 * SECOND);
+    List<CompletableFuture<Database.Saved>> answers =
+        Stream.of(fresh, put("aging", KEYS, KEYS + 1, then)).map(node(0)::write).toList();
+
+    assertThat(console.outcomes(answers)).containsExactly(Console.DONE, SqlState.CHECK_VIOLATION);
+    assertRouted(fresh, answers.getFirst().join());
+    assertThat(count("aging")).isEqualTo(KEYS);
   }
 
   @Test
