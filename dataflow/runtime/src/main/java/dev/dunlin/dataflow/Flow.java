@@ -144,7 +144,8 @@ final class Flow implements ShardFlow {
             nextMicros,
             nextHorizons));
     lastOpenedMicros = nextMicros;
-    if (!shared.hasOperatorsOf(lastOpenedPlan)) {
+    // A rebuilt view takes over from frozen rows with no change of the operators.
+ if (!shared.hasOperatorsOf(lastOpenedPlan) || (open.size() > 1 && shard.comparesVersionsAt(epoch))) {
       switches.add(open.getLast());
     }
     lastOpenedPlan = shared;

@@ -195,6 +195,29 @@ class RetentionTest {
     assertThat(console.countRows(database, "SELECT * FROM c WHERE n = 2")).isOne();
   }
 
+  /** The switch to the rebuilt view changes no operator, and its stage is far ahead of the last. */
+  @Test
+  void aRebuiltViewTakesOverWhileDeeperViewsAreBehind() {
+    console.define(database, TABLE.formatted(""));
+    String deep = "SELECT k FROM t";
+    for (int depth = 0; depth < 20; depth++) {
+      deep = "SELECT count(*) k FROM (%s) d GROUP BY d.k".formatted(deep);
+    }
+    console.define(database, "CREATE MATERIALIZED VIEW deep AS " + deep);
+    console.define(database, "CREATE MATERIALIZED VIEW c AS SELECT date_trunc('second', at), count(*) FROM t GROUP BY 1");
+    console.await(database.subscribe(database.catalog().find("c").orElseThrow(), OptionalLong.empty(), true, 0).next());
+
+    for (int round = 1; round <= 3; round++) {
+      console.define(database, "ALTER TABLE t SET (event_time = 'at', retention = '1 day')");
+      insert(round, 1, console.cluster.calendar());
+      console.define(database, "ALTER TABLE t RESET (retention)");
+      console.scheduler.runFor(20 * SECOND);
+
+      insert(-round, 1, console.cluster.calendar().minusSeconds(1000));
+      assertThat(console.countRows(database, "TABLE c")).isEqualTo(2 * round);
+    }
+  }
+
   @Test
   void aWindowLeavesWholeAndAResetBringsItsRestBackToItsSubscriber() {
     Instant start = console.cluster.calendar();
