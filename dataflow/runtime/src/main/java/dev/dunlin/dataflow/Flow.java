@@ -145,7 +145,8 @@ final class Flow implements ShardFlow {
             nextHorizons));
     lastOpenedMicros = nextMicros;
     // A rebuilt view takes over from frozen rows with no change of the operators.
- if (!shared.hasOperatorsOf(lastOpenedPlan) || (open.size() > 1 && shard.comparesVersionsAt(epoch))) {
+    if (!shared.hasOperatorsOf(lastOpenedPlan)
+        || (open.size() > 1 && shard.comparesVersionsAt(epoch))) {
       switches.add(open.getLast());
     }
     lastOpenedPlan = shared;

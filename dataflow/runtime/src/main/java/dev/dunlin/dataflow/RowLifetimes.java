@@ -36,9 +36,6 @@ import org.jspecify.annotations.Nullable;
 final class RowLifetimes {
   static final RowLifetimes NONE = new RowLifetimes(Map.of());
 
-  /** A window leaves whole if it is at most this part of the retention. */
-  private static final int WINDOW_PART = 4;
-
   private static final Times NO_TIMES = new Times(List.of(), null, Set.of());
 
   /**
@@ -236,9 +233,8 @@ final class RowLifetimes {
   }
 
   private boolean isShortWindow(Timed column) {
-    long micros = column.time().spanMicros();
-    return micros > 0
-        && micros <= requireNonNull(tables.get(column.table())).micros() / WINDOW_PART;
+    return column.time().spanMicros() > 0
+        && Lifetime.isShort(column.time(), requireNonNull(tables.get(column.table())).micros());
   }
 
   private Times dropping(

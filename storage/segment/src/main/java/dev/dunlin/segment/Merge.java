@@ -225,8 +225,7 @@ public final class Merge implements RunStream {
       if (!pending.isEmpty()) {
         budgetRows -= pending.getFirst().advance();
       } else if (isLive.test(stores[storesBegun++])) {
-        begin(stores[storesBegun - 1]);
-        budgetRows -= RUN_COST_ROWS;
+        budgetRows -= begin(stores[storesBegun - 1]);
       }
     }
     List<byte[]> bytes = List.copyOf(output);
@@ -239,8 +238,8 @@ public final class Merge implements RunStream {
     return written;
   }
 
-  /** Plans the runs that a store gets. */
-  private void begin(long store) {
+  /** Plans the runs that a store gets, and says how many rows that was worth. */
+  private long begin(long store) {
     Layout layout = manifest.layoutOf(store).orElseThrow();
     List<Run> runs = openRuns(store);
     List<Cutoff> later = manifest.cutoffsFrom(firstLater, store);
@@ -260,10 +259,34 @@ public final class Merge implements RunStream {
 
     Sources all = new Sources(layout, Long.MAX_VALUE, TimeRange.ALL, cutoffs, runs, List.of());
     boolean expires = layout.timeColumn() != Layout.NO_TIME && !(later.isEmpty() && own.isEmpty());
-    if (expires && TimeSlices.isWorthIt(all.rowCount(), settings)) {
+    boolean isSliced = expires && TimeSlices.isWorthIt(all.rowCount(), settings);
+    if (isSliced && all.stepEnd(0, 2 * settings.stepRows()) == Positions.END) {
+      sliceAtOnce(store, all);
+      return RUN_COST_ROWS * (long) runs.size() + all.rowCount();
+    }
+    if (isSliced) {
       TimeSlices.around(sliceOf(all)).forEach(times -> planSlice(store, all.within(times)));
     } else {
       plan(store, all);
+    }
+    return RUN_COST_ROWS;
+  }
+
+  /** Rows that fit one step need no pass for each range of times. */
+  private void sliceAtOnce(long store, Sources sources) {
+    try (RowBuffer rows = sources.gather(0, Positions.END).sort(0, Positions.END)) {
+      if (rows == null || rows.size() == 0) {
+        return;
+      }
+      int from = 0;
+      for (int to : TimeSlices.group(rows, sources.layout().timeColumn())) {
+        if (to > from) {
+          RunWriter writer = new RunWriter(store, sources.layout(), settings, output::add);
+          writer.add(rows, from, to);
+          written.add(writer.finish(Long.MIN_VALUE));
+        }
+        from = to;
+      }
     }
   }
 

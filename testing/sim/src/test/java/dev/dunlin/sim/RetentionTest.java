@@ -204,8 +204,13 @@ class RetentionTest {
       deep = "SELECT count(*) k FROM (%s) d GROUP BY d.k".formatted(deep);
     }
     console.define(database, "CREATE MATERIALIZED VIEW deep AS " + deep);
-    console.define(database, "CREATE MATERIALIZED VIEW c AS SELECT date_trunc('second', at), count(*) FROM t GROUP BY 1");
-    console.await(database.subscribe(database.catalog().find("c").orElseThrow(), OptionalLong.empty(), true, 0).next());
+    console.define(
+        database,
+        "CREATE MATERIALIZED VIEW c AS SELECT date_trunc('second', at), count(*) FROM t GROUP BY 1");
+    console.await(
+        database
+            .subscribe(database.catalog().find("c").orElseThrow(), OptionalLong.empty(), true, 0)
+            .next());
 
     for (int round = 1; round <= 3; round++) {
       console.define(database, "ALTER TABLE t SET (event_time = 'at', retention = '1 day')");
