@@ -183,6 +183,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [fixed-costs](fixed-costs.md) | What an event and an epoch cost besides their queries | |
 | [cost-of-groups](cost-of-groups.md) | Where aggregates and ranks spent their time | |
 | [unlike-queries](unlike-queries.md) | What queries cost that share nothing | |
+| [unlike-views](unlike-views.md) | What 3,000 views cost that share no condition, and builds under a stream of changes | |
 | [waiting-in-an-epoch](waiting-in-an-epoch.md) | What a result waits for | |
 | [epochs-paced-by-spare-cpu](epochs-paced-by-spare-cpu.md) | Short epochs while every node has cores to spare | |
 | [background-work-after-a-checkpoint](background-work-after-a-checkpoint.md) | The slow results after each cut, idle priority and collectors | |
