@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It serves all versions of the plan until a retention changes. Any thread may use it.
  */
 final class RowLifetimes {
-  static final RowLifetimes NONE = new RowLifetimes(Map.of());
+  static final RowLifetimes NONE = new RowLifetimes(Map.of(), Map.of());
 
   private static final Times NO_TIMES = new Times(List.of(), null, Set.of());
 
@@ -57,21 +57,35 @@ final class RowLifetimes {
   /** With the columns of the tables' stored rows. */
   private final Map<RelationId, Retained> tables;
 
+  /** The shortest retention that each has had. Its horizon may have got where it is under that. */
+  private final Map<RelationId, Long> shortestMicros;
+
   /** By operator. What it follows from never changes under a number. */
   private final Map<Integer, Times> known = new ConcurrentHashMap<>();
 
   /** A table's retention, with the place and the type of its event time in its stored rows. */
   record Retained(int column, Type type, long micros) {}
 
-  RowLifetimes(Map<RelationId, Retained> tables) {
+  private RowLifetimes(Map<RelationId, Retained> tables, Map<RelationId, Long> shortestMicros) {
     this.tables = Map.copyOf(tables);
+    this.shortestMicros = shortestMicros;
+  }
+
+  /** Those that follow it, under other retentions. */
+  RowLifetimes under(Map<RelationId, Retained> others) {
+    Map<RelationId, Long> shortest = new TreeMap<>();
+    others.forEach((table, kept) ->
+        shortest.put(
+            table, Math.min(kept.micros(), shortestMicros.getOrDefault(table, Long.MAX_VALUE))));
+    return new RowLifetimes(others, shortest);
   }
 
   static RowLifetimes read(WireReader in) {
     return new RowLifetimes(
         in.readMap(
             RelationId::read,
-            from -> new Retained(from.readInt(), Type.read(from), from.readLong())));
+            from -> new Retained(from.readInt(), Type.read(from), from.readLong())),
+        in.readMap(RelationId::read, WireReader::readLong));
   }
 
   void write(WireWriter out) {
@@ -82,6 +96,8 @@ final class RowLifetimes {
           kept.type().write(to.writeInt(kept.column()));
           to.writeLong(kept.micros());
         });
+    out.writeMap(
+        new TreeMap<>(shortestMicros), RelationId::write, (micros, to) -> to.writeLong(micros));
   }
 
   Map<RelationId, Retained> tables() {
@@ -111,9 +127,16 @@ final class RowLifetimes {
   OptionalInt timeToKeepExact(Node join, IntTrie<Node> nodes) {
     Lifetime lifetime = timesOf(join.operator(), nodes).lifetime();
     return lifetime != null
-            && join.allFeeds().stream().anyMatch(edge -> needsRetractions(edge, nodes))
+            && join.allFeeds().stream().anyMatch(edge -> mayKeepPartOfWindow(edge, nodes))
         ? OptionalInt.of(lifetime.column())
         : OptionalInt.empty();
+  }
+
+  private boolean mayKeepPartOfWindow(Edge edge, IntTrie<Node> nodes) {
+    Lifetime own = of(nodes.get(edge.target()).operator(), nodes);
+    return own == null
+        || needsRetractions(edge, nodes)
+        || !Lifetime.isShort(own.time(), requireNonNull(shortestMicros.get(own.table())));
   }
 
   /** Frees what it knows of an operator that has left the plan. */

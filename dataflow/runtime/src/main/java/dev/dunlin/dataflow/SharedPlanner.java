@@ -79,7 +79,7 @@ public final class SharedPlanner implements Planner {
       return;
     }
     RetentionChange change =
-        new RetentionChange(graph.lifetimes(), new RowLifetimes(retained), restarted);
+        new RetentionChange(graph.lifetimes(), graph.lifetimes().under(retained), restarted);
     List<Integer> outdated = new ArrayList<>(change.lackingWindows(graph.nodes()));
     views.get().stream()
         .filter(view -> has(view.id()) && suspension(view.id()).isEmpty())

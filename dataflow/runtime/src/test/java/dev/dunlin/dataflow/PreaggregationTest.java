@@ -205,6 +205,23 @@ class PreaggregationTest {
     assertThat(mall.run.cluster().sentRows()).isEqualTo(before);
   }
 
+  /** A longer retention stops the horizon, and windows that were long do not yet leave whole. */
+  @Test
+  void aWindowThatHasJustBecomeShortHasItsRowsAfterTheHorizon() {
+    Mall mall = new Mall(1, 2);
+    mall.retain(30);
+    mall.addWindowed(JOINS.getFirst(), 5);
+    for (int epoch = 0; epoch < 20; epoch++) {
+      mall.revise();
+      mall.run.epoch();
+    }
+    mall.expire(MINUTE);
+    mall.run.epoch();
+    mall.retain(60);
+    mall.addWindowed(JOINS.getFirst(), 10);
+    assertThat(mall.run.finish()).isPositive();
+  }
+
   private static final class Mall {
     final SqlViews sql = new SqlViews();
     final RelationId sales = sql.table(CREATE_SALES).id();
