@@ -1,5 +1,7 @@
 # Expiry under load
 
+Superseded by [expiry by slices](expiry-by-slices.md).
+
 ## The problem
 
 At the customer as many rows leave as arrive. On five machines with the full set and a retention of a few minutes, 150,000 events/s held until

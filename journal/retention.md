@@ -3,6 +3,8 @@
 **Problem.** Old rows must leave at a logged position. A row dated 2099 must expire nothing, a wrong clock must wipe nothing, and a
 subscriber must be able to tell an expiry from a correction, also in a view.
 
+How rows are found and removed is superseded by [expiry by slices](expiry-by-slices.md).
+
 ## Whose time
 
 | option | |
