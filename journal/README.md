@@ -41,7 +41,9 @@ The last column says what of an entry has been replaced, and where to read on.
 | [stable-grid-places](stable-grid-places.md) | Keeping nodes' places in the grid through failures | |
 | [parcel-names](parcel-names.md) | Counting each shard's rows once, whoever relayed them | |
 | [large-clusters](large-clusters.md) | What had to change from 64 nodes to 800 | |
-| [a-thousand-starts](a-thousand-starts.md) | Why live nodes were voted out among 1,000 that started | |
+| [a-thousand-starts](a-thousand-starts.md) | Why live nodes were voted out among 1,000 that started, and the grace that prevents it | |
+| [quiet-nodes](quiet-nodes.md) | Where a large cluster's CPU goes: pings, timers, hops and the collector | |
+| [one-full-node](one-full-node.md) | Moving the shards of a node whose disk or heap is full | |
 
 ## Failover and moves
 
@@ -127,6 +129,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [rows-or-partials](rows-or-partials.md) | Sending rows or partial aggregates | |
 | [thresholds](thresholds.md) | Not storing the groups below a `HAVING` bound | |
 | [filters-before-joins](filters-before-joins.md) | Filtering before a many-to-many join | |
+| [top-n-in-two-levels](top-n-in-two-levels.md) | Spreading a hot top-N | |
 | [hot-roots](hot-roots.md) | Spreading an operator that has a hot key | |
 | [storms](storms.md) | Letting other views pass a large fan-out | |
 

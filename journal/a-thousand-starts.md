@@ -46,3 +46,6 @@ Later, 81 founders on 29 cores, with a code cache, voted two of their own out 3 
 
 `LargeStartTest` pauses a third of 70 nodes for up to 9 s, four times over, after a founding and after a cold start. Nobody is voted out.
 The price is the one named above: a node that hangs or loses power during the start is voted out 20 to 30 s later. A killed one is not, since its port refuses.
+
+The run of 66 founders on four busy cores was then repeated, with heaps of 96 MB, one shard each and only the first compiler. They logged 2,043 stalls, of which 289 were over the 1.8 s that such a cluster allows, and the longest 10.8 s.
+All were ready after 201 s, and nobody was voted out. 1,000 were not run.

@@ -36,8 +36,10 @@ CPU is in ms a second for each node.
 | A slowly growing replica is weighed for merges at every fourth cut | 7.5 | 6.5 | the same. Under the full set, weighing was 55% of that thread |
 | Closing epochs stand in for partners' pings and for padding. Links confirm every 2 s from 12 links on | 20.7 | 17.4 | two clusters of 18 in turn, with only the first compiler. Other threads were about 9% dearer in the second |
 | Three hops past 256 nodes | 55 links | 25 | counted, at 800 nodes |
+| One shard for each node past 64 founders | 3 shards | 1 | not timed. Earlier runs put a shard at 3 to 5 ms an epoch |
 
 Pings to partners start again half a period after the last epoch closed, so a dead link is found as soon as before on average. A fault of only the control connection between two partners now takes up to ten periods to find.
+Partners' pongs also spread news of the members. Without them, no node of 64, 256 or 800 lost touch in the simulated world, with delays of up to 250 ms.
 The first try waited a quarter of a period, and gained nothing on saturated cores, where epochs were further apart than that.
 
 A third hop encodes each row once more. An earlier run of 16 nodes cost the same under load with 15 links in one hop as with 6 in two, so a hop is worth about nine links.

@@ -30,4 +30,4 @@ Counts from `PlacementTest`, which runs the placement alone:
 After a drain, one node has one shard more than the others, as it does after a failure. With three for each node that is up to 1.33 times the mean, where the limit was 1.25. With one it is twice, until a node joins.
 The test of growth to 60 nodes met this at 23 nodes with 72 shards, and its bound was changed to say so.
 
-A large cluster is still founded with three shards or more for each node, unless it is told otherwise. Whether one is better past 64 nodes has not been measured.
+A cluster of over 64 nodes is [now founded](quiet-nodes.md) with one shard for each four cores.
