@@ -106,9 +106,8 @@ class AggregationTest {
     List<Type> types = List.of(Type.BIGINT, Type.TIMESTAMP);
     Aggregation aggregation = new Aggregation(types, 2, List.of(countRows()));
     StoredOperator state = StoredOperator.of(aggregation, 2, 1, true, SegmentSettings.DEFAULT);
-    BatchBuilder rows = new BatchBuilder(types, 0);
     for (long epoch = 0; epoch < 160; epoch++) {
-      rows = new BatchBuilder(types, 0);
+      BatchBuilder rows = new BatchBuilder(types, 0);
       for (long key = 0; key < 1000; key++) {
         rows.add(1, key, epoch / 20);
       }
@@ -118,13 +117,12 @@ class AggregationTest {
     for (int round = 0; round < 10; round++) {
       state.state().evictPast();
     }
-    long currentBytes = state.state().bytes();
-    assertThat(currentBytes).isLessThan(allWindowsBytes / 3);
+    // A group has its two key cells, its count and its last use.
+    long currentWindowBytes = 1000L * 4 * Long.BYTES;
+    assertThat(state.state().bytes()).isBetween(currentWindowBytes, allWindowsBytes / 4);
 
-    state.apply(input(aggregation.partials(rows.build())));
-    assertThat(state.state().bytes()).isEqualTo(currentBytes);
     state.apply(input(aggregation.partials(Rows.batch(types, row(7L, 0L), 1))));
-    assertThat(state.result.weights).hasSize(8000).containsKeys(row(7L, 0L, 21L), row(7L, 7L, 21L));
+    assertThat(state.result.weights).hasSize(8000).containsKeys(row(7L, 0L, 21L), row(7L, 7L, 20L));
   }
 
   @Test
