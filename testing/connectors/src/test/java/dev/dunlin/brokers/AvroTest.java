@@ -292,10 +292,10 @@ class AvroTest {
     Feed copy =
         Feed.create(
             rig, "moved_copy", 1, columns.formatted("m"), ", paths = 'm: n'" + topics.options());
-    rig.sql("CREATE TABLE moved " + columns.formatted("n"));
-    rig.sql("INSERT INTO moved VALUES ('a', 1, 1), ('b', 2, 2)");
+    rig.sql("CREATE TABLE migrating " + columns.formatted("n"));
+    rig.sql("INSERT INTO migrating VALUES ('a', 1, 1), ('b', 2, 2)");
     rig.sql(
-        "CREATE SINK moved_out FROM moved WITH (%s, format = 'avro'%s)"
+        "CREATE SINK moved_out FROM migrating WITH (%s, format = 'avro'%s)"
             .formatted(rig.options(copy.name()), topics.options()));
     rig.awaitRows("SELECT * FROM moved_copy ORDER BY id", "a|1|1", "b|2|2");
     rig.sql(
@@ -303,7 +303,7 @@ class AvroTest {
     rig.sql(
         "ALTER TABLE moved_copy RENAME TO moved_copy_2; CREATE TABLE moved_copy (id INT, n BIGINT)");
     rig.sql(
-        "ALTER TABLE moved DROP junk, ALTER n TYPE bigint; ALTER TABLE moved RENAME TO moved_2");
+        "ALTER TABLE migrating DROP junk, ALTER n TYPE bigint; ALTER TABLE migrating RENAME TO moved_2");
     rig.sql("UPDATE moved_2 SET n = 9000000000; DELETE FROM moved_2 WHERE id = 2");
     rig.awaitRows("SELECT id, k FROM moved_copy_2", "1|9000000000");
     assertThat(rig.sql("TABLE moved_copy")).isEmpty();
