@@ -62,6 +62,19 @@ Those *stand-ins* depend on how rows were folded, so they cancel only for a read
 
 The core set is unchanged, since its join shows single payments.
 
+### Under a retention
+
+A rounded row leaves with the start of its window, which may be before the horizon reaches the payment. An aggregate whose windows leave whole cannot tell. For any other reader the join keeps exact times.
+So plans now depend on retentions, and save them. The other way was a retraction for each expired payment, which is the cost that horizons are there to remove.
+
+| when | what happens |
+|---|---|
+| a retention is set under a view with long windows | That view is built again, which makes the join exact |
+| the retention is removed | All views of a rounded join are built again |
+| a retention grows | The horizon stops, and windows that were long do not leave whole yet. A new view with such windows lacked rows at `8b455840`. So readers are judged by the shortest retention that the table has had |
+
+The test for this also found [a bug in the expiry of a join's right side](bugs/expired-right-rows-meet-left-changes.md).
+
 ## Rules whose windows fill
 
 A row that might bring a group to its bound walked its cell, once for each rule. So a window's cost grew with the square of its rows, and at 64 rows the rules left in two scans. [A cluster fell behind there.](bugs/falls-behind-after-five-kills.md)
@@ -91,6 +104,24 @@ So rules whose bounds nearly every small group reaches stay behind their prefilt
 | one store of rows by merchant, in place of their values | A view that keeps those rows, with the columns that the filters and keys read, stored 0.84 rows in **9.4 B** | No bytes saved, and no fewer cells. A value is a narrow row |
 | find a lost extreme again from that store | Not built | A delete hits the extreme once in a group's rows, and then reads all rows of the key's window. For the first merchant's hour that is 500 million rows in one epoch |
 | place them by merchant, so that they join its shuffle (`6c5c7a22`, on the branch `try/extremes-by-key`) | **10.5 rows sent in place of 13.7**, and 83 cells for 102. The plan took 15.2 µs against 13.1, in one pair of runs. The exchange was not timed | Left out. All values of a hot merchant meet on one shard: [three times the busiest root](rows-or-partials.md#two-hops) at 784 shards. It needs a way back to scattered groups |
+
+## On real nodes
+
+Four nodes of one core and 2 GB shared four cores with the generator and with other tests. Each row is one run at 8,000 events/s, and all answers were right. The commits differ in other changes too, so this shows only that nothing broke.
+Half of the revisions are of the history, but those were not timed apart.
+
+| run | commit | revisions: p50, p99 | one card's storm: p50, max | the great storm |
+|---|---|---|---|---|
+| `storm` | `8a6c6b5f` | 131, 483 ms | 159, 728 ms | 535 ms |
+| `storm` | `9ab2e7d5` | 115, 271 ms | 186, 379 ms | 303 ms |
+| two kills | `9ab2e7d5` | 219, 1,123 ms | | |
+
+After a kill an acknowledgment took 713 ms at most, and after a return 2,172 ms. In the storms, the older commit took 3,326 events a CPU-second, and the newer 3,140.
+
+```sh
+./dunlin bench --queries q.sql --nodes 4 --cores-per-node 1 --memory-per-node 2g --cards 200000 --history 500000 --rate 8000 --ramp 10s --warm-up 10s \
+  --scenario storm --for 65s --seed 7712    # or: --scenario faults --faults kill --repeats 2 --seed 7711
+```
 
 ## Not built
 
