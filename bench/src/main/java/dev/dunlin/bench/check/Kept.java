@@ -105,8 +105,8 @@ public record Kept(LocalDateTime start, Duration shortWindowMax, long position, 
 
   private static Duration lengthOf(String window) {
     MatchResult length = LENGTH.matcher(window).results().findFirst().orElseThrow();
-    Duration unit =
-        ChronoUnit.valueOf(length.group(2).toUpperCase(Locale.ROOT) + "S").getDuration();
+    String name = length.group(2).replaceFirst("(micro|milli)second", "$1");
+    Duration unit = ChronoUnit.valueOf(name.toUpperCase(Locale.ROOT) + "S").getDuration();
     double count = length.group(1) == null ? 1 : Double.parseDouble(length.group(1));
     return Duration.ofNanos(Math.round(count * (double) unit.toNanos()));
   }

@@ -195,6 +195,47 @@ class RetentionTest {
     assertThat(console.countRows(database, "SELECT * FROM c WHERE n = 2")).isOne();
   }
 
+  @Test
+  void windowsThatAreJoinedToThoseOfAnotherTableLeaveWhole() {
+    Instant start = console.cluster.calendar();
+    String windows =
+        "(SELECT date_bin('25 seconds', at, '"
+            + start
+            + "') w, count(*) FROM %1$s GROUP BY 1) %1$s";
+    console.define(database, TABLE.formatted(""));
+    console.define(database, "CREATE TABLE u (k INT PRIMARY KEY, at TIMESTAMPTZ)");
+    console.define(
+        database,
+        "CREATE MATERIALIZED VIEW c AS SELECT w FROM %s JOIN %s USING (w)"
+            .formatted(windows.formatted("t"), windows.formatted("u")));
+    insert(0, 1, start.plusSeconds(24));
+    console.write(database, ++sequence, "INSERT INTO u VALUES (1, '%s')".formatted(start));
+    console.define(database, "ALTER TABLE t SET (event_time = 'at', retention = '100 seconds')");
+
+    console.scheduler.runFor(95 * SECOND);
+    assertThat(console.countRows(database, "TABLE c")).isOne();
+    console.scheduler.runFor(25 * SECOND);
+    assertThat(console.countRows(database, "TABLE c")).isZero();
+    assertThat(console.countRows(database, "TABLE t")).isOne();
+  }
+
+  @Test
+  void rowsExpireByTheDefaultOfAnAddedEventTime() {
+    console.define(database, TABLE.formatted(""));
+    console.define(database, "CREATE MATERIALIZED VIEW c AS SELECT k FROM t");
+    insert(0, 5, Instant.EPOCH);
+    console.define(
+        database,
+        "ALTER TABLE t ADD seen TIMESTAMPTZ DEFAULT '%s'".formatted(console.cluster.calendar()));
+    console.write(database, ++sequence, "UPDATE t SET seen = '2099-01-01', rev = 2 WHERE k = 0");
+
+    console.define(database, "ALTER TABLE t SET (event_time = 'seen', retention = '20 seconds')");
+    console.scheduler.runFor(40 * SECOND);
+
+    assertThat(console.countRows(database, "TABLE t")).isOne();
+    assertThat(console.countRows(database, "TABLE c")).isOne();
+  }
+
   /** The switch to the rebuilt view changes no operator, and its stage is far ahead of the last. */
   @Test
   void aRebuiltViewTakesOverWhileDeeperViewsAreBehind() {
