@@ -22,6 +22,19 @@ Settings took turns of 5 s within six runs. Each figure is the p99 to the *last*
 The second row's gain is within the noise. It stays because the later rows were measured with it. One helper alone would bound a bulk load, so `AgeingPool` starts with one in six, and doubles that every 200 ms once it has been busy for 500.
 A shard that never pauses still stores its deferred input after 8 epochs. **The table is of fixed settings. The ageing pool itself was not timed on that machine.**
 
+## Under a failover and an overload
+
+`9a3c842c` against that commit with the new pace, the ageing pool and the short turns. One run each, on four cores of a machine whose load reached 130. All answers were right.
+
+| | before | after |
+|---|---|---|
+| 4 nodes, 400 views, 12,000 events/s, the worst of three kills: acknowledgment and revision p99, ms | 579, 1,047 | 559, 874 |
+| the same for the returns | 409, 601 | 554, 506 |
+| 3 nodes, 400 views, 150,000 events/s, one run after the other | sustained, p99 1,171 ms | **not sustained**: 81% refused |
+| 3 nodes, 100 views, 130,000 events/s, both at once on the same cores: refused, and events a CPU-second | 94%, 68,334 | 56%, 76,104 |
+
+The last two rows disagree. In the third, both closed eight to eleven epochs a second, and the machine's other load was not the same. So a loss at the highest rate is not ruled out, and needs a quiet machine.
+
 ## What did not help
 
 | idea | outcome |

@@ -29,3 +29,5 @@ It rises within a second while some node uses over 80% of its cores, and falls w
 
 At p50, in ms after an epoch's first close: the last node closes at 4, the barrier is complete at 11, the aggregates have their rows at 20 and are done at 29, and the last change is on its subscriber's node at 36.
 Before that come 5 of batching in the generator, and half an epoch. A sync takes only 0.4, so we suspect the dozen hand-offs between threads in a commit of the log. Those were not timed one by one.
+
+A client's virtual thread waits on a monitor, so the JDK's unblocker thread is one more hand-off for each request and answer, with 0.7% of a node's CPU time. `7bcd126b` (`try/waits-park`) parks it instead. That was neither compiled nor timed.

@@ -37,8 +37,8 @@ final class DeferredInput {
   /** A stretch that has waited for this many epochs is stored even if the shard is never idle. */
   private static final int PATIENCE_EPOCHS = 8;
 
-/** What an epoch counts toward that if the work went on in it, in a pause or on a helper. */
-private static final double PROGRESSING_EPOCH = 0.25;
+  /** What an epoch counts toward that if the work went on in it, in a pause or on a helper. */
+  private static final double PROGRESSING_EPOCH = 0.25;
 
   /**
    * An operator that is read this often in one age takes its input at once, which makes reads
@@ -62,7 +62,7 @@ private static final double PROGRESSING_EPOCH = 0.25;
   private final Deque<DeferredBatch> due = new ArrayDeque<>();
   private final Deque<DeferredBatch> stored = new ArrayDeque<>();
   private double lateEpochs;
-private boolean hadPause;
+  private boolean hadPause;
 
   DeferredInput(IntObjectHashMap<Running> operators, Supplier<LsmTree> state) {
     this.state = state;

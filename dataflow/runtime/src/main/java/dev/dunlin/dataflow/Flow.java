@@ -255,8 +255,8 @@ final class Flow implements ShardFlow {
     }
     overruns.publish(plan);
     boolean isPause = budgetRows == TURN_ROWS && !hasStageFinished;
-publishProgress();
-if (!isHurried && deferredInput.hasWorkThrough(finishedCut)) {
+    publishProgress();
+    if (!isHurried && deferredInput.hasWorkThrough(finishedCut)) {
       // A checkpoint waits for these rows, so they go before the worker's other chores. But they
       // get a turn of their own, since what a turn has sent leaves only when it ends.
       if (isPause) {
@@ -310,7 +310,7 @@ if (!isHurried && deferredInput.hasWorkThrough(finishedCut)) {
   @Override
   public void sweep() {
     deferredInput.notePause();
-deferredInput.advance(DEFERRED_TURN_ROWS, shard.offload());
+    deferredInput.advance(DEFERRED_TURN_ROWS, shard.offload());
   }
 
   @Override
