@@ -64,3 +64,17 @@ Pauses are wall time on shared cores, about three times their CPU time.
 
 G1 stays. Serial saves little, and its longest pause grows with the heap. ZGC costs 14% more, and needs a larger heap since it has no compressed pointers.
 Among hundreds of nodes some node is always in a G1 pause, so a collector without pauses may still win on latency. Only nodes with a core each can show that.
+
+## Other flags for a node of one core
+
+The same method, on a busier machine, just after `bc480b28`, in the fourth minute of load. No default was changed.
+
+| flags | CPU without the compiler | pauses a second | paused, ms a second | p50, p90 (ms) |
+|---|---|---|---|---|
+| the defaults | 206 | 1.12 | 41 | 32, 67 |
+| no concurrent refinement | 208 | 1.19 | 41 | 29, 68 |
+| a young space fixed at 275 MB (`G1NewSizePercent=25`) | 194 | 0.16 | 11 | 44, 119 |
+| only the first compiler | 291 | 1.09 | 36 | 28, 61 |
+
+With one thread on a shared core G1 misses its goal of 25 ms, and shrinks the young space, which gives seven times as many pauses that are little shorter.
+A larger floor looks right for such nodes. It is not the default, since a node with a core of its own may meet the goal, and that was not measured.
