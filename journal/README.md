@@ -127,7 +127,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [shared-plan](shared-plan.md) | One plan that thousands of views share | Its builds, and how rows reach aggregates, by [paced-builds](paced-builds.md) and [rows-or-partials](rows-or-partials.md) |
 | [kernels-or-generated-code](kernels-or-generated-code.md) | Vectorized kernels against generated code | |
 | [rows-or-partials](rows-or-partials.md) | Sending rows or partial aggregates | |
-| [thresholds](thresholds.md) | Not storing the groups below a `HAVING` bound | |
+| [thresholds](thresholds.md) | Not storing the groups below a `HAVING` bound | Walks of full cells, and the limit of 64 rows: [one-row-for-each-key](one-row-for-each-key.md) |
 | [filters-before-joins](filters-before-joins.md) | Filtering before a many-to-many join | |
 | [top-n-in-two-levels](top-n-in-two-levels.md) | Spreading a hot top-N | |
 | [hot-roots](hot-roots.md) | Spreading an operator that has a hot key | |
@@ -185,6 +185,7 @@ The last column says what of an entry has been replaced, and where to read on.
 |---|---|---|
 | [fixed-costs](fixed-costs.md) | What an event and an epoch cost besides their queries | |
 | [cost-of-groups](cost-of-groups.md) | Where aggregates and ranks spent their time | |
+| [one-row-for-each-key](one-row-for-each-key.md) | Joins that keep only totals, counters for full windows, and why the other rows stay | |
 | [unlike-queries](unlike-queries.md) | What queries cost that share nothing | |
 | [unlike-views](unlike-views.md) | What 3,000 views cost that share no condition, and builds under a stream of changes | |
 | [waiting-in-an-epoch](waiting-in-an-epoch.md) | What a result waits for | |

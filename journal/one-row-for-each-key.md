@@ -35,7 +35,7 @@ Side by side, those two took 13.2 and 13.7 µs. Each kind of view by itself took
 | segments | 2.01 | velocity | 0.91 |
 | ratios | 1.51 | issuers, portfolios, categories | 0.84, 0.73, 0.67 |
 
-**My wrong guess** was that most rows are copies of the payment. Only 4 of the 13 are. The others are groups and values, of five to nine cells each, and no arrangement replaces those without making a read or a correction scan a key's rows.
+**My wrong guess** was that most rows are copies of the payment. Only about 4 of the 13 are. The others are groups and values, of four to nine cells each, and no arrangement replaces those without making a read or a correction scan a key's rows.
 
 ## A join that keeps only totals
 
@@ -117,6 +117,7 @@ Half of the revisions are of the history, but those were not timed apart.
 | two kills | `9ab2e7d5` | 219, 1,123 ms | | |
 
 After a kill an acknowledgment took 713 ms at most, and after a return 2,172 ms. In the storms, the older commit took 3,326 events a CPU-second, and the newer 3,140.
+A small `hour-six` at `09988f91` was right too: 1,000 views on three nodes, 6,000 events/s, a retention of 36 s and a query change every 5 s.
 
 ```sh
 ./dunlin bench --queries q.sql --nodes 4 --cores-per-node 1 --memory-per-node 2g --cards 200000 --history 500000 --rate 8000 --ramp 10s --warm-up 10s \
