@@ -4,6 +4,7 @@ import static dev.dunlin.node.postgres.SqlCluster.number;
 import static dev.dunlin.node.postgres.SqlCluster.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.SqlState;
 import dev.dunlin.node.TestCluster;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.testkit.Dialect;
@@ -200,7 +201,12 @@ final class Referee implements AutoCloseable {
         before.put(view, dunlin.relation(view));
       }
     }
-    if (dunlin.change(step.sql()).failed()) {
+    Answer answer = dunlin.change(step.sql());
+    if (answer.failed() && !answer.error().equals(SqlState.DEPENDENTS_EXIST)) {
+      checkRefusedForErrors(name, new Step(query, step.probes()));
+      return;
+    }
+    if (answer.failed()) {
       assertThat(oracle.readers(name)).as("the readers of %s", name).hasSizeGreaterThan(1);
       assertThat(oracle.fits(name, query)).as("%s keeps its types, but is refused", name).isFalse();
       coverage.add("replaces refused for a dependent", 1);
@@ -212,6 +218,19 @@ final class Referee implements AutoCloseable {
       if (!now.types().equals(old.getValue().types()) || !now.key().equals(old.getValue().key())) {
         watchAgain(old.getKey());
       }
+    }
+  }
+
+  /** The errors are the query's own, which PostgreSQL must bear out, or those of a view over it. */
+  private void checkRefusedForErrors(String name, Step query) throws Exception {
+    judge.query(query, oracle.answer(query.sql()));
+    if (dunlin.change(query.sql()).failed()) {
+      coverage.add("replaces refused for their errors", 1);
+    } else {
+      assertThat(oracle.readers(name))
+          .as("the readers of %s, which has no error", name)
+          .hasSizeGreaterThan(1);
+      coverage.add("replaces refused for a dependent's errors", 1);
     }
   }
 
