@@ -210,6 +210,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [tuning-the-peer](tuning-the-peer.md) | Tuning Flink for a fair comparison | |
 | [hour-six-benchmark](hour-six-benchmark.md) | A benchmark of the steady state under retention | |
 | [a-writer-for-each-node](a-writer-for-each-node.md) | A benchmark in which every node takes input | |
+| [write-route](write-route.md) | Small writes share one round and one log record for each epoch | |
 
 ## Testing
 
