@@ -44,3 +44,51 @@ Each other known issue that was deleted has a test of its fix:
 | `missing_row_tells_group`, `view_from_before_a_revoke_tells_key` | `UsersTest` |
 | `repeat_after_revoke`, `second_copy_says_not_saved` | `FailedRepeatsTest` |
 | `wide_commit_in_versions` | `LargeWritesTest` |
+
+## After the redesigns
+
+Another independent tester (a model) read each such change after `0f817421`: horizons, routed writes, recycled log files, prepared commits and the new checks of sources.
+No existing fault test got another limit, timing, workload or seed. Only `AggregationTest` was run, with faults put into the code. The other verdicts come from reading.
+
+### Weaker than the change needed
+
+| check | what it lets pass | what would make it strict |
+|---|---|---|
+| The benchmark's `Kept` | A horizon that runs ahead, and so rows that expire early. The start of the kept rows came from the checker's clock, and now comes from the cluster | Fail if the horizon is after the clock less the retention |
+| `AggregationTest.evictingThePastKeepsTheCurrentWindowWhole`, changed after it failed | The loss of 450 of the current window's 1,000 groups, since the cache's bytes stay at 40,192. It fails when 550 go. The code itself keeps exactly the 1,000 | Count the cached keys, or the reads of the store |
+| The simulator's `Definer` | `22012` from the replace of any view, though only `RATIOS` can divide by zero | Allow it only where that view is built |
+| `Referee` in random histories | Any error from the replace of a view that has a dependent, any number of times | Ask for the refusal's message, and have PostgreSQL run the dependents |
+| The case `relinked` of `UpstreamChecksTest` | A missed detach. The notice with which a partitioned source now starts has the awaited words too, and may still show | Wait for `running` after `accept_table` |
+
+### Narrower, with a reason
+
+| check | what it no longer asks | why |
+|---|---|---|
+| `Kept` and `Reference`, and promise R2 | That a short window across the horizon holds its remaining rows | [Windows leave whole](../docs/tables.md#windows-leave-whole). It must now be absent |
+| `TombstonesTest` | That `planExpiry` finds what is due. It moves the horizon itself, and asserts the same outcomes | A table no longer expires by itself. The simulator's `RetentionTest` has the whole path |
+| Three cases of `HotKeysTest` | That a join under sums is spread. They use a query that needs every row, with the same bounds | Such joins are pre-aggregated, which `PreaggregationTest` checks |
+| `CorrectionsTest` | That a flattened delete with an older revision is passed over | It now stalls, and a new case checks that |
+| `UpstreamChecksTest` | That a source runs with default options | One that tears transactions is refused, and a new case checks that |
+| `EventCostTest` | A bound on whole segments. It counts only the runs of live operators | It shares the count of `FlowBenchmark`. Its bound fell from 110 to 90 bytes |
+| `CrashTest`, `InputLogTest` | A count of all files. The one spare is left out | [Log files are recycled](recycled-log-files.md). The simulator's disk sizes do count it |
+
+### As strict, or stricter
+
+| tests | what changed |
+|---|---|
+| The simulator's `Archive` | Nothing. It still judges early and late expiry by the true time. The new `WindowDesk` does not: it compares views with one-off queries under the cluster's own horizon |
+| `CheckedRun`, `FakeCluster` | The rule for windows applies only to views that new tests declare as windowed |
+| `DiskAudit`, `Drive`, `MemoryDisk` | They know salts, routed rows and stale bytes. A saved key must still be on three disks |
+| `Watcher` | It replaces a row by its whole key |
+| `RollbackTest` | A failed commit must keep nothing and give its own error, where `40003` passed |
+| `GridTest` | Three hops begin past 256 nodes, so a new shape is a change of any radix but the last. The bound on their number stays |
+| `FileDiskTest`, `StoredOperator`, `DefinitionsTest`, `unsupported.sql` | More cases, or another example where the old one is now supported |
+
+| known issue that was deleted | test |
+|---|---|
+| `bad_constant_from_a_subquery` | `FailingConstantsTest`, with all three cases |
+| `failed_commit_keeps_earlier_steps` | `RollbackTest` |
+| `subscription_keeps_an_old_label`, `subscription_misses_a_truncate` | `SubscriptionTest` |
+| `debezium_torn_transactions` | `UpstreamChecksTest`. The source is refused, and still tears transactions if that is accepted |
+| `full_windows_cost_more` | `PrefilterTest`, which counts the rows walked in one operator, and not a cluster's CPU time |
+| `debezium_misses_an_earlier_drop`, `moved_key_outside_the_sample` | `UpstreamChecksTest` and `GrowthTest`. What is left of each is a narrower known issue |
