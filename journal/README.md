@@ -52,6 +52,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [local-recovery](local-recovery.md) | Recovering one shard without rolling others back | Its loading of state, by [state-tree](state-tree.md) |
 | [failover-cold-or-warm](failover-cold-or-warm.md) | Failover from a checkpoint or from a standby | All, by [warm-replicas](warm-replicas.md) |
 | [warm-replicas](warm-replicas.md) | Keeping a second replica's caches warm | |
+| [standbys-and-eviction](standbys-and-eviction.md) | Memory for standbys, and what is evicted first | |
 | [planned-stops](planned-stops.md) | Handing shards over before a stop | How a successor takes over, by [shadows](shadows.md) |
 | [shadows](shadows.md) | Moving a shard with nothing to replay | |
 | [gateways-through-faults](gateways-through-faults.md) | Keeping subscribers and writers going through a failure | |
@@ -210,6 +211,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [tuning-the-peer](tuning-the-peer.md) | Tuning Flink for a fair comparison | |
 | [hour-six-benchmark](hour-six-benchmark.md) | A benchmark of the steady state under retention | |
 | [a-writer-for-each-node](a-writer-for-each-node.md) | A benchmark in which every node takes input | |
+| [a-writer-for-each-node-on-real-machines](a-writer-for-each-node-on-real-machines.md) | That benchmark on separate machines | |
 | [write-route](write-route.md) | Small writes share one round and one log record for each epoch | |
 
 ## Testing
