@@ -18,9 +18,12 @@ A *fault* is a `kill -9` of one, two or all nodes with a restart, or a pause of 
 | A partly expired table | R2, R4, O2 | 120,000 rows went through an upgrade from `8a6c6b5f`, corrections, growth, a kill, a backup and a restore | 36 comparisons |
 | Recycled log files | B1, B2 | Nodes were killed within a second of starting to write over an old file | 318 named writes, 18 files, 6 kills |
 | Migrations | B4 | Renames, swapped and reused names, drops and wider types, under eight views and a writer | 1,176 comparisons, 5 faults |
-| A full disk | B2, G17 | One of 4 or 5 disks filled. Then other nodes, or all, were killed | 5 runs before the fix below |
+| A full disk | B2, G17 | One of 4 or 5 disks filled. Then other nodes, or all, were killed | 4 whole runs before the fix below, and one after |
 
-But for the runs against PostgreSQL, a view was compared with its query as a one-off `SELECT`. A bug that both share would not show.
+At `90b9e5da`, the partly expired table passed again, and so did 240 more comparisons under expiry. `dunlin chaos` passed there on grids of width 2 and 3, with seeds 9107 and 9108.
+Those two runs had 11 faults, among them partitions and empty and old disks, with 107,178 saved rows and 42,574 results.
+
+But for `chaos` and the runs against PostgreSQL, a view was compared with its query as a one-off `SELECT`. A bug that both share would not show.
 
 ## What was found
 
