@@ -117,12 +117,18 @@ class AggregationTest {
     for (int round = 0; round < 10; round++) {
       state.state().evictPast();
     }
-    // A group has its two key cells, its count and its last use.
-    long currentWindowBytes = 1000L * 4 * Long.BYTES;
-    assertThat(state.state().bytes()).isBetween(currentWindowBytes, allWindowsBytes / 4);
+    assertThat(state.state().bytes()).isLessThan(allWindowsBytes / 4);
 
+    // Over empty stores, only a group that is still cached can know its count.
+    Stores empty = StoredOperator.of(aggregation, 2, 1, true, SegmentSettings.DEFAULT).latest();
+    BatchBuilder current = new BatchBuilder(types, 0);
+    LongStream.range(0, 1000).forEach(key -> current.add(1, key, 7L));
+    state.state().apply(input(aggregation.partials(current.build())), empty, state.result::add);
+    for (long key = 0; key < 1000; key++) {
+      assertThat(state.result.weights).containsKey(row(key, 7L, 21L));
+    }
     state.apply(input(aggregation.partials(Rows.batch(types, row(7L, 0L), 1))));
-    assertThat(state.result.weights).hasSize(8000).containsKeys(row(7L, 0L, 21L), row(7L, 7L, 20L));
+    assertThat(state.result.weights).hasSize(8000).containsKey(row(7L, 0L, 21L));
   }
 
   @Test

@@ -196,6 +196,7 @@ class UpstreamChecksTest {
     follow(name, "(id INT PRIMARY KEY, n TEXT)");
     if (List.of("relinked", "unlogged").contains(name)) {
       rig.sql("ALTER SOURCE up_%s SET (accept_table = 'true')".formatted(name));
+      awaitRunning(name);
     }
     upstream(change);
     awaitStall(name, cause);

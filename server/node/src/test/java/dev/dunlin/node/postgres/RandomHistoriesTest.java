@@ -38,5 +38,7 @@ class RandomHistoriesTest {
     // PostgreSQL cannot confirm these refusals, and their views are not compared.
     assertThat(cases.coverage.count("views that are refused for a constant"))
         .isLessThanOrEqualTo(cases.coverage.cases() / 10);
+    assertThat(cases.coverage.count("replaces refused for a dependent's errors"))
+        .isLessThanOrEqualTo(cases.coverage.cases() / 50);
   }
 }

@@ -203,6 +203,8 @@ final class Referee implements AutoCloseable {
     }
     Answer answer = dunlin.change(step.sql());
     if (answer.failed() && !answer.error().equals(SqlState.DEPENDENTS_EXIST)) {
+      // A row's error is a data exception, or a subquery with too many rows.
+      assertThat(answer.error()).as("the error of %s", step.sql()).matches("2[12]...");
       checkRefusedForErrors(name, new Step(query, step.probes()));
       return;
     }

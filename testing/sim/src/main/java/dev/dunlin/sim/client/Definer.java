@@ -191,12 +191,17 @@ final class Definer {
   }
 
   void replaceView(ViewSpec view, Wording wording) {
+    boolean mayDivide =
+        new ViewSpec(ViewShape.RATIOS, 0, Users.LASTING)
+            .withAllItReads().stream().anyMatch(read -> read.shape() == view.shape());
     steps.add(
         new Step(
             "CREATE OR REPLACE MATERIALIZED VIEW %s AS %s"
                 .formatted(view.name(), view.select(wording)),
             view.name(),
-            List.of(SqlState.UNDEFINED_TABLE, SqlState.DIVISION_BY_ZERO)));
+            mayDivide
+                ? List.of(SqlState.UNDEFINED_TABLE, SqlState.DIVISION_BY_ZERO)
+                : List.of(SqlState.UNDEFINED_TABLE)));
   }
 
   private void createTables(String family) {
