@@ -118,6 +118,8 @@ class AggregationTest {
       state.state().evictPast();
     }
     assertThat(state.state().bytes()).isLessThan(allWindowsBytes / 4);
+    state.apply(input(aggregation.partials(Rows.batch(types, row(7L, 0L), 1))));
+    assertThat(state.result.weights).hasSize(8000).containsKey(row(7L, 0L, 21L));
 
     // Over empty stores, only a group that is still cached can know its count.
     Stores empty = StoredOperator.of(aggregation, 2, 1, true, SegmentSettings.DEFAULT).latest();
@@ -127,8 +129,6 @@ class AggregationTest {
     for (long key = 0; key < 1000; key++) {
       assertThat(state.result.weights).containsKey(row(key, 7L, 21L));
     }
-    state.apply(input(aggregation.partials(Rows.batch(types, row(7L, 0L), 1))));
-    assertThat(state.result.weights).hasSize(8000).containsKey(row(7L, 0L, 21L));
   }
 
   @Test
