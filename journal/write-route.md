@@ -65,7 +65,7 @@ An epoch with a round has two more messages on each link, and a lone write turns
 
 ## Checks
 
-The simulator's `--streaming` seeds 100,000,000 to 100,000,119 passed, with 39,973 writes saved by the route and 66 splits. Three shortcuts were then built on purpose:
+The simulator's `--streaming` seeds 100,000,000 to 100,000,119 passed, with 39,973 writes saved by the route and 66 splits. So did 200 seeds from 100,073,000 at `299ba1ce`, with 73,721 and 150. Three shortcuts were built on purpose:
 
 | shortcut | caught by |
 |---|---|
