@@ -87,7 +87,8 @@ The last column says what of an entry has been replaced, and where to read on.
 | entry | subject | replaced |
 |---|---|---|
 | [retention](retention.md) | Whose clock expires a row, and at which version | |
-| [expiry-under-load](expiry-under-load.md) | What expiry costs when as many rows leave as arrive | |
+| [expiry-under-load](expiry-under-load.md) | What expiry costs when as many rows leave as arrive | superseded by [expiry-by-slices](expiry-by-slices.md) |
+| [expiry-by-slices](expiry-by-slices.md) | One horizon for each table, windows that leave whole, and files that are dropped unread | |
 | [cause-of-changes](cause-of-changes.md) | Telling subscribers whether a write or expiry caused a change | |
 | [now-in-views](now-in-views.md) | Materialized views that read `now()` | |
 

@@ -62,11 +62,12 @@ public record Kept(LocalDateTime start, Duration shortWindowMax, long position, 
       awaitExpiry(connection, ago(retention.plus(retention.dividedBy(4))));
       if (horizon(connection).isPresent()) {
         Jdbc.execute(connection, "ALTER TABLE payments SET (retention = '1 year')");
+        LocalDateTime horizon = horizon(connection).orElseThrow();
+        if (horizon.isAfter(ago(retention.minus(SKEW)))) {
+          throw new BenchException("payments up to " + horizon + " have expired too early");
+        }
         return new Kept(
-            horizon(connection).orElseThrow(),
-            retention.dividedBy(4),
-            Jdbc.number(connection, "SHOW min_version"),
-            moveMax);
+            horizon, retention.dividedBy(4), Jdbc.number(connection, "SHOW min_version"), moveMax);
       }
       Jdbc.execute(connection, "ALTER TABLE payments RESET (retention)");
       LocalDateTime start = ago(retention.minus(SKEW));
