@@ -50,15 +50,17 @@ Each other known issue that was deleted has a test of its fix:
 Another independent tester (a model) read each such change after `0f817421`: horizons, routed writes, recycled log files, prepared commits and the new checks of sources.
 No existing fault test got another limit, timing, workload or seed. Only `AggregationTest` was run, with faults put into the code. The other verdicts come from reading.
 
-### Weaker than the change needed
+### Weakened, and made strict again
 
-| check | what it lets pass | what would make it strict |
+The tester read the repairs, and did not run them.
+
+| check | what it let pass | what it asks now |
 |---|---|---|
-| The benchmark's `Kept` | A horizon that runs ahead, and so rows that expire early. The start of the kept rows came from the checker's clock, and now comes from the cluster | Fail if the horizon is after the clock less the retention |
-| `AggregationTest.evictingThePastKeepsTheCurrentWindowWhole`, changed after it failed | The loss of 450 of the current window's 1,000 groups, since the cache's bytes stay at 40,192. It fails when 550 go. The code itself keeps exactly the 1,000 | Count the cached keys, or the reads of the store |
-| The simulator's `Definer` | `22012` from the replace of any view, though only `RATIOS` can divide by zero | Allow it only where that view is built |
-| `Referee` in random histories | Any error from the replace of a view that has a dependent, any number of times | Ask for the refusal's message, and have PostgreSQL run the dependents |
-| The case `relinked` of `UpstreamChecksTest` | A missed detach. The notice with which a partitioned source now starts has the awaited words too, and may still show | Wait for `running` after `accept_table` |
+| The benchmark's `Kept` | A horizon that runs ahead, and so rows that expire early. The start of the kept rows came from the checker's clock, and now comes from the cluster | The horizon is at most the clock less the retention, with the same 2 s for skew |
+| `AggregationTest.evictingThePastKeepsTheCurrentWindowWhole`, changed after it failed | The loss of 450 of the current window's 1,000 groups, since the cache's bytes stayed at 40,192. It failed when 550 went. The code itself keeps exactly the 1,000 | Over empty stores, each of the 1,000 knows its count |
+| The simulator's `Definer` | `22012` from the replace of any view, though only `RATIOS` can divide by zero | Only from `RATIOS` and what it reads |
+| `Referee` in random histories | Any error from the replace of a view that has a dependent, any number of times | An error of class 21 or 22. PostgreSQL does not confirm a dependent's errors, so those may be at most a fiftieth of the cases |
+| The case `relinked` of `UpstreamChecksTest` | A missed detach. The notice with which a partitioned source now starts has the awaited words too, and could still show | The source is `running` before the detach |
 
 ### Narrower, with a reason
 
