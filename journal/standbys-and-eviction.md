@@ -14,7 +14,7 @@ Those cold takeovers still caught up in 0.7 to 0.9 s, since the state was minute
 - **Past windows go first,** the older half at a time, from every operator, before anything current. That begins at 7/8 of the budget, whatever a shard's share.
 - **A standby has a third of an owner's share,** which owners cannot take. It may hold more while a sixteenth of the budget is free.
 - **An operator refills as soon as there is room for all that it had.** With less room it would only be evicted again.
-- **Past 128 members both followers keep a shard warm.** That has not run on real nodes.
+- **Past 128 members both followers keep a shard warm.** 300 real nodes ran with it, but with no kill.
 
 ## The design that lost: standbys that evict as owners do
 
