@@ -19,7 +19,7 @@ Settings took turns of 5 s within six runs. Each figure is the p99 to the *last*
 | that, and two helpers a node in place of six | 265, 226, 3,523, 249, 253, 287 | 259 |
 | that, and one helper | 400, 205, 214, 288, 173, 209 | 212 |
 
-The second row's gain is within the noise. It stays because the later rows were measured with it. One helper alone would bound a bulk load, so `AgeingPool` starts with one in six, and doubles that every 200 ms once it has been busy for 500.
+The second row's gain is within the noise. The later rows were measured with it. It is `63288548`, and was taken out again since `SharingTest` failed with it. One helper alone would bound a bulk load, so `AgeingPool` starts with one in six, and doubles that every 200 ms once it has been busy for 500.
 A shard that never pauses still stores its deferred input after 8 epochs. **The table is of fixed settings. The ageing pool itself was not timed on that machine.**
 
 ## Under a failover and an overload

@@ -37,9 +37,6 @@ final class DeferredInput {
   /** A stretch that has waited for this many epochs is stored even if the shard is never idle. */
   private static final int PATIENCE_EPOCHS = 8;
 
-  /** What an epoch counts toward that if the work went on in it, in a pause or on a helper. */
-  private static final double PROGRESSING_EPOCH = 0.25;
-
   /**
    * An operator that is read this often in one age takes its input at once, which makes reads
    * cheap.
@@ -61,8 +58,7 @@ final class DeferredInput {
   private final Map<Integer, DeferredBatch> openByStage = new TreeMap<>();
   private final Deque<DeferredBatch> due = new ArrayDeque<>();
   private final Deque<DeferredBatch> stored = new ArrayDeque<>();
-  private double lateEpochs;
-  private boolean hadPause;
+  private int lateEpochs;
 
   DeferredInput(IntObjectHashMap<Running> operators, Supplier<LsmTree> state) {
     this.state = state;
@@ -174,12 +170,7 @@ final class DeferredInput {
   }
 
   void countEpoch() {
-    lateEpochs = due.isEmpty() ? 0 : lateEpochs + (hadPause || !hasWork() ? PROGRESSING_EPOCH : 1);
-    hadPause = false;
-  }
-
-  void notePause() {
-    hadPause = true;
+    lateEpochs = due.isEmpty() ? 0 : lateEpochs + 1;
   }
 
   /** Whether {@link #advance} has something to do now. */

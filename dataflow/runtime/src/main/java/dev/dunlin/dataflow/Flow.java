@@ -42,10 +42,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Flow implements ShardFlow {
   private static final int TURN_ROWS = 4_096;
-
-  /** Every step of an epoch may have to wait for one turn of deferred work, so those are short. */
-  private static final int DEFERRED_TURN_ROWS = 1_024;
-
   private static final int AGE_EPOCHS = 256;
 
   /** Most late revisions are only minutes late, and each miss costs as much as a hundred hits. */
@@ -254,14 +250,10 @@ final class Flow implements ShardFlow {
       }
     }
     overruns.publish(plan);
-    boolean isPause = budgetRows == TURN_ROWS && !hasStageFinished;
     publishProgress();
     if (!isHurried && deferredInput.hasWorkThrough(finishedCut)) {
-      // A checkpoint waits for these rows, so they go before the worker's other chores. But they
-      // get a turn of their own, since what a turn has sent leaves only when it ends.
-      if (isPause) {
-        sweep();
-      }
+      // A checkpoint waits for these rows, so they cannot wait for a pause.
+      deferredInput.advance(budgetRows, shard.offload());
       return true;
     }
     return budgetRows <= 0;
@@ -309,8 +301,7 @@ final class Flow implements ShardFlow {
 
   @Override
   public void sweep() {
-    deferredInput.notePause();
-    deferredInput.advance(DEFERRED_TURN_ROWS, shard.offload());
+    deferredInput.advance(TURN_ROWS, shard.offload());
   }
 
   @Override
