@@ -77,9 +77,13 @@ class GrowthTest {
   @Test
   void soAreKeysThatMovedOnTheWayToAMultiple(Rig rig) throws Exception {
     Feed feed = Feed.create(rig, "twice", 2, PLAIN, UPSERT);
-    // These hold both partitions up, as an outage would.
     for (int partition = 0; partition < 2; partition++) {
       rig.send("twice", partition, "1" + partition, "{'n':1}");
+    }
+    // One reader may have both partitions, and reads neither once it has stalled.
+    assertThat(feed.rows()).hasSize(2);
+    // These hold both partitions up, as an outage would.
+    for (int partition = 0; partition < 2; partition++) {
       rig.send("twice", partition, "1" + partition, "{'n':'bad'}");
     }
     var _ = feed.awaitStallAt(1, "old row");
