@@ -169,9 +169,17 @@ final class ViewSubscription implements EpochChanges {
       return;
     }
     // Versions with no changes may have been passed over.
-    long has = subscriber.subscriberBuffer.lastBeforeHalt().orElse(givenEpoch.getAsLong());
-    List<LastRows> kept =
-        LastRows.of(live, epochCatalog).stream().filter(rows -> rows.version() >= has).toList();
+    long passed = subscriber.subscriberBuffer.lastBeforeHalt().orElse(givenEpoch.getAsLong());
+    List<LastRows> all = LastRows.of(live, epochCatalog);
+    // A suspended view has no changes, so a subscriber that passed into that time has its last
+    // rows.
+    long has =
+        all.stream()
+            .filter(rows -> rows.version() <= passed && passed < rows.until())
+            .mapToLong(LastRows::version)
+            .findFirst()
+            .orElse(passed);
+    List<LastRows> kept = all.stream().filter(rows -> rows.version() >= has).toList();
     boolean hasLaterRows = kept.stream().skip(1).anyMatch(rows -> rows.version() >= epochMin);
     Suspension halt = epochCatalog.plan().suspension(live.id()).orElse(null);
     if (kept.isEmpty() || kept.getFirst().version() != has) {

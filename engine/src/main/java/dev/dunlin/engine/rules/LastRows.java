@@ -30,14 +30,14 @@ public record LastRows(RelationId view, long version, long until) {
       RelationId copy = Plan.copyOf(entry.id());
       boolean isCopied =
           until != Long.MAX_VALUE && epochCatalog.plan().suspension(copy).isPresent();
-      RelationId checkpointThread = isCopied ? copy : entry.id();
+      RelationId holder = isCopied ? copy : entry.id();
       epochCatalog
           .plan()
-          .suspension(checkpointThread)
+          .suspension(holder)
           .filter(why -> why.keepsRows() && entry.origin().equals(live.origin()))
           .filter(why -> why.lastVersion() >= entry.firstVersion())
           .filter(why -> why.isPassing() || until != Long.MAX_VALUE)
-          .ifPresent(why -> kept.add(new LastRows(checkpointThread, why.lastVersion(), until)));
+          .ifPresent(why -> kept.add(new LastRows(holder, why.lastVersion(), until)));
     }
     return kept;
   }
