@@ -28,11 +28,6 @@ import org.jspecify.annotations.Nullable;
 final class CheckpointReplica {
   private record Saved(long after, long through, List<EncodedRun> runs) {}
 
-  /** A replica that grows little is weighed for merges only after this long, or so many cuts. */
-  private static final long WEIGH_GAP_MILLIS = 8_000;
-
-  private static final int WEIGH_GAP_CUTS = 4;
-
   final Chain chain;
   private final Host host;
   private final Merges merges;
@@ -59,9 +54,6 @@ final class CheckpointReplica {
 
   private @Nullable Shard placed;
   private @Nullable HolderTerm term;
-  private long weighAtMillis = Long.MIN_VALUE;
-  private long weighedThrough;
-  private int cutsSinceWeighing;
   private long safeCut;
   private boolean isOwner;
   private boolean isKept = true;
@@ -178,7 +170,7 @@ final class CheckpointReplica {
       if (safeCuts.size() > host.settings.cutsKept() + 1) {
         safeCuts.removeFirst();
       }
-      host.loop.execute(this::considerMerges);
+      host.loop.execute(() -> merges.consider(this));
     }
     wake();
   }
@@ -224,21 +216,6 @@ final class CheckpointReplica {
       case Message.Bundle bundle -> toFetchers(fetcher -> fetcher.take(bundle, peers));
       case Message.Offer offer -> toFetchers(fetcher -> fetcher.take(offer));
       case Message.Piece piece -> toFetchers(fetcher -> fetcher.take(piece, peers));
-    }
-  }
-
-  /** Weighing reads the directories of all segments, which may list thousands of stores each. */
-  private void considerMerges() {
-    Inventory own = chain.inventory();
-    long nowMillis = host.loop.nowMillis();
-    if (++cutsSinceWeighing >= WEIGH_GAP_CUTS
-        || nowMillis >= weighAtMillis
-        || host.room.isNearlyShort()
-        || own.bytesAfter(weighedThrough) >= host.settings.merges().garbageBytesMin()) {
-      weighAtMillis = cutForMerges() == 0 ? nowMillis : nowMillis + WEIGH_GAP_MILLIS;
-      cutsSinceWeighing = 0;
-      weighedThrough = own.end();
-      merges.consider(this);
     }
   }
 

@@ -47,15 +47,6 @@ record Inventory(SortedMap<Span, Long> lengths) {
     return lengths.containsKey(span);
   }
 
-  /** The length of the deltas that end after a cut. */
-  long bytesAfter(long cut) {
-    long bytes = 0;
-    for (Map.Entry<Span, Long> delta : lengths.entrySet()) {
-      bytes += delta.getKey().through() > cut ? delta.getValue() : 0;
-    }
-    return bytes;
-  }
-
   boolean hasFormat4() {
     return lengths.keySet().stream().anyMatch(Span::isFormat4);
   }

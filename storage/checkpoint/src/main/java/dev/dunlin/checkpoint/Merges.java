@@ -299,12 +299,16 @@ final class Merges {
     /** All shards fall due at about the same time, and in one burst would hold up the live work. */
     @Override
     public long restMillis(long workMillis) {
-      Inventory deltas = replica.chain.inventory();
+      Map<Span, Long> lengths = replica.chain.inventory().lengths();
+      long grownBytes = 0;
+      for (Map.Entry<Span, Long> delta : lengths.entrySet()) {
+        grownBytes += delta.getKey().through() > sinceCut ? delta.getValue() : 0;
+      }
       boolean isBehind =
           holdsUpGarbage
               || host.room.isShort()
-              || deltas.lengths().size() > host.settings.merges().crowd()
-              || (double) deltas.bytesAfter(sinceCut) > lateBytes;
+              || lengths.size() > host.settings.merges().crowd()
+              || (double) grownBytes > lateBytes;
       double cores = Math.max(CORES_MIN, (double) replicaCount / REPLICAS_FOR_EACH_CORE);
       double factor = isBehind ? 0 : running.size() / cores - 1;
       return Math.max(host.mergeSteps.waitMillis(), (long) (factor * (double) workMillis));
