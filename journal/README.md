@@ -209,6 +209,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [measuring-the-state-tree](measuring-the-state-tree.md) | The state tree's first runs on separate machines | Its figures, by [performance](../docs/performance.md) |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes of format 6 cost in throughput | |
 | [cost-of-the-wrong-answer-fixes](cost-of-the-wrong-answer-fixes.md) | The same for the fixes of format 7 | |
+| [first-redesigns-against-the-release](first-redesigns-against-the-release.md) | The first redesigns beside the release: steady load, the sixth hour and kills | |
 | [tuning-the-peer](tuning-the-peer.md) | Tuning Flink for a fair comparison | |
 | [hour-six-benchmark](hour-six-benchmark.md) | A benchmark of the steady state under retention | |
 | [a-writer-for-each-node](a-writer-for-each-node.md) | A benchmark in which every node takes input | |
