@@ -176,6 +176,7 @@ final class ViewSubscription implements EpochChanges {
     long has =
         all.stream()
             .filter(rows -> rows.version() <= passed && passed < rows.until())
+            .filter(rows -> givenEpoch.getAsLong() <= rows.version())
             .mapToLong(LastRows::version)
             .findFirst()
             .orElse(passed);
