@@ -32,7 +32,7 @@ record Lifetime(RelationId table, int column, EventTime time, Kind kind) {
     OptionalLong highest =
         horizon == null || !isShort(time, horizon.retentionMicros())
             ? OptionalLong.empty()
-            : time.highestBefore(horizon.micros());
+            : time.highestBefore(time.spanMicros() > 0 ? horizon.micros() : horizon.cutoffMicros());
     return highest.isEmpty()
         ? Long.MIN_VALUE
         : highest.getAsLong() + (kind == Kind.PAST_WINDOWS ? 0 : 1);

@@ -58,7 +58,7 @@ final class CheckedRun implements FakeCluster.Observer {
   private final Map<RelationId, Window> windows = new HashMap<>();
 
   private long retentionMicros;
-  private TableHorizon horizon = new TableHorizon(Long.MIN_VALUE, 0);
+  private TableHorizon horizon = new TableHorizon(Long.MIN_VALUE, Long.MIN_VALUE, 0);
   private boolean slow;
   private boolean finishing;
   private long oldest;
@@ -199,7 +199,7 @@ final class CheckedRun implements FakeCluster.Observer {
 
   /** Moves a table's horizon in the next epoch, past these rows. */
   void expire(RelationId table, long to, Batch rows) {
-    horizon = new TableHorizon(to, retentionMicros);
+    horizon = new TableHorizon(to, to, retentionMicros);
     cluster.expire(table, horizon, rows);
     contents.computeIfPresent(
         table,

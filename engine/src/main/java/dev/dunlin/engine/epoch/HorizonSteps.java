@@ -35,7 +35,8 @@ import java.util.TreeSet;
 final class HorizonSteps {
   static final int LANE = 5;
 
-  private static final List<Type> TYPES = List.of(Type.BIGINT, Type.BIGINT, Type.BIGINT);
+  private static final List<Type> TYPES =
+      List.of(Type.BIGINT, Type.BIGINT, Type.BIGINT, Type.BIGINT);
 
   /**
    * While no row is due, a horizon moves only once it lags by this, or by this part of the
@@ -50,10 +51,11 @@ final class HorizonSteps {
    */
   private static final int STEP_BITS = 4;
 
-  /** How far all shards can take a horizon, and whether some shard has rows that are due. */
-  record Limit(long micros, boolean isDue) {
+  /** The {@link ExpiryPlan.Step steps} of many shards, taken together. */
+  record Limit(long micros, boolean isDue, boolean isCrowded) {
     Limit and(Limit other) {
-      return new Limit(Math.min(micros, other.micros), isDue || other.isDue);
+      return new Limit(
+          Math.min(micros, other.micros), isDue || other.isDue, isCrowded || other.isCrowded);
     }
   }
 
@@ -74,9 +76,12 @@ final class HorizonSteps {
     long[] tables = ((LongColumn) rows.column(0)).values();
     long[] limits = ((LongColumn) rows.column(1)).values();
     long[] areDue = ((LongColumn) rows.column(2)).values();
+    long[] areCrowded = ((LongColumn) rows.column(3)).values();
     for (int row = 0; row < rows.size(); row++) {
       into.merge(
-          new RelationId((int) tables[row]), new Limit(limits[row], areDue[row] != 0), Limit::and);
+          new RelationId((int) tables[row]),
+          new Limit(limits[row], areDue[row] != 0, areCrowded[row] != 0),
+          Limit::and);
     }
   }
 
@@ -92,8 +97,10 @@ final class HorizonSteps {
     BatchBuilder rows = new BatchBuilder(TYPES, 1);
     for (RelationId table : new TreeSet<>(catalog.tableDates().retainedFrom().keySet())) {
       long target =
-          Horizons.retentionOf(table, catalog).orElseThrow().horizon(time.earliestMicros());
-      Limit limit = new Limit(hasRoom ? target : Long.MIN_VALUE, false);
+          Math.max(
+              Horizons.retentionOf(table, catalog).orElseThrow().horizon(time.earliestMicros()),
+              epochCatalog.horizons().times().getOrDefault(table, Long.MIN_VALUE));
+      Limit limit = new Limit(hasRoom ? target : Long.MIN_VALUE, false, false);
       long lastStaging = lastStagingOn(table, catalog);
       for (ShardWorker worker : localShards.ownedWorkers()) {
         ExpiryPlan plan = worker.writes().expiryPlan();
@@ -101,14 +108,15 @@ final class HorizonSteps {
             plan.epoch() < lastStaging
                 ? ExpiryPlan.Step.HELD
                 : plan.steps().getOrDefault(table, ExpiryPlan.Step.HELD);
-        limit = limit.and(new Limit(step.limit(), step.isDue()));
+        limit = limit.and(new Limit(step.limit(), step.isDue(), step.isCrowded()));
       }
-      Long horizon = epochCatalog.horizons().times().get(table);
+      Command.Horizon last = epochCatalog.horizons().lastStepOf(table).orElse(null);
       long micros =
-          horizon == null || limit.micros() == target
+          last == null || limit.micros() == target
               ? limit.micros()
-              : rounded(limit.micros(), horizon);
-      rows.add(1, (long) table.number(), micros, limit.isDue() ? 1L : 0L);
+              : rounded(limit.micros(), last.cutoffMicros());
+      rows.add(
+          1, (long) table.number(), micros, limit.isDue() ? 1L : 0L, limit.isCrowded() ? 1L : 0L);
     }
     return Optional.of(new Section(LANE, new Section.EveryNode(), 0, rows.build()));
   }
@@ -146,12 +154,18 @@ final class HorizonSteps {
         && horizon > retention.horizon(time.latestMicros()) + retention.micros()) {
       return Optional.of(new Command.RestartHorizon(table));
     }
+    Command.Horizon last = epochCatalog.horizons().lastStepOf(table).orElse(null);
+    if (last != null && last.isDraining()) {
+      return limit.isCrowded() || limit.micros() < horizon
+          ? Optional.empty()
+          : Optional.of(new Command.Horizon(table, horizon, last.retentionMicros(), time, false));
+    }
     long target = retention.horizon(time.earliestMicros());
     long next = Math.min(limit.micros(), target);
     boolean isStale =
         horizon < target - Math.min(IDLE_LAG_MICROS_MAX, retention.micros() / IDLE_LAG_PART);
     return next > horizon && (limit.isDue() || isStale)
-        ? Optional.of(new Command.Horizon(table, next, retention.micros(), time))
+        ? Optional.of(new Command.Horizon(table, next, retention.micros(), time, limit.isCrowded()))
         : Optional.empty();
   }
 

@@ -383,9 +383,17 @@ public sealed interface Command {
    * A table's rows from before a time expire in the next epoch, if that is set aside for expiry.
    *
    * @param now dates their tombstones
+   * @param isDraining whether the rows of the last microsecond before it are too many for one
+   *     version. Their windows leave now, sweeps then take the rows, and a later step ends that
    */
-  record Horizon(RelationId table, long micros, long retentionMicros, ClusterTime now)
-      implements ControlRecord {}
+  record Horizon(
+      RelationId table, long micros, long retentionMicros, ClusterTime now, boolean isDraining)
+      implements ControlRecord {
+    /** The stores hide the rows before this time. */
+    public long cutoffMicros() {
+      return isDraining ? micros - 1 : micros;
+    }
+  }
 
   /**
    * A table has no horizon from the next epoch on, since wrong clocks had put that in the future.
@@ -534,7 +542,8 @@ public sealed interface Command {
         out.writeLong(horizon.micros())
             .writeLong(horizon.retentionMicros())
             .writeLong(horizon.now().earliestMicros())
-            .writeLong(horizon.now().latestMicros());
+            .writeLong(horizon.now().latestMicros())
+            .writeBoolean(horizon.isDraining());
       }
       case RestartHorizon restart -> restart.table().write(out.writeByte(RESTART_HORIZON));
       case Clock clock -> out.writeByte(CLOCK).writeLong(clock.micros());
@@ -666,7 +675,8 @@ public sealed interface Command {
               RelationId.read(in),
               in.readLong(),
               in.readLong(),
-              new ClusterTime(in.readLong(), in.readLong()));
+              new ClusterTime(in.readLong(), in.readLong()),
+              in.readBoolean());
       case RESTART_HORIZON -> new RestartHorizon(RelationId.read(in));
       case CLOCK -> new Clock(in.readLong());
       case RECAP -> new CatalogSnapshot();

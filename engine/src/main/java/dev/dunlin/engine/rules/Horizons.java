@@ -30,8 +30,10 @@ public final class Horizons {
   private Horizons(SortedMap<RelationId, Entry> byTable) {
     this.byTable = byTable;
     byTable.forEach((table, entry) -> {
-      times.put(table, entry.step().micros());
-      forViews.put(table, new TableHorizon(entry.step().micros(), entry.step().retentionMicros()));
+      Command.Horizon step = entry.step();
+      times.put(table, step.micros());
+      forViews.put(
+          table, new TableHorizon(step.micros(), step.cutoffMicros(), step.retentionMicros()));
     });
   }
 
@@ -65,7 +67,10 @@ public final class Horizons {
   }
 
   Horizons after(Command.Horizon step, long epoch) {
-    if (step.micros() <= times.getOrDefault(step.table(), Long.MIN_VALUE)) {
+    Command.Horizon last = lastStepOf(step.table()).orElse(null);
+    if (last != null
+        && step.micros() <= last.micros()
+        && step.cutoffMicros() <= last.cutoffMicros()) {
       return this;
     }
     SortedMap<RelationId, Entry> next = new TreeMap<>(byTable);

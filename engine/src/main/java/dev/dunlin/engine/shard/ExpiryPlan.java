@@ -42,7 +42,7 @@ public record ExpiryPlan(
    *
    * @param limit how far it may go
    * @param isDue whether the shard has rows that the clock has passed
-   * @param isCrowded whether so many rows have the horizon's very time that a sweep must take them
+   * @param isCrowded whether so many rows have the cutoff's very time that sweeps must take them
    */
   public record Step(long limit, boolean isDue, boolean isCrowded) {
     public static final Step HELD = new Step(Long.MIN_VALUE, false, false);

@@ -112,7 +112,7 @@ final class HorizonPace {
     int crowd = countBefore(horizon + 1) - first;
     isCrowded = crowd > (isCrowded ? 0 : CROWD_STEPS_MAX * stepSamples) || crowd == SAMPLES_MAX;
     return new ExpiryPlan.Step(
-        isCrowded ? horizon : Math.max(limit, horizon + 1), isDue, isCrowded && isDue);
+        isCrowded ? horizon + 1 : Math.max(limit, horizon + 1), isDue, isCrowded);
   }
 
   private int countBefore(long time) {

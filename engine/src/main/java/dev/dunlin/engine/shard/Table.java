@@ -38,6 +38,8 @@ final class Table {
   /** A sample of the times that expire next reaches this part of the retention ahead. */
   private static final int SAMPLED_PART = 32;
 
+  private static final long NOT_DRAINING = Long.MAX_VALUE;
+
   private final SegmentSettings settings;
   private final StoreHorizon horizon;
   private final @Nullable Tombstones tombstones;
@@ -57,6 +59,9 @@ final class Table {
   // Present while it has a retention.
   private @Nullable Sweep sweep;
   private @Nullable HorizonPace pace;
+
+  /** While its horizon {@linkplain Command.Horizon#isDraining drains}, an epoch that had that. */
+  private long drainsAfterEpoch = NOT_DRAINING;
 
   Table(Relation.Table declared, Level level, LsmTree state) {
     this.level = level;
@@ -165,11 +170,13 @@ final class Table {
 
   /** Takes the horizon of the cut that the shard is opened at. */
   void openAt(long cut, Optional<Command.Horizon> step) {
+    followDraining(cut, step);
     horizon.moveTo(cut, cutoffOf(step));
   }
 
   /** Takes the horizon of an epoch, before any of its input. */
   void enter(long epoch, Optional<Command.Horizon> step) {
+    followDraining(epoch, step);
     Cutoff cutoff = cutoffOf(step);
     if (cutoff.equals(horizon.latest())) {
       return;
@@ -197,8 +204,15 @@ final class Table {
     horizon.close(epoch);
   }
 
+  private void followDraining(long epoch, Optional<Command.Horizon> step) {
+    drainsAfterEpoch =
+        step.filter(Command.Horizon::isDraining).isPresent()
+            ? Math.min(drainsAfterEpoch, epoch)
+            : NOT_DRAINING;
+  }
+
   private Cutoff cutoffOf(Optional<Command.Horizon> step) {
-    return step.map(to -> new Cutoff(requireNonNull(sweep).timeColumn(), to.micros()))
+    return step.map(to -> new Cutoff(requireNonNull(sweep).timeColumn(), to.cutoffMicros()))
         .orElse(Cutoff.NONE);
   }
 
@@ -238,6 +252,7 @@ final class Table {
     TableOptions.Retention retention = definition.options().retention().orElseThrow();
     ExpiryPlan.Progress sizes =
         requireNonNull(sweep).progress(rows.estimatedSize(), rows.meanRowBytes());
+    boolean isDraining = drainsAfterEpoch != NOT_DRAINING;
     ExpiryPlan.Step step =
         requireNonNull(pace)
             .next(
@@ -248,7 +263,8 @@ final class Table {
                 rows,
                 sizes);
     out.accept(
-        new ExpiryPlan.Due(definition.id(), false, step.isCrowded() ? 0 : Long.MAX_VALUE, sizes));
+        new ExpiryPlan.Due(
+            definition.id(), false, isDraining && step.isCrowded() ? 0 : Long.MAX_VALUE, sizes));
     if (tombstones != null) {
       long earliest =
           Math.clamp(tombstones.sweep.earliest(), Long.MIN_VALUE / 2, Long.MAX_VALUE / 2);
@@ -264,7 +280,7 @@ final class Table {
 
   /**
    * Removes what is both in a slice and past the retention. From level 7 on, those are only
-   * tombstones, and a crowd of rows with the very time of the horizon.
+   * tombstones, and the rows that a draining horizon has passed.
    *
    * @param unstaged gives those of some rows that no large write is about to change. The others
    *     must stay until it has, or it would bring them back
@@ -292,10 +308,10 @@ final class Table {
       }
       case Slice.OnArc old -> {
         if (level.isAtLeast(Level.V7)) {
-          if (horizon.latest().isNone() || horizon.risesIn(epoch)) {
+          if (epoch <= drainsAfterEpoch) {
             return;
           }
-          earliestKept = Math.min(earliestKept, horizon.latest().time() + 1);
+          earliestKept = horizon.latest().time() + 1;
           requireNonNull(pace).swept(old.arc());
         }
         for (Batch due : sweep.take(old.arc(), earliestKept, rows::scan)) {

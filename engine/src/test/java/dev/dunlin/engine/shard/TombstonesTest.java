@@ -160,7 +160,8 @@ class TombstonesTest {
   private void expire(ClusterTime now) {
     long horizon =
         table.definition().options().retention().orElseThrow().horizon(now.earliestMicros());
-    table.enter(++epoch, Optional.of(new Command.Horizon(DECLARED.id(), horizon, RETENTION, now)));
+    table.enter(
+        ++epoch, Optional.of(new Command.Horizon(DECLARED.id(), horizon, RETENTION, now, false)));
     table.expire(
         epoch,
         new Slice.OnArc(DECLARED.id(), true, Arc.WHOLE),

@@ -99,6 +99,43 @@ class RetentionTest {
     assertThat(Collections.max(expiredByVersion.values())).isLessThan(1500 * shardCount);
   }
 
+  /** The retention grows while the rows leave, which must not leave the rest of them behind. */
+  @Test
+  void aWindowThatStartsWithVeryManyRowsOfOneTimeLeavesWhole() {
+    String windows = "SELECT count(*), date_trunc('second', at) FROM t WHERE %s GROUP BY 2";
+    console.define(database, TABLE.formatted(""));
+    console.define(database, "CREATE MATERIALIZED VIEW c AS " + windows.formatted("true"));
+    console.define(database, "CREATE MATERIALIZED VIEW timed AS SELECT k, at FROM t WHERE k < 500");
+    for (int first = 0; first < 30_000; first += 10_000) {
+      insert(first, 10_000, Instant.EPOCH);
+    }
+    insert(-1, 1, Instant.EPOCH.plusMillis(1));
+    Subscription changes =
+        database.subscribe(
+            database.catalog().find("c").orElseThrow(), OptionalLong.empty(), false, 0);
+    Changes first = console.await(changes.next());
+    console.define(database, "ALTER TABLE t SET (" + RETAINED.substring(1) + ")");
+
+    while (first.ops().isEmpty()) {
+      first = console.await(changes.next());
+    }
+    assertThat(first.ops()).containsExactly(ChangeOp.EXPIRE);
+    assertThat(first.rows().column(0).cell(0)).isEqualTo(30_001L);
+
+    console.define(database, "ALTER TABLE t SET (retention = '100 years')");
+    assertThat(console.countRows(database, "TABLE t")).isGreaterThan(1);
+    String recomputed = windows.formatted("date_trunc('second', at) >= retention_horizon('t')");
+    for (int round = 0; round < 40; round++) {
+      assertThat(console.countRows(database, recomputed + " UNION ALL TABLE c")).isZero();
+      assertThat(
+              console.countRows(database, "SELECT k, at FROM t WHERE k < 500 EXCEPT TABLE timed"))
+          .isZero();
+      console.scheduler.runFor(SECOND / 2);
+    }
+    assertThat(console.countRows(database, "TABLE t")).isOne();
+    assertThat(console.countRows(database, "TABLE timed")).isOne();
+  }
+
   /**
    * The node with the wrong clock is the only one that does not restart, so it owns every shard.
    */
