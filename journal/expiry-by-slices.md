@@ -30,7 +30,7 @@ A control record gives each version one horizon for each table. Stores hide what
 |---|---|
 | A slice at a time | Long windows would get a slice of retractions in one version |
 | The clock's second | A shorter retention would take its whole backlog in one version |
-| **The least that any shard allows, sent with the barrier** | Each goes by a sample of its oldest times. Rows of one time cannot be parted that way, so a large crowd is still swept. That is the rule's one exception |
+| **The least that any shard allows, sent with the barrier** | Each goes by a sample of its oldest times. Rows of one time cannot be parted that way, so a large crowd is still swept. [Its windows leave first](bugs/window-wears-down-under-a-crowd.md) |
 
 A run is sorted by hash, so the rows of one step are spread all over it. `ExpiringRows` keeps a sixteenth of a run for each pass. A run never changes, so that cache needs no upkeep.
 
