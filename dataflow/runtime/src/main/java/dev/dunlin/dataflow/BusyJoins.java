@@ -1,6 +1,5 @@
 package dev.dunlin.dataflow;
 
-import com.carrotsearch.hppc.IntObjectHashMap;
 import dev.dunlin.core.Section;
 import java.util.List;
 import java.util.SortedSet;
@@ -23,7 +22,7 @@ final class BusyJoins {
   }
 
   /** Shows each to a visitor, which says whether it wants to see that join again in any case. */
-  void visit(IntObjectHashMap<Running> operators, BiPredicate<Running, JoinInstance> visitor) {
+  void visit(ShardOperators operators, BiPredicate<Running, JoinInstance> visitor) {
     numbers.removeIf(number -> {
       Running operator = operators.get(number);
       return operator == null || !visitor.test(operator, (JoinInstance) operator.operatorInstance);

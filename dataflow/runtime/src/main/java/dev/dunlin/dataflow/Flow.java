@@ -3,19 +3,12 @@ package dev.dunlin.dataflow;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
-import com.carrotsearch.hppc.IntObjectHashMap;
-import com.carrotsearch.hppc.procedures.ObjectProcedure;
-import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
-import dev.dunlin.core.Marks;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.dataflow.normal.Step;
-import dev.dunlin.operators.Floors;
-import dev.dunlin.operators.state.Steps;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.Violations;
 import dev.dunlin.segment.Increment;
 import dev.dunlin.store.Probe;
 import java.util.ArrayDeque;
@@ -29,7 +22,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -42,10 +34,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Flow implements ShardFlow {
   private static final int TURN_ROWS = 4_096;
-  private static final int AGE_EPOCHS = 256;
-
-  /** Most late revisions are only minutes late, and each miss costs as much as a hundred hits. */
-  private static final int AGES_PER_CACHE_AGE = 32;
 
   private final Shard shard;
   private final List<Epoch> open = new ArrayList<>();
@@ -56,20 +44,16 @@ final class Flow implements ShardFlow {
   /** The stages that the first of those leaves unchanged, once that has been asked. */
   private @Nullable BitSet overtakable;
 
-  private final IntObjectHashMap<Running> operators = new IntObjectHashMap<>();
-  private final CacheEvictor evictor = new CacheEvictor(operators);
-  private final Map<RelationId, Running> tables = new TreeMap<>();
-  private final Map<Integer, Running> timeTests = new TreeMap<>();
+  private final ShardOperators operators;
+  private final ViewReader reader;
   private final DeferredInput deferredInput;
-  private final ExpiringOperators expiring = new ExpiringOperators();
-  private final Halts halts = new Halts();
-  private final Overruns overruns = new Overruns(halts, open);
+  private final Halts halts;
+  private final Overruns overruns;
   private final HotValues hotValues = new HotValues();
   private final PrefilterAdvisor advisor = new PrefilterAdvisor();
   private final BusyJoins busyJoins = new BusyJoins();
-  private SharedPlan plan = new Graph().plan();
-  private SharedPlan lastOpenedPlan = plan;
-  private SharedPlan finishedPlan = plan;
+  private SharedPlan lastOpenedPlan;
+  private SharedPlan finishedPlan;
   private List<Cursor> cursors = List.of();
   private @Nullable Watchers watchers;
   private long lastOpened;
@@ -80,7 +64,6 @@ final class Flow implements ShardFlow {
   private int turn;
   private boolean isHurried;
   private boolean hasStageFinished;
-  private long cacheBytes;
 
   /** Earlier epochs were closed in an earlier term, so the shard may be replaying them. */
   private long firstLive;
@@ -112,7 +95,13 @@ final class Flow implements ShardFlow {
 
   Flow(Shard shard) {
     this.shard = shard;
-    deferredInput = new DeferredInput(operators, shard::state);
+    operators = new ShardOperators(shard);
+    reader = new ViewReader(operators);
+    deferredInput = operators.deferredInput;
+    halts = operators.halts;
+    overruns = new Overruns(halts, open);
+    lastOpenedPlan = operators.plan();
+    finishedPlan = lastOpenedPlan;
   }
 
   @Override
@@ -131,7 +120,7 @@ final class Flow implements ShardFlow {
     check(epoch == lastOpened + 1, "epoch %d opened after %d", epoch, lastOpened);
     lastOpened = epoch;
     deferredInput.countEpoch();
-    age(epoch);
+    operators.age(epoch);
     SharedPlan shared = (SharedPlan) epochPlan;
     open.add(
         new Epoch(
@@ -167,15 +156,15 @@ final class Flow implements ShardFlow {
   @Override
   public BooleanSupplier warm(Plan cutPlan, Set<RelationId> watched, Increment.Reader increment) {
     adopt((SharedPlan) cutPlan);
-    LongStream.rangeClosed(increment.after() + 1, increment.through()).forEach(this::age);
+    LongStream.rangeClosed(increment.after() + 1, increment.through()).forEach(operators::age);
     // Nothing reads a warm shard, so it may have the cutoffs of the cut that it is on its way to.
-    expireAt(increment.after());
+    operators.expireAt(increment.after(), nextHorizons);
     return new Warming(operators, watchers((SharedPlan) cutPlan, watched), increment);
   }
 
   @Override
   public void dropCaches() {
-    operators.values().forEach((ObjectProcedure<Running>) Running::dropCaches);
+    operators.dropCaches();
   }
 
   @Override
@@ -205,13 +194,13 @@ final class Flow implements ShardFlow {
           .forEach(pass -> pass.haltNow(operator, kind));
       halts.add(operator.number, Halts.numberIn(marked), kind);
     }
-    overruns.publish(plan);
+    overruns.publish(operators.plan());
   }
 
   @Override
   public void loaded(Plan cutPlan, long epoch) {
     adopt((SharedPlan) cutPlan);
-    expireAt(epoch);
+    operators.expireAt(epoch, nextHorizons);
     lastOpened = epoch;
     lastOpenedMicros = nextMicros;
     cursors.forEach(cursor -> cursor.epoch = epoch + 1);
@@ -249,7 +238,7 @@ final class Flow implements ShardFlow {
         finish(cursor, pass.epoch());
       }
     }
-    overruns.publish(plan);
+    overruns.publish(operators.plan());
     publishProgress();
     if (!isHurried && deferredInput.hasWorkThrough(finishedCut)) {
       // A checkpoint waits for these rows, so they cannot wait for a pause.
@@ -263,7 +252,7 @@ final class Flow implements ShardFlow {
   public void beginTerm(long firstLiveEpoch, boolean isShadow) {
     firstLive = firstLiveEpoch;
     overruns.setShadow(isShadow);
-    overruns.publish(plan);
+    overruns.publish(operators.plan());
   }
 
   @Override
@@ -307,63 +296,32 @@ final class Flow implements ShardFlow {
   @Override
   public boolean scan(
       RelationId view, int width, long version, Optional<Probe> keys, Consumer<Batch> rows) {
-    if (!isLive(view) && !isSuspended(view)) {
-      return false;
-    }
-    ViewPlan viewPlan = plan.views().get(view.number()).forScanOf(width);
-    if (keys.isPresent()) {
-      ViewRead read = read(viewPlan, version, keys.get()::select);
-      keys.get().forEachArc(arc -> read.scan(arc, rows));
-    } else {
-      read(viewPlan, version, (all, _) -> all).scan(Arc.WHOLE, rows);
-    }
-    return true;
+    return reader.scan(view, width, version, keys, rows);
   }
 
   @Override
   public SlicedScan scanInSlices(RelationId view, int width, long version) {
-    ViewPlan viewPlan = plan.views().get(view.number()).forScanOf(width);
-    // Otherwise rows that the scan takes for waiting could be stored under its version meanwhile.
-    deferredInput.closeIfEndsBy(operators.get(viewPlan.tail().source()), version);
-    Steps steps = read(viewPlan, version, (all, _) -> all).inSteps();
-    return new SlicedScan(rows -> {
-      // A suspended view is read at no version, so nothing keeps its rows once its operator is
-      // gone.
-      if (viewPlan.suspension().isPresent() && !operators.containsKey(viewPlan.tail().source())) {
-        throw Violations.notKept();
-      }
-      return steps.advance(rows);
-    });
+    return reader.scanInSlices(view, width, version);
   }
 
   @Override
   public Optional<SlicedScan> lookUpInSlices(RelationId view, int width, long version, Probe keys) {
-    ViewPlan viewPlan = plan.views().get(view.number()).forScanOf(width);
-    if (!StatefulInstance.readsWholePartitions(
-        plan.nodes().get(viewPlan.tail().source()).operator())) {
-      return Optional.empty();
-    }
-    List<Arc> arcs = new ArrayList<>();
-    keys.forEachArc(arcs::add);
-    return Optional.of(
-        new SlicedScan(read(viewPlan, version, keys::select).partitionsInSteps(arcs)));
+    return reader.lookUpInSlices(view, width, version, keys);
   }
 
   @Override
   public boolean isSuspended(RelationId view) {
-    return plan.suspension(view)
-        .filter(why -> !why.reason().equals(Suspension.REPLACED))
-        .isPresent();
+    return reader.isSuspended(view);
   }
 
   @Override
   public boolean endsAt(RelationId view, long version) {
-    return plan.suspension(view).filter(why -> why.lastVersion() == version).isPresent();
+    return reader.endsAt(view, version);
   }
 
   @Override
   public boolean isLive(RelationId view) {
-    return plan.views().find(view.number()) != null && plan.suspension(view).isEmpty();
+    return reader.isLive(view);
   }
 
   @Override
@@ -384,7 +342,7 @@ final class Flow implements ShardFlow {
   public List<OperatorUse> uses() {
     Map<Integer, Long> lags = new TreeMap<>();
     cursors.forEach(cursor -> lags.put(cursor.stage.number(), lastOpened + 1 - cursor.epoch));
-    return plan.nodes().values().stream()
+    return operators.plan().nodes().values().stream()
         .map(node -> operators.get(node.operator().number()))
         .map(each ->
             new OperatorUse(
@@ -403,12 +361,12 @@ final class Flow implements ShardFlow {
 
   @Override
   public Eviction shrink(long neededBytes, long wantedBytes) {
-    return evictor.free(neededBytes, wantedBytes);
+    return operators.evictor.free(neededBytes, wantedBytes);
   }
 
   @Override
   public void regrow(long roomBytes) {
-    evictor.regrow(roomBytes);
+    operators.evictor.regrow(roomBytes);
   }
 
   @Override
@@ -418,25 +376,16 @@ final class Flow implements ShardFlow {
 
   @Override
   public long bytes() {
-    return cacheBytes;
+    return operators.cacheBytes();
   }
 
   /** By all its joins so far. */
   long pairsTried() {
-    return plan.nodes().values().stream()
+    return operators.plan().nodes().values().stream()
         .map(node -> operators.get(node.operator().number()).operatorInstance)
         .mapToLong(operatorInstance ->
             operatorInstance instanceof JoinInstance join ? join.pairsTried() : 0)
         .sum();
-  }
-
-  private ViewRead read(
-      ViewPlan view, long version, BiFunction<Batch, List<Integer>, Batch> select) {
-    checkReadable(view, version);
-    Running operator = operators.get(view.tail().source());
-    // A suspended view's last version may be long past, but nothing has been added since.
-    long stored = endsAt(view.id(), version) ? Long.MAX_VALUE : version;
-    return new ViewRead(view, operator, stored, deferredInput.unstoredAt(operator, stored), select);
   }
 
   private Watchers watchers(SharedPlan of, Set<RelationId> watched) {
@@ -446,47 +395,6 @@ final class Flow implements ShardFlow {
     return watchers;
   }
 
-  /** Each epoch takes a few of the operators. */
-  private void age(long epoch) {
-    for (int number = (int) (epoch % AGE_EPOCHS);
-        number < plan.nextOperator();
-        number += AGE_EPOCHS) {
-      Running operator = operators.get(number);
-      if (operator != null && operator.operatorInstance instanceof StatefulInstance holder) {
-        if ((epoch / AGE_EPOCHS + number / AGE_EPOCHS) % AGES_PER_CACHE_AGE == 0) {
-          holder.state.age();
-        }
-        deferredInput.age(operator);
-      }
-      // A join also fills the caches of the arrangements that it reads.
-      if (operator != null) {
-        operator.weigh();
-      }
-    }
-  }
-
-  /**
-   * Shards that ran one epoch before and after a split may have halted differently in it. Then no
-   * version that they all have is known.
-   */
-  private void checkReadable(ViewPlan view, long version) {
-    long lacking = halts.firstEpochOf(view.tail().source());
-    Suspension suspension = view.suspension().orElse(null);
-    if (suspension != null) {
-      lacking = Math.min(lacking, suspension.since());
-      boolean isWhole =
-          suspension.keepsRows()
-              && lacking == suspension.lastVersion() + 1
-              && (!suspension.isPassing()
-                  || suspension.reason().equals(Suspension.RETENTION)
-                  || halts.isFlooded(view.tail().source()));
-      lacking = isWhole ? lacking : 0;
-    }
-    if (version >= lacking) {
-      throw Marks.exception(Marks.halted());
-    }
-  }
-
   /** With one epoch open, no stage is far enough ahead for a reader to gain by it. */
   private void publishProgress() {
     if (open.size() <= 1) {
@@ -494,7 +402,7 @@ final class Flow implements ShardFlow {
     } else if (hasStageFinished) {
       Map<Integer, Long> byStage = new HashMap<>();
       cursors.forEach(cursor -> byStage.put(cursor.stage.number(), cursor.epoch - 1));
-      progress = new Progress(plan, byStage);
+      progress = new Progress(operators.plan(), byStage);
     }
     hasStageFinished = false;
   }
@@ -527,16 +435,14 @@ final class Flow implements ShardFlow {
       return null;
     }
     epoch.delivered[stage] = null;
-    StagePass pass =
-        new StagePass(
-            epoch, cursor.stage, overruns, operators, deferredInput, expiring, halts, shard);
+    StagePass pass = new StagePass(epoch, cursor.stage, overruns, operators, shard);
     boolean ticks = epoch.micros != epoch.microsBefore;
     bar(pass, !sections.isEmpty() || !epoch.tableChanges.isEmpty() || epoch.hasStep() || ticks);
     hotValues.add(sections, epoch.plan);
     busyJoins.add(sections, epoch.plan);
     advisor.add(sections);
     if (cursor.stage.upstreamCount() == 0 && !epoch.tableChanges.isEmpty()) {
-      tables.forEach((id, table) -> {
+      operators.tables.forEach((id, table) -> {
         Batch changes = epoch.tableChanges.get(id);
         if (changes != null && table.node.operator().stage() == stage) {
           pass.add(table, 0, changes);
@@ -545,7 +451,7 @@ final class Flow implements ShardFlow {
     }
     pass.begin(sections);
     if (ticks) {
-      timeTests.values().stream()
+      operators.timeTests.values().stream()
           .filter(test -> test.node.operator().stage() == stage)
           .forEach(pass::tick);
     }
@@ -606,31 +512,18 @@ final class Flow implements ShardFlow {
   /** Switches to a plan and builds nothing: what the builds put into state is loaded. */
   private void adopt(SharedPlan next) {
     check(open.isEmpty(), "a load while an epoch is open");
-    if (!next.hasRetentionsOf(plan)) {
+    if (!next.hasRetentionsOf(operators.plan())) {
       // Rows may have expired under a horizon that it never saw.
       dropCaches();
     }
-    if (!next.hasOperatorsOf(plan)) {
+    if (!next.hasOperatorsOf(operators.plan())) {
       switchTo(next, lastOpened);
     }
     lastOpenedPlan = next;
     finishedPlan = next;
   }
 
-  /** Gives the operators the cutoffs of a cut. One that has halted has its own in the files. */
-  private void expireAt(long cut) {
-    expiring.forEachMoved(
-        nextHorizons,
-        (operator, floor) -> {
-          if (!halts.has(operator.number)) {
-            var _ = operator.expireIn(cut, floor);
-          }
-        });
-  }
-
   private void switchTo(SharedPlan next, long epoch) {
-    deferredInput.closeAll();
-    boolean[] hasJoinMoved = {false};
     Map<Stage, Cursor> overtaken = new HashMap<>();
     cursors.stream()
         .filter(cursor -> cursor.epoch < epoch && !open.isEmpty())
@@ -639,84 +532,8 @@ final class Flow implements ShardFlow {
         next.stages().stream()
             .map(stage -> overtaken.getOrDefault(stage, new Cursor(stage, epoch)))
             .toList();
-    next.nodes()
-        .compareWith(
-            plan.nodes(),
-            (before, after) -> {
-              deferredInput.review(before, after);
-              hasJoinMoved[0] |=
-                  before != null
-                      && after != null
-                      && after.operator().step() instanceof Step.Join
-                      && !before.operator().edges().equals(after.operator().edges());
-              if (after == null) {
-                remove(requireNonNull(before).operator(), epoch);
-                return;
-              } else if (before == null) {
-                add(after, epoch);
-              } else {
-                update(operators.get(after.operator().number()), after);
-              }
-              expiring.review(operators.get(after.operator().number()), next);
-            });
-    next.views()
-        .compareWith(
-            plan.views(),
-            (_, view) -> {
-              if (view != null) {
-                Running operator = operators.get(view.tail().source());
-                int keyCount = operator.node.operator().step().keyTypes().size();
-                operator.operatorInstance.want(Floors.of(view.tail().conditions(), keyCount));
-              }
-            });
-    // A join may drop its rows only once the joins before it give exact times.
-    if (!next.hasRetentionsOf(plan) || hasJoinMoved[0]) {
-      next.nodes()
-          .values()
-          .forEach(node -> expiring.review(operators.get(node.operator().number()), next));
-    }
-    plan = next;
+    operators.switchTo(next, epoch);
     overruns.switchedTo(next);
-  }
-
-  private void update(Running operator, Node node) {
-    operator.node = node;
-
-    if (node.hasFeeds()) {
-      operator.operatorInstance.want(Floors.NONE);
-    }
-  }
-
-  private void add(Node node, long epoch) {
-    Running operator = new Running(node, epoch, shard, more -> cacheBytes += more);
-    operators.put(operator.number, operator);
-    if (node.operator().step() instanceof Step.Join join
-        && join.storage() == Step.Join.Storage.RIGHT_ARRANGED) {
-      ((JoinInstance) operator.operatorInstance)
-          .readRightFrom(
-              (JoinInstance) operators.get(join.right().getFirst().source()).operatorInstance);
-    }
-    update(operator, node);
-    if (node.operator().step() instanceof Step.Table table) {
-      tables.put(table.scan().relation(), operator);
-    } else if (node.operator().step() instanceof Step.TimeTest) {
-      timeTests.put(operator.number, operator);
-    }
-  }
-
-  private void remove(Operator operator, long epoch) {
-    // A cut from before this plan may still lack the operator's rows.
-    deferredInput.catchUp(operators.get(operator.number()));
-    Running removed = operators.remove(operator.number());
-    cacheBytes -= removed.bytes;
-    expiring.remove(removed);
-    removed.close(epoch);
-    plan.lifetimes().forget(operator.number());
-    halts.remove(operator.number());
-    timeTests.remove(operator.number());
-    if (operator.step() instanceof Step.Table table) {
-      tables.remove(table.scan().relation());
-    }
   }
 
   /** Whether the shard has switched to an epoch's plan, or to a later one. */
@@ -731,9 +548,9 @@ final class Flow implements ShardFlow {
     }
     if (overtakable == null) {
       overtakable =
-          shard.comparesVersionsAt(first.number) || !first.plan.hasRetentionsOf(plan)
+          shard.comparesVersionsAt(first.number) || !first.plan.hasRetentionsOf(operators.plan())
               ? new BitSet()
-              : Overtaking.unchangedStages(plan, first.plan);
+              : Overtaking.unchangedStages(operators.plan(), first.plan);
     }
     BitSet mayBeBehind = overtakable;
     return cursors.stream()

@@ -7,24 +7,20 @@ import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.dataflow.normal.FilterProject;
-import dev.dunlin.dataflow.normal.Measure;
 import dev.dunlin.dataflow.normal.Normaliser;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Expr;
-import dev.dunlin.expr.OpenEnded;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.operators.Floors;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -36,20 +32,11 @@ import java.util.stream.Stream;
  * long as a view or another operator reads it.
  */
 final class Graph implements Normaliser.Operators {
-  /** Stands where format 4 has the number of the next operator, which is never negative. */
-  private static final int HAS_UNCOPYABLE = -1;
-
-  /** Stands after the thresholds in a graph that has such tables, which none of format 5 has. */
-  private static final int HAS_COARSE = -2;
-
-  /** Stands after those in a graph that has tables with a retention. */
-  private static final int HAS_RETENTIONS = -3;
 
   /** The first plan version in which two equal joins may both take readers. */
   private static final int TWIN_JOINS_FROM = 6;
 
   private final Map<Step, Integer> numbers = new HashMap<>();
-  private final Map<List<FilterProject>, List<Integer>> aggregatesByInput = new HashMap<>();
   private final Map<RelationId, Step.Table> tables = new HashMap<>();
   private final Placer placer = new Placer();
   private final Map<RelationId, List<Integer>> primaryKeys = new HashMap<>();
@@ -60,10 +47,9 @@ final class Graph implements Normaliser.Operators {
 
   private final SortedSet<RelationId> coarse = new TreeSet<>();
 
-  /** The joins that have lost an input with stand-ins in this epoch. */
-  private final Set<Integer> hadStandIns = new TreeSet<>();
-
+  private final JoinAnalysis joins = new JoinAnalysis(this, cursors);
   private final JoinMoves joinMoves = new JoinMoves(this, placer);
+  private final SharedAggregates aggregates = new SharedAggregates(this, placer);
   private final AggregateMoves aggregateMoves = new AggregateMoves(this, placer);
 
   private IntTrie<Node> nodes = new IntTrie<>();
@@ -76,7 +62,6 @@ final class Graph implements Normaliser.Operators {
   private int planVersion;
 
   private boolean isInSlices;
-  private boolean mayExtend = true;
 
   SharedPlan plan() {
     joinMoves.widen(_ -> true);
@@ -95,51 +80,36 @@ final class Graph implements Normaliser.Operators {
         lifetimes);
   }
 
-  void endEpoch() {
-    hadStandIns.clear();
-  }
-
   void write(WireWriter out) {
     placer.write(nodes, out);
     cursors.write(out);
-    out.writeList(views.values(), ViewPlan::write)
-        .writeMap(new TreeMap<>(primaryKeys), RelationId::write, (key, to) -> to.writeInts(key))
-        .writeList(onTrial, RelationId::write)
-        .writeInts(List.copyOf(multiplying))
-        .writeInt(HAS_UNCOPYABLE)
-        .writeList(uncopyable, RelationId::write);
-    prefilters.write(out);
-    if (!coarse.isEmpty()) {
-      out.writeInt(HAS_COARSE).writeList(coarse, RelationId::write);
-    }
-    if (!lifetimes.tables().isEmpty()) {
-      lifetimes.write(out.writeInt(HAS_RETENTIONS));
-    }
-    out.writeInt(nextOperator);
+    new StoredGraph(
+            views.values(),
+            primaryKeys,
+            List.copyOf(onTrial),
+            List.copyOf(multiplying),
+            List.copyOf(uncopyable),
+            List.copyOf(coarse),
+            prefilters,
+            lifetimes,
+            nextOperator)
+        .write(out);
   }
 
   /** Fills a graph that is new. */
   void read(WireReader in) {
     nodes = placer.read(in);
     cursors.read(in);
-    in.readList(ViewPlan::read).forEach(view -> views = views.with(view.id().number(), view));
-    primaryKeys.putAll(in.readMap(RelationId::read, WireReader::readInts));
-    onTrial.addAll(in.readList(RelationId::read));
-    multiplying.addAll(in.readInts());
-    nextOperator = in.readInt();
-    if (nextOperator == HAS_UNCOPYABLE) {
-      uncopyable.addAll(in.readList(RelationId::read));
-      prefilters = Prefilters.read(in);
-      nextOperator = in.readInt();
-    }
-    if (nextOperator == HAS_COARSE) {
-      coarse.addAll(in.readList(RelationId::read));
-      nextOperator = in.readInt();
-    }
-    if (nextOperator == HAS_RETENTIONS) {
-      lifetimes = RowLifetimes.read(in);
-      nextOperator = in.readInt();
-    }
+    StoredGraph stored = StoredGraph.read(in);
+    stored.views().forEach(view -> views = views.with(view.id().number(), view));
+    primaryKeys.putAll(stored.primaryKeys());
+    onTrial.addAll(stored.onTrial());
+    multiplying.addAll(stored.multiplying());
+    uncopyable.addAll(stored.uncopyable());
+    coarse.addAll(stored.coarse());
+    prefilters = stored.prefilters();
+    lifetimes = stored.lifetimes();
+    nextOperator = stored.nextOperator();
     nodes.values().stream()
         .filter(node -> !node.isHelper())
         .map(Node::operator)
@@ -149,15 +119,17 @@ final class Graph implements Normaliser.Operators {
 
   private void offerForSharing(Operator operator) {
     if (operator.step() instanceof Step.Aggregate aggregate) {
-      aggregatesByInput
-          .computeIfAbsent(aggregate.input(), _ -> new ArrayList<>())
-          .add(operator.number());
+      aggregates.offer(aggregate, operator.number());
     } else {
       numbers.put(operator.step(), operator.number());
     }
     if (operator.step() instanceof Step.Table table) {
       tables.put(table.scan().relation(), table);
     }
+  }
+
+  JoinAnalysis joins() {
+    return joins;
   }
 
   JoinMoves joinMoves() {
@@ -211,6 +183,10 @@ final class Graph implements Normaliser.Operators {
     planVersion = version;
   }
 
+  int planVersion() {
+    return planVersion;
+  }
+
   /**
    * Makes a change that shares no join or time index which has rows, and fills the sides of its own
    * in turn.
@@ -221,11 +197,9 @@ final class Graph implements Normaliser.Operators {
     isInSlices = false;
   }
 
-  /** Makes a change that adds no measure to an aggregate that exists. */
+  /** As {@link SharedAggregates#withoutExtending}. */
   void withoutExtending(Runnable change) {
-    mayExtend = false;
-    change.run();
-    mayExtend = true;
+    aggregates.withoutExtending(change);
   }
 
   boolean isCopyable(RelationId table) {
@@ -238,14 +212,7 @@ final class Graph implements Normaliser.Operators {
 
   /** An operator has been flooded. Notes the joins whose steps may have done that. */
   void markCoarseJoins(int flooded) {
-    for (Node source : nodes.values()) {
-      List<Integer> targets =
-          source.taps().values().stream().map(tap -> tap.edge().target()).toList();
-      if (source.operator().step() instanceof Step.Join
-          && Node.downstream(nodes, targets).contains(flooded)) {
-        coarse.addAll(source.operator().lineage().tables());
-      }
-    }
+    coarse.addAll(joins.tablesOfJoinsFilling(flooded));
   }
 
   void setPrimaryKey(RelationId table, List<Integer> key) {
@@ -274,7 +241,7 @@ final class Graph implements Normaliser.Operators {
                     operator.number(),
                     Family.of(operator).output((Step.Aggregate) operator.step(), step.measures())));
     return read.apply(
-        shareAggregate(
+        aggregates.share(
             step,
             operator -> Floors.of(read.apply(operator).conditions(), step.keyTypes().size())));
   }
@@ -401,8 +368,7 @@ final class Graph implements Normaliser.Operators {
 
   void moveCursor(int source, long to) {
     Node node = nodes.find(source);
-    // A scan reads the version before its epoch.
-    if (node == null || JoinInputs.holdsBackScan(node) || hadStandIns.contains(source)) {
+    if (node == null || joins.holdsBackScan(node)) {
       return;
     }
     for (Tap tap : cursors.move(node, to)) {
@@ -432,72 +398,6 @@ final class Graph implements Normaliser.Operators {
     release(node.operator());
   }
 
-  /**
-   * An aggregate over the same groups that has all these measures, or room for the missing ones.
-   */
-  private Operator shareAggregate(Step.Aggregate wanted, Function<Operator, Floors> floorsOf) {
-    List<Integer> candidates =
-        aggregatesByInput.computeIfAbsent(wanted.input(), _ -> new ArrayList<>());
-    List<Integer> fitting =
-        candidates.stream()
-            .filter(number -> mayShare((Step.Aggregate) step(number), wanted))
-            .toList();
-    for (int number : fitting) {
-      Operator operator = nodes.get(number).operator();
-      if (((Step.Aggregate) step(number)).measures().containsAll(wanted.measures())
-          && PrefilterMove.thresholdOf(operator, nodes)
-              .map(threshold -> PrefilterMove.serves(threshold, operator, floorsOf.apply(operator)))
-              .orElse(true)) {
-        return operator;
-      }
-    }
-    for (int number : fitting) {
-      Operator operator = nodes.get(number).operator();
-      Step.Aggregate merged = ((Step.Aggregate) operator.step()).merge(wanted);
-      if (mayExtend
-          && Family.of(operator).hasRoomFor(merged.calls())
-          && !isTapped(operator)
-          && !operator.isSplit()
-          && PrefilterMove.thresholdOf(operator, nodes).isEmpty()) {
-        return extend(operator, merged);
-      }
-    }
-    Operator operator = create(wanted);
-    candidates.add(operator.number());
-    return operator;
-  }
-
-  /** A slow measure halts its whole operator, which must not take views with it that lack it. */
-  private boolean mayShare(Step.Aggregate held, Step.Aggregate wanted) {
-    return planVersion == Relation.View.FIRST_PLAN_VERSION
-        || openEnded(held).equals(openEnded(wanted));
-  }
-
-  private static Set<Measure> openEnded(Step.Aggregate aggregate) {
-    return aggregate.measures().stream()
-        .filter(
-            measure -> measure.operands().stream().flatMap(List::stream).anyMatch(OpenEnded::isIn))
-        .collect(Collectors.toSet());
-  }
-
-  /**
-   * Gives an aggregate's idle calls some work, by replacing its feeds. A shard sends what the
-   * sources hold through the new feeds and takes it back through the old ones, which leaves exactly
-   * the new measures. Each row goes over whole, so the old measures are right all along.
-   */
-  private Operator extend(Operator old, Step.Aggregate step) {
-    List<Edge> edges =
-        placer.taggedFeeds(
-            Family.of(old).input(step), old.number(), old.exchangeInputs().getFirst());
-    Runnable change = () -> replaceFeeds(old.withInput(step, old.edges()), old.edges(), edges);
-    if (readsStandIns(old.number())) {
-      cursors.withTaps(change);
-    } else {
-      change.run();
-    }
-    return nodes.get(old.number()).operator();
-  }
-
   /** Puts new feeds in place of some of an operator's. */
   Operator replaceFeeds(Operator target, List<Edge> old, List<Edge> edges) {
     List<Edge> kept = target.edges().stream().filter(edge -> !old.contains(edge)).toList();
@@ -516,7 +416,7 @@ final class Graph implements Normaliser.Operators {
     return slow;
   }
 
-  private boolean isTapped(Operator target) {
+  boolean isTapped(Operator target) {
     return target.edges().stream().anyMatch(this::isTap);
   }
 
@@ -524,37 +424,13 @@ final class Graph implements Normaliser.Operators {
     return nodes.get(edge.source()).taps().find(edge.number()) != null;
   }
 
-  /** Whether the last version of a join may have them. See {@link Preaggregation}. */
-  private boolean mayHaveStandIns(Operator source) {
-    return !cursors.isUnplanned(source.number())
-        && (hadStandIns.contains(source.number())
-            || source.edges().stream().anyMatch(Graph::bringsStandIns));
-  }
-
-  private static boolean bringsStandIns(Edge edge) {
-    return edge.exchangeInput() instanceof ExchangeInput.JoinSide side
-        && !side.preaggregation().summed().isEmpty();
-  }
-
-  /**
-   * Whether an operator reads a join that may have stand-ins. Its new edges may then have to wait,
-   * so the old ones must retire in step with them.
-   */
-  boolean readsStandIns(int operator) {
-    Node node = nodes.find(operator);
-    return node != null
-        && node.operator().edges().stream()
-            .anyMatch(edge -> mayHaveStandIns(nodes.get(edge.source()).operator()));
-  }
-
   private boolean needsTap(Edge edge) {
     Operator source = nodes.get(edge.source()).operator();
     return cursors.needsTap(source, nodes.get(edge.target()).operator())
-        || (mayHaveStandIns(source)
-            && JoinInputs.hasStandInsFor(source, source.exchangeInputs(), List.of(edge)));
+        || joins.meetsStandIns(edge);
   }
 
-  private Operator create(Step step) {
+  Operator create(Step step) {
     Lineage lineage = lineage(step);
     if (step instanceof Step.Materialize materialize
         && planVersion > Relation.View.FIRST_PLAN_VERSION) {
@@ -631,12 +507,7 @@ final class Graph implements Normaliser.Operators {
     multiplying.remove(operator.number());
     prefilters = prefilters.without(operator.number());
     if (operator.step() instanceof Step.Aggregate aggregate) {
-      aggregatesByInput.computeIfPresent(
-          aggregate.input(),
-          (_, others) -> {
-            others.removeIf(number -> number == operator.number());
-            return others.isEmpty() ? null : others;
-          });
+      aggregates.withdraw(aggregate, operator.number());
     } else if (numbers.remove(operator.step(), operator.number())
         && givesWholeKeys(operator.step())
         && operator.planVersion() >= TWIN_JOINS_FROM) {
@@ -660,7 +531,7 @@ final class Graph implements Normaliser.Operators {
       Node source = nodes.get(edge.source());
       if (!needsTap(edge)) {
         update(source.with(edge));
-      } else if (isInSlices && needsOtherSideFirst(edge)) {
+      } else if (isInSlices && joins.needsOtherSideFirst(edge)) {
         update(source.with(cursors.newTapAfterATurn(edge)));
       } else {
         update(source.with(cursors.newTap(edge, false)));
@@ -668,29 +539,9 @@ final class Graph implements Normaliser.Operators {
     }
   }
 
-  /**
-   * Whether a feed brings a join's many side from a table that its other side comes from too. In
-   * one scan, each step could revise all rows of the earlier ones.
-   */
-  private boolean needsOtherSideFirst(Edge edge) {
-    Node target = nodes.get(edge.target());
-    if (!(target.operator().step() instanceof Step.Join join)
-        || !(edge.exchangeInput() instanceof ExchangeInput.JoinSide exchangeInput)
-        || exchangeInput.side() != new JoinInputs(target, nodes).manySide()) {
-      return false;
-    }
-    Set<RelationId> own = nodes.get(edge.source()).operator().lineage().tables();
-    return join.inputs().get(1 - exchangeInput.side()).stream()
-        .flatMap(filterProject ->
-            nodes.get(filterProject.source()).operator().lineage().tables().stream())
-        .anyMatch(own::contains);
-  }
-
   void disconnect(List<Edge> edges) {
     for (Edge edge : edges) {
-      if (bringsStandIns(edge)) {
-        hadStandIns.add(edge.target());
-      }
+      joins.noteDisconnected(edge);
       placer.release(edge);
       update(nodes.get(edge.source()).without(edge));
     }

@@ -1,6 +1,5 @@
 package dev.dunlin.dataflow;
 
-import com.carrotsearch.hppc.IntObjectHashMap;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.Section;
 import dev.dunlin.dataflow.prefilter.PrefilterState;
@@ -75,7 +74,7 @@ final class PrefilterAdvisor {
     }
   }
 
-  List<Survey.PrefilterStep> survey(SharedPlan plan, IntObjectHashMap<Running> operators) {
+  List<Survey.PrefilterStep> survey(SharedPlan plan, ShardOperators operators) {
     List<Survey.PrefilterStep> steps = new ArrayList<>();
     byLane
         .keySet()

@@ -293,7 +293,7 @@ public final class SharedPlanner implements Planner {
         });
     ValueSplit.of(operator, graph.nodes())
         .ifPresent(split -> {
-          if (graph.readsStandIns(operator)) {
+          if (graph.joins().readsStandIns(operator)) {
             graph.cursors().withTaps(() -> graph.aggregateMoves().move(split));
           } else {
             graph.aggregateMoves().move(split);
@@ -319,7 +319,7 @@ public final class SharedPlanner implements Planner {
     PrefilterMove.of(operator, graph.nodes())
         .ifPresent(move -> graph.aggregateMoves().move(move, order));
     boolean goesIn = order == PrefilterOrder.IN || order == PrefilterOrder.IN_AT_ONCE;
-    if (goesIn && graph.readsStandIns(operator)) {
+    if (goesIn && graph.joins().readsStandIns(operator)) {
       graph
           .cursors()
           .withTaps(
@@ -451,7 +451,7 @@ public final class SharedPlanner implements Planner {
   @Override
   public Plan endEpoch() {
     Plan last = plan();
-    graph.endEpoch();
+    graph.joins().endEpoch();
     return last;
   }
 

@@ -1,6 +1,5 @@
 package dev.dunlin.dataflow;
 
-import com.carrotsearch.hppc.IntObjectHashMap;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Section;
@@ -38,7 +37,7 @@ final class StagePass {
   private record PartitionRead(Steps steps, List<Edge> edges, Consumer<Batch> out) {}
 
   private final Epoch epoch;
-  private final IntObjectHashMap<Running> operators;
+  private final ShardOperators operators;
   private final DeferredInput deferredInput;
   private final ExpiringOperators expiring;
   private final Halts halts;
@@ -67,16 +66,13 @@ final class StagePass {
       Epoch epoch,
       Stage stage,
       Overruns overruns,
-      IntObjectHashMap<Running> operators,
-      DeferredInput deferredInput,
-      ExpiringOperators expiring,
-      Halts halts,
+      ShardOperators operators,
       ShardFlow.Shard shard) {
     this.epoch = epoch;
     this.operators = operators;
-    this.deferredInput = deferredInput;
-    this.expiring = expiring;
-    this.halts = halts;
+    deferredInput = operators.deferredInput;
+    expiring = operators.expiring;
+    halts = operators.halts;
     this.shard = shard;
     this.stage = stage;
     meter = new PassMeter(epoch, overruns, shard, this::reviewHeld);

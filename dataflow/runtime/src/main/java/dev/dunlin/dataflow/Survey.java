@@ -1,6 +1,5 @@
 package dev.dunlin.dataflow;
 
-import com.carrotsearch.hppc.IntObjectHashMap;
 import dev.dunlin.core.RelationId;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,7 +70,7 @@ public record Survey(
   static Survey of(
       SharedPlan plan,
       long finished,
-      IntObjectHashMap<Running> operators,
+      ShardOperators operators,
       Halts halted,
       HotValues hotValues,
       PrefilterAdvisor advisor,
@@ -104,7 +103,7 @@ public record Survey(
       }
     }
     for (int number : measure ? plan.downstream(plan.multiplying()) : Set.<Integer>of()) {
-      if (operators.containsKey(number)) {
+      if (operators.has(number)) {
         survey.bytes.put(number, operators.get(number).operatorInstance.storedBytes());
       }
     }

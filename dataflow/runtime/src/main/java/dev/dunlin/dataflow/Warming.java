@@ -1,6 +1,5 @@
 package dev.dunlin.dataflow;
 
-import com.carrotsearch.hppc.IntObjectHashMap;
 import dev.dunlin.segment.Increment;
 import dev.dunlin.segment.Snapshot;
 import java.util.ArrayDeque;
@@ -20,13 +19,13 @@ final class Warming implements BooleanSupplier {
   /** What one operator's stores gained from one cut to the next, by part. */
   record Added(long after, long through, Map<Integer, Snapshot> parts) {}
 
-  private final IntObjectHashMap<Running> operators;
+  private final ShardOperators operators;
   private final Watchers watchers;
   private final Increment.Reader increment;
   private final Deque<Long> stores = new ArrayDeque<>();
   private BooleanSupplier steps = () -> false;
 
-  Warming(IntObjectHashMap<Running> operators, Watchers watchers, Increment.Reader increment) {
+  Warming(ShardOperators operators, Watchers watchers, Increment.Reader increment) {
     this.operators = operators;
     this.watchers = watchers;
     this.increment = increment;

@@ -1,0 +1,124 @@
+package dev.dunlin.dataflow;
+
+import dev.dunlin.core.Arc;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Marks;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.operators.state.Steps;
+import dev.dunlin.plan.Violations;
+import dev.dunlin.store.Probe;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+
+/**
+ * Reads one shard's part of the views, from its operators' stores and their deferred input. See
+ * {@link ShardFlow}.
+ */
+final class ViewReader {
+  private final ShardOperators operators;
+  private final DeferredInput deferredInput;
+  private final Halts halts;
+
+  ViewReader(ShardOperators operators) {
+    this.operators = operators;
+    deferredInput = operators.deferredInput;
+    halts = operators.halts;
+  }
+
+  boolean scan(
+      RelationId view, int width, long version, Optional<Probe> keys, Consumer<Batch> rows) {
+    if (!isLive(view) && !isSuspended(view)) {
+      return false;
+    }
+    ViewPlan viewPlan = operators.plan().views().get(view.number()).forScanOf(width);
+    if (keys.isPresent()) {
+      ViewRead read = read(viewPlan, version, keys.get()::select);
+      keys.get().forEachArc(arc -> read.scan(arc, rows));
+    } else {
+      read(viewPlan, version, (all, _) -> all).scan(Arc.WHOLE, rows);
+    }
+    return true;
+  }
+
+  SlicedScan scanInSlices(RelationId view, int width, long version) {
+    ViewPlan viewPlan = operators.plan().views().get(view.number()).forScanOf(width);
+    // Otherwise rows that the scan takes for waiting could be stored under its version meanwhile.
+    deferredInput.closeIfEndsBy(operators.get(viewPlan.tail().source()), version);
+    Steps steps = read(viewPlan, version, (all, _) -> all).inSteps();
+    return new SlicedScan(rows -> {
+      // A suspended view is read at no version, so nothing keeps its rows once its operator is
+      // gone.
+      if (viewPlan.suspension().isPresent() && !operators.has(viewPlan.tail().source())) {
+        throw Violations.notKept();
+      }
+      return steps.advance(rows);
+    });
+  }
+
+  Optional<SlicedScan> lookUpInSlices(RelationId view, int width, long version, Probe keys) {
+    ViewPlan viewPlan = operators.plan().views().get(view.number()).forScanOf(width);
+    if (!StatefulInstance.readsWholePartitions(
+        operators.plan().nodes().get(viewPlan.tail().source()).operator())) {
+      return Optional.empty();
+    }
+    List<Arc> arcs = new ArrayList<>();
+    keys.forEachArc(arcs::add);
+    return Optional.of(
+        new SlicedScan(read(viewPlan, version, keys::select).partitionsInSteps(arcs)));
+  }
+
+  boolean isSuspended(RelationId view) {
+    return operators
+        .plan()
+        .suspension(view)
+        .filter(why -> !why.reason().equals(Suspension.REPLACED))
+        .isPresent();
+  }
+
+  boolean endsAt(RelationId view, long version) {
+    return operators
+        .plan()
+        .suspension(view)
+        .filter(why -> why.lastVersion() == version)
+        .isPresent();
+  }
+
+  boolean isLive(RelationId view) {
+    return operators.plan().views().find(view.number()) != null
+        && operators.plan().suspension(view).isEmpty();
+  }
+
+  private ViewRead read(
+      ViewPlan view, long version, BiFunction<Batch, List<Integer>, Batch> select) {
+    checkReadable(view, version);
+    Running operator = operators.get(view.tail().source());
+    // A suspended view's last version may be long past, but nothing has been added since.
+    long stored = endsAt(view.id(), version) ? Long.MAX_VALUE : version;
+    return new ViewRead(view, operator, stored, deferredInput.unstoredAt(operator, stored), select);
+  }
+
+  /**
+   * Shards that ran one epoch before and after a split may have halted differently in it. Then no
+   * version that they all have is known.
+   */
+  private void checkReadable(ViewPlan view, long version) {
+    long lacking = halts.firstEpochOf(view.tail().source());
+    Suspension suspension = view.suspension().orElse(null);
+    if (suspension != null) {
+      lacking = Math.min(lacking, suspension.since());
+      boolean isWhole =
+          suspension.keepsRows()
+              && lacking == suspension.lastVersion() + 1
+              && (!suspension.isPassing()
+                  || suspension.reason().equals(Suspension.RETENTION)
+                  || halts.isFlooded(view.tail().source()));
+      lacking = isWhole ? lacking : 0;
+    }
+    if (version >= lacking) {
+      throw Marks.exception(Marks.halted());
+    }
+  }
+}
