@@ -9,6 +9,16 @@ SQL statements are also refused as they begin.
 
 **Tests.** `SubscriptionTest.clientsCannotWriteToItsTablesUntilItIsDropped`.
 
-## What is left
+## A write that races the subscription
 
-The client's node judges, since a logged write does not say who sent it. A write that it accepted before it knew of the subscription is wiped by the first copy, unless it reaches its shard only after that copy has read the table. This was not reproduced.
+**How it showed.** By reading the code. Only the client's node judged, so a write that it had accepted before it knew of the subscription stayed in the table if it reached its shard after the first copy had read that.
+
+**Cause.** A logged write did not say who sent it.
+
+**Fix.** The gateway puts the subscription's id into the idempotency keys that it makes for that subscription's writes. The shard refuses any other write, staged piece or seal for such a table, by the catalog of its epoch, so a replay does the same.
+That also stops a late reader of a dropped subscription. It costs one lookup in a map, usually empty, for each piece.
+A client's large write in `parts` mode may be sealed just before the subscription, and no read waits for its rows. So the reader waits for them before it copies. That wait has no test.
+
+**Not chosen.** A new field in every logged write would change the format of the main path. A wait before the first copy proves nothing, since a node can be paused for any time.
+
+**Tests.** `SubscribedTablesTest`, in the simulator, sends writes in each of the four ways.

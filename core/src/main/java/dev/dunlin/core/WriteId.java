@@ -20,6 +20,7 @@ public record WriteId(String producer, long sequence) {
   /** Starts the producer under which a gateway sends the writes that have no name. */
   public static final String GATEWAY_MARK = SCOPE_MARK + "node-";
 
+  private static final String SUBSCRIPTION_MARK = GATEWAY_MARK + "subscription-";
   private static final String DATE_MARK = "@v";
   private static final int DATE_DIGITS_MAX = 18;
 
@@ -46,6 +47,17 @@ public record WriteId(String producer, long sequence) {
   /** Whether no client can repeat it. */
   public boolean isOfGateway() {
     return producer.startsWith(GATEWAY_MARK);
+  }
+
+  /**
+   * What takes the place of {@link #GATEWAY_MARK} in the writes of a subscription to PostgreSQL.
+   */
+  public static String subscriptionMark(int subscription) {
+    return SUBSCRIPTION_MARK + subscription + "-";
+  }
+
+  public boolean isOfSubscription(int subscription) {
+    return producer.startsWith(subscriptionMark(subscription));
   }
 
   public OptionalLong date() {

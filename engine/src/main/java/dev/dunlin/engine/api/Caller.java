@@ -1,6 +1,7 @@
 package dev.dunlin.engine.api;
 
 import dev.dunlin.membership.Tenure;
+import java.util.OptionalInt;
 import java.util.function.Supplier;
 
 /**
@@ -9,14 +10,20 @@ import java.util.function.Supplier;
  * @param tenure the node's tenure when it connected. Its writes are refused once that has ended
  * @param presence any thread may ask
  * @param showsInParts whether others may see its large writes while their rows move
+ * @param subscription the id of the subscription to PostgreSQL that it is, if it is one
  */
-public record Caller(Tenure tenure, Supplier<Presence> presence, boolean showsInParts) {
+public record Caller(
+    Tenure tenure, Supplier<Presence> presence, boolean showsInParts, OptionalInt subscription) {
   public Caller(Tenure tenure, Supplier<Presence> presence) {
-    this(tenure, presence, false);
+    this(tenure, presence, false, OptionalInt.empty());
   }
 
   public Caller showingInParts() {
-    return new Caller(tenure, presence, true);
+    return new Caller(tenure, presence, true, subscription);
+  }
+
+  public Caller asSubscription(int id) {
+    return new Caller(tenure, presence, showsInParts, OptionalInt.of(id));
   }
 
   /**

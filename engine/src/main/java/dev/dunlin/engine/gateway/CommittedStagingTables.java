@@ -318,7 +318,8 @@ final class CommittedStagingTables {
       return requests
           .write(
               requests.split(
-                  new Database.Write(Optional.empty(), stagingTable.table(), delete, false)),
+                  new Database.Write(Optional.empty(), stagingTable.table(), delete, false),
+                  database.caller()),
               PendingWrite.Terms.FINISHING,
               asDelete,
               database.caller())

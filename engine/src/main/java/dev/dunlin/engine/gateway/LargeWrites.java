@@ -56,7 +56,7 @@ final class LargeWrites {
     if (write.hasNothingToLog()) {
       return CompletableFuture.completedFuture(requests.nothing(write));
     }
-    SplitWrite split = requests.split(write);
+    SplitWrite split = requests.split(write, caller);
     if (write.staging().isPresent()) {
       Staging staging = write.staging().get();
       return write.inOneEpoch() ? writeHeld(split, staging, caller) : add(split, staging, caller);
@@ -120,7 +120,8 @@ final class LargeWrites {
                 commit.naming(),
                 Optional.of(new Database.TableChanges(all, own.author()))),
             Optional.of(
-                new PendingWrite.Sealing(staging.name().orElseGet(requests::name), staging)),
+                new PendingWrite.Sealing(
+                    staging.name().orElseGet(() -> requests.name(caller)), staging)),
             caller)
         .thenCompose(saved -> database.awaitStaged(staging.id()).thenApply(saved::atLeastAt));
   }

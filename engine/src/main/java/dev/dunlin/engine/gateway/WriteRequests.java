@@ -26,7 +26,7 @@ final class WriteRequests {
   private final Database database;
   private final Writes writes;
   private final Definitions definitions;
-  private final String producer;
+  private final String process;
   private final AtomicLong sequences = new AtomicLong();
 
   WriteRequests(
@@ -40,19 +40,22 @@ final class WriteRequests {
     this.database = database;
     this.writes = writes;
     this.definitions = definitions;
-    producer =
-        WriteId.GATEWAY_MARK + Long.toString(gatewayContext.newTicket(), Character.MAX_RADIX);
+    process = Long.toString(gatewayContext.newTicket(), Character.MAX_RADIX);
   }
 
   /** Throws if its own rows are bad. */
-  SplitWrite split(Database.Write write) {
-    WriteId id = write.id().orElseGet(this::name);
+  SplitWrite split(Database.Write write, Caller caller) {
+    WriteId id = write.id().orElseGet(() -> name(caller));
     return SplitWrite.of(StoredWrites.of(write, id), id);
   }
 
-  WriteId name() {
+  WriteId name(Caller caller) {
+    String mark =
+        caller.subscription().isPresent()
+            ? WriteId.subscriptionMark(caller.subscription().getAsInt())
+            : WriteId.GATEWAY_MARK;
     return new WriteId(
-        WriteId.dated(producer, state.finishedVersion()), sequences.incrementAndGet());
+        WriteId.dated(mark + process, state.finishedVersion()), sequences.incrementAndGet());
   }
 
   Saved nothing(Database.Write write) {
@@ -83,7 +86,7 @@ final class WriteRequests {
   CompletableFuture<Saved> commit(
       Database.Commit commit, Optional<PendingWrite.Sealing> sealing, Caller caller) {
     List<SplitWrite> splits = new ArrayList<>();
-    commit.writes().forEach(write -> splits.add(split(write)));
+    commit.writes().forEach(write -> splits.add(split(write, caller)));
     // A seal adds no row, and giving up now would waste all that is staged.
     boolean onlyDeletes =
         sealing.isPresent()

@@ -57,6 +57,7 @@ import org.jspecify.annotations.Nullable;
 /** One shard's tables: applies each logged write once, and collects each epoch's changes. */
 final class Tables {
   final StagingTables stagingTables = new StagingTables();
+  private final SubscribedTables subscribedTables = new SubscribedTables();
 
   private final Map<RelationId, Table> tables = new TreeMap<>();
 
@@ -203,12 +204,13 @@ final class Tables {
         });
   }
 
-  /** Whether a table exists, and no large write or uncommitted column concerns it. */
+  /** Whether a table exists, and no large write, subscription or uncommitted column concerns it. */
   private boolean isPlain(RelationId id, CatalogVersion catalog) {
     return catalog.find(id).isPresent()
         && catalog.preparedTable(id).isEmpty()
         && StagingTable.of(table(id, catalog).definition()).isEmpty()
-        && !stagingTables.isAnyOn(id);
+        && !stagingTables.isAnyOn(id)
+        && !subscribedTables.contains(id);
   }
 
   /** Applies the prepared pieces of these attempts, and drops the others. Call before the close. */
@@ -346,6 +348,9 @@ final class Tables {
       requireReached(prepare.id(), prepare.epoch(), catalog);
       if (prepare.piece() instanceof Command.Write write) {
         KeyByKey piece = new KeyByKey(table(write.table(), catalog), write, clockMicros);
+        if (earlier == null) {
+          subscribedTables.checkMayWrite(write.id(), write.table());
+        }
         if (earlier == null
             && stagingTables.on(write.table()).stream()
                 .anyMatch(stage -> stage.hasAny(write.mutation().rows()))) {
@@ -389,6 +394,7 @@ final class Tables {
     try {
       requireReached(write.id(), epoch, catalog);
       table = table(write.table(), catalog);
+      subscribedTables.checkMayWrite(write.id(), write.table());
     } catch (RuntimeException failure) {
       return new Outcome.Rejected(SqlException.of(failure));
     }
@@ -433,6 +439,7 @@ final class Tables {
   private void checkSeal(Command.Seal seal, CatalogVersion catalog) {
     for (int place = 0; place < seal.stages().size(); place++) {
       Table target = table(seal.targets().get(place), catalog);
+      subscribedTables.checkMayWrite(seal.id(), seal.targets().get(place));
       RelationId id = seal.stages().get(place);
       if (stagingTables.find(id).map(StagedRows::isOvertaken).orElse(true)
           || !deduplicationStore.canCopy(StagingTables.pendingName(id, seal.id()), seal.id())) {
@@ -486,6 +493,7 @@ final class Tables {
     try {
       requireReached(write.id(), epoch, catalog);
       table = table(write.table(), catalog);
+      subscribedTables.checkMayWrite(write.id(), write.table());
     } catch (RuntimeException failure) {
       return new Outcome.Rejected(SqlException.of(failure));
     }
@@ -780,6 +788,7 @@ final class Tables {
               .ifPresent(
                   now -> table.redefine(withPreparedColumns(now, catalog), catalog.level())));
       stagingTables.follow(catalog, id -> table(id, catalog), state);
+      subscribedTables.follow(catalog);
     }
   }
 

@@ -14,6 +14,7 @@ import dev.dunlin.plan.connect.ConnectorChange;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.subscription.ReaderHost;
+import dev.dunlin.serve.subscription.SubscriptionDatabase;
 import dev.dunlin.serve.subscription.SubscriptionReader;
 import java.lang.System.Logger.Level;
 import java.util.List;
@@ -75,7 +76,10 @@ final class Shift implements ReaderHost {
       ClientMemory memory,
       ConnectorHost.RejectCounter rejects) {
     this.rejects = rejects;
-    this.database = database;
+    this.database =
+        connector.kind() == Connector.Kind.SUBSCRIPTION
+            ? new SubscriptionDatabase(database, connector)
+            : database;
     this.connector = connector;
     this.parts = parts;
     this.budget = budget;

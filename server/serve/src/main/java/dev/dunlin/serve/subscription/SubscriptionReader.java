@@ -2,6 +2,7 @@ package dev.dunlin.serve.subscription;
 
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.StagingTable;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Option;
@@ -82,6 +83,7 @@ public final class SubscriptionReader {
     try (PendingCommit commit = new PendingCommit(host, tables, stateTable, state)) {
       Optional<Position> position = state.positionIn(new Publisher(subscription).slot());
       if (position.isEmpty()) {
+        awaitMovingRows(host, tables, catalog);
         Snapshot.save(host, commit);
       } else {
         new SubscriptionReader(host, tables, commit, state, position.get())
@@ -89,6 +91,20 @@ public final class SubscriptionReader {
       }
     } catch (SQLException failure) {
       throw Stalls.of(failure);
+    }
+  }
+
+  /**
+   * A client's large write may have been committed just before the subscription. If it shows in
+   * parts, no read waits for it, and the copy would not replace the rows that have yet to move.
+   */
+  private static void awaitMovingRows(
+      ReaderHost host, List<Relation.Table> tables, Catalog catalog) {
+    for (StagingTable stage : StagingTable.allIn(catalog)) {
+      if (stage.isCommitted()
+          && tables.stream().anyMatch(table -> table.id().equals(stage.target()))) {
+        var _ = host.await(host.database().awaitStaged(stage.id()));
+      }
     }
   }
 

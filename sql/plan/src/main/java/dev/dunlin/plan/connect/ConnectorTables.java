@@ -87,12 +87,16 @@ public final class ConnectorTables {
   public static void checkClientMayWrite(Relation table, Catalog catalog) {
     for (Connector each : catalog.connectors().all()) {
       if (each.kind() == Connector.Kind.SUBSCRIPTION && each.uses(table.name())) {
-        throw new SqlException(
-                SqlState.WRONG_OBJECT_TYPE,
-                "cannot change table \"%s\": %s fills it".formatted(table.name(), each))
-            .withDetail("Write to the database that it follows, or drop the subscription first.");
+        throw filledBy(each, table.name());
       }
     }
+  }
+
+  public static SqlException filledBy(Connector subscription, String table) {
+    return new SqlException(
+            SqlState.WRONG_OBJECT_TYPE,
+            "cannot change table \"%s\": %s fills it".formatted(table, subscription))
+        .withDetail("Write to the database that it follows, or drop the subscription first.");
   }
 
   private static void checkNotUsed(String table, Catalog catalog, Predicate<Connector.Kind> by) {
