@@ -151,6 +151,11 @@ public abstract class CompositeDatabase implements Database {
   }
 
   @Override
+  public long clockMicrosFor(Relation.Table table) {
+    return readPart().clockMicrosFor(table);
+  }
+
+  @Override
   public final CompletableFuture<Defined> define(Definition definition, long author) {
     return define(definition, author, tenure());
   }

@@ -53,4 +53,9 @@ public interface DatabaseReads {
   default long clockMicros() {
     return 0;
   }
+
+  /** The time by which a table judges the age of a new row. Its horizon may put that ahead. */
+  default long clockMicrosFor(Relation.Table table) {
+    return clockMicros();
+  }
 }

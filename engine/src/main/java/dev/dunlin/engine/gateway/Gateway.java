@@ -318,6 +318,8 @@ public final class Gateway extends CompositeDatabase {
     public void applied(List<Command.ControlRecord> controlRecords, long version) {
       Cluster cluster = context.cluster();
       if (cluster != null) {
+        // First, so that no client thread sees a new retention with the old one's horizon.
+        context.horizons = cluster.epochCatalog().horizons();
         state.rules = cluster.epochCatalog();
       }
       feeds.rulesChanged(controlRecords, version);

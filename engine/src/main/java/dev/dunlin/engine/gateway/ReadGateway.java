@@ -164,4 +164,9 @@ final class ReadGateway implements DatabaseReads {
   public long clockMicros() {
     return context.clockMicros;
   }
+
+  @Override
+  public long clockMicrosFor(Relation.Table table) {
+    return context.horizons.clockFor(table, context.clockMicros);
+  }
 }

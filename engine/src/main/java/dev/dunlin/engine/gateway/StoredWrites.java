@@ -13,7 +13,6 @@ import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
-import dev.dunlin.plan.TableOptions;
 import dev.dunlin.plan.Violations;
 import java.util.Arrays;
 
@@ -45,8 +44,6 @@ final class StoredWrites {
    * of a write that was saved in time.
    */
   static boolean mayBeTooOld(Database.Write write, long clockMicros, Horizons horizons) {
-    long horizon =
-        horizons.times().getOrDefault(write.table().id(), TableOptions.Retention.BEFORE_ALL_MICROS);
     return !(write.mutation() instanceof Mutation.Sourced)
         && write
             .table()
@@ -57,7 +54,7 @@ final class StoredWrites {
                 clockMicros == ClusterTime.UNKNOWN.earliestMicros()
                     || kept.firstTooOld(
                             write.mutation().rows(),
-                            Math.max(clockMicros + NEAR_EXPIRY_MICROS, horizon + kept.lagMicros()))
+                            horizons.clockFor(write.table(), clockMicros + NEAR_EXPIRY_MICROS))
                         >= 0)
             .isPresent();
   }

@@ -55,6 +55,18 @@ public final class Horizons {
     return forViews;
   }
 
+  /**
+   * The time by which to judge the age of a table's new rows. It is ahead of the clock while the
+   * horizon is, as after the retention was made longer, or while the clock is unknown.
+   */
+  public long clockFor(Relation.Table table, long clockMicros) {
+    Long horizon = times.get(table.id());
+    Optional<TableOptions.Retention> retention = table.options().retention();
+    return horizon == null || retention.isEmpty()
+        ? clockMicros
+        : Math.max(clockMicros, horizon + retention.get().lagMicros());
+  }
+
   public Optional<Command.Horizon> lastStepOf(RelationId table) {
     return Optional.ofNullable(byTable.get(table)).map(Entry::step);
   }

@@ -252,4 +252,29 @@ class CorrectionsTest {
       assertThat(feed.rejects()).containsExactly("1|23514", "2|23514", "4|23514", "5|23514");
     }
   }
+
+  @Test
+  void aRecordBehindTheHorizonIsListedAfterTheRetentionHasGrown(Rig rig) throws Exception {
+    Feed feed =
+        Feed.create(
+            rig,
+            "lengthened",
+            1,
+            "(id INT PRIMARY KEY, at TIMESTAMPTZ) WITH (event_time = 'at', retention = '1 hour')",
+            ", format = 'upsert'");
+    rig.awaitRows("SELECT (retention_horizon('lengthened') IS NOT NULL)::int", "1");
+    rig.sql("ALTER TABLE lengthened SET (retention = '1 day')");
+    String row = "{'id':%d,'at':'%s'}";
+    Instant old = Instant.now().minus(2, ChronoUnit.HOURS);
+    feed.send(1, row.formatted(1, old));
+    feed.send(2, row.formatted(2, Instant.now()));
+    rig.awaitRead(feed.name());
+    assertThat(feed.rejects()).containsExactly("0|23514");
+
+    // With no retention there is no horizon.
+    rig.sql("ALTER TABLE lengthened RESET (retention)");
+    feed.send(3, row.formatted(3, old));
+    rig.awaitRows("SELECT id FROM lengthened ORDER BY id", "2", "3");
+    assertThat(feed.rejects()).containsExactly("0|23514");
+  }
 }

@@ -5,6 +5,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -29,19 +30,23 @@ final class SourceBatch {
   /** The events from this one on may not be saved. */
   record Stall(int event, SqlException cause) {}
 
-  /** The cluster's time, by which the records' ages are judged. */
-  final long clockMicros;
-
   private final Decoder decoder;
   private final InstantSource clock;
+  private final LongSupplier ageClock;
   private final List<Event> events = new ArrayList<>();
   private Optional<Stall> stall = Optional.empty();
+  private long clockMicros;
 
-  /** {@code clock} gives {@code now()} for defaults. */
-  SourceBatch(Decoder decoder, InstantSource clock, long clockMicros) {
+  /** {@code clock} gives {@code now()} for defaults, and {@code ageClock} {@link #clockMicros}. */
+  SourceBatch(Decoder decoder, InstantSource clock, LongSupplier ageClock) {
     this.clock = clock;
     this.decoder = decoder;
-    this.clockMicros = clockMicros;
+    this.ageClock = ageClock;
+  }
+
+  /** The time by which the records' ages are judged, as it was when the first one came. */
+  long clockMicros() {
+    return clockMicros;
   }
 
   List<Event> events() {
@@ -69,6 +74,9 @@ final class SourceBatch {
 
   /** A record that {@link Decoder.Effect#stops} is left to the caller. */
   Decoder.Effect add(ConsumerRecord<byte[], byte[]> record) {
+    if (events.isEmpty()) {
+      clockMicros = ageClock.getAsLong();
+    }
     // A row would lose to a tombstone with the same now() for a revision.
     if (events.isEmpty()
         || (decoder.rows.computesRevisions && events.getLast().effect().deleted() != null)) {

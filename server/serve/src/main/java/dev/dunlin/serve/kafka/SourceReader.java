@@ -123,7 +123,10 @@ final class SourceReader {
 
   private boolean step() {
     SourceBatch batch =
-        new SourceBatch(decoder, () -> Clocks.now(shift.database), shift.database.clockMicros());
+        new SourceBatch(
+            decoder,
+            () -> Clocks.now(shift.database),
+            () -> shift.database.clockMicrosFor(writes.table()));
     Map<Integer, Taken> taken = new HashMap<>();
     Optional<Stop> stop = gather(batch, taken);
     Map<Integer, Position> gathered = new TreeMap<>();

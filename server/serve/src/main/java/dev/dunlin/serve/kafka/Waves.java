@@ -96,7 +96,7 @@ final class Waves {
       Wave wave = make(rows);
       OptionalInt correction =
           corrections.findFirst(
-              events.subList(firstOfWave, next), rows.reasons(), batch.clockMicros);
+              events.subList(firstOfWave, next), rows.reasons(), batch.clockMicros());
       if (correction.isEmpty()) {
         return wave;
       }

@@ -54,7 +54,7 @@ public final class TableFeed {
     // A repeat must bring the same rows, so only the shards may judge the age of a named write's.
     // This node's own clock may be ahead.
     Optional<Instant> now =
-        Optional.of(Instant.EPOCH.plus(session.database().clockMicros(), ChronoUnit.MICROS))
+        Optional.of(Instant.EPOCH.plus(session.database().clockMicrosFor(table), ChronoUnit.MICROS))
             .filter(_ -> given.isEmpty());
     RowLoader.Loaded loaded = new RowLoader(table, session.zone(), now, rule).load(rows, memory);
     // With no good row, a name and the refusals would still be logged.

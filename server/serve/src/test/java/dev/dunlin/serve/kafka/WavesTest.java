@@ -266,7 +266,7 @@ class WavesTest {
   }
 
   private Waves waves(Relation.Table into, int from, int to, int eventsInRead) {
-    batch = new SourceBatch(new Decoder(SOURCE, into), InstantSource.system(), 0);
+    batch = new SourceBatch(new Decoder(SOURCE, into), InstantSource.system(), () -> 0);
     topic.subList(from, to).forEach(batch::add);
     StoredRows.Lookup lookup =
         new StoredRows.Lookup() {
