@@ -84,6 +84,7 @@ public final class ShardWorker {
   private final LsmTree state;
   private final SegmentSettings settings;
   private final Tables tables;
+  private final TableWrites tableWrites;
   private final ChangeHistory history;
 
   /** The cuts that have been closed and have not finished. */
@@ -143,6 +144,7 @@ public final class ShardWorker {
     state = new LsmTree(shard::holds, settings);
 
     tables = new Tables(shard, state);
+    tableWrites = new TableWrites(shard, tables);
     caches = budget.open(state, flow);
     warmer = new CacheWarmer(shard, state, flow, caches, settings, turns);
     catchUp = new CatchUp(CATCH_UP_MEMTABLES_MAX * settings.memtableBytes());
@@ -163,7 +165,8 @@ public final class ShardWorker {
         new Answers(shard, tables, flow, history, samples, footprint, admin::passBytesMax);
     questions = new Questions(shard.id(), answers, turns, this::reply, this::rulesIfReadable);
     reads = new ShardReads(turns, questions, sender, flow);
-    writes = new ShardWrites(shard, eventLoop, turns, tables, () -> openEpoch, this::reply);
+    writes =
+        new ShardWrites(shard, eventLoop, turns, tables, tableWrites, () -> openEpoch, this::reply);
   }
 
   public ShardWrites writes() {
@@ -289,7 +292,7 @@ public final class ShardWorker {
       List<RelationId> widened) {
     turns.submit(() -> {
       tables.enter(epoch, epochCatalog);
-      tables.commit(winners, epoch, epochCatalog.catalog());
+      tableWrites.commit(winners, epoch, epochCatalog.catalog());
       rulesOfOpenEpochs.put(epoch, epochCatalog);
       enterNextEpoch(epoch);
       if (isCut) {

@@ -21,6 +21,7 @@ public final class ShardWrites {
   private final ShardWorker.EventLoop eventLoop;
   private final Turns turns;
   private final Tables tables;
+  private final TableWrites tableWrites;
   private final LongSupplier openEpoch;
   private final BiConsumer<NodeId, Message.Reply> replies;
 
@@ -29,12 +30,14 @@ public final class ShardWrites {
       ShardWorker.EventLoop eventLoop,
       Turns turns,
       Tables tables,
+      TableWrites tableWrites,
       LongSupplier openEpoch,
       BiConsumer<NodeId, Message.Reply> replies) {
     this.shard = shard;
     this.eventLoop = eventLoop;
     this.turns = turns;
     this.tables = tables;
+    this.tableWrites = tableWrites;
     this.openEpoch = openEpoch;
     this.replies = replies;
   }
@@ -53,7 +56,7 @@ public final class ShardWrites {
       boolean isAwaited = !replayed && write.shard().equals(shard.id());
       Command.meaningOf(command, epochCatalog.catalog().level())
           .run(() ->
-              tables.take(
+              tableWrites.take(
                   write,
                   epoch,
                   epochCatalog.catalog(),
@@ -69,7 +72,7 @@ public final class ShardWrites {
   public void applyRouted(byte[] command, long epoch, EpochCatalog epochCatalog, boolean replayed) {
     turns.submit(() -> {
       tables.enter(epoch, epochCatalog);
-      tables.take(
+      tableWrites.take(
           (Command.RoutedWrites) Command.decode(command),
           epoch,
           epochCatalog.catalog(),
@@ -86,7 +89,7 @@ public final class ShardWrites {
     turns.submit(() -> {
       long epoch = openEpoch.getAsLong();
       tables.enter(epoch, epochCatalog);
-      tables.tick((Command.Tick) Command.decode(command), epoch, epochCatalog.catalog());
+      tableWrites.tick((Command.Tick) Command.decode(command), epoch, epochCatalog.catalog());
     });
   }
 
@@ -117,7 +120,7 @@ public final class ShardWrites {
             write.gateway(),
             new Message.Written(
                 trial.ticket(),
-                tables.tryOut(
+                tableWrites.tryOut(
                     write, trial.aim(), trial.stage(), clockMicros, epochCatalog.catalog())));
       }
     });
@@ -126,7 +129,7 @@ public final class ShardWrites {
   /** Lets go of the outcomes of the writes up to an epoch, as a record in its log says. */
   public void forgetOutcomes(Command.Forget forget, EpochCatalog epochCatalog) {
     turns.submit(() ->
-        tables.forgetOutcomes(
+        tableWrites.forgetOutcomes(
             forget, openEpoch.getAsLong(), epochCatalog.catalog(), epochCatalog.endOfOldWrites()));
   }
 

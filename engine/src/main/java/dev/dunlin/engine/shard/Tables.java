@@ -9,18 +9,12 @@ import dev.dunlin.core.Column;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
-import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WriteId;
-import dev.dunlin.engine.message.BackupBlock;
 import dev.dunlin.engine.message.Command;
-import dev.dunlin.engine.message.Message;
-import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.message.Question;
-import dev.dunlin.engine.message.RoutedOutcome;
-import dev.dunlin.engine.message.RoutedRows;
 import dev.dunlin.engine.message.Slice;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.CatalogVersion;
@@ -28,13 +22,9 @@ import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.Horizons;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.AddedColumns;
-import dev.dunlin.plan.Level;
-import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.RestoreMarker;
 import dev.dunlin.plan.RowIds;
-import dev.dunlin.plan.StagingTable;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.segment.LsmTree;
@@ -51,13 +41,14 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
-/** One shard's tables: applies each logged write once, and collects each epoch's changes. */
+/**
+ * One shard's tables, with their clock, remembered outcomes and source positions. It follows the
+ * catalog, serves reads, and collects each epoch's changes, which {@link TableWrites} makes.
+ */
 final class Tables {
   final StagingTables stagingTables = new StagingTables();
-  private final SubscribedTables subscribedTables = new SubscribedTables();
+  final SubscribedTables subscribedTables = new SubscribedTables();
 
   private final Map<RelationId, Table> tables = new TreeMap<>();
 
@@ -71,13 +62,12 @@ final class Tables {
 
   private final Shard shard;
   private final LsmTree state;
-  private final SourcePlaces sourcePlaces;
-  private final RestoredPlaces restoredPlaces;
+  final SourcePlaces sourcePlaces;
+  final RestoredPlaces restoredPlaces;
 
   /** The weights of its rows add up to the shard's clock. */
   private final RowSet clock;
 
-  private PreparedPieces prepared = new PreparedPieces();
   private DeduplicationStore deduplicationStore;
   private EpochDates dates;
   private CatalogVersion followed = CatalogVersion.EMPTY;
@@ -145,315 +135,12 @@ final class Tables {
     heardMicros = micros;
   }
 
-  /** Takes a piece from the log. If somebody waits for it, {@code answer} hears by the close. */
-  void take(
-      Command.OfPiece command,
-      long epoch,
-      CatalogVersion catalog,
-      Optional<Consumer<Outcome>> answer) {
-    if (command instanceof Command.Prepare prepare) {
-      boolean isInTime = prepare.epoch() == epoch;
-      if (isInTime) {
-        prepared.add(prepare, answer.isPresent());
-      }
-      answer.ifPresent(to ->
-          to.accept(
-              isInTime && prepared.knowsAllKeys()
-                  ? judge(prepare, catalog)
-                  : new Outcome.Postponed()));
-    } else {
-      prepared.inTurn(
-          command,
-          () -> {
-            Outcome outcome = apply(command, epoch, catalog);
-            answer.ifPresent(to -> to.accept(outcome));
-          });
-    }
+  long clockMicros() {
+    return clockMicros;
   }
 
-  /** Takes the pieces of many writes. {@code answer} hears of the unusual outcomes by the close. */
-  void take(
-      Command.RoutedWrites routed,
-      long epoch,
-      CatalogVersion catalog,
-      Consumer<List<RoutedOutcome>> answer) {
-    prepared.inTurn(
-        routed,
-        () -> {
-          List<RoutedOutcome> unusual = new ArrayList<>();
-          for (RoutedRows rows : routed.tables()) {
-            PieceBatch batch =
-                new PieceBatch(
-                    rows,
-                    routed.shard(),
-                    epoch,
-                    piece -> apply(piece, epoch, catalog),
-                    unusual::add);
-            if (routed.shard().equals(shard.id()) && isPlain(rows.table(), catalog)) {
-              batch.applyTo(
-                  new PieceBatch.Target(
-                      table(rows.table(), catalog),
-                      deduplicationStore,
-                      clockMicros,
-                      catalog.numbering().versionOf(epoch)));
-            } else {
-              batch.applyOneByOne();
-            }
-          }
-          answer.accept(unusual);
-        });
-  }
-
-  /** Whether a table exists, and no large write, subscription or uncommitted column concerns it. */
-  private boolean isPlain(RelationId id, CatalogVersion catalog) {
-    return catalog.find(id).isPresent()
-        && catalog.preparedTable(id).isEmpty()
-        && StagingTable.of(table(id, catalog).definition()).isEmpty()
-        && !stagingTables.isAnyOn(id)
-        && !subscribedTables.contains(id);
-  }
-
-  /** Applies the prepared pieces of these attempts, and drops the others. Call before the close. */
-  void commit(List<Long> winners, long epoch, CatalogVersion catalog) {
-    if (prepared.isEmpty()) {
-      return;
-    }
-    prepared.finish(
-        winners,
-        piece -> {
-          if (piece instanceof Command.Seal seal) {
-            seal(seal, epoch, catalog);
-          } else if (!(piece instanceof Command.Register receipt)) {
-            // Its gateway has had the outcome since it was prepared.
-            var _ = apply(piece, epoch, catalog, false);
-          } else if (deduplicationStore.earlier(receipt.id(), receipt.from()) == null) {
-            deduplicationStore.remember(
-                receipt.id(),
-                receipt.from(),
-                epoch,
-                new Outcome.Committed(epoch, receipt.description()));
-          }
-        });
-    prepared = new PreparedPieces();
-  }
-
-  Outcome apply(Command.OfPiece command, long epoch, CatalogVersion catalog) {
-    return apply(command, epoch, catalog, true);
-  }
-
-  private Outcome apply(
-      Command.OfPiece command, long epoch, CatalogVersion catalog, boolean isAwaited) {
-    if (command instanceof Command.Load load) {
-      return orRejected(() -> load(load, epoch, catalog));
-    }
-    Outcome outcome = earlier(command, command.from(), catalog);
-    if (outcome != null) {
-      return outcome;
-    }
-    if (command instanceof Command.StagedWrite staged) {
-      return stage(staged, epoch, catalog);
-    }
-    if (command instanceof Command.Claim claim) {
-      return orRejected(() -> {
-        requireReached(claim.id(), epoch, catalog);
-        deduplicationStore.claim(claim.id(), claim.token(), epoch);
-        requireClaim(claim.id(), claim.token());
-        return Outcome.Passed.NO_ROWS;
-      });
-    }
-    outcome =
-        switch (command) {
-          case Command.Register register ->
-              orRejected(() -> {
-                requireReached(register.id(), epoch, catalog);
-                return new Outcome.Registered(register.description());
-              });
-          case Command.Write write when write.report() == Command.Report.EARLIER_OUTCOME ->
-              new Outcome.Rejected(neverSaved());
-          case Command.Write write -> applyNew(write, epoch, catalog);
-          case Command.Refusal refusal -> new Outcome.Rejected(refusal.error());
-          case Command.Claim _,
-              Command.Prepare _,
-              Command.StagedWrite _,
-              Command.Seal _,
-              Command.Load _ ->
-              throw new IllegalArgumentException("it settles no piece: " + command);
-        };
-    // Rejections are remembered too: a late copy must not succeed after the client was told no.
-    if (!(command instanceof Command.Write write) || catalog.level() == Level.V5) {
-      deduplicationStore.remember(command.id(), command.from(), epoch, outcome);
-    } else if (write.id().isOfGateway()) {
-      deduplicationStore.rememberUnnamed(write.id(), write.from(), epoch, outcome, isAwaited);
-    } else {
-      deduplicationStore.rememberNamed(write.id(), write.from(), epoch, outcome, write.table());
-    }
-    return outcome;
-  }
-
-  /** The answer for a piece that must not be applied now, or null if it is new. */
-  private @Nullable Outcome earlier(Command.OfPiece command, int from, CatalogVersion catalog) {
-    Command.OfPiece piece =
-        command instanceof Command.StagedWrite staged ? staged.piece() : command;
-    return deduplicationStore.earlier(
-        piece.id(),
-        from,
-        restored ->
-            piece instanceof Command.Write write && catalog.find(write.table()).isPresent()
-                ? RestoredWrite.answer(
-                    restored,
-                    write,
-                    new KeyByKey(table(write.table(), catalog), write, clockMicros).keyHashes())
-                : RestoredWrite.IN_PART);
-  }
-
-  /** After a split, each half takes its own keys of the whole's block, and all else. */
-  private Outcome load(Command.Load load, long epoch, CatalogVersion catalog) {
-    RestoreMarker.requireRestoring(load.backup(), catalog);
-    BackupBlock block = load.block();
-    RelationId owner = new RelationId(block.owner());
-    Batch rows = block.rows();
-    switch (block.kind()) {
-      case ROWS -> {
-        Table table = table(owner, catalog);
-        table.load(
-            epoch,
-            Hashing.within(rows, rows.columns(table.definition().primaryKey()), shard::holds));
-      }
-      case TOMBSTONES -> {
-        int keyWidth = rows.width() - 2;
-        Batch own = Hashing.within(rows, rows.columns().subList(0, keyWidth), shard::holds);
-        table(owner, catalog).loadTombstones(epoch, own.withColumns(0, keyWidth), own);
-      }
-      case WRITES -> deduplicationStore.loadWrites(rows, epoch);
-      case FORGOTTEN_WRITES -> deduplicationStore.loadTraces(rows, epoch);
-      case SOURCE_POSITIONS -> restoredPlaces.load(block.owner(), rows, epoch);
-    }
-    return new Outcome.Applied(epoch, Command.Write.END, Optional.empty(), Optional.empty());
-  }
-
-  /** Says what a prepared piece will come to if its attempt wins, and changes no row. */
-  private Outcome judge(Command.Prepare prepare, CatalogVersion catalog) {
-    if (prepare.piece() instanceof Command.Seal seal) {
-      return orRejected(() -> {
-        checkSeal(seal, catalog);
-        return new Outcome.Prepared(
-            Outcome.Passed.NO_ROWS, prepared.rivalsOf(prepare, new long[0]));
-      });
-    }
-    Outcome earlier = earlier(prepare.piece(), prepare.from(), catalog);
-    if (earlier instanceof Outcome.Rejected) {
-      return earlier;
-    }
-    return orRejected(() -> {
-      requireReached(prepare.id(), prepare.epoch(), catalog);
-      if (prepare.piece() instanceof Command.Write write) {
-        KeyByKey piece = new KeyByKey(table(write.table(), catalog), write, clockMicros);
-        if (earlier == null) {
-          subscribedTables.checkMayWrite(write.id(), write.table());
-        }
-        if (earlier == null
-            && stagingTables.on(write.table()).stream()
-                .anyMatch(stage -> stage.hasAny(write.mutation().rows()))) {
-          return new Outcome.Postponed();
-        }
-        return new Outcome.Prepared(
-            earlier != null
-                ? earlier
-                : new TrialMeter(write.mutation().rows().size())
-                    .during(() -> piece.foresee(prepare.epoch())),
-            prepared.rivalsOf(prepare, piece.keyHashes()));
-      }
-      if (earlier != null) {
-        throw Conflicts.takenOver();
-      }
-      prepare.token().ifPresent(token -> requireClaim(prepare.id(), token));
-      return new Outcome.Prepared(Outcome.Passed.NO_ROWS, prepared.rivalsOf(prepare, new long[0]));
-    });
-  }
-
-  /** Judges a piece as if it were applied, and keeps what it comes to in its stage. */
-  private Outcome stage(Command.StagedWrite staged, long epoch, CatalogVersion catalog) {
-    WriteId pending = StagingTables.pendingName(staged.stage(), staged.id());
-    Outcome outcome = deduplicationStore.earlier(pending, staged.from());
-    if (outcome == null) {
-      outcome = stageNew(staged, epoch, catalog);
-      RelationId table = staged.piece().table();
-      if (outcome instanceof Outcome.Applied && staged.id().isOfGateway()) {
-        Outcome conflict = new Outcome.Rejected(Conflicts.in(table(table, catalog).definition()));
-        deduplicationStore.rememberUnnamedOr(conflict, pending, staged.from(), epoch, outcome);
-      } else {
-        deduplicationStore.rememberNamed(pending, staged.from(), epoch, outcome, table);
-      }
-    }
-    return outcome;
-  }
-
-  private Outcome stageNew(Command.StagedWrite staged, long epoch, CatalogVersion catalog) {
-    Command.Write write = staged.piece();
-    Table table;
-    try {
-      requireReached(write.id(), epoch, catalog);
-      table = table(write.table(), catalog);
-      subscribedTables.checkMayWrite(write.id(), write.table());
-    } catch (RuntimeException failure) {
-      return new Outcome.Rejected(SqlException.of(failure));
-    }
-    Outcome conflict = new Outcome.Rejected(Conflicts.in(table.definition()));
-    StagedRows into = stagingTables.find(staged.stage()).filter(StagedRows::takesRows).orElse(null);
-    if (into == null) {
-      return conflict;
-    }
-    KeyByKey piece = new KeyByKey(table, write, clockMicros);
-    Batch rows = piece.rowsOn(shard);
-    Batch all = into.takenOf(rows);
-    into.isBlind =
-        write.mutation() instanceof Mutation.Insert
-            || (write.mutation() instanceof Mutation.Put put && !put.isPartial());
-    // Only the pieces of a Put may share a key. Each lies over the ones before it.
-    ListedRows under =
-        write.mutation() instanceof Mutation.Put && into instanceof ListedRows own ? own : null;
-    Batch free = all;
-    for (StagedRows stage : stagingTables.on(write.table())) {
-      free = stage.equals(under) ? free : stage.freeFor(into, free);
-    }
-    Outcome outcome =
-        under == null
-            ? piece.apply(
-                rows,
-                free,
-                epoch,
-                table::judgeFor,
-                (judge, effects) -> into.add(epoch, judge, effects))
-            : piece.apply(
-                rows,
-                free,
-                epoch,
-                under::judgeFor,
-                (judge, effects) -> under.replace(epoch, judge, effects));
-    // Its rows have passed a trial, so only another write can have made one fail.
-    return outcome instanceof Outcome.Applied applied && free.size() == all.size()
-        ? applied.in(staged.stage())
-        : conflict;
-  }
-
-  private void checkSeal(Command.Seal seal, CatalogVersion catalog) {
-    for (int place = 0; place < seal.stages().size(); place++) {
-      Table target = table(seal.targets().get(place), catalog);
-      subscribedTables.checkMayWrite(seal.id(), seal.targets().get(place));
-      RelationId id = seal.stages().get(place);
-      if (stagingTables.find(id).map(StagedRows::isOvertaken).orElse(true)
-          || !deduplicationStore.canCopy(StagingTables.pendingName(id, seal.id()), seal.id())) {
-        throw Conflicts.in(target.definition());
-      }
-    }
-  }
-
-  private void seal(Command.Seal seal, long epoch, CatalogVersion catalog) {
-    follow(catalog);
-    for (RelationId id : seal.stages()) {
-      stagingTables.find(id).ifPresent(stage -> stage.isCommitted = true);
-      deduplicationStore.copy(StagingTables.pendingName(id, seal.id()), seal.id(), epoch);
-    }
+  DeduplicationStore deduplicationStore() {
+    return deduplicationStore;
   }
 
   Optional<Tagged> tombstones(Question.Tombstones question) {
@@ -467,118 +154,6 @@ final class Tables {
     return Math.max(sourcePlaces.next(question), restoredPlaces.next(question));
   }
 
-  private void requireClaim(WriteId name, long token) {
-    if (!deduplicationStore.isClaimedBy(name, token)) {
-      throw Conflicts.takenOver();
-    }
-  }
-
-  private static Outcome orRejected(Supplier<Outcome> work) {
-    try {
-      return work.get();
-    } catch (RuntimeException failure) {
-      return new Outcome.Rejected(SqlException.of(failure));
-    }
-  }
-
-  private static SqlException neverSaved() {
-    return new SqlException(
-            SqlState.INVALID_PARAMETER,
-            "the first try of this write did not finish, and its query now gives other rows")
-        .withDetail("To save those that are missing, use a new name.");
-  }
-
-  private Outcome applyNew(Command.Write write, long epoch, CatalogVersion catalog) {
-    Table table;
-    try {
-      requireReached(write.id(), epoch, catalog);
-      table = table(write.table(), catalog);
-      subscribedTables.checkMayWrite(write.id(), write.table());
-    } catch (RuntimeException failure) {
-      return new Outcome.Rejected(SqlException.of(failure));
-    }
-    KeyByKey piece = new KeyByKey(table, write, clockMicros);
-    if (StagingTable.of(table.definition()).isPresent()) {
-      // To delete a row from a committed stage is to move it to its table.
-      stagingTables
-          .find(write.table())
-          .ifPresent(stage ->
-              stage.move(
-                  piece.rowsOn(shard), epoch, stagingTables.on(stage.stagingTable.target())));
-      return piece.untouched(epoch);
-    }
-    if (!(write.mutation() instanceof Mutation.Sourced sourced)) {
-      return applyAfterStages(piece, write.table(), epoch);
-    }
-    // Guards were judged as the piece was prepared. Its own earlier rows may break them by now.
-    return catalog.connectors().isDropped(sourced.source())
-        ? new Outcome.Rejected(Violations.dropped())
-        : applyAfterStages(
-            new KeyByKey(
-                table,
-                write.with(
-                    restoredPlaces.sift(
-                        sourcePlaces.sift(sourced.unguarded()), table.definition().primaryKey())),
-                clockMicros),
-            write.table(),
-            epoch);
-  }
-
-  private Outcome applyAfterStages(KeyByKey piece, RelationId table, long epoch) {
-    stagingTables.on(table).forEach(stage -> stage.giveWay(piece.rowsOn(shard), epoch));
-    return piece.apply(shard, epoch);
-  }
-
-  private static void requireReached(WriteId id, long epoch, CatalogVersion catalog) {
-    if (id.isDatedAfter(catalog.numbering().versionOf(epoch))) {
-      throw new SqlException(
-          SqlState.INVALID_PARAMETER,
-          "the producer %s is dated with a version that does not exist yet"
-              .formatted(id.producer()));
-    }
-  }
-
-  /** Answers a {@link Message.Try}. */
-  Outcome tryOut(
-      Command.Write write,
-      Message.Try.Aim aim,
-      Optional<RelationId> stage,
-      long atMicros,
-      CatalogVersion catalog) {
-    // Once its first piece is settled, a trial could only find the write's own rows in the way.
-    Outcome earlier = earlier(write, 0, catalog);
-    boolean judges = aim != Message.Try.Aim.WEIGH;
-    if (judges && earlier instanceof Outcome.Rejected) {
-      return earlier;
-    }
-    // Partial rows come to their trial in another order, and so at other places.
-    if (judges
-        && earlier != null
-        && !(write.mutation() instanceof Mutation.Put put && put.isPartial())
-        && earlier(write, write.from(), catalog) instanceof Outcome.Applied saved) {
-      return new Outcome.Settled(saved.to(), saved.returned().map(RowBytes::of).orElse(0L));
-    }
-    OptionalLong judgedAtMicros =
-        judges && earlier == null
-            ? OptionalLong.of(Math.max(atMicros, clockMicros))
-            : OptionalLong.empty();
-    return orRejected(() -> {
-      Table table = table(write.table(), catalog);
-      Trials trials = new Trials(stagingTables, prepared);
-      Optional<StagedRows> moved = stagingTables.find(write.table());
-      if (moved.isPresent()) {
-        return trials.weighMove(write, table, moved.get().target);
-      }
-      if (!judges) {
-        measureSome(table);
-      }
-      // The stage in its way could be that of its own first try.
-      return judges && earlier != null
-          ? new Trial(table, write, judgedAtMicros).run()
-          : trials.run(write, table, judgedAtMicros, stage);
-    });
-  }
-
   long widestRowBytes(RelationId table) {
     return widestRowBytes.getOrDefault(table, 0L);
   }
@@ -588,7 +163,7 @@ final class Tables {
     return measured.contains(table);
   }
 
-  private void measureSome(Table table) {
+  void measureSome(Table table) {
     boolean isDone = table.measureSome();
     publishWidth(table);
     if (isDone) {
@@ -603,10 +178,6 @@ final class Tables {
   }
 
   void tick(Command.Tick tick, long epoch, CatalogVersion catalog) {
-    prepared.inTurn(tick, () -> applyTick(tick, epoch, catalog));
-  }
-
-  private void applyTick(Command.Tick tick, long epoch, CatalogVersion catalog) {
     follow(catalog);
     long stepMicros = tick.time().correct(clockMicros) - clockMicros;
     if (stepMicros != 0) {
@@ -625,12 +196,6 @@ final class Tables {
             rows -> stagingTables.unlisted(slice.table(), rows));
       }
     }
-  }
-
-  void forgetOutcomes(Command.Forget forget, long epoch, CatalogVersion catalog, long upgraded) {
-    follow(catalog);
-    prepared.inTurn(
-        forget, () -> deduplicationStore.forget(forget, epoch, catalog.numbering(), upgraded));
   }
 
   /** The shard has kept changes of an epoch for subscribers. */
@@ -778,7 +343,7 @@ final class Tables {
   }
 
   @SuppressWarnings("ReferenceEquality") // A catalog is the same object until it changes.
-  private void follow(CatalogVersion catalog) {
+  void follow(CatalogVersion catalog) {
     if (catalog != followed) {
       followed = catalog;
       deduplicationStore.removeAnswersOf(catalog::isDropped);
@@ -792,7 +357,24 @@ final class Tables {
     }
   }
 
-  private Table table(RelationId id, CatalogVersion catalog) {
+  /** The table of a write. Throws if the write may not change it. */
+  Table targetOf(Command.Write write, long epoch, CatalogVersion catalog) {
+    requireReached(write.id(), epoch, catalog);
+    Table table = table(write.table(), catalog);
+    subscribedTables.checkMayWrite(write.id(), write.table());
+    return table;
+  }
+
+  static void requireReached(WriteId id, long epoch, CatalogVersion catalog) {
+    if (id.isDatedAfter(catalog.numbering().versionOf(epoch))) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER,
+          "the producer %s is dated with a version that does not exist yet"
+              .formatted(id.producer()));
+    }
+  }
+
+  Table table(RelationId id, CatalogVersion catalog) {
     follow(catalog);
     Relation.Table definition = withPreparedColumns(catalog.require(id), catalog);
     return tables.computeIfAbsent(id, _ -> new Table(definition, catalog.level(), state));

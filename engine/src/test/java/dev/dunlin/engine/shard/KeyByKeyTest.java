@@ -41,8 +41,9 @@ class KeyByKeyTest {
   private List<Long> replay(Shard shard) {
     CatalogVersion catalog = script.newLedger().epochCatalog().catalog();
     Tables tables = new Tables(shard, SavedTree.empty());
-    tables.apply(insert(1, LongStream.of(TAKEN_KEY), "first"), 2, catalog);
-    Outcome outcome = tables.apply(insert(2, keys(), "second"), 2, catalog);
+    TableWrites writes = new TableWrites(shard, tables);
+    writes.apply(insert(1, LongStream.of(TAKEN_KEY), "first"), 2, catalog);
+    Outcome outcome = writes.apply(insert(2, keys(), "second"), 2, catalog);
     if (shard.holds(Hashing.combine(0, TAKEN_KEY))) {
       assertThat(((Outcome.Rejected) outcome).error().state()).isEqualTo(SqlState.OUTCOME_UNKNOWN);
     }

@@ -54,6 +54,7 @@ class MatchedRowsTest {
   private final StagingTable stagingTable;
   private CatalogVersion catalog;
   private Tables tables = new Tables(shard, saved.tree());
+  private TableWrites writes = new TableWrites(shard, tables);
   private long sequence;
 
   MatchedRowsTest() {
@@ -73,6 +74,7 @@ class MatchedRowsTest {
     put(2, "old");
     tables.close(EPOCH, catalog);
     tables = new Tables(shard, saved.reopenAt(EPOCH));
+    writes = new TableWrites(shard, tables);
     tables.opened(EPOCH, catalog);
 
     assertThat(seal(stagingTable, EPOCH + 1)).isInstanceOf(Outcome.Prepared.class);
@@ -126,7 +128,7 @@ class MatchedRowsTest {
   void aRowThatIsWrittenAfterTheSealStays() {
     stageDeleteOf(0);
     assertThat(seal(stagingTable, EPOCH)).isInstanceOf(Outcome.Prepared.class);
-    tables.apply(piece(TABLE, new Mutation.Insert(row(keys[0], "old"), true)), EPOCH, catalog);
+    writes.apply(piece(TABLE, new Mutation.Insert(row(keys[0], "old"), true)), EPOCH, catalog);
     finish(stagingTable, EPOCH);
     assertThat(storedKeys(EPOCH)).containsExactlyInAnyOrder(keys[0], keys[1]);
   }
@@ -137,7 +139,7 @@ class MatchedRowsTest {
     assertThat(seal(stagingTable, EPOCH)).isInstanceOf(Outcome.Prepared.class);
     StagingTable load = create(StagingTable.tableFor(new StagedName(1, 2), table));
     Command.Write rows = piece(TABLE, new Mutation.Put(row(keys[2], "old")));
-    tables.apply(new Command.StagedWrite(load.id(), rows), EPOCH, catalog);
+    writes.apply(new Command.StagedWrite(load.id(), rows), EPOCH, catalog);
     assertThat(seal(load, EPOCH)).isInstanceOf(Outcome.Prepared.class);
     finish(load, EPOCH);
     finish(stagingTable, EPOCH);
@@ -152,10 +154,10 @@ class MatchedRowsTest {
     Command.Write second = piece(TABLE, new Mutation.Delete(row(keys[3], ""), isLower()));
     Meaning.FORMAT_6.run(() -> {
       Command.Prepare prepare = new Command.Prepare(9, ATTEMPT, EPOCH, OptionalLong.empty(), first);
-      tables.take(prepare, EPOCH, catalog, Optional.empty());
-      tables.take(second, EPOCH, catalog, Optional.empty());
+      writes.take(prepare, EPOCH, catalog, Optional.empty());
+      writes.take(second, EPOCH, catalog, Optional.empty());
     });
-    tables.commit(List.of(ATTEMPT), EPOCH, catalog);
+    writes.commit(List.of(ATTEMPT), EPOCH, catalog);
     assertThat(storedKeys(EPOCH)).containsExactlyInAnyOrder(keys[0], keys[1]);
   }
 
@@ -191,7 +193,7 @@ class MatchedRowsTest {
   }
 
   private void put(int key, String text) {
-    tables.apply(piece(TABLE, new Mutation.Put(row(keys[key], text))), EPOCH, catalog);
+    writes.apply(piece(TABLE, new Mutation.Put(row(keys[key], text))), EPOCH, catalog);
   }
 
   /** Says whether the row is counted. */
@@ -199,7 +201,7 @@ class MatchedRowsTest {
     Command.Write delete = piece(TABLE, new Mutation.Delete(row(keys[key], ""), IS_OLD));
     Outcome.Applied applied =
         (Outcome.Applied)
-            tables.apply(new Command.StagedWrite(stagingTable.id(), delete), EPOCH, catalog);
+            writes.apply(new Command.StagedWrite(stagingTable.id(), delete), EPOCH, catalog);
     return applied.touched().map(hashes -> hashes.size() > 0).orElse(true);
   }
 
@@ -209,13 +211,13 @@ class MatchedRowsTest {
     Command.Seal seal =
         new Command.Seal(Script.GATEWAY, 9, id, shard.id(), List.of(sealed.id()), List.of(TABLE));
     List<Outcome> answers = new ArrayList<>();
-    tables.take(
+    writes.take(
         new Command.Prepare(9, ATTEMPT, epoch, OptionalLong.empty(), seal),
         epoch,
         catalog,
         Optional.of(answers::add));
     boolean passes = answers.getFirst() instanceof Outcome.Prepared;
-    tables.commit(passes ? List.of(ATTEMPT) : List.of(), epoch, catalog);
+    writes.commit(passes ? List.of(ATTEMPT) : List.of(), epoch, catalog);
     return answers.getFirst();
   }
 
@@ -223,7 +225,7 @@ class MatchedRowsTest {
     for (StagingTable.Kind kind : List.of(StagingTable.Kind.NEW, StagingTable.Kind.REMOVED)) {
       Batch left =
           tables.stagingTables.find(committed.id()).orElseThrow().keysOn(Arc.WHOLE, List.of(kind));
-      tables.apply(piece(committed.id(), new Mutation.Delete(left, Ops.TRUE)), epoch, catalog);
+      writes.apply(piece(committed.id(), new Mutation.Delete(left, Ops.TRUE)), epoch, catalog);
     }
   }
 

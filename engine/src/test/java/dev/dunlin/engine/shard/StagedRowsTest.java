@@ -44,6 +44,7 @@ class StagedRowsTest {
           .findFirst()
           .orElseThrow();
   private Tables tables = new Tables(shard, saved.tree());
+  private TableWrites writes = new TableWrites(shard, tables);
 
   StagedRowsTest() {
     script.createTable("t");
@@ -56,15 +57,16 @@ class StagedRowsTest {
     script.closeEpoch();
     catalog = script.newLedger().epochCatalog().catalog();
     stage = StagingTable.allIn(catalog).getFirst().id();
-    assertThat(tables.apply(new Command.StagedWrite(stage, piece(1, "staged")), EPOCH, catalog))
+    assertThat(writes.apply(new Command.StagedWrite(stage, piece(1, "staged")), EPOCH, catalog))
         .isInstanceOf(Outcome.Applied.class);
   }
 
   @Test
   void beforeTheSealItSpoilsTheStageEvenAfterARestart() {
-    tables.apply(piece(2, "plain"), EPOCH, catalog);
+    writes.apply(piece(2, "plain"), EPOCH, catalog);
     tables.close(EPOCH, catalog);
     tables = new Tables(shard, saved.reopenAt(EPOCH));
+    writes = new TableWrites(shard, tables);
     tables.opened(EPOCH, catalog);
     assertThat(seal(EPOCH + 1)).isInstanceOf(Outcome.Rejected.class);
     assertThat(texts()).containsExactly("plain");
@@ -73,8 +75,8 @@ class StagedRowsTest {
   @Test
   void behindTheSealItFindsTheStagedRowInItsTable() {
     assertThat(seal(EPOCH)).isInstanceOf(Outcome.Prepared.class);
-    tables.take(piece(2, "plain"), EPOCH, catalog, Optional.empty());
-    tables.commit(List.of(ATTEMPT), EPOCH, catalog);
+    writes.take(piece(2, "plain"), EPOCH, catalog, Optional.empty());
+    writes.commit(List.of(ATTEMPT), EPOCH, catalog);
     tables.close(EPOCH, catalog);
     assertThat(texts()).containsExactly("staged");
   }
@@ -82,14 +84,14 @@ class StagedRowsTest {
   @Test
   void aTrialIsNotRefusedForARowThatTheStageIsAboutToDelete() {
     Batch stored = insert(key + 1, "old").rows();
-    tables.apply(piece(2, new Mutation.Put(stored)), EPOCH, catalog);
+    writes.apply(piece(2, new Mutation.Put(stored)), EPOCH, catalog);
     Command.Write rival = piece(3, new Mutation.Insert(insert(key + 1, "new").rows(), false));
-    assertThat(tables.tryOut(rival, Message.Try.Aim.JUDGE, Optional.empty(), 0, catalog))
+    assertThat(writes.tryOut(rival, Message.Try.Aim.JUDGE, Optional.empty(), 0, catalog))
         .isInstanceOf(Outcome.Rejected.class);
 
     Command.Write delete = piece(4, new Mutation.Delete(stored, Ops.TRUE));
-    tables.apply(new Command.StagedWrite(stage, delete), EPOCH, catalog);
-    assertThat(tables.tryOut(rival, Message.Try.Aim.JUDGE, Optional.empty(), 0, catalog))
+    writes.apply(new Command.StagedWrite(stage, delete), EPOCH, catalog);
+    assertThat(writes.tryOut(rival, Message.Try.Aim.JUDGE, Optional.empty(), 0, catalog))
         .isInstanceOf(Outcome.Postponed.class);
   }
 
@@ -98,7 +100,7 @@ class StagedRowsTest {
         new Command.Seal(
             Script.GATEWAY, 9, new WriteId("p", 1), shard.id(), List.of(stage), List.of(TABLE));
     List<Outcome> answers = new ArrayList<>();
-    tables.take(
+    writes.take(
         new Command.Prepare(9, ATTEMPT, epoch, OptionalLong.empty(), seal),
         epoch,
         catalog,

@@ -42,6 +42,7 @@ class WeighingTest {
   private final SavedTree saved = new SavedTree();
   private final CatalogVersion catalog;
   private Tables tables = new Tables(shard, saved.tree());
+  private TableWrites writes = new TableWrites(shard, tables);
   private long sequence;
 
   WeighingTest() {
@@ -52,13 +53,14 @@ class WeighingTest {
 
   @Test
   void aTrialStopsWhereTheStoredRowsGetTooHeavy() {
-    tables.apply(piece(new Mutation.Put(rows(key -> "x".repeat(ROW_BYTES) + key))), 2, catalog);
+    writes.apply(piece(new Mutation.Put(rows(key -> "x".repeat(ROW_BYTES) + key))), 2, catalog);
     tables.close(2, catalog);
     assertThat(tables.widestRowBytes(TABLE)).isGreaterThan(ROW_BYTES);
     assertStopsInTime();
 
     LsmTree reopened = saved.reopenAt(2);
     tables = new Tables(shard, reopened);
+    writes = new TableWrites(shard, tables);
     tables.opened(2, catalog);
     assertThat(tables.widestRowBytes(TABLE)).isGreaterThan(ROW_BYTES);
     assertStopsInTime();
@@ -73,10 +75,11 @@ class WeighingTest {
     BatchBuilder rows = new BatchBuilder(RandomPlans.TABLE_TYPES, 0);
     LongStream.range(0, 10_000)
         .forEach(key -> rows.add(1, key, 2L, 3L, key == 7 ? "x".repeat(ROW_BYTES) : ""));
-    tables.apply(piece(new Mutation.Put(rows.build())), 2, catalog);
+    writes.apply(piece(new Mutation.Put(rows.build())), 2, catalog);
     tables.close(2, catalog);
 
     tables = new Tables(shard, saved.reopenAt(2));
+    writes = new TableWrites(shard, tables);
     tables.opened(2, catalog);
     assertThat(tables.widestRowBytes(TABLE)).isGreaterThan(ROW_BYTES);
   }
@@ -120,12 +123,13 @@ class WeighingTest {
     new TableRows((Relation.Table) catalog.require(TABLE), saved.tree().newHorizon())
         .add(2, rows.build());
     tables = new Tables(shard, saved.reopenAt(2));
+    writes = new TableWrites(shard, tables);
     tables.opened(2, catalog);
 
     Command.Write narrow = piece(new Mutation.Put(rows(_ -> "").slice(0, 1)));
     int trials = 0;
     for (; trials < 100 && !tables.isMeasured(TABLE); trials++) {
-      tables.tryOut(narrow, Message.Try.Aim.WEIGH, Optional.empty(), 0, catalog);
+      writes.tryOut(narrow, Message.Try.Aim.WEIGH, Optional.empty(), 0, catalog);
     }
     assertThat(trials).isBetween(2, 20);
     assertThat(tables.widestRowBytes(TABLE)).isGreaterThan(ROW_BYTES);
@@ -133,7 +137,7 @@ class WeighingTest {
 
   @Test
   void aTrialWeighsOnlyTheReturnedColumnsAndKnowsASettledPiece() {
-    tables.apply(piece(new Mutation.Put(rows(key -> "x".repeat(1000) + key))), 2, catalog);
+    writes.apply(piece(new Mutation.Put(rows(key -> "x".repeat(1000) + key))), 2, catalog);
     Command.Write delete =
         new Command.Write(
             Script.GATEWAY,
@@ -150,13 +154,13 @@ class WeighingTest {
     assertThat(passed.bytes()).isGreaterThan(1000L * ROWS);
     assertThat(passed.returnedBytes()).isBetween(1L, 100L * ROWS);
 
-    tables.apply(delete, 2, catalog);
+    writes.apply(delete, 2, catalog);
     assertThat(judge(delete)).isInstanceOf(Outcome.Settled.class);
   }
 
   @Test
   void aRecordPassesOnlyWhileItsGuardHolds() {
-    tables.apply(piece(new Mutation.Put(rows(_ -> "set"))), 2, catalog);
+    writes.apply(piece(new Mutation.Put(rows(_ -> "set"))), 2, catalog);
     assertThat(judge(record(1, "set", "+++="))).isInstanceOf(Outcome.Passed.class);
     assertThat(judge(record(1, "default", "++++"))).isInstanceOf(Outcome.Passed.class);
     assertThat(judge(record(ROWS, "default", "+++-"))).isInstanceOf(Outcome.Passed.class);
@@ -173,7 +177,7 @@ class WeighingTest {
 
   private Outcome judge(Command.Write piece) {
     Command.Write sent = (Command.Write) Command.decode(piece.encode());
-    return tables.tryOut(sent, Message.Try.Aim.JUDGE, Optional.empty(), 0, catalog);
+    return writes.tryOut(sent, Message.Try.Aim.JUDGE, Optional.empty(), 0, catalog);
   }
 
   @Test
@@ -182,7 +186,7 @@ class WeighingTest {
     long[] expectations = new long[ROWS];
     Arrays.fill(expectations, Mutation.CompareAndSet.THE_ROW_READ);
     Mutation change = Mutation.CompareAndSet.of(absent, new LongColumn(expectations), absent);
-    assertThat(tables.tryOut(piece(change), Message.Try.Aim.JUDGE, Optional.empty(), 0, catalog))
+    assertThat(writes.tryOut(piece(change), Message.Try.Aim.JUDGE, Optional.empty(), 0, catalog))
         .isInstanceOf(Outcome.Rejected.class);
   }
 
@@ -190,7 +194,7 @@ class WeighingTest {
     for (Message.Try.Aim aim : List.of(Message.Try.Aim.JUDGE, Message.Try.Aim.WEIGH)) {
       Outcome.Passed passed =
           (Outcome.Passed)
-              tables.tryOut(
+              writes.tryOut(
                   piece(new Mutation.Put(rows(_ -> "").negate())),
                   aim,
                   Optional.empty(),
