@@ -130,7 +130,7 @@ final class ReadGateway implements DatabaseReads {
 
   private EpochChanges everyEpoch(
       Relation relation, OptionalLong after, boolean snapshot, long versionMin) {
-    Subscriber first = follow(relation, after, snapshot, versionMin);
+    Supplier<Subscriber> first = () -> follow(relation, after, snapshot, versionMin);
     return relation instanceof Relation.View view
         ? new ViewSubscription(
             view,
@@ -139,7 +139,7 @@ final class ReadGateway implements DatabaseReads {
             (same, version) -> follow(same, OptionalLong.of(version), false, 0),
             context,
             scatterGather)
-        : first.subscriberBuffer;
+        : first.get().subscriberBuffer;
   }
 
   private Subscriber follow(

@@ -50,7 +50,7 @@ final class Reads {
    */
   private static final long FRESH_WAIT_MILLIS = 2_000;
 
-  private static final long WORK_WAIT_MILLIS = 600_000;
+  static final long WORK_WAIT_MILLIS = 600_000;
   private static final long FEW_BYTES_MAX = 1 << 10;
   private static final long ANSWER_WAIT_MILLIS = 60_000;
 

@@ -10,6 +10,7 @@ import dev.dunlin.engine.message.ChangeRange;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.CatalogVersion;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.plan.Migrations;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
@@ -258,12 +259,10 @@ final class Subscriber {
             rows -> {
               // With no rows to read, no shard has checked that the relation lasts until that
               // version.
+              EpochCatalog now = gatewayContext.epochCatalog();
               if (!snapshot
-                  && gatewayContext
-                      .epochCatalog()
-                      .catalog()
-                      .findByOrigin(relation.origin())
-                      .isEmpty()) {
+                  && (now.catalog().find(live.id()).isEmpty()
+                      || now.plan().suspension(live.id()).isPresent())) {
                 detach();
                 return;
               }

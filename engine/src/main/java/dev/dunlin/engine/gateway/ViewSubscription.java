@@ -1,5 +1,7 @@
 package dev.dunlin.engine.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.ChangeCause;
 import dev.dunlin.core.Changes;
@@ -13,6 +15,7 @@ import dev.dunlin.plan.Relation;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * giving      that difference, as the version of the switch, and then following from there
  * </pre>
  *
- * <p>If the old rows cannot be had, the subscriber gets the error that ended its changes.
+ * <p>If the old rows cannot be had, the subscriber gets the error that ended its changes. One that
+ * has had no version yet needs no difference: it starts over once the view is back.
  */
 final class ViewSubscription implements EpochChanges {
   /** Starts a subscriber after one of the clients' versions. Any thread may call. */
@@ -46,6 +50,10 @@ final class ViewSubscription implements EpochChanges {
   private final GatewayContext gatewayContext;
   private final ScatterGather scatterGather;
   private final Resumer resumer;
+
+  /** Starts a subscriber as the client asked. Null once the client has any part of a version. */
+  private volatile @Nullable Supplier<Subscriber> starter;
+
   private volatile Subscriber subscriber;
 
   /** The last of the clients' versions that has been given, unless some of a later one has too. */
@@ -71,7 +79,7 @@ final class ViewSubscription implements EpochChanges {
   ViewSubscription(
       Relation.View view,
       OptionalLong after,
-      Subscriber first,
+      Supplier<Subscriber> starter,
       Resumer resumer,
       GatewayContext gatewayContext,
       ScatterGather scatterGather) {
@@ -80,8 +88,9 @@ final class ViewSubscription implements EpochChanges {
     this.scatterGather = scatterGather;
     this.resumer = resumer;
     given = after.orElse(NO_VERSION);
-    subscriber = first;
-    first.awaitsRebuild = true;
+    this.starter = after.isEmpty() ? starter : null;
+    subscriber = starter.get();
+    subscriber.awaitsRebuild = true;
   }
 
   @Override
@@ -133,13 +142,15 @@ final class ViewSubscription implements EpochChanges {
             .whenComplete((changes, failure) -> {
               if (failure == null) {
                 given = changes.complete() ? changes.version() : NO_VERSION;
+                starter = null;
                 tries = 0;
                 next.complete(changes);
               } else if (failure instanceof SqlException error
                   && List.of(SqlState.SUSPENDED, SqlState.VERSION_TOO_OLD).contains(error.state())
-                  && given != NO_VERSION) {
+                  && (given != NO_VERSION || starter != null)) {
+                Gap gap = new Gap(next, error, gatewayContext.nowMillis());
                 gatewayContext.eventLoop.execute(
-                    () -> bridge(new Gap(next, error, gatewayContext.nowMillis()), 0));
+                    starter == null ? () -> bridge(gap, 0) : () -> startOver(gap));
               } else {
                 fail(next, failure);
               }
@@ -149,23 +160,58 @@ final class ViewSubscription implements EpochChanges {
   /** A call of {@link #next} that has found the changes to end, and why. */
   private record Gap(CompletableFuture<Changes> next, SqlException reason, long sinceMillis) {}
 
+  /** Waits, on the event loop, as a read of the view would. */
+  private void startOver(Gap gap) {
+    subscriber.awaitsRebuild = false;
+    EpochCatalog epochCatalog = gatewayContext.epochCatalog();
+    Relation live = liveOrFail(gap, epochCatalog);
+    if (live == null) {
+      return;
+    }
+    Suspension halt = epochCatalog.plan().suspension(live.id()).orElse(null);
+    if (halt == null) {
+      tries++;
+      gatewayContext.eventLoop.schedule(
+          RETRY_MILLIS,
+          () -> {
+            switchTo(requireNonNull(starter).get());
+            follow(gap.next());
+          });
+    } else if (ViewStates.awaitsRebuild(live.id(), epochCatalog)
+        && gatewayContext.nowMillis() - gap.sinceMillis() < Reads.WORK_WAIT_MILLIS) {
+      gatewayContext.eventLoop.schedule(WAIT_MILLIS, () -> startOver(gap));
+    } else {
+      fail(gap.next(), halt.error(live.name()));
+    }
+  }
+
+  /** The view's newest query version. If there is no way on, it fails the call and gives null. */
+  private @Nullable Relation liveOrFail(Gap gap, EpochCatalog epochCatalog) {
+    Relation live = epochCatalog.catalog().findByOrigin(view.origin()).orElse(null);
+    if (isClosed || tries >= TRIES_MAX) {
+      fail(gap.next(), gap.reason());
+    } else if (live == null) {
+      fail(gap.next(), epochCatalog.catalog().whyEnded(view.origin()));
+    } else if (gatewayContext.outageOutlasts(gap.sinceMillis())) {
+      fail(gap.next(), GatewayContext.unavailable());
+    } else {
+      return live;
+    }
+    return null;
+  }
+
   /**
    * Decides how to go on, on the event loop. No switch before {@code epochMin} can be crossed to.
    */
   private void bridge(Gap gap, long epochMin) {
     EpochCatalog epochCatalog = gatewayContext.epochCatalog();
-    Relation live = epochCatalog.catalog().findByOrigin(view.origin()).orElse(null);
     OptionalLong givenEpoch = gatewayContext.numbering().epochOf(given);
-    if (isClosed || givenEpoch.isEmpty() || tries >= TRIES_MAX) {
+    if (givenEpoch.isEmpty()) {
       fail(gap.next(), gap.reason());
       return;
     }
+    Relation live = liveOrFail(gap, epochCatalog);
     if (live == null) {
-      fail(gap.next(), epochCatalog.catalog().whyEnded(view.origin()));
-      return;
-    }
-    if (gatewayContext.outageOutlasts(gap.sinceMillis())) {
-      fail(gap.next(), GatewayContext.unavailable());
       return;
     }
     // Versions with no changes may have been passed over.
@@ -238,7 +284,10 @@ final class ViewSubscription implements EpochChanges {
 
   private void resumeAfter(long version) {
     given = version;
-    Subscriber next = resumer.follow(view, version);
+    switchTo(resumer.follow(view, version));
+  }
+
+  private void switchTo(Subscriber next) {
     next.awaitsRebuild = true;
     if (hidesFailedRows) {
       next.subscriberBuffer.hideFailedRows();
