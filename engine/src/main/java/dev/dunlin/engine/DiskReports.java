@@ -16,7 +16,9 @@ import java.util.TreeMap;
  * disk is full, the owner answers whether others have room.
  */
 final class DiskReports {
-  /** A report comes with every tick, so one this old is of a node that no longer needs to. */
+  private static final long REPEAT_MILLIS = 500;
+
+  /** Reports are repeated, so one this old is of a node that no longer needs to send any. */
   private static final long KEPT_MILLIS = 2_000;
 
   private record Report(long shortages, long atMillis) {}
@@ -24,6 +26,7 @@ final class DiskReports {
   private final ResourcePressure resourcePressure;
   private final Loop clock;
   private final Map<NodeId, Report> reports = new TreeMap<>();
+  private Report lastSent = new Report(0, Long.MIN_VALUE / 2);
 
   DiskReports(ResourcePressure resourcePressure, Loop clock) {
     this.resourcePressure = resourcePressure;
@@ -35,6 +38,11 @@ final class DiskReports {
     if (seat.isActive && !kept.isEmpty() && seat.ring.ownedBy(seat.self).isEmpty()) {
       resourcePressure.review();
       long shortages = Shortage.ofDisksIn(resourcePressure.shortages());
+      if (shortages == lastSent.shortages()
+          && clock.nowMillis() - lastSent.atMillis() < REPEAT_MILLIS) {
+        return;
+      }
+      lastSent = new Report(shortages, clock.nowMillis());
       seat.send(
           kept.getFirst().owner(),
           seat.seal(Envelope.DISK_ROOM, out -> out.writeBoolean(false).writeLong(shortages)));

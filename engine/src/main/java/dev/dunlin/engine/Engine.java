@@ -25,6 +25,7 @@ import dev.dunlin.log.InputLog;
 import dev.dunlin.membership.Membership;
 import dev.dunlin.membership.MembershipThread;
 import dev.dunlin.overlay.Awaited;
+import dev.dunlin.overlay.Hosts;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Origin;
 import dev.dunlin.overlay.Roster;
@@ -78,6 +79,7 @@ public final class Engine {
   private final ResourcePressure resourcePressure;
   private final DiskReports diskReports;
   private final RollCall rollCall;
+  private final Majority majority;
   private final MigrationReplicas migrationReplicas;
   private final MembershipThread membership;
   private final List<Early> early = new ArrayList<>();
@@ -96,6 +98,7 @@ public final class Engine {
   private @Nullable Seat seat;
   private @Nullable Custody custody;
   private @Nullable TermRuntime run;
+  private @Nullable GuestRuntime guest;
 
   public Engine(Origin origin, Environment environment, Settings settings) {
     this.environment = environment;
@@ -150,6 +153,7 @@ public final class Engine {
     resourcePressure = new ResourcePressure(environment, localShards);
     diskReports = new DiskReports(resourcePressure, environment.eventLoop());
     rollCall = new RollCall(environment.eventLoop(), process, () -> seat);
+    majority = new Majority(rollCall, localShards.catalogHistory());
   }
 
   /** How a node's log line starts when a running shard has met a damaged block. */
@@ -248,7 +252,7 @@ public final class Engine {
     return switch (envelope) {
       // The log knows each shard's term, and a shadow knows its stream.
       case LOG, SHADOW, DISK_ROOM, ROLL_CALL -> 0;
-      case TREE, ROUTED, BROADCAST -> roster.routing();
+      case TREE, ROUTED, BROADCAST, HOSTING -> roster.routing();
       // Replicas only tell each other again what they have, and copies go on where they were.
       case CHECKPOINT, MEMBERSHIP -> roster.number();
     };
@@ -281,8 +285,8 @@ public final class Engine {
     } else if (envelope == Envelope.DISK_ROOM) {
       diskReports.receive(requireNonNull(seat), from, in);
     } else if (envelope == Envelope.ROLL_CALL) {
-      if (rollCall.receive(requireNonNull(seat), from, in) && run != null) {
-        run.queueTurn();
+      if (rollCall.receive(requireNonNull(seat), from, in)) {
+        gateway.events().decided(localShards.catalogHistory());
       }
     } else if (envelope == Envelope.LOG) {
       log.receive(from, in);
@@ -292,7 +296,9 @@ public final class Engine {
         log.flush();
       }
     } else if (run != null) {
-      run.receive(envelope, in, message);
+      run.receive(from, envelope, in, message);
+    } else if (guest != null) {
+      guest.receive(from, envelope, in);
     }
   }
 
@@ -310,7 +316,7 @@ public final class Engine {
     // What has gathered belongs to the last roster.
     log.flush();
     rosterNumber = roster.number();
-    if (run != null && run.routing() != roster.routing()) {
+    if (seat != null && seat.roster.routing() != roster.routing()) {
       endRun();
     }
     Optional<Member> self = roster.memberAt(address);
@@ -338,7 +344,12 @@ public final class Engine {
       run.abandon();
       gateway.events().lost();
     }
+    if (guest != null) {
+      guest.cluster.abandon();
+      gateway.events().lost();
+    }
     run = null;
+    guest = null;
   }
 
   private void standDown() {
@@ -372,6 +383,7 @@ public final class Engine {
   private void takeSeat(Seat next) {
     seat = next;
     custody = new Custody(next, log, localShards, migrationReplicas, membership);
+    majority.adopt(next.roster);
     localShards.adopt(next.ring, next.self);
     migrationReplicas.adopt(next.ring, next.self);
     resourcePressure.review();
@@ -387,11 +399,14 @@ public final class Engine {
               localShards,
               resourcePressure,
               straggling,
-              rollCall,
+              majority,
               awake,
               gateway.versionWaits(),
               gateway.events(),
               this::hangUp);
+    } else if (guest == null && next.roster.isReadable() && next.roster.isServing(next.self)) {
+      NodeId host = Hosts.of(next.roster).hostOf(next.self);
+      guest = new GuestRuntime(next, host, environment, localShards, majority, gateway.events());
     }
     if (run != null) {
       localShards.reportTo(run);
@@ -441,6 +456,9 @@ public final class Engine {
     }
     if (seat != null) {
       diskReports.sendIfFollower(seat);
+    }
+    if (guest != null) {
+      guest.cluster.advance();
     }
     if (run != null && seat != null) {
       run.epochs().diskFull().setFollowersShortages(diskReports.shortages(seat));

@@ -19,7 +19,8 @@ enum Envelope {
   BROADCAST(6),
   SHADOW(7),
   DISK_ROOM(8),
-  ROLL_CALL(9);
+  ROLL_CALL(9),
+  HOSTING(20);
 
   private static final List<Envelope> ALL = List.of(values());
   private static final byte[] NO_CHECKSUM = new byte[Integer.BYTES];

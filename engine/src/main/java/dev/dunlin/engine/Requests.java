@@ -2,6 +2,7 @@ package dev.dunlin.engine;
 
 import static dev.dunlin.core.MalformedException.require;
 
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
@@ -10,6 +11,7 @@ import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.epoch.Closer;
 import dev.dunlin.engine.epoch.Epochs;
 import dev.dunlin.engine.gateway.Gateway;
+import dev.dunlin.engine.hosting.Host;
 import dev.dunlin.engine.message.Allowance;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
@@ -45,6 +47,7 @@ final class Requests {
   private final LocalShards localShards;
   private final Epochs epochs;
   private final Gateway.Events gateway;
+  private final Host host;
   private final LocalShards.Listener run;
 
   /** Gateways bound what they have under way, and so this. */
@@ -59,7 +62,9 @@ final class Requests {
       LocalShards localShards,
       Epochs epochs,
       Gateway.Events gateway,
+      Host host,
       LocalShards.Listener run) {
+    this.host = host;
     this.self = self;
     this.grid = grid;
     this.localShards = localShards;
@@ -106,8 +111,7 @@ final class Requests {
             Command.decode(conclude.command().array()) instanceof Command.Decide,
             "it holds no decision");
       }
-      case Message.Ask ask ->
-          require(grid.contains(ask.gateway()), "its sender is not in the grid");
+      case Message.Ask ask -> require(grid.reaches(ask.gateway()), "its sender is not in the grid");
       case Message.AskOne one -> {
         requireOwned(one.shard());
         vetted(one.ask());
@@ -216,10 +220,14 @@ final class Requests {
   }
 
   private void sendNote(Message.Ask ask) {
-    if (abandoned) {
-      return;
+    if (!abandoned) {
+      host.collectNotes(ask, ofGuests -> sendNotes(ask, ofGuests));
     }
-    List<Tagged> note = List.of(Tagged.of(self.number(), gateway.note(ask.question())));
+  }
+
+  private void sendNotes(Message.Ask ask, List<Tagged> ofGuests) {
+    List<Tagged> note =
+        Lists.concat(List.of(Tagged.of(self.number(), gateway.note(ask.question()))), ofGuests);
     for (var localShard : localShards.owned()) {
       run.reply(ask.gateway(), new Message.Answered(ask.ticket(), localShard.id(), note));
       note = List.of();

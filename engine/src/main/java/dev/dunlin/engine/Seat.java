@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.api.Environment;
+import dev.dunlin.engine.message.Message;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Roster;
@@ -44,6 +45,11 @@ final class Seat {
 
   byte[] seal(Envelope envelope, Consumer<WireWriter> body) {
     return envelope.seal(roster.number(), body);
+  }
+
+  /** A message that the grid passes on until it is at its node. */
+  byte[] sealFor(NodeId to, Message message) {
+    return seal(Envelope.ROUTED, out -> message.write(out.writeInt(to.number())));
   }
 
   /** Call on the event loop. */

@@ -25,6 +25,8 @@ import dev.dunlin.engine.epoch.Timeline;
 import dev.dunlin.engine.epoch.WriteRoute;
 import dev.dunlin.engine.gateway.Cluster;
 import dev.dunlin.engine.gateway.Gateway;
+import dev.dunlin.engine.hosting.Host;
+import dev.dunlin.engine.hosting.HostStatus;
 import dev.dunlin.engine.message.BuildOrder;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
@@ -34,7 +36,6 @@ import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.resident.LocalShard;
 import dev.dunlin.engine.resident.LocalShards;
 import dev.dunlin.engine.resident.ResourcePressure;
-import dev.dunlin.engine.rules.CatalogHistory;
 import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.engine.waits.StepTimer;
@@ -73,11 +74,12 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
   private final Gateway.Events gateway;
   private final ResourcePressure resourcePressure;
   private final BiConsumer<String, MalformedException> hangUp;
-  private final RollCall rollCall;
+  private final Majority majority;
   private final LongSupplier awakeMillis;
   private final WaitCollector waitCollector;
   private final StepTimer steps;
   private final Trees trees;
+  private final Host host;
   private final Epochs epochs;
   private final Requests requests;
   private final BackfillCoordinator backfillCoordinator;
@@ -97,13 +99,13 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
       LocalShards localShards,
       ResourcePressure resourcePressure,
       Straggling straggling,
-      RollCall rollCall,
+      Majority majority,
       LongSupplier awakeMillis,
       VersionWaits waits,
       Gateway.Events gateway,
       BiConsumer<String, MalformedException> hangUp) {
     this.hangUp = hangUp;
-    this.rollCall = rollCall;
+    this.majority = majority;
     this.environment = environment;
     network = environment.network();
     memory = environment.memory();
@@ -127,6 +129,14 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
     trees =
         new Trees(
             seat.self, seat.ring, grid, unlessAbandoned(environment.offload()), new FromTrees());
+    host =
+        new Host(
+            grid.guests().guestsOf(seat.self),
+            (to, body) -> seat.send(to, seat.seal(Envelope.HOSTING, body)),
+            gateway.writers(),
+            localShards,
+            eventLoop,
+            this);
     epochs =
         new Epochs(
             seat.ring,
@@ -137,9 +147,9 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
             environment.calendar(),
             resourcePressure,
             straggling,
-            gateway.writers(),
+            host,
             new Timeline(seat.roster.number(), eventLoop, observer::log));
-    requests = new Requests(seat.self, grid, environment, localShards, epochs, gateway, this);
+    requests = new Requests(seat.self, grid, environment, localShards, epochs, gateway, host, this);
     ownsFirstShard = seat.roster.shards().getFirst().owner().equals(seat.self);
     backfillCoordinator =
         new BackfillCoordinator(
@@ -154,10 +164,6 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
             this::log);
   }
 
-  long routing() {
-    return seat.roster.routing();
-  }
-
   Epochs epochs() {
     return epochs;
   }
@@ -170,18 +176,23 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
   void abandon() {
     abandoned = true;
     requests.abandon();
+    host.abandon();
     backfillCoordinator.abandon();
   }
 
-  void receive(Envelope envelope, WireReader in, byte[] whole) {
+  void receive(NodeId from, Envelope envelope, WireReader in, byte[] whole) {
     switch (envelope) {
       case TREE -> trees.receive(in);
+      case HOSTING -> {
+        host.receive(from, in);
+        queueTurn();
+      }
       case ROUTED -> {
         NodeId to = new NodeId(in.readInt());
         if (to.equals(seat.self)) {
           requests.handle(requests.vetted(Message.read(in)));
         } else {
-          require(grid.contains(to), "it is for a node that is not in the grid");
+          require(grid.reaches(to), "it is for a node that is not in the grid");
           forward(to, whole);
         }
       }
@@ -235,23 +246,10 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
     return epochs.versionWithAllSaved();
   }
 
-  /**
-   * On a grid of several hops, calls from every node to every other would swamp the links. Barriers
-   * serve there: an owner closes an epoch only once it has heard that this node closed the last.
-   * The write route shows the same an epoch sooner: an owner answers its round only once it has
-   * this node's part.
-   */
   @Override
   public BooleanSupplier reachMajority() {
-    if (grid.hops() <= 1 || !epochs.areOwnersMajority()) {
-      return rollCall.ask();
-    }
-    long epoch = versionWithAllSaved() + 1;
-    want(epoch);
-    CatalogHistory catalogHistory = localShards.catalogHistory();
     WriteRoute route = epochs.writeRoute();
-    long sent = route.sentEpoch();
-    return () -> route.answeredEpoch() > sent || catalogHistory.current() > epoch;
+    return majority.reach(this, route.sentEpoch(), route::answeredEpoch);
   }
 
   @Override
@@ -313,7 +311,7 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
 
   @Override
   public void reply(NodeId to, Message.Reply reply) {
-    if (grid.contains(to)) {
+    if (grid.reaches(to)) {
       send(to, reply);
     }
   }
@@ -335,7 +333,7 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
     if (to.equals(seat.self)) {
       requests.handle(message);
     } else {
-      forward(to, seat.seal(Envelope.ROUTED, out -> message.write(out.writeInt(to.number()))));
+      forward(to, seat.sealFor(to, message));
     }
   }
 
@@ -343,7 +341,8 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
     log(new Command.Build(order));
   }
 
-  private void log(Command.ControlRecord controlRecord) {
+  @Override
+  public void log(Command.ControlRecord controlRecord) {
     ShardId shard = localShards.owned().getFirst().id();
     requests.handle(new Message.Append(shard, new Bytes(controlRecord.encode())));
   }
@@ -384,7 +383,7 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
             ? sections
             : sections.stream()
                 .filter(section ->
-                    !(section.target() instanceof Section.ToNode to) || grid.contains(to.node()))
+                    !(section.target() instanceof Section.ToNode to) || grid.reaches(to.node()))
                 .toList());
   }
 
@@ -441,7 +440,7 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
 
   private void turn() {
     turnQueued = false;
-    if (abandoned) {
+    if (abandoned || !host.haveAllAttached()) {
       return;
     }
     long due = epochs.advance();
@@ -451,8 +450,10 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
           finished(), Math.max(epochs.versionWithAllSaved(), epochs.writeRoute().sentEpoch() + 1));
     }
     requests.advance();
+    boolean isLive = false;
     if (epochs.isLive() && settleLevel() && settleNumbering()) {
-      if (backfillCoordinator.areViewsValid()) {
+      isLive = backfillCoordinator.areViewsValid();
+      if (isLive) {
         gateway.advanced(this);
       }
       if (epochs.hasCaughtUp()) {
@@ -460,6 +461,9 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
       }
     }
     epochs.stillVersion().ifPresent(version -> gateway.stoodStill(this, version));
+    if (host.hasGuests()) {
+      host.advance(HostStatus.of(isLive, this, epochs, localShards));
+    }
     log.flush();
     if (due < wakeAtMillis) {
       wakeAtMillis = due;
@@ -560,7 +564,7 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
         epochs.writeRoute().log(epoch, delivery.byShard(), epochs.closer());
         queueTurn();
       } else if (route == Routes.WRITE_OUTCOMES) {
-        epochs.writeRoute().answered(epoch, delivery.forNode());
+        epochs.writeRoute().answered(epoch, host.share(route, epoch, delivery.forNode()));
         queueTurn();
       } else if (route == Routes.HANDSHAKE) {
         for (ShardId shard : epochs.resume(delivery.forNode())) {
@@ -571,7 +575,7 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
         queueTurn();
       } else if (!Renumbering.isDue(seat.roster, epochCatalog().catalog().numbering())) {
         // Only the skip says which versions are in doubt. Subscribers then fetch what they missed.
-        gateway.fed(route, epoch, delivery.forNode());
+        gateway.fed(route, epoch, host.share(route, epoch, delivery.forNode()));
       }
     }
   }

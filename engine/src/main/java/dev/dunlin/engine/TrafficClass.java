@@ -16,7 +16,7 @@ public enum TrafficClass {
   public static TrafficClass of(byte[] message) {
     return switch (Envelope.of(message)) {
       case MEMBERSHIP -> CONTROL;
-      case LOG, TREE, ROUTED, BROADCAST, SHADOW, DISK_ROOM, ROLL_CALL -> DATA;
+      case LOG, TREE, ROUTED, BROADCAST, SHADOW, DISK_ROOM, ROLL_CALL, HOSTING -> DATA;
       case CHECKPOINT -> BULK;
     };
   }

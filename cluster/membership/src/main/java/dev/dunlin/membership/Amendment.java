@@ -92,7 +92,8 @@ record Amendment(Roster changed, List<NodeId> left) {
         roster.histories(),
         roster.routing(),
         roster.descent(),
-        roster.resting());
+        roster.resting(),
+        roster.large());
   }
 
   private static <T> List<T> fresh(List<T> before, List<T> after) {

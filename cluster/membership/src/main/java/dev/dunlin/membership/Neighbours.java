@@ -51,7 +51,9 @@ final class Neighbours {
       Grid grid = new Grid(roster);
       if (grid.contains(node)) {
         partners.addAll(grid.neighbours(node));
+        partners.addAll(grid.guests().guestsOf(node));
       }
+      partners.add(grid.guests().hostOf(node));
     }
     partners.remove(node);
     return partners;

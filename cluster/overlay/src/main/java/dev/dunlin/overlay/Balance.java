@@ -25,6 +25,9 @@ final class Balance {
   private final List<NodeId> takers;
   private final int totalWeight;
 
+  /** Whether shards of two sizes may stay, so that no node may ever keep just the mean. */
+  private final boolean areSplitsOver;
+
   /** The takers that are not slow. */
   private final List<NodeId> standbys;
 
@@ -43,6 +46,7 @@ final class Balance {
     this.interrupted = interrupted;
     takers = draft.takers();
     totalWeight = draft.totalWeight();
+    areSplitsOver = Splits.splitsLacking(draft) == 0;
     willOwn = draft.owned();
     standbys = takers.stream().filter(node -> !draft.isSlow(node)).toList();
   }
@@ -255,6 +259,9 @@ final class Balance {
   }
 
   private boolean evensOutKept(Draft.Group group, NodeId giver, NodeId taker) {
+    if (areSplitsOver) {
+      return draft.kept(giver) - draft.kept(taker) > group.weight;
+    }
     return evensOut(
         group,
         draft.kept(giver),

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A roster while it is being edited. */
@@ -103,6 +104,10 @@ final class Draft {
   List<Group> groups;
   private final Map<NodeId, Integer> kept = new HashMap<>();
   private final Map<String, Integer> zoneLimits = new HashMap<>();
+
+  /** The owners, where most nodes own nothing and so have more time for one more replica. */
+  private final Set<NodeId> busy;
+
   int nextNodeNumber;
   Histories histories;
   List<NodeId> resting;
@@ -115,10 +120,19 @@ final class Draft {
     nextNodeNumber = roster.nextNodeNumber();
     histories = roster.histories();
     resting = roster.resting();
+    busy =
+        roster.hasGuests()
+            ? groups.stream().map(Group::owner).collect(Collectors.toSet())
+            : Set.of();
   }
 
   int shardsPerNode() {
-    return before.shardsPerNode();
+    LargeLayout large = before.large();
+    return large.appliesTo(members.size()) ? large.shardsPerNode() : before.shardsPerNode();
+  }
+
+  int nodesPerShard() {
+    return before.large().nodesPerShardAmong(members.size());
   }
 
   /** Sets the weights for a cluster that is to have this many equal shards. */
@@ -214,7 +228,8 @@ final class Draft {
       long cost =
           ((long) crowding(mates, member(node)) << 56)
               | (group.formers.contains(node) ? 0 : 1L << 48)
-              | ((long) kept(node) << 8)
+              | ((long) kept(node) << 9)
+              | (busy.contains(node) ? 1L << 8 : 0)
               | clash;
       if (cost < bestCost && !group.nodes.contains(node)) {
         best = node;
@@ -255,7 +270,8 @@ final class Draft {
         histories,
         before.routing(),
         before.descent(),
-        resting.stream().filter(node -> members.containsKey(node) && !isUp(node)).toList());
+        resting.stream().filter(node -> members.containsKey(node) && !isUp(node)).toList(),
+        before.large());
   }
 
   private List<Member> mates(Group group, @Nullable NodeId leaving) {

@@ -19,6 +19,15 @@ public final class Founding {
   /** Cuts the ring into equal shards, and gives each a group. None is active yet. */
   public static Roster roster(
       List<Member> members, int shardsPerNode, int gridWidth, boolean standby) {
+    return roster(members, shardsPerNode, 1, gridWidth, standby);
+  }
+
+  /** See {@link LargeLayout#nodesPerShard}. */
+  public static Roster roster(
+      List<Member> members, int shardsPerNode, int nodesPerShard, int gridWidth, boolean standby) {
+    if (nodesPerShard < 1 || nodesPerShard > (shardsPerNode == 1 ? GROUP_SIZE : 1)) {
+      throw new IllegalArgumentException("up to 3 nodes may share a shard, and then only one");
+    }
     if (members.size() < GROUP_SIZE || shardsPerNode < 1 || gridWidth < 2) {
       throw new IllegalArgumentException(
           "a cluster needs at least 3 members, 1 shard for each, and a grid width of 2");
@@ -26,7 +35,7 @@ public final class Founding {
     if (members.stream().map(Member::id).distinct().count() != members.size()) {
       throw new IllegalArgumentException("two members have the same id");
     }
-    int shardCount = Math.multiplyExact(members.size(), shardsPerNode);
+    int shardCount = Math.multiplyExact(members.size(), shardsPerNode) / nodesPerShard;
     List<Member> founders =
         members.stream()
             .sorted(Comparator.comparing(Member::id))
@@ -42,19 +51,35 @@ public final class Founding {
       }
     }
     int nextNodeNumber = founders.getLast().id().number() + 1;
-    return new Roster(
-        cluster, 1, founders, shards(founders, shardCount), gridWidth, standby, nextNodeNumber);
+    List<Shard> shards =
+        nodesPerShard == 1
+            ? shards(founders, shardCount)
+            : shardsOf(new Groups(founders, nodesPerShard).onePerSet());
+    LargeLayout large =
+        nodesPerShard > 1 || founders.size() > LargeLayout.SMALL_CLUSTER_MEMBERS_MAX
+            ? new LargeLayout(0, shardsPerNode, nodesPerShard)
+            : LargeLayout.grownFrom(shardsPerNode);
+    return new Roster(cluster, 1, founders, shards, gridWidth, standby, nextNodeNumber)
+        .foundedAs(cluster, large);
   }
 
   static List<Shard> shards(List<Member> members, int shardCount) {
-    int[] owners = Owners.choose(members, shardCount);
-    List<List<List<NodeId>>> groups = new Groups(members).byOwner();
+    List<List<List<NodeId>>> byOwner = new Groups(members).byOwner();
     int[] placed = new int[members.size()];
+    List<List<NodeId>> groups = new ArrayList<>(shardCount);
+    for (int owner : Owners.choose(members, shardCount)) {
+      // An owner's shards take turns among its groups, so that many nodes share its failure.
+      List<List<NodeId>> choices = byOwner.get(owner);
+      groups.add(choices.get(placed[owner]++ % choices.size()));
+    }
+    return shardsOf(groups);
+  }
+
+  private static List<Shard> shardsOf(List<List<NodeId>> groups) {
+    int shardCount = groups.size();
     List<Shard> shards = new ArrayList<>(shardCount);
     for (int index = 0; index < shardCount; index++) {
-      // An owner's shards take turns among its groups, so that many nodes share its failure.
-      List<List<NodeId>> choices = groups.get(owners[index]);
-      List<NodeId> group = choices.get(placed[owners[index]]++ % choices.size());
+      List<NodeId> group = groups.get(index);
       long first = boundary(index, shardCount);
       long last = boundary(index + 1, shardCount) - 1;
       shards.add(

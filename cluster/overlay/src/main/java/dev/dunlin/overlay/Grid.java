@@ -19,12 +19,16 @@ import java.util.stream.IntStream;
  *
  * <p>Only the members that own a shard take part. Any other place is hosted by a stand-in: the
  * nearest owner of those that share the most of its low digits, and so already relay to the same
- * roots. If no owner shares even the lowest, no path leads through the place. Immutable.
+ * roots. If no owner shares even the lowest, no path leads through the place.
+ *
+ * <p>Where most members own nothing, the places are the shards' instead, and the others are reached
+ * through their {@link Hosts}. Immutable.
  */
 public final class Grid {
   private static final int NO_HOST = -1;
 
   private final List<NodeId> nodes;
+  private final Hosts guests;
   private final Map<NodeId, Integer> places = new HashMap<>();
   private final BitSet occupied = new BitSet();
 
@@ -36,14 +40,17 @@ public final class Grid {
 
   public Grid(Roster roster) {
     Set<NodeId> owners = roster.shards().stream().map(Shard::owner).collect(Collectors.toSet());
-    nodes = roster.places().nodes();
+    guests = Hosts.of(roster);
+    Places shape =
+        roster.hasGuests() ? Places.ofShards(roster.shards(), roster.gridWidth()) : roster.places();
+    nodes = shape.nodes();
     for (int place = 0; place < nodes.size(); place++) {
       if (owners.contains(nodes.get(place))) {
         places.put(nodes.get(place), place);
         occupied.set(place);
       }
     }
-    List<Integer> radices = roster.places().radices();
+    List<Integer> radices = shape.radices();
     strides = new int[radices.size() + 1];
     strides[0] = 1;
     for (int hop = 0; hop < radices.size(); hop++) {
@@ -91,8 +98,18 @@ public final class Grid {
     return places.containsKey(node);
   }
 
+  /** Whether a node is in the grid, or is the guest of one that is. */
+  public boolean reaches(NodeId node) {
+    return contains(guests.hostOf(node));
+  }
+
+  public Hosts guests() {
+    return guests;
+  }
+
+  /** A guest has that of its host. */
   public int place(NodeId node) {
-    return requireNonNull(places.get(node), "not in the grid");
+    return requireNonNull(places.get(guests.hostOf(node)), "not in the grid");
   }
 
   /** The owner at a place, or its stand-in. Some path must lead through it. */

@@ -33,6 +33,11 @@ final class Groups {
   private final int[] borrowed;
 
   Groups(List<Member> members) {
+    this(members, 1);
+  }
+
+  /** With more than one node for each set, the sets are neighbours in the circle. */
+  Groups(List<Member> members, int nodesPerSet) {
     this.members = members;
     machines = numbered(Member::machine);
     zones = numbered(Member::zone);
@@ -42,10 +47,11 @@ final class Groups {
             .boxed()
             .sorted(Comparator.comparingLong(index -> Founding.point(members.get(index))))
             .toList();
-    sets = new int[members.size()][STEPS.length];
+    sets = new int[members.size() / nodesPerSet][STEPS.length];
     for (int set = 0; set < sets.length; set++) {
       for (int seat = 0; seat < STEPS.length; seat++) {
-        sets[set][seat] = circle.get((set + STEPS[seat]) % sets.length);
+        int step = nodesPerSet == 1 ? STEPS[seat] : seat;
+        sets[set][seat] = circle.get((set * nodesPerSet + step) % circle.size());
       }
     }
     boolean improved = true;
@@ -67,6 +73,28 @@ final class Groups {
         separateMachines(group);
         groups.get(group[0]).add(Arrays.stream(group).mapToObj(m -> members.get(m).id()).toList());
       }
+    }
+    return groups;
+  }
+
+  /** Each set as one group. The owners differ, and are spread evenly over the machines. */
+  List<List<NodeId>> onePerSet() {
+    int[] owned = new int[members.size()];
+    int[] ownedOnMachine = new int[members.size()];
+    List<List<NodeId>> groups = new ArrayList<>();
+    for (int[] set : sets) {
+      int[] group =
+          Arrays.stream(set)
+              .boxed()
+              .sorted(
+                  Comparator.<Integer>comparingInt(member -> owned[member])
+                      .thenComparingInt(member -> ownedOnMachine[machines[member]]))
+              .mapToInt(member -> member)
+              .toArray();
+      owned[group[0]]++;
+      ownedOnMachine[machines[group[0]]]++;
+      separateMachines(group);
+      groups.add(Arrays.stream(group).mapToObj(member -> members.get(member).id()).toList());
     }
     return groups;
   }

@@ -6,6 +6,7 @@ import dev.dunlin.core.NodeId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -51,16 +52,33 @@ public record Places(List<Integer> radices, List<NodeId> nodes) {
       radices.add(count);
       inOrder = inRows(machines, count);
     }
+    return inEvenHops(inOrder.stream().map(Member::id).toList(), radices, hops);
+  }
+
+  /**
+   * A place for each shard, with its owner. So an owner's successor takes its place, and nobody
+   * else gets other links. An owner of several shards has only the first one's place.
+   */
+  static Places ofShards(List<Shard> shards, int width) {
+    Set<NodeId> placed = new HashSet<>();
+    List<NodeId> owners = new ArrayList<>();
+    shards.forEach(shard -> owners.add(placed.add(shard.owner()) ? shard.owner() : VACANT));
+    return inEvenHops(owners, List.of(), hopsFor(shards.size(), width));
+  }
+
+  private static Places inEvenHops(List<NodeId> inOrder, List<Integer> firstRadices, int hops) {
+    List<Integer> radices = new ArrayList<>(firstRadices);
+    int count = radices.stream().reduce(1, Math::multiplyExact);
     for (int hopsLeft = hops - radices.size(); hopsLeft > 0; hopsLeft--) {
       int radix = 1;
-      while (Math.pow(radix, hopsLeft) < Math.ceilDiv(members.size(), count)) {
+      while (Math.pow(radix, hopsLeft) < Math.ceilDiv(inOrder.size(), count)) {
         radix++;
       }
       radices.add(radix);
       count *= radix;
     }
-    List<NodeId> nodes = new ArrayList<>(inOrder.stream().map(Member::id).toList());
-    nodes.addAll(Collections.nCopies(count - members.size(), VACANT));
+    List<NodeId> nodes = new ArrayList<>(inOrder);
+    nodes.addAll(Collections.nCopies(count - inOrder.size(), VACANT));
     return new Places(List.copyOf(radices), List.copyOf(nodes));
   }
 

@@ -21,6 +21,7 @@ import java.util.Optional;
  * @param routing the roster since which the shards have had the same owners. See {@link Terms}
  * @param resting members that have long been down and hold nothing. They have no vote until they
  *     return
+ * @param large takes the place of {@code shardsPerNode} in a large cluster
  */
 public record Roster(
     long cluster,
@@ -35,7 +36,8 @@ public record Roster(
     Histories histories,
     long routing,
     Descent descent,
-    List<NodeId> resting) {
+    List<NodeId> resting,
+    LargeLayout large) {
   /** A roster whose members take their places in order, and have as many shards as they should. */
   public Roster(
       long cluster,
@@ -58,7 +60,27 @@ public record Roster(
         Histories.FIRST,
         0,
         Descent.NONE,
-        List.of());
+        List.of(),
+        LargeLayout.grownFrom(shards.size() / Math.max(1, members.size())));
+  }
+
+  /** For a first roster. */
+  public Roster foundedAs(long clusterId, LargeLayout layout) {
+    return new Roster(
+        clusterId,
+        number,
+        members,
+        shards,
+        gridWidth,
+        standby,
+        nextNodeNumber,
+        places,
+        shardsPerNode,
+        histories,
+        routing,
+        descent,
+        resting,
+        layout);
   }
 
   Roster with(List<Shard> termed, long routingTerm) {
@@ -75,7 +97,8 @@ public record Roster(
         histories,
         routingTerm,
         descent,
-        resting);
+        resting,
+        large);
   }
 
   public Roster with(Descent next) {
@@ -92,7 +115,8 @@ public record Roster(
         histories,
         routing,
         next,
-        resting);
+        resting,
+        large);
   }
 
   /** The same, but that a member has lost its vote. */
@@ -110,7 +134,21 @@ public record Roster(
         histories,
         routing,
         descent,
-        Lists.concat(resting, List.of(node)));
+        Lists.concat(resting, List.of(node)),
+        large);
+  }
+
+  /** Whether members that own no shard serve clients too, through their {@link Hosts}. */
+  public boolean hasGuests() {
+    return large.nodesPerShardAmong(members.size()) > 1;
+  }
+
+  /**
+   * Whether a member takes part in the epochs, as an owner or a guest, and so may serve clients.
+   */
+  public boolean isServing(NodeId node) {
+    return (hasGuests() && member(node).filter(Hosts::mayBeGuest).isPresent())
+        || shards.stream().anyMatch(shard -> shard.owner().equals(node));
   }
 
   /** The members that decide the next roster. */

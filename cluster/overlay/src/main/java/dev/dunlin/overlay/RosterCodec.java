@@ -10,7 +10,10 @@ import java.util.OptionalLong;
 
 /** The binary form of a roster. Equal rosters give equal bytes. */
 public final class RosterCodec {
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
+
+  /** It has no layout for a large cluster. */
+  private static final int FORMAT_6_VERSION = 4;
 
   /** It has no descent, and no resting members. */
   private static final int FORMAT_5_VERSION = 3;
@@ -43,33 +46,46 @@ public final class RosterCodec {
             roster.descent().revivals(),
             (mark, to) ->
                 to.writeLong(mark.roster()).writeLong(mark.token()).writeBoolean(mark.isForced()))
-        .writeList(roster.resting(), RosterCodec::writeNode);
+        .writeList(roster.resting(), RosterCodec::writeNode)
+        .writeInt(roster.large().membersMin())
+        .writeInt(roster.large().shardsPerNode())
+        .writeInt(roster.large().nodesPerShard());
   }
 
   public static Roster read(WireReader in) {
     int version = in.readInt();
-    if (version != FORMAT_VERSION && version != FORMAT_5_VERSION && version != RELEASED_VERSION) {
+    if ((version < FORMAT_5_VERSION || version > FORMAT_VERSION) && version != RELEASED_VERSION) {
       throw new MalformedException("a roster has the unknown format version " + version);
     }
     boolean isReleased = version == RELEASED_VERSION;
     long cluster = in.readLong();
     long number = in.readLong();
+    List<Member> members = in.readList(each -> readMember(each, isReleased));
+    List<Shard> shards = in.readList(each -> readShard(each, isReleased));
+    int gridWidth = in.readInt();
+    boolean standby = in.readBoolean();
+    int nextNodeNumber = in.readInt();
+    Places places = new Places(in.readInts(), readNodes(in));
+    int shardsPerNode = in.readInt();
     return new Roster(
         cluster,
         number,
-        in.readList(each -> readMember(each, isReleased)),
-        in.readList(each -> readShard(each, isReleased)),
-        in.readInt(),
-        in.readBoolean(),
-        in.readInt(),
-        new Places(in.readInts(), readNodes(in)),
-        in.readInt(),
+        members,
+        shards,
+        gridWidth,
+        standby,
+        nextNodeNumber,
+        places,
+        shardsPerNode,
         isReleased
             ? new Histories(List.of(), OptionalLong.empty(), number)
             : readHistories(in, version),
         isReleased ? 0 : in.readLong(),
-        version == FORMAT_VERSION ? readDescent(in) : Descent.NONE,
-        version == FORMAT_VERSION ? readNodes(in) : List.of());
+        version >= FORMAT_6_VERSION ? readDescent(in) : Descent.NONE,
+        version >= FORMAT_6_VERSION ? readNodes(in) : List.of(),
+        version == FORMAT_VERSION
+            ? new LargeLayout(in.readInt(), in.readInt(), in.readInt())
+            : LargeLayout.grownFrom(shardsPerNode));
   }
 
   private static Descent readDescent(WireReader in) {

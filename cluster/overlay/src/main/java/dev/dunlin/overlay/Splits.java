@@ -43,18 +43,20 @@ final class Splits {
     long count =
         Math.round(1 / draft.groups.stream().mapToDouble(Draft.Group::share).min().orElseThrow());
     while (count < Math.max(1, SHARE_MIN * draft.shardsPerNode()) * nodes
-        || (count < Math.max(FEW_SHARDS, draft.shardsPerNode() * nodes)
+        || (draft.nodesPerShard() == 1
+            && count < Math.max(FEW_SHARDS, draft.shardsPerNode() * nodes)
             && Math.ceilDiv(count, nodes) * nodes > LOAD_OVER_MEAN_MAX * count)) {
       count *= 2;
     }
     return count;
   }
 
-  /** Members that are down count too, so that a failure starts no split. */
+  /** How many nodes are to own shards. Those that are down count too, so a failure splits none. */
   private static long nodeCount(Draft draft) {
     return Math.max(
-        Founding.GROUP_SIZE,
-        draft.members.values().stream().filter(member -> !member.draining()).count());
+            Founding.GROUP_SIZE,
+            draft.members.values().stream().filter(member -> !member.draining()).count())
+        / draft.nodesPerShard();
   }
 
   /** Puts the halves in the place of each shard whose owner has loaded them. */
@@ -78,10 +80,16 @@ final class Splits {
 
   /** Starts on the largest shards that are not {@code moving}. */
   static void begin(Draft draft, Set<Draft.Group> moving) {
+    long lacking = splitsLacking(draft);
+    // If only some are to split, a large shard that is moving now must not be left out.
+    int weightMin =
+        lacking == Long.MAX_VALUE
+            ? 0
+            : draft.groups.stream().mapToInt(group -> group.weight).max().orElseThrow();
     draft.groups.stream().collect(Collectors.groupingBy(Draft.Group::owner)).values().stream()
         .flatMap(owned -> next(draft, owned, moving))
-        .sorted(LARGEST_FIRST)
-        .limit(splitsLacking(draft))
+        .filter(group -> group.weight >= weightMin)
+        .limit(lacking)
         .forEach(group -> group.splitting = true);
   }
 
@@ -96,8 +104,9 @@ final class Splits {
   }
 
   /** Two halves on one node would only cost more than the whole, if it is meant to own one. */
-  private static long splitsLacking(Draft draft) {
-    return draft.shardsPerNode() > 1 || draft.totalWeight() < 2 * FEW_SHARDS
+  static long splitsLacking(Draft draft) {
+    return draft.shardsPerNode() > 1
+            || (draft.nodesPerShard() == 1 && draft.totalWeight() < 2 * FEW_SHARDS)
         ? Long.MAX_VALUE
         : Math.max(0, nodeCount(draft) - draft.groups.size() - splittingCount(draft.groups));
   }

@@ -86,10 +86,14 @@ final class Standbys {
     return gains.getOrDefault(node, 0);
   }
 
-  /** A node that owns nothing hears of no cuts, and its code may not be compiled yet. */
+  /**
+   * A node that owns nothing hears of no cuts, unless it is a guest. A guest is the better choice,
+   * since it would have no other shard to run.
+   */
   private List<NodeId> fitFollowers(Draft.Group group) {
+    boolean hasGuests = draft.nodesPerShard() > 1;
     return group.followers().stream()
-        .filter(node -> group.complete.contains(node) && owners.contains(node))
+        .filter(node -> group.complete.contains(node) && owners.contains(node) != hasGuests)
         .filter(node -> !draft.isLeaving(node) && !draft.isSlow(node))
         .toList();
   }

@@ -225,9 +225,16 @@ class PlacementTest {
                 roster,
                 Set.of(),
                 IntStream.range(3, nodes).mapToObj(node -> start(node, nodes)).toList()));
-    assertThat((double) roster.shards().size() / nodes)
-        .isBetween(0.75 * shardsPerNode, Math.max(1.5 * shardsPerNode, 8));
-    assertNoneOverloaded(roster);
+    if (nodes > LargeLayout.SMALL_CLUSTER_MEMBERS_MAX) {
+      // As many as these nodes of four cores would have been founded with.
+      assertThat(roster.shards()).hasSize(nodes);
+      // Some keep a fourth replica.
+      assertNoneOverloaded(roster, 1.4);
+    } else {
+      assertThat((double) roster.shards().size() / nodes)
+          .isBetween(0.75 * shardsPerNode, Math.max(1.5 * shardsPerNode, 8));
+      assertNoneOverloaded(roster);
+    }
 
     Set<NodeId> leaving =
         IntStream.range(5, nodes).mapToObj(NodeId::new).collect(Collectors.toSet());
@@ -284,6 +291,46 @@ class PlacementTest {
       roster = drained(roster, Set.of(new NodeId(2 * turn), new NodeId(2 * turn + 1)));
       assertThat(roster.shards()).hasSizeLessThanOrEqualTo((nodes + 2) * shardsPerNode);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"120, 15", "300, 15", "37, 37"})
+  void withThreeNodesForAShardEachHasItsOwnThroughChurn(int nodes, int machines) {
+    Roster roster = founded(nodes, 1, 3, machines, false);
+    assertEachNodeKeepsOneAtMost(roster);
+    Roster first = roster;
+    assertThat(
+            roster.shards().stream()
+                .collect(
+                    Collectors.groupingBy(
+                        shard -> first.member(shard.owner()).orElseThrow().machine(),
+                        Collectors.counting()))
+                .values())
+        .allMatch(owners -> owners <= Math.ceilDiv(nodes / 3, machines) + 1);
+
+    // The standby takes the owner's place in the grid, and keeps it when that one returns.
+    Shard shard = roster.shards().getFirst();
+    NodeId standby = shard.standby().orElseThrow();
+    roster = next(roster, Set.of(shard.owner()), List.of());
+    assertThat(new Grid(roster).neighbours(standby))
+        .isEqualTo(new Grid(first).neighbours(shard.owner()));
+    roster = settle(next(roster, Set.of(), List.of(start(shard.owner().number(), machines))));
+    assertThat(roster.shards().getFirst().owner()).isEqualTo(standby);
+    assertEachNodeKeepsOneAtMost(roster);
+
+    for (int node = nodes; node < nodes + 9; node++) {
+      roster = settle(next(roster, Set.of(), List.of(start(node, machines))));
+      assertThat(roster.shards()).hasSize((node + 1) / 3);
+      assertEachNodeKeepsOneAtMost(roster);
+    }
+    roster = drained(roster, Set.of(standby));
+    assertThat(roster.shards().stream().map(Shard::owner)).doesNotHaveDuplicates();
+  }
+
+  private static void assertEachNodeKeepsOneAtMost(Roster roster) {
+    assertThat(roster.shards().stream().flatMap(shard -> shard.group().stream()))
+        .doesNotHaveDuplicates();
+    assertThat(roster.members()).allMatch(member -> roster.isServing(member.id()));
   }
 
   @Test
@@ -504,6 +551,11 @@ class PlacementTest {
   }
 
   private Roster founded(int nodes, int shardsPerNode, int machines, boolean standby) {
+    return founded(nodes, shardsPerNode, 1, machines, standby);
+  }
+
+  private Roster founded(
+      int nodes, int shardsPerNode, int nodesPerShard, int machines, boolean standby) {
     List<Facts.Started> started =
         IntStream.range(0, nodes).mapToObj(node -> start(node, machines)).toList();
     List<Member> members =
@@ -512,7 +564,11 @@ class PlacementTest {
                 new Member(
                     new NodeId(node), started.get(node).address(), started.get(node).machine(), ""))
             .toList();
-    return settle(next(Founding.roster(members, shardsPerNode, 32, standby), Set.of(), started));
+    return settle(
+        next(
+            Founding.roster(members, shardsPerNode, nodesPerShard, 32, standby),
+            Set.of(),
+            started));
   }
 
   private Facts.Started start(int node, int machines) {

@@ -284,6 +284,12 @@ final class Flow implements ShardFlow {
   }
 
   @Override
+  public Map<Integer, Long> finishedByStage() {
+    Progress known = progress;
+    return known == null ? Map.of() : known.byStage();
+  }
+
+  @Override
   public boolean needsSweeping() {
     return deferredInput.hasWork();
   }

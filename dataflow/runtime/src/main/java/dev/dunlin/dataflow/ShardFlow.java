@@ -27,6 +27,9 @@ import java.util.function.Consumer;
  * only for its own inputs, so stages may be at different epochs.
  */
 public interface ShardFlow {
+  /** The stage that has finished an epoch as soon as the tables have. */
+  int TABLES_STAGE = Stage.TABLES;
+
   /** What a flow needs from its shard. Calls come only from within {@link #advance}. */
   interface Shard {
     /** Whether the shard holds this point of the ring. A key of no columns hashes to 0. */
@@ -212,6 +215,9 @@ public interface ShardFlow {
    * others. Otherwise it may be 0. Any thread may ask.
    */
   long finishedFor(RelationId relation, boolean isTable);
+
+  /** The same for each {@linkplain Plan#stageOf stage}. Not to be changed. */
+  Map<Integer, Long> finishedByStage();
 
   /** No version below this one will be scanned again. */
   void forgetBefore(long version);

@@ -38,16 +38,12 @@ public record NodeStatus(
 
   /** Whether a shard is known to run. It does not while this node's own shards wait. */
   public boolean isActive(Shard shard) {
-    return shard.active() && isInTouch && (ready || !ownsShards());
+    return shard.active() && isInTouch && (ready || !roster.isServing(node));
   }
 
   /** How many of a shard's replicas are known to be complete now. */
   public int completeCount(Shard shard) {
     return isInTouch ? shard.complete().size() : 0;
-  }
-
-  private boolean ownsShards() {
-    return roster.shards().stream().anyMatch(shard -> shard.owner().equals(node));
   }
 
   /** The holders without which a shard cannot go on. */

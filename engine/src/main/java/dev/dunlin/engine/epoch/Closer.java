@@ -37,6 +37,7 @@ public final class Closer {
   private final LogAppender appender;
   private final ClockTicks ticks;
   private final WriteRoute writeRoute;
+  private final Gateways gateways;
   final HorizonSteps horizons;
   private final Reservations reservations = new Reservations();
 
@@ -44,6 +45,7 @@ public final class Closer {
 
   Closer(
       WriteRoute writeRoute,
+      Gateways gateways,
       Ring ring,
       LocalShards localShards,
       InputLog log,
@@ -51,6 +53,7 @@ public final class Closer {
       ResourcePressure resourcePressure,
       Expiry expiry) {
     this.writeRoute = writeRoute;
+    this.gateways = gateways;
     this.ring = ring;
     this.localShards = localShards;
     this.log = log;
@@ -142,6 +145,11 @@ public final class Closer {
     }
   }
 
+  /** A log may have closed the current epoch already, in this routing term or the last. */
+  private boolean isOpen(long epoch) {
+    return localShards.owned().stream().anyMatch(shard -> log.openEpoch(shard.id()) == epoch);
+  }
+
   /** Closes the current epoch if it is due, and says when to call again if nothing else happens. */
   long closeIfDue(long finished) {
     long current = catalogHistory.current();
@@ -159,7 +167,7 @@ public final class Closer {
     } else if (expiry.isDue() || ticks.isDue()) {
       pace.want(current);
     }
-    int waitingWrites = writeRoute.writers().waitingCount();
+    int waitingWrites = gateways.waitingCount();
     if (waitingWrites > 1) {
       pace.wantInTime(current);
     } else if (waitingWrites == 1) {
@@ -172,7 +180,13 @@ public final class Closer {
       boolean isFarBehind = resourcePressure.isTight() || unfinished > OVERLAPPING_MAX;
       dueAtMillis = isFarBehind ? trickleAtMillis : Math.min(dueAtMillis, trickleAtMillis);
     }
-    boolean due = dueAtMillis <= pace.nowMillis() || writeRoute.sentEpoch() == current;
+    boolean due =
+        dueAtMillis <= pace.nowMillis()
+            || writeRoute.sentEpoch() == current
+            || gateways.askedEpoch() == current;
+    if (due && isOpen(current) && !gateways.agreeToClose(current, writeRoute.isUnsent(current))) {
+      return Long.MAX_VALUE;
+    }
     if (due && writeRoute.isUnsent(current)) {
       // The epoch takes no more of this node's writes, so the next one's time starts now.
       pace.closed(current);

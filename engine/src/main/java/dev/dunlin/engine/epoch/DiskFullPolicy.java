@@ -62,6 +62,11 @@ public final class DiskFullPolicy {
     followersShortages = bits;
   }
 
+  /** The bits of the last barrier. */
+  public long shortages() {
+    return shortages;
+  }
+
   public boolean isShortOf(Shortage shortage) {
     return (shortages & shortage.bit()) != 0;
   }

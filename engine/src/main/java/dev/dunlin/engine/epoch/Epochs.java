@@ -18,7 +18,6 @@ import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Roster;
-import dev.dunlin.overlay.Shard;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -65,6 +64,7 @@ public final class Epochs {
   private final Handshake handshake;
   private final Closer closer;
   private final WriteRoute writeRoute;
+  private final Gateways gateways;
   private final Map<ShardId, BarrierSource> sources = new LinkedHashMap<>();
   private final Map<ShardId, Long> storedCuts = new HashMap<>();
   private final Map<Long, Barrier> earlyBarriers = new HashMap<>();
@@ -72,7 +72,6 @@ public final class Epochs {
   private @Nullable LogApplier replay;
   private OptionalLong commonEpoch = OptionalLong.empty();
   private long memberCount;
-  private boolean areOwnersMajority;
   private long safeCut;
   private long safeCutWanted;
   private long trimmedThrough = -1;
@@ -86,9 +85,10 @@ public final class Epochs {
       InstantSource calendar,
       ResourcePressure resourcePressure,
       Straggling straggling,
-      WriteRoute.Writers writers,
+      Gateways gateways,
       Timeline timeline) {
     this.timeline = timeline;
+    this.gateways = gateways;
     this.straggling = straggling;
     this.ring = ring;
     this.localShards = localShards;
@@ -103,23 +103,17 @@ public final class Epochs {
     expiry = new Expiry(localShards, log, keptChanges, resourcePressure.reserveBytes());
     diskFull = new DiskFullPolicy(catalogHistory, pace, resourcePressure, expiry, keptChanges);
     handshake = new Handshake(ring, localShards, log, exchangeSender);
-    writeRoute = new WriteRoute(localShards, exchangeSender, writers, this::canJudge);
-    closer = new Closer(writeRoute, ring, localShards, log, pace, resourcePressure, expiry);
+    writeRoute = new WriteRoute(localShards, exchangeSender, gateways, this::canJudge);
+    closer =
+        new Closer(writeRoute, gateways, ring, localShards, log, pace, resourcePressure, expiry);
     adopt(ring.roster());
   }
 
   /** Takes a later roster of the same routing term. */
   public void adopt(Roster roster) {
     memberCount = roster.members().size();
-    areOwnersMajority =
-        2 * roster.shards().stream().map(Shard::owner).distinct().count() > roster.voters().size();
     // A group may have changed. The checkpoints say again what each has.
     storedCuts.clear();
-  }
-
-  /** Whether a barrier comes from a majority of the voters. Newcomers own no shard at first. */
-  public boolean areOwnersMajority() {
-    return areOwnersMajority;
   }
 
   public WriteRoute writeRoute() {
@@ -376,7 +370,8 @@ public final class Epochs {
                 diskFull.ownShortages() | (pace.isShortOfCpu() ? Shortage.CPU.bit() : 0)));
     if (localShard.equals(localShards.owned().getFirst())) {
       part.add(Barrier.clock(calendar.instant()));
-      if (writeRoute.writers().requestRoute()) {
+      gateways.guestClocksAt(epoch).forEach(clock -> part.add(Barrier.clock(clock)));
+      if (gateways.requestRoute()) {
         part.add(Barrier.routeRequest());
       }
       closer.horizons.report(epoch, expiry.time(), expiry.hasRoom()).ifPresent(part::add);

@@ -101,10 +101,6 @@ public final class WriteRoute {
     this.readiness = readiness;
   }
 
-  Writers writers() {
-    return writers;
-  }
-
   /** This epoch has a round. Every node must find the same, or the round would never end. */
   void requested(long epoch) {
     requestedEpoch = epoch;

@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Drops the staged tables and uncommitted relations that nobody will finish. A node drops those
  * that its sessions have given up, and the owner of the ring's first shard those of processes that
- * no longer own a shard.
+ * no longer serve clients.
  *
  * <p>A drop goes by the staged name, so one that races the table's renaming either does nothing or
  * makes that fail.
@@ -67,15 +67,13 @@ final class AbandonedTables {
     }
   }
 
-  /**
-   * Whether this node stands in for the one that took a name. With no shard, that serves nobody.
-   */
+  /** Whether this node stands in for the one that took a name, since that serves nobody now. */
   static boolean fallsToThisNode(StagedName name, GatewayContext gatewayContext) {
     Ring ring = gatewayContext.place().ring();
     return gatewayContext.ownsFirstShard()
         && ring.roster().members().stream()
             .noneMatch(member ->
-                member.process() == name.process() && !ring.ownedBy(member.id()).isEmpty());
+                member.process() == name.process() && ring.roster().isServing(member.id()));
   }
 
   private boolean isAbandoned(StagedName name) {

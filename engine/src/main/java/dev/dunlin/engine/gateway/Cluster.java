@@ -2,6 +2,7 @@ package dev.dunlin.engine.gateway;
 
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.ShardId;
+import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.rules.EpochCatalog;
@@ -66,4 +67,7 @@ public interface Cluster {
   void sendToOwner(ShardId shard, Message message);
 
   void broadcast(Message.Ask ask);
+
+  /** Has a control record logged. Those of one node keep their order. */
+  void log(Command.ControlRecord controlRecord);
 }

@@ -1,13 +1,10 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.core.Bytes;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
-import dev.dunlin.core.ShardId;
 import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.FeedExchangeMessages;
-import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Routes;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.CatalogVersion;
@@ -159,6 +156,10 @@ final class Feeds {
     }
   }
 
+  List<Integer> routes() {
+    return List.copyOf(feedsByRoute().keySet());
+  }
+
   private Map<Integer, List<Feed>> feedsByRoute() {
     if (byRoute == null) {
       byRoute = new HashMap<>();
@@ -229,15 +230,11 @@ final class Feeds {
     feed.ticket = announce(feed.origin, Command.Interest.PUSH);
   }
 
-  /** One node's notices all go to the first shard that it owns, so they keep their order. */
   private long announce(RelationId relation, Command.Interest interest) {
     long ticket = gatewayContext.newTicket();
     Cluster cluster = gatewayContext.cluster();
     if (cluster != null) {
-      GatewayContext.Place place = gatewayContext.place();
-      Command notice = new Command.Watch(place.self(), ticket, relation, interest);
-      ShardId shard = place.ring().ownedBy(place.self()).getFirst().id();
-      cluster.sendToOwner(shard, new Message.Append(shard, new Bytes(notice.encode())));
+      cluster.log(new Command.Watch(gatewayContext.place().self(), ticket, relation, interest));
     }
     return ticket;
   }

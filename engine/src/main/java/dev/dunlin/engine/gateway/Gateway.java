@@ -199,8 +199,8 @@ public final class Gateway extends CompositeDatabase {
     public void adopted(Roster roster, Optional<NodeId> self) {
       state.standing = new NodeStatus(self.orElse(GatewayState.NO_MEMBER.node()), roster, false, 0);
       self.ifPresent(id -> context.setPlace(new GatewayContext.Place(id, new Ring(roster))));
-      boolean ownsNone = self.isEmpty() || context.place().ring().ownedBy(self.get()).isEmpty();
-      if (ownsNone && state.rules != null) {
+      boolean isIdle = self.filter(roster::isServing).isEmpty();
+      if (isIdle && state.rules != null) {
         state.rules = null;
         state.gapCount.incrementAndGet();
       }
@@ -209,7 +209,7 @@ public final class Gateway extends CompositeDatabase {
           !roster.isReadable()
               ? Awaited.explain(roster.awaited())
                   .orElse("No node that is up is known to have all of some shard.")
-              : ownsNone ? "This node owns no shard. Use another." : null;
+              : isIdle ? "This node owns no shard. Use another." : null;
       context.obstacle = rosterObstacle;
     }
 
@@ -229,6 +229,16 @@ public final class Gateway extends CompositeDatabase {
       writes.batcher().forgetRounds();
       reads.startOver();
       backups.lost();
+    }
+
+    /** Whether clients are given its catalog, which must therefore stay current. */
+    public boolean hasCatalog() {
+      return state.rules != null;
+    }
+
+    /** The routes by which its subscribers get changes. */
+    public List<Integer> feedRoutes() {
+      return feeds.routes();
     }
 
     public WriteRoute.Writers writers() {

@@ -23,10 +23,10 @@ final class GatewayState {
   private final Writes writes;
   private final Definitions definitions;
 
-  /** Absent until this node owns a shard: no definition waits for one that owns none. */
+  /** Absent until this node is an owner or a guest: no definition waits for any other. */
   volatile @Nullable EpochCatalog rules;
 
-  /** How often it has lost all its shards, and so may have missed definitions. */
+  /** How often it has stopped being either, and so may have missed definitions. */
   final AtomicLong gapCount = new AtomicLong();
 
   volatile NodeStatus standing = NO_MEMBER;

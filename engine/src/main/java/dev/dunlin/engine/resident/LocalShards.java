@@ -3,6 +3,8 @@ package dev.dunlin.engine.resident;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.checkpoint.Checkpoints;
+import dev.dunlin.core.Batch;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
@@ -28,6 +30,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
@@ -142,6 +145,12 @@ public final class LocalShards {
     return catalogHistory;
   }
 
+  /** Reads the control records at a completed checkpoint, which all shards have alike. */
+  public void readControlRecords(
+      long cut, Checkpoints.Reader<SortedMap<Long, List<Batch>>> reader) {
+    archive.read(ownedIds.getFirst(), cut, CatalogHistory::isOfNotices, reader);
+  }
+
   public Lifetimes lifetimes() {
     return lifetimes;
   }
@@ -245,13 +254,14 @@ public final class LocalShards {
     listOwned();
   }
 
-  /** A node that owns no shard hears of no cuts, and one that is still copying cannot open them. */
+  /** Only owners and guests hear of cuts, and a node that is still copying cannot open them. */
   private List<Shard> toKeepWarm(Ring ring, NodeId self) {
+    boolean hearsOfCuts = ring.roster().isServing(self);
     boolean warmsBoth = ring.roster().members().size() > ONE_STANDBY_MEMBERS_MAX;
     return ring.keptBy(self).stream()
         .filter(shard -> warmsBoth || shard.standby().equals(Optional.of(self)))
         .filter(shard -> shard.complete().contains(self))
-        .filter(shard -> !ownedIds.isEmpty() && !localShards.containsKey(shard.id()))
+        .filter(shard -> hearsOfCuts && !localShards.containsKey(shard.id()))
         .toList();
   }
 

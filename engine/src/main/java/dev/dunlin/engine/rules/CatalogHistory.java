@@ -48,6 +48,10 @@ public final class CatalogHistory {
   private final CatalogStateMachine.Listener listener;
   private final NavigableMap<Long, Era> rulesFrom = new TreeMap<>();
   private final NavigableMap<Long, List<Bytes>> noticesByEpoch = new TreeMap<>();
+
+  /** The same as they came, with the decisions that lost. */
+  private final NavigableMap<Long, List<Bytes>> barriersByEpoch = new TreeMap<>();
+
   private final TreeSet<Long> cuts = new TreeSet<>();
   private final NavigableMap<Long, Bytes> catalogSnapshotsByEpoch = new TreeMap<>();
   private final long catalogSnapshotBytesMin;
@@ -114,6 +118,13 @@ public final class CatalogHistory {
         .map(era -> era.getValue().epochCatalog());
   }
 
+  /** What {@link #close} was given for a closed epoch, unless that is well behind the safe cut. */
+  public Optional<List<Bytes>> barrierOf(long epoch) {
+    return epoch < noticesFrom
+        ? Optional.empty()
+        : Optional.of(barriersByEpoch.getOrDefault(epoch, List.of()));
+  }
+
   /** The attempts that a closed epoch has committed, unless it is well behind the safe cut. */
   public Optional<List<Long>> winnersOf(long epoch) {
     check(epoch < current, "the barrier of epoch %d is not known in epoch %d", epoch, current);
@@ -147,6 +158,7 @@ public final class CatalogHistory {
     if (notices.isEmpty()) {
       return;
     }
+    barriersByEpoch.put(epoch, notices);
     Decisions decisions = new Decisions(notices, epoch);
     List<Command.ControlRecord> changes = new ArrayList<>();
     for (Bytes encoded : decisions.toApply()) {
@@ -345,6 +357,7 @@ public final class CatalogHistory {
       rulesFrom.headMap(governing).clear();
     }
     noticesByEpoch.headMap(epoch).clear();
+    barriersByEpoch.headMap(epoch).clear();
     noticesFrom = Math.max(noticesFrom, epoch);
     catalogSnapshotsByEpoch.headMap(epoch).clear();
     cuts.headSet(epoch).clear();

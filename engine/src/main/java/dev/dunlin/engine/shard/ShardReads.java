@@ -7,6 +7,7 @@ import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.plan.Relation;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The reads of one shard. The event loop calls these methods, which queue their work for the
@@ -39,6 +40,11 @@ public final class ShardReads {
         ask(ask, allowance);
       }
     });
+  }
+
+  /** See {@link ShardFlow#finishedByStage}. */
+  public Map<Integer, Long> finishedByStage() {
+    return flow.finishedByStage();
   }
 
   /** A version at which some relations can be read though others lag, or 0. It queues nothing. */

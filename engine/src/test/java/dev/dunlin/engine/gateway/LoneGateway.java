@@ -176,6 +176,9 @@ final class LoneGateway implements Cluster, Loop {
   }
 
   @Override
+  public void log(Command.ControlRecord controlRecord) {}
+
+  @Override
   public void broadcast(Message.Ask ask) {}
 
   @Override

@@ -57,6 +57,13 @@ public final class ClusterOptions {
   @Nullable Integer shardsPerNode;
 
   @Option(
+      names = "--nodes-per-shard",
+      paramLabel = "N",
+      description =
+          "2 or 3: only one node in so many owns a shard, and the others keep replicas. All serve clients. Fixed too. Default: 1.")
+  @Nullable Integer nodesPerShard;
+
+  @Option(
       names = "--grid-width",
       paramLabel = "N",
       description = "The most nodes that one hop chooses among. Fixed too. Default: 32.")
@@ -128,6 +135,7 @@ public final class ClusterOptions {
     int cores =
         Objects.requireNonNullElse(coresPerNode, Math.clamp(share, 1, CORES_PER_NODE_DEFAULT_MAX));
     int firstPort = Objects.requireNonNullElse(port, PORT_DEFAULT);
+    int sharers = Objects.requireNonNullElse(nodesPerShard, Layout.NODES_PER_SHARD_DEFAULT);
     return over(
         new ClusterSettings(
             count,
@@ -136,7 +144,11 @@ public final class ClusterOptions {
                 : firstPort,
             cores,
             MEMORY_DEFAULT,
-            new Layout(Layout.defaultShardsPerNode(cores, count), Layout.GRID_WIDTH_DEFAULT, false),
+            new Layout(
+                Layout.defaultShardsPerNode(cores, count, sharers),
+                sharers,
+                Layout.GRID_WIDTH_DEFAULT,
+                false),
             Math.toIntExact(Settings.DEFAULT.epochMillis()),
             Math.toIntExact(Settings.DEFAULT.checkpointMillis()),
             Lifetimes.DEFAULT,
@@ -155,6 +167,7 @@ public final class ClusterOptions {
         Objects.requireNonNullElse(memoryPerNode, base.memoryPerNode()),
         new Layout(
             Objects.requireNonNullElse(shardsPerNode, base.layout().shardsPerNode()),
+            Objects.requireNonNullElse(nodesPerShard, base.layout().nodesPerShard()),
             Objects.requireNonNullElse(gridWidth, base.layout().gridWidth()),
             Objects.requireNonNullElse(standby, base.layout().standby())),
         Objects.requireNonNullElse(epochMillis, base.epochMillis()),

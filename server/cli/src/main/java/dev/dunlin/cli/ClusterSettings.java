@@ -107,6 +107,7 @@ public record ClusterSettings(
           saved.getProperty("memory-per-node", ""),
           new Layout(
               Integer.parseInt(saved.getProperty("shards-per-node")),
+              Integer.parseInt(saved.getProperty("nodes-per-shard", "1")),
               Integer.parseInt(saved.getProperty("grid-width")),
               Boolean.parseBoolean(saved.getProperty("standby"))),
           Integer.parseInt(saved.getProperty("epoch-millis")),
@@ -131,6 +132,7 @@ public record ClusterSettings(
     saved.setProperty("cores-per-node", Integer.toString(coresPerNode));
     saved.setProperty("memory-per-node", memoryPerNode);
     saved.setProperty("shards-per-node", Integer.toString(layout.shardsPerNode()));
+    saved.setProperty("nodes-per-shard", Integer.toString(layout.nodesPerShard()));
     saved.setProperty("grid-width", Integer.toString(layout.gridWidth()));
     saved.setProperty("epoch-millis", Integer.toString(epochMillis));
     saved.setProperty("checkpoint-millis", Integer.toString(checkpointMillis));

@@ -85,6 +85,13 @@ final class NodeCommand implements Callable<Integer> {
   private @Nullable Integer shardsPerNode;
 
   @Option(
+      names = "--nodes-per-shard",
+      paramLabel = "N",
+      description =
+          "2 or 3: only one node in so many owns a shard, and the others keep replicas. All serve clients. Founders must agree. Default: 1.")
+  private @Nullable Integer nodesPerShard;
+
+  @Option(
       names = "--grid-width",
       paramLabel = "N",
       description = "The most nodes that one hop chooses among. Founders must agree. Default: 32.")
@@ -162,6 +169,7 @@ final class NodeCommand implements Callable<Integer> {
             Optional.ofNullable(zone),
             cores,
             Optional.ofNullable(shardsPerNode),
+            Optional.ofNullable(nodesPerShard),
             Optional.ofNullable(gridWidth),
             Optional.ofNullable(standby),
             Optional.ofNullable(diskReserveMegabytes).map(megabytes -> (long) megabytes << 20),

@@ -140,6 +140,7 @@ final class Rehearsal {
             Optional.empty(),
             Optional.empty(),
             Optional.empty(),
+            Optional.empty(),
             Optional.of(credentials),
             List.of(),
             Settings.DEFAULT);

@@ -44,6 +44,7 @@ sealed interface Answer {
           out.writeString("founder")
               .writeList(founder.founders(), (address, list) -> list.writeString(address))
               .writeInt(founder.layout().shardsPerNode())
+              .writeInt(founder.layout().nodesPerShard())
               .writeInt(founder.layout().gridWidth())
               .writeBoolean(founder.layout().standby())
               .writeString(founder.machine())
@@ -66,7 +67,7 @@ sealed interface Answer {
       case "founder" ->
           new Founder(
               in.readList(WireReader::readString),
-              new Layout(in.readInt(), in.readInt(), in.readBoolean()),
+              new Layout(in.readInt(), in.readInt(), in.readInt(), in.readBoolean()),
               in.readString(),
               in.readString(),
               in.readBoolean());

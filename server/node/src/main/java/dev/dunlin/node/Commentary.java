@@ -89,6 +89,8 @@ final class Commentary {
     if (roster.shards().stream().anyMatch(shard -> shard.owner().equals(status.node()))) {
       return "it is loading its shards, waits for another node's, or cannot reach a majority";
     }
-    return "it owns no shard";
+    return roster.isServing(status.node())
+        ? "it is loading the catalog, waits for the owners of the shards, or cannot reach a majority"
+        : "it owns no shard";
   }
 }

@@ -217,6 +217,8 @@ final class Entrance {
     checkSame("--machine", options.machine(), identity.machine());
     checkSame("--zone", options.zone(), identity.zone());
     checkSame("--grid-width", options.gridWidth(), identity.first().gridWidth());
+    checkSame(
+        "--nodes-per-shard", options.nodesPerShard(), identity.first().large().nodesPerShard());
     checkSame("--standby", options.standby(), identity.first().standby());
   }
 
@@ -258,15 +260,13 @@ final class Entrance {
     }
     Layout layout = options.layout();
     Roster roster =
-        Founding.roster(members, layout.shardsPerNode(), layout.gridWidth(), layout.standby());
-    return new Roster(
-        random.nextLong() | 1,
-        roster.number(),
-        roster.members(),
-        roster.shards(),
-        roster.gridWidth(),
-        roster.standby(),
-        roster.nextNodeNumber());
+        Founding.roster(
+            members,
+            layout.shardsPerNode(),
+            layout.nodesPerShard(),
+            layout.gridWidth(),
+            layout.standby());
+    return roster.foundedAs(random.nextLong() | 1, roster.large());
   }
 
   /** A member that has lost its folder keeps its machine and zone, unless it is given others. */

@@ -28,6 +28,7 @@ public record NodeOptions(
     Optional<String> zone,
     int cores,
     Optional<Integer> shardsPerNode,
+    Optional<Integer> nodesPerShard,
     Optional<Integer> gridWidth,
     Optional<Boolean> standby,
     Optional<Long> diskReserveBytes,
@@ -66,8 +67,10 @@ public record NodeOptions(
 
   /** The layout of a cluster that this node founds. */
   Layout layout() {
+    int sharers = nodesPerShard.orElse(Layout.NODES_PER_SHARD_DEFAULT);
     return new Layout(
-        shardsPerNode.orElse(Layout.defaultShardsPerNode(cores, Set.copyOf(join).size())),
+        shardsPerNode.orElse(Layout.defaultShardsPerNode(cores, Set.copyOf(join).size(), sharers)),
+        sharers,
         gridWidth.orElse(Layout.GRID_WIDTH_DEFAULT),
         standby.orElse(false));
   }

@@ -233,6 +233,7 @@ class StartingTest {
         Optional.empty(),
         Optional.empty(),
         Optional.empty(),
+        Optional.empty(),
         List.of(),
         Settings.DEFAULT);
   }

@@ -172,6 +172,7 @@ public final class TestCluster implements AutoCloseable {
         Optional.empty(),
         2,
         Optional.of(layout.shardsPerNode()),
+        Optional.of(layout.nodesPerShard()),
         Optional.of(layout.gridWidth()),
         Optional.of(layout.standby()),
         Optional.ofNullable(diskReserves.get(node)),

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 /** Runs a range of seeds on all cores. */
 public final class Seeds {
   private static final String USAGE =
-      "usage: Seeds FIRST [COUNT] [--faults=KIND,...] [--expiring | --banking | --staging | --streaming | --timed | --windows] [--trace]\nkinds: "
+      "usage: Seeds FIRST [COUNT] [--faults=KIND,...] [--expiring | --banking | --staging | --streaming | --timed | --windows] [--guests] [--trace]\nkinds: "
           + List.of(Fault.values());
   private static final String FAULTS = "--faults=";
   private static final int LINE_CHARS_MAX = 400;
@@ -38,10 +38,13 @@ public final class Seeds {
     Optional<List<Fault>> kinds = Optional.empty();
     Optional<Consumer<String>> trace = Optional.empty();
     Optional<Workload.Mix> clients = Optional.empty();
+    boolean hasGuests = false;
     try {
       for (String argument : arguments) {
         if (argument.equals("--trace")) {
           trace = Optional.of(System.out::println);
+        } else if (argument.equals("--guests")) {
+          hasGuests = true;
         } else if (argument.equals("--expiring")) {
           clients = Optional.of(Workload.Mix.EXPIRING);
         } else if (argument.equals("--banking")) {
@@ -69,7 +72,11 @@ public final class Seeds {
     }
     long count = numbers.size() == 2 ? numbers.getLast() : 1;
     Seeds seeds =
-        run(numbers.getFirst(), count, new Simulation.Options(kinds, trace, clients), System.out);
+        run(
+            numbers.getFirst(),
+            count,
+            new Simulation.Options(kinds, trace, clients, hasGuests),
+            System.out);
     seeds.report(count, System.out);
     System.exit(seeds.failures.isEmpty() ? 0 : 1);
   }

@@ -48,13 +48,22 @@ public final class Simulation {
    * @param kinds the faults to draw from. If absent, the seed chooses them
    * @param trace hears of faults, rosters and the nodes' log lines. It does not change the run
    * @param clients if absent, the seed chooses a light or a heavy load
+   * @param hasGuests whether most nodes own no shard
    */
   public record Options(
       Optional<List<Fault>> kinds,
       Optional<Consumer<String>> trace,
-      Optional<Workload.Mix> clients) {
+      Optional<Workload.Mix> clients,
+      boolean hasGuests) {
     public static final Options DEFAULT =
         new Options(Optional.empty(), Optional.empty(), Optional.empty());
+
+    public Options(
+        Optional<List<Fault>> kinds,
+        Optional<Consumer<String>> trace,
+        Optional<Workload.Mix> clients) {
+      this(kinds, trace, clients, false);
+    }
   }
 
   private final SplittableRandom random;
@@ -72,7 +81,11 @@ public final class Simulation {
     Workload.Mix usual = isLight ? Workload.Mix.LIGHT : Workload.Mix.HEAVY;
     Workload.Mix mix = options.clients().orElse(usual);
     Layout layout =
-        mix == Workload.Mix.STREAMING ? Layout.drawWithSeveralHops(random) : Layout.draw(random);
+        options.hasGuests()
+            ? Layout.drawWithGuests(random)
+            : mix == Workload.Mix.STREAMING
+                ? Layout.drawWithSeveralHops(random)
+                : Layout.draw(random);
     stage = new Stage(layout, mix, random.split(), options.trace());
     kinds = options.kinds().orElse(drawKinds(seed, random.split()));
     limits = Optional.of(new SplittableRandom(~seed)).filter(_ -> seed % 3 == 2);

@@ -82,6 +82,20 @@ class SimulationTest {
   }
 
   @Test
+  void nodesThatOwnNoShardKeepThePromises() {
+    Simulation.Options options =
+        new Simulation.Options(
+            Optional.empty(),
+            Optional.empty(),
+            Optional.of(Workload.Mix.STREAMING),
+            /* hasGuests= */ true);
+    Seeds seeds = Seeds.run(Fault.FIRST_SEED_OF_ALL_KINDS, SEEDS_MAX / 10, options, System.out);
+    assertThat(seeds.failures()).isEmpty();
+    assertThat(seeds.tallies())
+        .containsKeys("writes saved by the route", "results compared", "subscriptions resumed");
+  }
+
+  @Test
   void viewsThatReadTheTimeKeepThePromises() {
     Simulation.Options options =
         new Simulation.Options(Optional.empty(), Optional.empty(), Optional.of(Workload.Mix.TIMED));

@@ -3,6 +3,7 @@ package dev.dunlin.sim.check;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.Underway;
+import dev.dunlin.overlay.Hosts;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
@@ -88,9 +89,11 @@ final class Continuity {
         }
       }
     }
-    List<NodeId> owners = now.roster().shards().stream().map(Shard::owner).distinct().toList();
+    List<NodeId> serving =
+        now.roster().members().stream().map(Member::id).filter(now.roster()::isServing).toList();
     if (keepsOwners
-        && areUndisturbed(owners, before.roster().routing(), before.roster(), now.roster())) {
+        && Hosts.of(before.roster()).equals(Hosts.of(now.roster()))
+        && areUndisturbed(serving, before.roster().routing(), before.roster(), now.roster())) {
       requireSame(
           "the exchange",
           before,

@@ -6,6 +6,7 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.overlay.Founding;
+import dev.dunlin.overlay.Hosts;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Origin;
 import dev.dunlin.overlay.Roster;
@@ -65,7 +66,12 @@ public final class Cluster {
           new Member(new NodeId(number), machine.address(), machine.address(), machine.zone()));
     }
     founding =
-        Founding.roster(members, layout.shardsPerNode(), layout.gridWidth(), layout.standby());
+        Founding.roster(
+            members,
+            layout.shardsPerNode(),
+            layout.nodesPerShard(),
+            layout.gridWidth(),
+            layout.standby());
     rosters = new Rosters(scheduler, founding);
   }
 
@@ -136,15 +142,18 @@ public final class Cluster {
     return machine.process().filter(process -> process.isNamedIn(rosters.newest())).isPresent();
   }
 
-  /** Whether every owner of the newest roster is ready under it. */
+  /** Whether every owner and guest of the newest roster is ready under it. */
   public boolean isServing() {
     Roster roster = rosters.newest();
-    return roster.shards().stream()
-        .allMatch(shard ->
-            machine(roster, shard.owner())
-                .process()
-                .filter(owner -> owner.isReady() && owner.roster().number() == roster.number())
-                .isPresent());
+    return roster.shards().stream().allMatch(shard -> isReady(roster, shard.owner()))
+        && Hosts.of(roster).byGuest().keySet().stream().allMatch(guest -> isReady(roster, guest));
+  }
+
+  private boolean isReady(Roster roster, NodeId node) {
+    return machine(roster, node)
+        .process()
+        .filter(process -> process.isReady() && process.roster().number() == roster.number())
+        .isPresent();
   }
 
   /** Whether it serves, its members are just the machines, and every replica is complete. */

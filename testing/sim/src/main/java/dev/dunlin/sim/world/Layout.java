@@ -25,7 +25,59 @@ public record Layout(
     Delay task,
     Delay sync,
     Delay message,
-    int repeatOneIn) {
+    int repeatOneIn,
+    int nodesPerShard) {
+
+  /** Every node owns shards. */
+  public Layout(
+      int nodes,
+      int gridWidth,
+      int shardsPerNode,
+      int workersMax,
+      boolean standby,
+      Settings settings,
+      Delay task,
+      Delay sync,
+      Delay message,
+      int repeatOneIn) {
+    this(
+        nodes,
+        gridWidth,
+        shardsPerNode,
+        workersMax,
+        standby,
+        settings,
+        task,
+        sync,
+        message,
+        repeatOneIn,
+        1);
+  }
+
+  /**
+   * Most nodes own no shard, and the owners have a grid of one to three hops, or now and then more.
+   */
+  public static Layout drawWithGuests(RandomGenerator random) {
+    int nodes = random.nextInt(10) == 0 ? random.nextInt(33, 43) : random.nextInt(3, 19);
+    return draw(nodes, random).withNodesPerShard(random.nextInt(4) == 0 ? 2 : 3);
+  }
+
+  /** With one shard for so many nodes. */
+  public Layout withNodesPerShard(int count) {
+    return new Layout(
+        nodes,
+        gridWidth,
+        1,
+        workersMax,
+        standby,
+        settings,
+        task,
+        sync,
+        message,
+        repeatOneIn,
+        count);
+  }
+
   public static Layout draw(RandomGenerator random) {
     int nodes =
         switch (random.nextInt(20)) {
@@ -81,7 +133,8 @@ public record Layout(
         task,
         sync,
         message,
-        repeatOneIn);
+        repeatOneIn,
+        nodesPerShard);
   }
 
   private static Settings drawSettings(RandomGenerator random) {
