@@ -23,7 +23,7 @@ public final class Batch {
     this(columns.toArray(new Column[0]), weights);
   }
 
-  private Batch(Column[] columns, long[] weights) {
+  Batch(Column[] columns, long[] weights) {
     for (Column column : columns) {
       check(
           column.size() == weights.length,
@@ -105,9 +105,10 @@ public final class Batch {
 
   /** The columns at these places. */
   public List<Column> columns(List<Integer> places) {
-    List<Column> picked = new ArrayList<>(places.size());
-    for (int place : places) {
-      picked.add(columns[place]);
+    int width = places.size();
+    List<Column> picked = new ArrayList<>(width);
+    for (int c = 0; c < width; c++) {
+      picked.add(columns[places.get(c)]);
     }
     return picked;
   }

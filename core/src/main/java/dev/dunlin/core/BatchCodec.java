@@ -3,9 +3,7 @@ package dev.dunlin.core;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -14,17 +12,14 @@ public final class BatchCodec {
   private static final int OBJECTS = 1;
   private static final int MARKED = 2;
 
-  private static final byte NULL = 0;
+  static final byte NULL = 0;
   private static final byte LONG = 1;
-  private static final byte TEXT = 2;
+  static final byte TEXT = 2;
   private static final byte DECIMAL = 3;
   private static final byte UUID_CELL = 4;
   private static final byte INTERVAL = 5;
   private static final byte BYTES = 6;
   private static final byte SHORT_DECIMAL = 7;
-
-  private static final int FIRST_ENTRIES = 64;
-  private static final Object NO_ENTRY = new Object();
 
   private BatchCodec() {}
 
@@ -42,7 +37,7 @@ public final class BatchCodec {
       }
       switch (column) {
         case LongColumn longs -> out.writePacked(longs.values());
-        case ObjectColumn objects -> writeObjects(objects.values(), out);
+        case ObjectColumn objects -> ObjectCodec.write(objects, out);
       }
     }
   }
@@ -68,7 +63,7 @@ public final class BatchCodec {
       columns.add(
           (flags & OBJECTS) == 0
               ? new LongColumn(in.readPacked(size), marks)
-              : new ObjectColumn(readObjects(in, size), marks));
+              : ObjectCodec.read(in, size, marks));
     }
     return new Batch(columns, weights);
   }
@@ -139,59 +134,5 @@ public final class BatchCodec {
       }
     }
     return marks;
-  }
-
-  /** A small direct-mapped cache finds repeats. A miss only costs a second dictionary entry. */
-  private static void writeObjects(@Nullable Object[] values, WireWriter out) {
-    int mask = Math.min(1024, Integer.highestOneBit(values.length | 1) * 8) - 1;
-    // The rows' codes, and after them the cache.
-    long[] codes = out.scratch(values.length + mask + 1);
-    Arrays.fill(codes, values.length, values.length + mask + 1, 0);
-    // Entry 0 is unused, since 0 marks an empty slot. Codes are one less than entries.
-    @Nullable Object[] entries = new Object[Math.min(values.length + 1, FIRST_ENTRIES)];
-    entries[0] = NO_ENTRY;
-    int count = 0;
-    for (int row = 0; row < values.length; row++) {
-      Object cell = values[row];
-      // A direct call: the one in Objects is shared by all callers, so it is never inlined.
-      int hash = cell instanceof String text ? text.hashCode() : Objects.hashCode(cell);
-      int slot = values.length + (((hash * 0x9E3779B9) >>> 16) & mask);
-      int entry = (int) codes[slot];
-      if (!isSame(entries[entry], cell)) {
-        entry = ++count;
-        if (entry == entries.length) {
-          entries = Arrays.copyOf(entries, values.length + 1);
-        }
-        entries[entry] = cell;
-        codes[slot] = entry;
-      }
-      codes[row] = entry - 1L;
-    }
-    out.writeInt(count);
-    for (int entry = 1; entry <= count; entry++) {
-      writeCell(entries[entry], out);
-    }
-    out.writePacked(codes, 0, values.length);
-  }
-
-  @SuppressWarnings("ReferenceEquality") // Repeats are mostly one object.
-  private static boolean isSame(@Nullable Object entry, @Nullable Object cell) {
-    return entry == cell || (cell != null && cell.equals(entry));
-  }
-
-  private static @Nullable Object[] readObjects(WireReader in, int size) {
-    @Nullable Object[] dictionary = new Object[in.readCount()];
-    for (int i = 0; i < dictionary.length; i++) {
-      dictionary[i] = readCell(in);
-    }
-    long[] codes = in.readPacked(size);
-    @Nullable Object[] values = new Object[codes.length];
-    for (int row = 0; row < codes.length; row++) {
-      if (codes[row] < 0 || codes[row] >= dictionary.length) {
-        throw new MalformedException("a cell is outside its dictionary");
-      }
-      values[row] = dictionary[(int) codes[row]];
-    }
-    return values;
   }
 }

@@ -30,8 +30,7 @@ public abstract sealed class Column permits LongColumn, ObjectColumn {
     byte[] marks = Marks.slice(marks(), from, to);
     return switch (this) {
       case LongColumn longs -> new LongColumn(Arrays.copyOfRange(longs.values(), from, to), marks);
-      case ObjectColumn objects ->
-          new ObjectColumn(Arrays.copyOfRange(objects.values(), from, to), marks);
+      case ObjectColumn objects -> objects.slice(from, to, marks);
     };
   }
 
@@ -45,30 +44,16 @@ public abstract sealed class Column permits LongColumn, ObjectColumn {
 
   static Column concat(Column[] parts) {
     int size = 0;
-    boolean marked = false;
+    Column longest = parts[0];
     for (Column part : parts) {
       size += part.size();
-      marked |= part.marks() != null;
+      longest = part.size() > longest.size() ? part : longest;
     }
-    byte[] marks = marked ? new byte[size] : null;
-    Column whole =
-        parts[0] instanceof LongColumn
-            ? new LongColumn(new long[size], marks)
-            : new ObjectColumn(new Object[size], marks);
-    int at = 0;
+    ColumnFiller whole = new ColumnFiller(longest instanceof LongColumn, size);
+    whole.chooseFormOf(longest);
     for (Column part : parts) {
-      switch (whole) {
-        case LongColumn longs ->
-            System.arraycopy(((LongColumn) part).values(), 0, longs.values(), at, part.size());
-        case ObjectColumn objects ->
-            System.arraycopy(((ObjectColumn) part).values(), 0, objects.values(), at, part.size());
-      }
-      byte[] partMarks = part.marks();
-      if (marks != null && partMarks != null) {
-        System.arraycopy(partMarks, 0, marks, at, partMarks.length);
-      }
-      at += part.size();
+      whole.append(part);
     }
-    return whole;
+    return whole.column();
   }
 }

@@ -18,8 +18,8 @@ public final class Hashing {
   /** The hash of each row's cells in these columns. */
   public static long[] hash(List<Column> key, int size) {
     long[] hashes = new long[size];
-    for (Column column : key) {
-      switch (column) {
+    for (int c = 0, width = key.size(); c < width; c++) {
+      switch (key.get(c)) {
         case LongColumn longs -> {
           long[] values = longs.values();
           for (int row = 0; row < size; row++) {
@@ -27,11 +27,8 @@ public final class Hashing {
           }
         }
         case ObjectColumn objects -> {
-          @Nullable Object[] values = objects.values();
           for (int row = 0; row < size; row++) {
-            Object cell = values[row];
-            hashes[row] =
-                combine(hashes[row], cell instanceof String text ? text.hashCode() : word(cell));
+            hashes[row] = combine(hashes[row], objects.word(row));
           }
         }
       }

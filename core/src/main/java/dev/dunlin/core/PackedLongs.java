@@ -25,7 +25,7 @@ public final class PackedLongs {
       return least;
     }
     long bit = firstBit + (long) place * width;
-    return least + ((wordAt((int) (bit >>> 3)) >>> (bit & 7)) & mask) * step;
+    return least + ((wordAt(bytes, (int) (bit >>> 3)) >>> (bit & 7)) & mask) * step;
   }
 
   /** Copies those from one place up to another into an array, from {@code at} on. */
@@ -48,7 +48,7 @@ public final class PackedLongs {
   }
 
   /** Eight bytes, or as many as there are. */
-  private long wordAt(int from) {
+  static long wordAt(byte[] bytes, int from) {
     if (from <= bytes.length - Long.BYTES) {
       return (long) WireWriter.LONGS.get(bytes, from);
     }

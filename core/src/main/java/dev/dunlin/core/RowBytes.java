@@ -25,8 +25,7 @@ public final class RowBytes {
       if (column instanceof ObjectColumn objects) {
         for (int row = 0; row < rows.size(); row += step) {
           bytes +=
-              (long) Math.min(step, rows.size() - row)
-                  * (OBJECT_BYTES + heapLength(objects.values()[row]));
+              (long) Math.min(step, rows.size() - row) * (OBJECT_BYTES + heapLength(objects, row));
         }
       }
     }
@@ -37,9 +36,7 @@ public final class RowBytes {
     long bytes = rows.estimatedBytes();
     for (Column column : rows.columns()) {
       if (column instanceof ObjectColumn objects) {
-        for (Object cell : objects.values()) {
-          bytes += length(cell);
-        }
+        bytes += totalLength(objects);
       }
     }
     return bytes;
@@ -52,7 +49,9 @@ public final class RowBytes {
   public static long heldOrEncoded(Batch rows) {
     long bytes = rows.estimatedBytes();
     for (Column column : rows.columns()) {
-      if (column instanceof ObjectColumn objects) {
+      if (column instanceof ObjectColumn objects && objects.dictionary() != null) {
+        bytes += totalLength(objects);
+      } else if (column instanceof ObjectColumn objects) {
         for (Object cell : objects.values()) {
           bytes += (long) length(cell) * bytesPerChar(cell);
         }
@@ -76,8 +75,8 @@ public final class RowBytes {
     for (Column column : rows.columns()) {
       if (column instanceof ObjectColumn objects) {
         int longest = 0;
-        for (Object cell : objects.values()) {
-          longest = Math.max(longest, length(cell));
+        for (int row = 0; row < rows.size(); row++) {
+          longest = Math.max(longest, length(objects, row));
         }
         bytes += longest;
       }
@@ -111,14 +110,37 @@ public final class RowBytes {
     for (long bytes = 0; end < rows.size() && bytes < bytesMax; end++) {
       bytes += fixedBytes;
       for (ObjectColumn column : objects) {
-        bytes += length(column.values()[end]);
+        bytes += length(column, end);
       }
     }
     return end;
   }
 
-  private static long heapLength(@Nullable Object cell) {
-    return (long) length(cell) * Math.min(Character.BYTES, bytesPerChar(cell));
+  private static long totalLength(ObjectColumn column) {
+    long total = 0;
+    TextDictionary dictionary = column.dictionary();
+    if (dictionary != null) {
+      for (char code : column.codes()) {
+        total += dictionary.length(code);
+      }
+    } else {
+      for (Object cell : column.values()) {
+        total += length(cell);
+      }
+    }
+    return total;
+  }
+
+  private static int length(ObjectColumn column, int row) {
+    TextDictionary dictionary = column.dictionary();
+    return dictionary == null ? length(column.cell(row)) : dictionary.length(column.codes()[row]);
+  }
+
+  private static long heapLength(ObjectColumn column, int row) {
+    long length = length(column, row);
+    return length < OBJECT_BYTES
+        ? length
+        : length * Math.min(Character.BYTES, bytesPerChar(column.cell(row)));
   }
 
   /**

@@ -58,6 +58,21 @@ public final class WireReader {
     return bytes[take(1)];
   }
 
+  /** The byte so far ahead, or -1 past the end. */
+  int peekByte(int ahead) {
+    return ahead < end - at ? bytes[at + ahead] : -1;
+  }
+
+  /** One of the little-endian longs that the next so many bytes make, with zeros after them. */
+  long peekWord(int word, int length) {
+    int count = length - word * Long.BYTES;
+    if (count <= 0) {
+      return 0;
+    }
+    long bits = PackedLongs.wordAt(bytes, at + word * Long.BYTES);
+    return count >= Long.BYTES ? bits : bits & ~(-1L << (count * Byte.SIZE));
+  }
+
   public boolean readBoolean() {
     return readByte() != 0;
   }

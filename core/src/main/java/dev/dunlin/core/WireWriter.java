@@ -29,10 +29,12 @@ public final class WireWriter {
 
   private static final int SCRATCH_NUMBERS_MAX = 32 << 10;
   private static final long[] NO_NUMBERS = {};
+  private static final char[] NO_ZEROS = {};
 
   private byte[] bytes;
   private int size;
   private long[] numbers = NO_NUMBERS;
+  private char[] zeros = NO_ZEROS;
 
   public WireWriter() {
     this(128);
@@ -102,6 +104,15 @@ public final class WireWriter {
     return this;
   }
 
+  /** Writes the first so many bytes of some little-endian longs. */
+  void writeWords(long[] words, int from, int length) {
+    makeRoom(length + Long.BYTES);
+    for (int word = 0; word * Long.BYTES < length; word++) {
+      LONGS.set(bytes, size + word * Long.BYTES, words[from + word]);
+    }
+    size += length;
+  }
+
   public WireWriter writeString(String value) {
     return writeBytes(value.getBytes(StandardCharsets.UTF_8));
   }
@@ -155,6 +166,14 @@ public final class WireWriter {
     return numbers;
   }
 
+  /** At least so many zeros, which the caller must leave as zeros. */
+  char[] zeros(int length) {
+    if (zeros.length < length) {
+      zeros = new char[Math.max(length, 2 * zeros.length)];
+    }
+    return zeros;
+  }
+
   /** Packs only the {@code count} values from one place on. */
   public WireWriter writePacked(long[] values, int from, int count) {
     if (count == 0) {
@@ -177,7 +196,7 @@ public final class WireWriter {
     writeByte(width).writeLong(step);
     makeRoom(Math.toIntExact((long) count * width / Byte.SIZE + 2 * Long.BYTES));
     int shift = Long.numberOfTrailingZeros(step);
-    long inverse = inverseOf(step >>> shift);
+    long inverse = step == 1 ? 1 : inverseOf(step >>> shift);
     byte[] into = bytes;
     int at = size;
     long pending = 0;

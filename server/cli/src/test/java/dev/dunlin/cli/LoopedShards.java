@@ -5,11 +5,13 @@ import dev.dunlin.bench.tollgate.StandingQuery;
 import dev.dunlin.bench.tollgate.Table;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.Buckets;
 import dev.dunlin.core.Folding;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
+import dev.dunlin.core.WireReader;
 import dev.dunlin.dataflow.Planner;
 import dev.dunlin.dataflow.RowCensus;
 import dev.dunlin.dataflow.ShardFlow;
@@ -93,7 +95,9 @@ final class LoopedShards {
   }
 
   /** Runs one epoch to its end. */
-  void run(Table table, Batch changes) {
+  void run(Table table, Batch written) {
+    // As on a node, where all input is decoded from the log, and repeated texts get codes there.
+    Batch changes = BatchCodec.read(new WireReader(BatchCodec.encode(written).array()));
     epoch++;
     // A join that multiplies is always built in steps.
     planner.plan().scans().forEach(scan -> planner.moveCursor(scan.operator(), scan.end()));

@@ -13,12 +13,25 @@ public final class RowLimit {
 
   private RowLimit() {}
 
+  /** Only short texts have codes. */
+  private static boolean mayBeLong(Batch rows) {
+    for (int c = 0; c < rows.width(); c++) {
+      if (rows.column(c) instanceof ObjectColumn objects && objects.dictionary() == null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public static void check(Relation.Table table, Batch rows) {
+    if (!mayBeLong(rows)) {
+      return;
+    }
     long[] lengths = new long[rows.size()];
     for (Column column : rows.columns()) {
       if (column instanceof ObjectColumn objects) {
         for (int row = 0; row < lengths.length; row++) {
-          lengths[row] += Lengths.of(objects.values()[row]);
+          lengths[row] += Lengths.of(objects.cell(row));
           if (lengths[row] > CHARACTERS_MAX) {
             throw new SqlException(
                 SqlState.LIMIT_EXCEEDED,

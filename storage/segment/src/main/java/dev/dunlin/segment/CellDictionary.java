@@ -2,6 +2,8 @@ package dev.dunlin.segment;
 
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Hashing;
+import dev.dunlin.core.ObjectColumn;
+import dev.dunlin.core.TextDictionary;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,11 @@ final class CellDictionary {
 
   private int size = 1;
   private int lengthMax;
+
+  /** Its own code for each code of a {@link TextDictionary}, or 0 if that is not known yet. */
+  private int[] codeOfText = {};
+
+  private @Nullable TextDictionary texts;
 
   int size() {
     return size;
@@ -59,6 +66,29 @@ final class CellDictionary {
       slot = (slot + 1) & (slots.length - 1);
     }
     return add(cell, word, slot);
+  }
+
+  /** Writes the codes of a column's cells into an array, from {@code at} on. */
+  void codesOf(ObjectColumn column, long[] into, int at) {
+    TextDictionary shared = column.dictionary();
+    // A table for all the shared codes must not cost more than the column's own look-ups.
+    if (shared == null || (!shared.equals(texts) && shared.size() > 4 * column.size())) {
+      for (int row = 0; row < column.size(); row++) {
+        into[at + row] = codeOf(column.cell(row));
+      }
+      return;
+    }
+    if (!shared.equals(texts) || codeOfText.length < shared.size()) {
+      texts = shared;
+      codeOfText = new int[shared.size()];
+    }
+    char[] codes = column.codes();
+    for (int row = 0; row < codes.length; row++) {
+      if (codeOfText[codes[row]] == 0) {
+        codeOfText[codes[row]] = codeOf(shared.text(codes[row]));
+      }
+      into[at + row] = codeOfText[codes[row]];
+    }
   }
 
   private int add(Object cell, long word, int slot) {

@@ -69,9 +69,9 @@ final class PackedRows {
       if (cells instanceof LongColumn numbers) {
         put(numbers.values(), longPlace++);
       } else {
-        @Nullable Object[] values = ((ObjectColumn) cells).values();
+        ObjectColumn values = (ObjectColumn) cells;
         for (int row = 0; row < count; row++) {
-          objects[(size + row) * objectWidth + objectPlace] = values[row];
+          objects[(size + row) * objectWidth + objectPlace] = values.cell(row);
         }
         objectPlace++;
       }

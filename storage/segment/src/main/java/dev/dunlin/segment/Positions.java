@@ -6,7 +6,6 @@ import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.ObjectColumn;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The order of stored rows. A row's position starts with its key's point on the circle of {@link
@@ -44,9 +43,8 @@ public final class Positions {
           }
         }
         case ObjectColumn objects -> {
-          @Nullable Object[] values = objects.values();
           for (int row = 0; row < positions.length; row++) {
-            positions[row] = extend(positions[row], Hashing.word(values[row]));
+            positions[row] = extend(positions[row], objects.word(row));
           }
         }
       }

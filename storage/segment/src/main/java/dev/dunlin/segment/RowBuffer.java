@@ -130,13 +130,7 @@ final class RowBuffer implements AutoCloseable {
       int at = valuesAt(column) + size;
       switch (rows.column(column)) {
         case LongColumn longs -> System.arraycopy(longs.values(), 0, cells, at, count);
-        case ObjectColumn objects -> {
-          CellDictionary codes = dictionary();
-          @Nullable Object[] values = objects.values();
-          for (int row = 0; row < count; row++) {
-            cells[at + row] = codes.codeOf(values[row]);
-          }
-        }
+        case ObjectColumn objects -> dictionary().codesOf(objects, cells, at);
       }
       byte[] marks = rows.column(column).marks();
       for (int row = 0, marksAt = marksAt(column); marksAt >= 0 && row < count; row++) {

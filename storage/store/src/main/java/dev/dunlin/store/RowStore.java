@@ -76,7 +76,7 @@ public final class RowStore implements Cells {
         marks = longs.marks();
       } else {
         ObjectColumn objects = (ObjectColumn) columns[cell];
-        word = codes(cell).acquire(objects.values()[row]);
+        word = codes(cell).acquire(objects.cell(row));
         marks = objects.marks();
       }
       page.set(slot, firstCellField + cell, word);
@@ -171,7 +171,7 @@ public final class RowStore implements Cells {
       return longCell(id, cell) == longs.values()[row] && mark(id, cell) == longs.mark(row);
     }
     ObjectColumn objects = (ObjectColumn) column;
-    return Objects.equals(objectCell(id, cell), objects.values()[row])
+    return Objects.equals(objectCell(id, cell), objects.cell(row))
         && mark(id, cell) == objects.mark(row);
   }
 

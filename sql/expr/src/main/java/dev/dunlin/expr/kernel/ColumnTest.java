@@ -5,6 +5,7 @@ import dev.dunlin.core.Column;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.ObjectColumn;
+import dev.dunlin.core.TextDictionary;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
@@ -162,8 +163,20 @@ abstract class ColumnTest implements Kernel {
 
     @Override
     int keep(Column column, int[] cells, int[] places, int[] kept) {
-      @Nullable Object[] values = ((ObjectColumn) column).values();
+      ObjectColumn texts = (ObjectColumn) column;
+      TextDictionary dictionary = texts.dictionary();
       int count = 0;
+      if (dictionary != null) {
+        char[] codes = texts.codes();
+        int wanted = dictionary.codeOf(text);
+        for (int i = 0; i < kept.length; i++) {
+          int code = codes[cells[i]];
+          kept[count] = places[i];
+          count += code != TextDictionary.NO_VALUE && (code == wanted) == equal ? 1 : 0;
+        }
+        return count;
+      }
+      @Nullable Object[] values = texts.values();
       for (int i = 0; i < kept.length; i++) {
         // Cells repeat, and a string remembers its hash, so most mismatches read no characters.
         String value = (String) values[cells[i]];

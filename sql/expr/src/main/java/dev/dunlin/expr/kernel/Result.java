@@ -72,7 +72,7 @@ final class Result {
   void copy(int row, Column source, int sourceRow) {
     switch (source) {
       case LongColumn column -> longs[row] = column.values()[sourceRow];
-      case ObjectColumn column -> objects[row] = column.values()[sourceRow];
+      case ObjectColumn column -> objects[row] = column.cell(sourceRow);
     }
     raise(row, source.mark(sourceRow));
   }
