@@ -2,6 +2,7 @@ package dev.dunlin.client;
 
 import dev.dunlin.client.protocol.CellCheck;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.ByteaCells;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.Interval;
 import dev.dunlin.core.Marks;
@@ -12,6 +13,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.time.*;
+import java.time.LocalTime;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +48,9 @@ public final class JavaValues {
 
   public static @Nullable Object fromCell(Type type, @Nullable Object cell) {
     if (!(cell instanceof Long boxed)) {
-      return cell;
+      return type.kind() == Type.Kind.BYTEA && cell != null
+          ? ByteaCells.bytes((String) cell)
+          : cell;
     }
     long value = boxed;
     return switch (type.kind()) {
@@ -56,6 +60,9 @@ public final class JavaValues {
       case REAL -> (float) Double.longBitsToDouble(value);
       case DOUBLE -> Double.longBitsToDouble(value);
       case DATE -> LocalDate.ofEpochDay(value);
+      // Java has no 24:00, so the last instant of the day stands for it, as in JDBC.
+      case TIME ->
+          LocalTime.ofNanoOfDay(Math.min(value * NANOS_PER_MICRO, LocalTime.MAX.toNanoOfDay()));
       case TIMESTAMP ->
           LocalDateTime.ofInstant(Instant.EPOCH.plus(value, ChronoUnit.MICROS), ZoneOffset.UTC);
       case TIMESTAMPTZ -> Instant.EPOCH.plus(value, ChronoUnit.MICROS);
@@ -87,7 +94,14 @@ public final class JavaValues {
       case SMALLINT, INTEGER, BIGINT -> whole(value);
       case NUMERIC -> decimal(type, value);
       case REAL, DOUBLE -> value instanceof Number number ? floatBits(type, number) : null;
-      case TEXT, VARCHAR, JSONB -> value instanceof CharSequence text ? text.toString() : null;
+      case CHAR -> value instanceof CharSequence text ? type.padded(text.toString()) : null;
+      case BYTEA -> value instanceof byte[] bytes ? ByteaCells.of(bytes) : null;
+      case TIME ->
+          value instanceof LocalTime time
+              ? micros(Instant.EPOCH.plusNanos(time.toNanoOfDay()))
+              : null;
+      case TEXT, VARCHAR, JSON, JSONB ->
+          value instanceof CharSequence text ? text.toString() : null;
       case UUID -> value instanceof UUID ? value : null;
       case DATE -> value instanceof LocalDate date ? Long.valueOf(date.toEpochDay()) : null;
       case TIMESTAMP ->

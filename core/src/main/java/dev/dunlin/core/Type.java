@@ -8,10 +8,11 @@ import java.util.UUID;
  *
  * <ul>
  *   <li>a {@code long}: booleans (0 or 1), integers, floats (the bits of a double, with one NaN),
- *       dates (days since 1970), timestamps (microseconds since 1970) and a NUMERIC of at most 18
- *       digits (unscaled);
- *   <li>an object: {@link String} for text and JSONB, {@link java.math.BigDecimal} for any other
- *       NUMERIC, {@link java.util.UUID} and {@link Interval}.
+ *       dates (days since 1970), timestamps (microseconds since 1970), times (since midnight) and a
+ *       NUMERIC of at most 18 digits (unscaled);
+ *   <li>an object: {@link String} for text, JSON, JSONB, a CHAR with its padding and {@linkplain
+ *       ByteaCells BYTEA}, {@link java.math.BigDecimal} for any other NUMERIC, {@link
+ *       java.util.UUID} and {@link Interval}.
  * </ul>
  *
  * @param precision the most digits of a NUMERIC, characters of a VARCHAR or decimals of a
@@ -22,7 +23,10 @@ public record Type(Kind kind, int precision, int scale) {
   public static final int ANY = -1;
   public static final int LONG_DIGITS_MAX = 18;
 
-  /** The kinds of type. UNKNOWN is a quoted literal, NULL or parameter that has no type yet. */
+  /**
+   * The kinds of type. UNKNOWN is a quoted literal, NULL or parameter that has no type yet. Their
+   * order is stored.
+   */
   public enum Kind {
     BOOLEAN,
     SMALLINT,
@@ -39,7 +43,11 @@ public record Type(Kind kind, int precision, int scale) {
     TIMESTAMPTZ,
     INTERVAL,
     JSONB,
-    UNKNOWN
+    UNKNOWN,
+    CHAR,
+    TIME,
+    JSON,
+    BYTEA
   }
 
   public static final Type BOOLEAN = of(Kind.BOOLEAN);
@@ -57,6 +65,10 @@ public record Type(Kind kind, int precision, int scale) {
   public static final Type INTERVAL = of(Kind.INTERVAL);
   public static final Type JSONB = of(Kind.JSONB);
   public static final Type UNKNOWN = of(Kind.UNKNOWN);
+  public static final Type CHAR = of(Kind.CHAR);
+  public static final Type TIME = of(Kind.TIME);
+  public static final Type JSON = of(Kind.JSON);
+  public static final Type BYTEA = of(Kind.BYTEA);
 
   public static Type of(Kind kind) {
     return new Type(kind, ANY, ANY);
@@ -73,9 +85,10 @@ public record Type(Kind kind, int precision, int scale) {
   /** Whether values are held in a {@link LongColumn}, not an {@link ObjectColumn}. */
   public boolean heldAsLong() {
     return switch (kind) {
-      case BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, DATE, TIMESTAMP, TIMESTAMPTZ -> true;
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
+          true;
       case NUMERIC -> precision != ANY && precision <= LONG_DIGITS_MAX;
-      case TEXT, VARCHAR, UUID, INTERVAL, JSONB, UNKNOWN -> false;
+      case TEXT, VARCHAR, CHAR, UUID, INTERVAL, JSON, JSONB, BYTEA, UNKNOWN -> false;
     };
   }
 
@@ -84,11 +97,23 @@ public record Type(Kind kind, int precision, int scale) {
     if (kind == Kind.NUMERIC && other.kind == Kind.NUMERIC) {
       return scale == other.scale && heldAsLong() == other.heldAsLong();
     }
-    return family() == other.family();
+    return kind == Kind.CHAR ? equals(other) : family() == other.family();
+  }
+
+  public boolean heldAsString() {
+    return switch (kind) {
+      case TEXT, VARCHAR, CHAR, JSON, JSONB, BYTEA -> true;
+      default -> false;
+    };
+  }
+
+  public boolean isJson() {
+    return kind == Kind.JSON || kind == Kind.JSONB;
   }
 
   public boolean hasTimePrecision() {
-    return precision != ANY && (kind == Kind.TIMESTAMP || kind == Kind.TIMESTAMPTZ);
+    return precision != ANY
+        && (kind == Kind.TIME || kind == Kind.TIMESTAMP || kind == Kind.TIMESTAMPTZ);
   }
 
   /**
@@ -97,6 +122,13 @@ public record Type(Kind kind, int precision, int scale) {
    */
   public Type ofValues() {
     return hasTimePrecision() ? of(kind) : this;
+  }
+
+  /** A text with the spaces that a {@code char(n)} adds. */
+  public String padded(String text) {
+    return kind == Kind.CHAR
+        ? text + " ".repeat(Math.max(0, precision - text.codePointCount(0, text.length())))
+        : text;
   }
 
   private Kind family() {
@@ -112,6 +144,8 @@ public record Type(Kind kind, int precision, int scale) {
     return switch (kind) {
       case DOUBLE -> "double precision";
       case VARCHAR -> "character varying";
+      case CHAR -> "character";
+      case TIME -> "time without time zone";
       case TIMESTAMP -> "timestamp without time zone";
       case TIMESTAMPTZ -> "timestamp with time zone";
       default -> kind.name().toLowerCase(Locale.ROOT);

@@ -1,6 +1,7 @@
 package dev.dunlin.client.protocol;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.ByteaCells;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.Interval;
@@ -93,7 +94,7 @@ public final class CellCheck {
   public static SqlException outOfRange(Field field) {
     boolean isTime =
         switch (field.type().kind()) {
-          case DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> true;
+          case DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> true;
           default -> false;
         };
     return bad(
@@ -166,7 +167,9 @@ public final class CellCheck {
           checkRange(
               field, values, FIRST_DAY * MICROS_PER_DAY, TIMESTAMP_END_DAY * MICROS_PER_DAY - 1);
       case REAL, DOUBLE -> checkFloats(field, values);
-      case TEXT, VARCHAR, UUID, INTERVAL, JSONB, UNKNOWN -> throw mismatch(field);
+      case TIME -> checkRange(field, values, 0, MICROS_PER_DAY);
+      case TEXT, VARCHAR, CHAR, UUID, INTERVAL, JSON, JSONB, BYTEA, UNKNOWN ->
+          throw mismatch(field);
     }
   }
 
@@ -194,8 +197,11 @@ public final class CellCheck {
     Type.Kind kind = field.type().kind();
     return switch (cell) {
       case String text
-          when kind == Type.Kind.TEXT || kind == Type.Kind.VARCHAR || kind == Type.Kind.JSONB ->
+          when kind == Type.Kind.TEXT || kind == Type.Kind.VARCHAR || field.type().isJson() ->
           checkText(field, text);
+      case String text when kind == Type.Kind.CHAR && field.type().padded(text).equals(text) ->
+          checkText(field, text);
+      case String text when kind == Type.Kind.BYTEA && ByteaCells.isCell(text) -> text.length();
       case BigDecimal number when kind == Type.Kind.NUMERIC -> checkDecimal(field, number);
       case UUID _ when kind == Type.Kind.UUID -> 0;
       case Interval _ when kind == Type.Kind.INTERVAL -> 0;

@@ -1,5 +1,6 @@
 package dev.dunlin.expr;
 
+import dev.dunlin.core.ByteaCells;
 import dev.dunlin.core.Interval;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -50,10 +51,11 @@ public final class BinaryFormat {
       case BOOLEAN -> bigEndian((Long) cell, 1);
       case SMALLINT -> bigEndian((Long) cell, Short.BYTES);
       case INTEGER -> bigEndian((Long) cell, Integer.BYTES);
-      case BIGINT, DOUBLE -> bigEndian((Long) cell, Long.BYTES);
+      case BYTEA -> ByteaCells.bytes((String) cell);
+      case BIGINT, DOUBLE, TIME -> bigEndian((Long) cell, Long.BYTES);
       case REAL -> bigEndian(Float.floatToIntBits((float) Floats.value((Long) cell)), Float.BYTES);
       case NUMERIC -> formatDecimal(Decimals.value(type, cell));
-      case TEXT, VARCHAR, UNKNOWN -> ((String) cell).getBytes(StandardCharsets.UTF_8);
+      case TEXT, VARCHAR, CHAR, JSON, UNKNOWN -> ((String) cell).getBytes(StandardCharsets.UTF_8);
       case JSONB -> (JSONB_VERSION + cell).getBytes(StandardCharsets.UTF_8);
       case DATE -> bigEndian((Long) cell - Timestamps.POSTGRES_EPOCH_DAY, Integer.BYTES);
       case TIMESTAMP, TIMESTAMPTZ -> bigEndian((Long) cell - EPOCH_MICROS, Long.BYTES);
@@ -84,7 +86,7 @@ public final class BinaryFormat {
       case REAL -> Floats.cell(type, in.getFloat());
       case DOUBLE -> Floats.cell(type, in.getDouble());
       case NUMERIC -> Decimals.cell(type, readDecimal(in));
-      case TEXT, VARCHAR, UNKNOWN -> TextFormat.parse(type, readText(in));
+      case TEXT, VARCHAR, CHAR, JSON, UNKNOWN -> TextFormat.parse(type, readText(in));
       case JSONB -> {
         require(in.get() == JSONB_VERSION.charAt(0), type);
         yield TextFormat.parse(type, readText(in));
@@ -96,6 +98,12 @@ public final class BinaryFormat {
           Timestamps.round(
               Timestamps.checked(Math.addExact(finite(in.getLong(), Long.MAX_VALUE), EPOCH_MICROS)),
               type.precision());
+      case TIME -> Timestamps.roundTimeOfDay(in.getLong(), type.precision());
+      case BYTEA -> {
+        byte[] bytes = new byte[in.remaining()];
+        in.get(bytes);
+        yield ByteaCells.of(bytes);
+      }
       case UUID -> new UUID(in.getLong(), in.getLong());
       case INTERVAL -> {
         long micros = in.getLong();

@@ -14,6 +14,9 @@ import java.util.List;
 
 /** Converts expressions between types, by PostgreSQL's rules for each context. */
 public final class Casts {
+  /** The function behind {@link #keepingPadding}. */
+  public static final String PADDED_TEXT = "padded_text";
+
   private static final String CANNOT_COERCE = "42846";
 
   private Casts() {}
@@ -25,7 +28,7 @@ public final class Casts {
       throw new SqlException(
           CANNOT_COERCE, "cannot cast type " + source.sqlName() + " to " + target.sqlName());
     }
-    if (target.kind() == Type.Kind.VARCHAR
+    if (Types.isString(target)
         && !Conversions.keepsCells(source, target)
         && target.precision() != Type.ANY) {
       // Only a written cast cuts text that is too long.
@@ -86,6 +89,13 @@ public final class Casts {
     };
   }
 
+  /** A CHAR as text with its spaces, which a cast would drop. Any other value stays as it is. */
+  public static Expr keepingPadding(Expr value) {
+    return value.type().kind() == Type.Kind.CHAR
+        ? Functions.call(PADDED_TEXT, List.of(value))
+        : value;
+  }
+
   public static boolean isCast(Expr.Call call) {
     return call.function().equals(Ops.CAST) || call.function().equals(ZonedFunctions.CAST);
   }
@@ -106,14 +116,15 @@ public final class Casts {
 
   private static boolean canAssign(Type source, Type target) {
     return Types.isUnknown(source)
-        || Types.isText(target)
+        || Types.isString(target)
+        || (Types.isTimestamp(source) && target.kind() == Type.Kind.TIME)
         || Types.preferred(source) == Types.preferred(target);
   }
 
   private static boolean canCast(Type source, Type target) {
     return canAssign(source, target)
         || switch (source.kind()) {
-          case TEXT, VARCHAR -> true;
+          case TEXT, VARCHAR, CHAR -> true;
           case BOOLEAN -> target.kind() == Type.Kind.INTEGER;
           case INTEGER -> target.kind() == Type.Kind.BOOLEAN;
           case JSONB ->

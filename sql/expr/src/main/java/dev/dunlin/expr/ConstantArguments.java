@@ -94,11 +94,12 @@ public final class ConstantArguments {
         switch (type.kind()) {
           case BOOLEAN -> List.of("true", "false");
           case SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE -> NUMBERS;
-          case TEXT, VARCHAR, UNKNOWN -> TEXTS;
+          case TIME -> List.of("00:00", "12:00");
+          case TEXT, VARCHAR, CHAR, BYTEA, UNKNOWN -> TEXTS;
           case DATE, TIMESTAMP, TIMESTAMPTZ -> List.of("2000-01-01", "2030-01-01");
           case INTERVAL -> List.of("1 hour", "0", "-1 hour");
           case UUID -> List.of(new UUID(0, 0).toString());
-          case JSONB -> List.of("{}", "[]", "1");
+          case JSON, JSONB -> List.of("{}", "[]", "1");
         };
     List<Expr> samples = new ArrayList<>();
     texts.stream()

@@ -1,5 +1,6 @@
 package dev.dunlin.expr;
 
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
@@ -50,11 +51,11 @@ public final class Functions {
   private static final Set<String> UNSUPPORTED =
       Set.of(
           """
-          decode encode jsonb_set justify_days justify_hours now overlay quote_nullable random regexp_count
+          jsonb_set justify_days justify_hours now overlay quote_nullable random regexp_count
           regexp_instr regexp_match regexp_matches regexp_split_to_array string_to_array to_number
           acosd acosh asind asinh atan2d atand atanh cosd cosh cot cotd sind sinh tand tanh factorial gcd lcm
           min_scale setseed bit_length is_normalized normalize parse_ident regexp_split_to_table
-          string_to_table to_ascii to_hex unistr isfinite make_time num_nonnulls num_nulls
+          string_to_table to_ascii to_hex unistr isfinite num_nonnulls num_nulls
           json_build_array json_build_object to_json jsonb_array_elements jsonb_array_elements_text
           jsonb_each jsonb_each_text jsonb_insert jsonb_object_keys jsonb_pretty jsonb_strip_nulls
           daterange int4range int8range numrange tsrange tstzrange plainto_tsquery to_tsquery to_tsvector
@@ -62,6 +63,8 @@ public final class Functions {
           << >> ?| ?& #- @? @@ && @ ^@ |/ ||/\
           """
               .split("\\s+", -1));
+
+  private static final Expr NULL = new Expr.Literal(Type.UNKNOWN, null);
 
   private Functions() {}
 
@@ -121,7 +124,11 @@ public final class Functions {
       case Ops.IS_NULL, Ops.IS_ERROR -> test(name, unified(counted(name, arguments, 1, 1)));
       case Ops.UNLESS_ERROR -> firstOf(name, counted(name, arguments, 1, Integer.MAX_VALUE));
       case Ops.NOT_DISTINCT ->
-          test(name, Operands.align(Ops.EQUAL, counted(name, arguments, 2, 2)));
+          arguments.size() == 2
+                  && Ops.types(arguments).contains(Type.JSON)
+                  && arguments.contains(NULL)
+              ? test(Ops.IS_NULL, List.of(arguments.get(1 - arguments.indexOf(NULL))))
+              : test(name, Operands.align(Ops.EQUAL, counted(name, arguments, 2, 2)));
       case Ops.IN ->
           arguments.size() == 2
               ? compare(Comparison.EQUAL, arguments)
@@ -131,6 +138,12 @@ public final class Functions {
       case Ops.COALESCE, Ops.GREATEST, Ops.LEAST ->
           firstOf(name, unified(counted(name, arguments, 1, Integer.MAX_VALUE)));
       case Ops.NULLIF -> nullIf(counted(name, arguments, 2, 2));
+      case "like", "ilike", "~", "~*", "octet_length" ->
+          Resolution.call(
+              name,
+              Lists.concat(
+                  List.of(Casts.keepingPadding(counted(name, arguments, 1, 3).getFirst())),
+                  arguments.subList(1, arguments.size())));
       case "||" -> concatenation(counted(name, arguments, 2, 2));
       case "substring" -> substring(counted(name, arguments, 2, 3));
       case "to_char" -> formatting(counted(name, arguments, 2, 2));
@@ -206,6 +219,9 @@ public final class Functions {
     }
     if (Types.isText(base)) {
       value = Casts.implicit(value, Type.TEXT);
+    } else if (value.type().kind() != base.kind()
+        && List.of(Type.CHAR, Type.INTERVAL, Type.JSONB).contains(base)) {
+      value = Casts.implicit(value, base);
     } else if (Types.isExact(value.type()) && !Integers.isInteger(base)) {
       value =
           Floats.isFloat(base) ? Casts.implicit(value, Type.DOUBLE) : NumericTypes.operand(value);
@@ -217,8 +233,10 @@ public final class Functions {
   private static Expr concatenation(List<Expr> sides) {
     List<Type> types = Ops.types(sides);
     boolean textual =
-        types.stream().anyMatch(Types::isText)
-            || (types.stream().anyMatch(Types::isUnknown) && !types.contains(Type.JSONB));
+        types.stream().anyMatch(Types::isString)
+            || (types.stream().anyMatch(Types::isUnknown)
+                && !types.contains(Type.JSONB)
+                && !types.contains(Type.BYTEA));
     return Resolution.call(
         "||",
         textual ? sides.stream().map(side -> Casts.explicit(side, Type.TEXT)).toList() : sides);

@@ -51,8 +51,6 @@ public final class OpenEnded {
         && Stream.concat(Stream.of(call), call.arguments().stream())
             // A constant, such as the unit of date_trunc, is the same work for every row.
             .filter(each -> !(each instanceof Expr.Literal))
-            .map(each -> each.type().kind())
-            .anyMatch(kind ->
-                kind == Type.Kind.TEXT || kind == Type.Kind.VARCHAR || kind == Type.Kind.JSONB);
+            .anyMatch(each -> each.type().heldAsString());
   }
 }

@@ -7,6 +7,7 @@ import dev.dunlin.expr.value.Conversions;
 import dev.dunlin.expr.value.Decimals;
 import dev.dunlin.expr.value.Floats;
 import dev.dunlin.expr.value.Integers;
+import dev.dunlin.expr.value.Texts;
 import dev.dunlin.expr.value.Types;
 import java.util.List;
 
@@ -27,6 +28,9 @@ final class Operands {
             .toList();
     if (Types.isExact(base)) {
       return alignExact(typed);
+    }
+    if (base.equals(Type.CHAR)) {
+      return alignPadded(typed);
     }
     Type first = typed.getFirst().type();
     // A list is brought to one type first, but a lone REAL meets other numbers as a double.
@@ -52,7 +56,39 @@ final class Operands {
         known = type;
       }
     }
-    return Types.isUnknown(known) || Types.isText(known) ? Type.TEXT : Type.of(known.kind());
+    if (known.equals(Type.JSON)) {
+      throw Resolution.undefined(operator, List.of(known, known));
+    }
+    if (Types.isString(known)) {
+      List<Type.Kind> kinds = operands.stream().map(operand -> operand.type().kind()).toList();
+      return kinds.contains(Type.Kind.CHAR) && !kinds.contains(Type.Kind.TEXT)
+          ? Type.CHAR
+          : Type.TEXT;
+    }
+    return Types.isUnknown(known) ? Type.TEXT : Type.of(known.kind());
+  }
+
+  /** Spaces at the end do not count, so all get the same length, or else all lose those spaces. */
+  private static List<Expr> alignPadded(List<Expr> operands) {
+    Type first = operands.getFirst().type();
+    List<Expr> fitted =
+        operands.stream()
+            .map(operand ->
+                trimmed(operand) instanceof Expr.Literal(Type _, String text)
+                        && Texts.length(text) <= first.precision()
+                    ? new Expr.Literal(first, first.padded(text))
+                    : operand)
+            .toList();
+    boolean haveOneLength =
+        first.kind() == Type.Kind.CHAR
+            && first.precision() != Type.ANY
+            && Ops.types(fitted).stream().allMatch(first::equals);
+    return haveOneLength ? fitted : operands.stream().map(Operands::trimmed).toList();
+  }
+
+  private static Expr trimmed(Expr text) {
+    return Casts.implicit(
+        text.type().kind() == Type.Kind.CHAR ? text : Casts.implicit(text, Type.CHAR), Type.TEXT);
   }
 
   private static List<Expr> alignExact(List<Expr> operands) {

@@ -36,9 +36,11 @@ public final class Ordering {
       return number.compareTo((BigDecimal) b);
     }
     if (a instanceof String text) {
-      return type.kind() == Type.Kind.JSONB
-          ? JsonText.compare(text, (String) b)
-          : Texts.compare(text, (String) b);
+      return switch (type.kind()) {
+        case JSONB -> JsonText.compare(text, (String) b);
+        case CHAR -> Texts.compare(Texts.unpadded(text), Texts.unpadded((String) b));
+        default -> Texts.compare(text, (String) b);
+      };
     }
     if (a instanceof UUID id) {
       UUID other = (UUID) b;

@@ -4,6 +4,7 @@ import dev.dunlin.core.Interval;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
+import dev.dunlin.expr.value.ByteaText;
 import dev.dunlin.expr.value.DateTimeParser;
 import dev.dunlin.expr.value.DateTimeText;
 import dev.dunlin.expr.value.DecimalText;
@@ -17,6 +18,7 @@ import dev.dunlin.expr.value.IntervalText;
 import dev.dunlin.expr.value.JsonText;
 import dev.dunlin.expr.value.Texts;
 import dev.dunlin.expr.value.Timestamps;
+import dev.dunlin.expr.value.WrittenJson;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.HexFormat;
@@ -41,13 +43,15 @@ public final class TextFormat {
       case SMALLINT, INTEGER, BIGINT -> Integers.parse(type, text);
       case NUMERIC -> DecimalText.parse(type, text);
       case REAL, DOUBLE -> Floats.cell(type, FloatText.parse(type, text));
-      case TEXT, VARCHAR, UNKNOWN -> parseText(type, text);
+      case TEXT, VARCHAR, CHAR, UNKNOWN -> parseText(type, text);
       case UUID -> parseUuid(text);
       case DATE -> DateTimeParser.parse(type, text, zone);
-      case TIMESTAMP, TIMESTAMPTZ ->
-          Timestamps.round(DateTimeParser.parse(type.ofValues(), text, zone), type.precision());
+      case TIME, TIMESTAMP, TIMESTAMPTZ ->
+          Timestamps.round(DateTimeParser.parse(type.ofValues(), text, zone), type);
       case INTERVAL -> IntervalParser.parse(text);
       case JSONB -> JsonText.normalise(text);
+      case JSON -> WrittenJson.checked(text);
+      case BYTEA -> ByteaText.parse(text);
     };
   }
 
@@ -58,7 +62,9 @@ public final class TextFormat {
   public static String format(Type type, Object cell, ZoneId zone) {
     return switch (type.kind()) {
       case BOOLEAN -> (Long) cell == 0 ? "f" : "t";
-      case SMALLINT, INTEGER, BIGINT, TEXT, VARCHAR, UNKNOWN, UUID, JSONB -> cell.toString();
+      case SMALLINT, INTEGER, BIGINT, TEXT, VARCHAR, CHAR, UNKNOWN, UUID, JSON, JSONB, BYTEA ->
+          cell.toString();
+      case TIME -> DateTimeText.formatTimeOfDay((Long) cell);
       case NUMERIC -> Decimals.value(type, cell).toPlainString();
       case REAL, DOUBLE -> FloatText.format(type, Floats.value((Long) cell));
       case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeText.format(type, (Long) cell, zone);

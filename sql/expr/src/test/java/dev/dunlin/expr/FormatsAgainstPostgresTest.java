@@ -51,7 +51,10 @@ class FormatsAgainstPostgresTest {
               case REAL, DOUBLE -> NUMBERS + "|nan|-inf|+Infinity|infinit";
               case DATE, TIMESTAMP, TIMESTAMPTZ -> TIMES;
               case INTERVAL -> INTERVALS;
-              case JSONB -> DOCUMENTS;
+              case JSON, JSONB -> DOCUMENTS;
+              case TIME ->
+                  "|4:05| 04:05:06.7894567 |040506|24:00|24:00:01|23:59:60|12:00 am|4:05 PM|04:05+03|10:61|2027-01-31 01:02:03|2027-02-30 01:02|2027-01-31|noon";
+              case BYTEA -> OTHERS + "|\\x|\\x0A ff|\\x0|\\xzz|\\101\\\\|\\400|\\1|\\";
               default -> OTHERS;
             };
         for (String text : Samples.split(texts)) {

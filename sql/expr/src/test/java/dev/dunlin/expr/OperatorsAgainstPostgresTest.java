@@ -34,7 +34,12 @@ class OperatorsAgainstPostgresTest {
           Type.TIMESTAMP,
           Type.TIMESTAMPTZ,
           Type.INTERVAL,
-          Type.JSONB);
+          Type.JSONB,
+          Type.JSON,
+          Type.TIME,
+          Type.BYTEA,
+          new Type(Type.Kind.CHAR, 2, Type.ANY),
+          new Type(Type.Kind.CHAR, 4, Type.ANY));
 
   private static final List<String> NUMBERS =
       Samples.split("0|-1|3|100000|2.50|58.07|58.075|0.1|1e13|1e30");

@@ -106,6 +106,12 @@ final class Samples {
               "0|-0|1|-1|0.1|0.5|2.5|-3.5|NaN|Infinity|-Infinity|1.7976931348623157e308|5e-324|1e15|1e23|0.0001|9223372036854775808|1798761600.123456");
       case TEXT, UNKNOWN -> TEXTS;
       case VARCHAR -> TEXTS.stream().filter(text -> text.length() <= type.precision()).toList();
+      case CHAR -> split("| |a|a |ab| a|a\t|12|é|😀x");
+      case TIME -> split("00:00|24:00|10:00:05|23:59:59.999999|12:30:00.5|01:00");
+      case BYTEA -> split("|a|abc|é|\\x00|\\x00ff|\\x7f80|\\\\|\\x61");
+      case JSON ->
+          split(
+              "null| true |1.0|1e3|\"a\\u0062\"|[ ]|[1, \"a\" ,null, [ 2.50 ]]|{\"a\": 1, \"a\" : {\"b\" :[true]}, \"b\":\"x\\\"\"}");
       case UUID ->
           split(
               "00000000-0000-0000-0000-000000000000|a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11|7fffffff-0000-0000-8000-000000000000|7fffffff-0000-0000-7000-000000000000");

@@ -26,6 +26,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Random;
 import java.util.function.BiPredicate;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -33,6 +34,13 @@ import java.util.stream.IntStream;
  * on both, and gathers every difference in type, text or SQLSTATE.
  */
 final class Twin implements AutoCloseable {
+  /**
+   * As the manual says, we convert json to jsonb and time to interval wherever those are needed.
+   */
+  private static final Pattern TAKEN_HERE_ALONE =
+      Pattern.compile(
+          "json_\\d|::json\\b|time_\\d+, interval_|interval_\\d+, time_|char_length\\(bytea");
+
   /** Another seed can be tried with {@code -Dseed=N}. */
   static final long SEED = Long.getLong("seed", 1);
 
@@ -144,6 +152,9 @@ final class Twin implements AutoCloseable {
       expression = term.bound().get();
     } catch (SqlException e) {
       note(term.sql(), "!" + e.state(), theirs.getFirst(), excused);
+      return;
+    }
+    if (theirs.getFirst().startsWith("!42") && TAKEN_HERE_ALONE.matcher(term.sql()).find()) {
       return;
     }
     Batch batch = Batch.inserts(columns, ROWS);

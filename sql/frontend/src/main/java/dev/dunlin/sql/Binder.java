@@ -81,7 +81,6 @@ public final class Binder {
   private static Statement bind(
       ParsedStatement statement, BindContext context, Parameters parameters) {
     parameters.declareArrays(statement.arrays);
-    parameters.declareJsonTexts(statement.jsonTexts);
     return SessionZone.within(
         context.zone(),
         () -> {

@@ -42,16 +42,12 @@ public final class ParsedStatement {
   /** The element types of the parameters that its client declared as arrays, by index. */
   final Map<Integer, Type> arrays;
 
-  /** The parameters of type json whose text differs from that of their jsonb value, by index. */
-  final Map<Integer, String> jsonTexts;
-
   /** A long INSERT with only its first row, and all its rows. */
   record Shortened(ParsedStatement statement, LiteralRows rows) {}
 
   /** A long INSERT, which is parsed in full only if its shortened form does not do. */
   ParsedStatement(ParsedStatement oneRow, LiteralRows rows) {
     arrays = Map.of();
-    jsonTexts = Map.of();
     shortened = Optional.of(new Shortened(oneRow, rows));
     text = rows.within(oneRow.text);
     heapBytes = oneRow.heapBytes + 2 * rows.heapBytes();
@@ -65,7 +61,6 @@ public final class ParsedStatement {
   /** The last token is the semicolon or EOF. */
   ParsedStatement(List<Token> tokens) {
     arrays = Map.of();
-    jsonTexts = Map.of();
     shortened = Optional.empty();
     text = Tokens.text(tokens.getFirst(), tokens.get(tokens.size() - 2));
     heapBytes = heapBytes(tokens.getFirst(), tokens.size());
@@ -96,7 +91,6 @@ public final class ParsedStatement {
   /** The statement inside a PREPARE. */
   ParsedStatement(StatementContext inner) {
     arrays = Map.of();
-    jsonTexts = Map.of();
     shortened = Optional.empty();
     text = Tokens.text(inner.getStart(), inner.getStop());
     heapBytes = heapBytes(inner.getStart(), inner.getSourceInterval().length());
@@ -111,9 +105,7 @@ public final class ParsedStatement {
   }
 
   /** Each token holds the whole text that it came from. */
-  private ParsedStatement(
-      ParsedStatement same, Map<Integer, Type> arrays, Map<Integer, String> jsonTexts) {
-    this.jsonTexts = jsonTexts;
+  private ParsedStatement(ParsedStatement same, Map<Integer, Type> arrays) {
     this.arrays = arrays;
     shortened = same.shortened;
     text = same.text;
@@ -127,12 +119,7 @@ public final class ParsedStatement {
 
   /** An array's value is held as its text, so the statement carries the type of its elements. */
   public ParsedStatement withArrays(Map<Integer, Type> elementsByIndex) {
-    return new ParsedStatement(this, elementsByIndex, jsonTexts);
-  }
-
-  /** A json parameter is held as jsonb, so for one run the statement carries its text too. */
-  public ParsedStatement withJsonTexts(Map<Integer, String> textsByIndex) {
-    return textsByIndex.isEmpty() ? this : new ParsedStatement(this, arrays, textsByIndex);
+    return new ParsedStatement(this, elementsByIndex);
   }
 
   private static long heapBytes(Token any, int tokenCount) {

@@ -199,7 +199,7 @@ final class TableBinder {
             shown + " appears twice in primary key constraint");
       }
       Type type = fields.get(place).type();
-      if (!Equality.isCanonical(type)) {
+      if (!Equality.isCanonical(type) || type.isJson()) {
         // Keys are placed and found by their bits, so 1.0 and 1.00 would be two keys.
         String scale = type.kind() == Type.Kind.NUMERIC ? " with no scale" : "";
         throw Errors.unsupported(column, "a primary key of type " + type.sqlName() + scale);

@@ -7,7 +7,6 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.SessionZone;
-import dev.dunlin.expr.value.Types;
 import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.LocalEventTime;
 import dev.dunlin.plan.Relation;
@@ -104,17 +103,7 @@ final class TableColumns {
           .ifPresent(time -> Parameters.of(binding).learnEventTime(parameter, time));
     }
     Field column = table.fields().get(place);
-    Parameters parameters = Parameters.of(binding);
-    Expr given = parameters.asWritten(value, column.type());
-    // It may be a json parameter that has come by a longer way, and lost its text.
-    if (parameters.hasLooseJson()
-        && given.type().equals(Type.JSONB)
-        && Types.isText(column.type())) {
-      throw Errors.unsupported(
-              node, "computed JSON for a text column, beside a parameter of type json")
-          .withDetail("Pass the parameter as text or as jsonb.");
-    }
-    return assign(given, column, node, binding, () -> fit(given, table, place));
+    return assign(value, column, node, binding, () -> fit(value, table, place));
   }
 
   /** A value as it goes into a column, which may be an event time with a zone of its own. */

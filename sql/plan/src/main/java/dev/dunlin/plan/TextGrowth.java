@@ -85,7 +85,7 @@ public final class TextGrowth {
     if (!(expression instanceof Expr.Call call)) {
       return expression;
     }
-    boolean mayBeLong = isText(call.type()) || isUnboundedNumber(call.type());
+    boolean mayBeLong = call.type().heldAsString() || isUnboundedNumber(call.type());
     boolean chooses = mayBeLong && CHOOSING.contains(call.function());
     List<Expr> arguments =
         call.arguments().stream()
@@ -103,11 +103,11 @@ public final class TextGrowth {
   private boolean multiplies(Expr.Call call) {
     String name = call.function();
     List<Expr> arguments = call.arguments();
-    if (isText(call.type())) {
+    if (call.type().heldAsString()) {
       return MULTIPLYING.contains(name);
     }
     return RAISING.contains(name)
-        || (name.equals(Ops.CAST) && isText(arguments.getFirst().type()))
+        || (name.equals(Ops.CAST) && arguments.getFirst().type().heldAsString())
         || (PADDING.contains(name)
             && arguments.size() == 2
             && !(arguments.getLast() instanceof Expr.Literal(Type _, Long places)
@@ -121,11 +121,5 @@ public final class TextGrowth {
 
   private static boolean isUnboundedNumber(Type type) {
     return type.kind() == Type.Kind.NUMERIC && type.precision() == Type.ANY;
-  }
-
-  private static boolean isText(Type type) {
-    return type.kind() == Type.Kind.TEXT
-        || type.kind() == Type.Kind.VARCHAR
-        || type.kind() == Type.Kind.JSONB;
   }
 }

@@ -61,7 +61,9 @@ sealed interface Comparison {
       case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ, TEXT, VARCHAR, UUID ->
           true;
       case NUMERIC -> type.heldAsLong();
-      case REAL, DOUBLE, INTERVAL, JSONB, UNKNOWN -> false;
+      case TIME, BYTEA -> true;
+      case CHAR -> type.precision() != Type.ANY;
+      case REAL, DOUBLE, INTERVAL, JSON, JSONB, UNKNOWN -> false;
     };
   }
 }

@@ -73,7 +73,9 @@ public sealed interface Step {
     if (type.heldAsLong()) {
       return Type.BIGINT;
     }
-    return type.kind() == Type.Kind.VARCHAR ? Type.TEXT : Type.of(type.kind());
+    return type.kind() == Type.Kind.VARCHAR || type.kind() == Type.Kind.CHAR
+        ? Type.TEXT
+        : Type.of(type.kind());
   }
 
   static <T> List<T> concat(List<T> first, List<T> second) {

@@ -75,7 +75,8 @@ class JdbcTest {
       PreparedStatement computed =
           db.prepareStatement("UPDATE bodies SET body = CASE WHEN id = 1 THEN ? END");
       computed.setObject(1, json);
-      assertThatThrownBy(computed::executeUpdate).hasMessageContaining("computed JSON");
+      computed.executeUpdate();
+      assertThat(SqlCluster.rows(db, "SELECT body FROM bodies WHERE id = 1")).containsExactly(text);
     }
   }
 

@@ -18,7 +18,8 @@ import java.util.stream.IntStream;
  * @param columns those that the statement fills, in its order
  */
 record CopyHeader(Relation.Table table, List<Field> columns, CopyOptions options) {
-  private static final List<Type.Kind> TEXTS = List.of(Type.Kind.TEXT, Type.Kind.VARCHAR);
+  private static final List<Type.Kind> TEXTS =
+      List.of(Type.Kind.TEXT, Type.Kind.VARCHAR, Type.Kind.CHAR);
 
   void check(RawRow row) {
     List<String> found =

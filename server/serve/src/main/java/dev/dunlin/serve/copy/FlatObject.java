@@ -1,7 +1,6 @@
 package dev.dunlin.serve.copy;
 
 import dev.dunlin.core.Field;
-import dev.dunlin.core.Type;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -36,7 +35,7 @@ final class FlatObject {
       names[c] =
           (taken.add(columns.get(c).name()) ? columns.get(c).name() : "\0")
               .getBytes(StandardCharsets.UTF_8);
-      holdsJson[c] = columns.get(c).type().kind() == Type.Kind.JSONB;
+      holdsJson[c] = columns.get(c).type().isJson();
     }
   }
 

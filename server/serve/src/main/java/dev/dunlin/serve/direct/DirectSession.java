@@ -464,7 +464,7 @@ public final class DirectSession {
     List<Column> columns = new ArrayList<>(rows.columns());
     for (int c = 0; c < columns.size(); c++) {
       Type type = table.fields().get(c).type();
-      if (type.kind() == Type.Kind.JSONB || type.hasTimePrecision()) {
+      if (type.isJson() || type.hasTimePrecision()) {
         ColumnBuilder cells = new ColumnBuilder(type, rows.size());
         for (int row = 0; row < rows.size(); row++) {
           cells.add(
@@ -483,7 +483,7 @@ public final class DirectSession {
   /** The client orders its writes by their keys, so two of those must not become one here. */
   private static long rounded(long micros, Relation.Table table, int column) {
     Field field = table.fields().get(column);
-    long rounded = Timestamps.round(micros, field.type().precision());
+    long rounded = Timestamps.round(micros, field.type());
     if (rounded != micros && table.primaryKey().contains(column)) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER,

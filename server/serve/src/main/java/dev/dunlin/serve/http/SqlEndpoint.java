@@ -114,7 +114,7 @@ final class SqlEndpoint {
       return null;
     }
     String text;
-    if (type.kind() == Type.Kind.JSONB || value.isObject()) {
+    if (type.isJson() || value.isObject()) {
       text = value.toString();
     } else if (value.isArray()) {
       text =

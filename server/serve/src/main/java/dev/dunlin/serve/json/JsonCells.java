@@ -23,6 +23,8 @@ public final class JsonCells {
       case BOOLEAN -> out.writeBoolean((Long) cell != 0);
       case SMALLINT, INTEGER, BIGINT -> out.writeNumber((long) (Long) cell);
       case NUMERIC, REAL, DOUBLE -> writeNumber(TextFormat.format(type, cell, zone), out);
+      // A row must stay on one line. In valid JSON, a line break is never within a string.
+      case JSON -> out.writeRawValue(((String) cell).replace('\n', ' ').replace('\r', ' '));
       case JSONB -> out.writeRawValue((String) cell);
       case TIMESTAMP, TIMESTAMPTZ -> out.writeString(iso(TextFormat.format(type, cell, zone)));
       default -> out.writeString(TextFormat.format(type, cell, zone));

@@ -178,7 +178,7 @@ public final class JsonRow {
     if (spelled != null) {
       return spelled;
     }
-    return token == JsonToken.VALUE_STRING && field.type().kind() == Type.Kind.JSONB
+    return token == JsonToken.VALUE_STRING && field.type().isJson()
         ? quoted(texts[column])
         : texts[column];
   }

@@ -1,11 +1,13 @@
 package dev.dunlin.serve.kafka;
 
+import dev.dunlin.core.ByteaCells;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.Interval;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.TextFormat;
+import dev.dunlin.expr.value.ByteaText;
 import dev.dunlin.expr.value.Timestamps;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Option;
@@ -64,13 +66,14 @@ final class ConnectValues {
                 default -> null;
               };
           case DATE -> token == JsonToken.VALUE_NUMBER_INT ? date(given) : null;
-          case INTERVAL ->
+          case BYTEA -> throw bytesInDoubt();
+          case INTERVAL, TIME ->
               switch (token) {
                 case VALUE_NUMBER_INT -> span(whole(given), units.spanUnit(column, whole(given)));
                 case VALUE_NUMBER_FLOAT -> given + " microseconds";
                 default -> null;
               };
-          case JSONB -> given;
+          case JSON, JSONB -> given;
           default -> times.text(column, token, given);
         };
   }
@@ -161,8 +164,25 @@ final class ConnectValues {
       case "MicroTime", "MicroDuration" -> (_, _, given) -> span(whole(given), "micros");
       case "NanoTime", "NanoDuration" -> (_, _, given) -> span(whole(given), "nanos");
       case "Json" -> (_, _, given) -> given;
-      default -> JsonRow.Spelling.PLAIN;
+      default -> {
+        boolean isBytes = field.path("type").asString("").equals("bytes");
+        yield (column, _, given) -> column.type().equals(Type.BYTEA) ? bytes(isBytes, given) : null;
+      }
     };
+  }
+
+  private static String bytes(boolean isBase64, String given) {
+    if (!isBase64) {
+      throw bytesInDoubt();
+    }
+    return ByteaCells.of(ByteaText.decode(given, "base64"));
+  }
+
+  private static SqlException bytesInDoubt() {
+    return new SqlException(
+            SqlState.INVALID_TEXT, "the record has no schema that says how these bytes are written")
+        .withDetail(
+            "Have the connector send schemas, with binary.handling.mode = bytes, or use a TEXT column.");
   }
 
   /** 1234 is good base64 too, and base64 does not say its scale. A point settles it. */

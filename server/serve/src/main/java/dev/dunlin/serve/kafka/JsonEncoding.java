@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.Field;
-import dev.dunlin.core.Type;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.serve.json.JsonCells;
 import dev.dunlin.serve.json.JsonRow;
@@ -59,8 +58,7 @@ final class JsonEncoding implements SinkEncoding {
       writeCells(rows, row, key);
       // JSON's null and SQL's NULL are written alike, and are two keys.
       for (int c : key) {
-        if (fields.get(c).type().kind() == Type.Kind.JSONB
-            && "null".equals(rows.column(c).cell(row))) {
+        if (fields.get(c).type().isJson() && "null".equals(rows.column(c).cell(row))) {
           json.writeBooleanProperty("_json_null:" + fields.get(c).name(), true);
         }
       }

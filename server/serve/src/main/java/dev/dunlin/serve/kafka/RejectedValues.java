@@ -144,7 +144,7 @@ final class RejectedValues {
     Type type = table.types().get(column);
     return !table.primaryKey().contains(column)
         && !type.heldAsLong()
-        && (type.kind() == Type.Kind.JSONB || value.getBytes(UTF_8).length > INLINE_BYTES_MAX);
+        && (type.isJson() || value.getBytes(UTF_8).length > INLINE_BYTES_MAX);
   }
 
   /** A long value is cut off among the rejects. */

@@ -21,10 +21,8 @@ import dev.dunlin.sql.ParsedStatement;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -76,17 +74,13 @@ final class ExtendedQuery {
     String portalName = message.readString();
     String statementName = message.readString();
     Prepared prepared = session.statements().get(statementName);
-    Map<Integer, String> jsonTexts = new TreeMap<>();
-    List<Expr.Literal> values = readParameters(message, prepared, jsonTexts);
+
+    List<Expr.Literal> values = readParameters(message, prepared);
     Formats formats = Formats.read(message);
     message.end();
     session.portals().makeRoomFor(portalName);
-    Command command =
-        prepared.command() instanceof Command.Parsed(ParsedStatement parsed)
-            ? new Command.Parsed(parsed.withJsonTexts(jsonTexts))
-            : prepared.command();
-    long valueBytes =
-        Prepared.bytesOf(values) + 2 * jsonTexts.values().stream().mapToLong(String::length).sum();
+    Command command = prepared.command();
+    long valueBytes = Prepared.bytesOf(values);
     Supplier<Portal> binding = () -> command.bind(session, values, formats);
     Portal portal = binding.get();
     // A client that gives a format for each column has learned of the columns in some other way.
@@ -177,9 +171,7 @@ final class ExtendedQuery {
     return kind == 'S';
   }
 
-  /** {@code jsonTexts} gets the text of each json parameter whose value does not keep it. */
-  private List<Expr.Literal> readParameters(
-      Message message, Prepared prepared, Map<Integer, String> jsonTexts) {
+  private List<Expr.Literal> readParameters(Message message, Prepared prepared) {
     List<Type> types = prepared.parameters();
     Formats formats = Formats.read(message);
     int count = message.readShort();
@@ -207,12 +199,6 @@ final class ExtendedQuery {
                     formats.isBinary(place),
                     session.zone());
         values.add(new Expr.Literal(type, cell));
-        if (value != null && prepared.oids().get(place) == PgType.JSON_OID) {
-          String text = Utf8.decode(value, 0, value.length);
-          if (!text.equals(cell)) {
-            jsonTexts.put(place, text);
-          }
-        }
       } catch (SqlException error) {
         throw FailedRepeat.ofParameter(
             error.withContext("parameter $" + (place + 1)), session, prepared.command());

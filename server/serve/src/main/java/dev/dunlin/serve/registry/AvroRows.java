@@ -1,5 +1,6 @@
 package dev.dunlin.serve.registry;
 
+import dev.dunlin.core.ByteaCells;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
@@ -98,7 +99,9 @@ public final class AvroRows {
       case TIMESTAMPTZ ->
           LogicalTypes.timestampMicros().addToSchema(Schema.create(Schema.Type.LONG));
       case UUID -> LogicalTypes.uuid().addToSchema(Schema.create(Schema.Type.STRING));
-      case JSONB -> {
+      case TIME -> LogicalTypes.timeMicros().addToSchema(Schema.create(Schema.Type.LONG));
+      case BYTEA -> Schema.create(Schema.Type.BYTES);
+      case JSON, JSONB -> {
         Schema text = Schema.create(Schema.Type.STRING);
         text.addProp(LogicalValues.CONNECT_NAME, LogicalValues.JSON);
         yield text;
@@ -116,7 +119,8 @@ public final class AvroRows {
     return switch (type.kind()) {
       case BOOLEAN -> (Long) cell != 0;
       case SMALLINT, INTEGER, DATE -> Math.toIntExact((Long) cell);
-      case BIGINT, TIMESTAMP, TIMESTAMPTZ -> cell;
+      case BIGINT, TIME, TIMESTAMP, TIMESTAMPTZ -> cell;
+      case BYTEA -> ByteBuffer.wrap(ByteaCells.bytes((String) cell));
       case REAL -> Float.valueOf(TextFormat.format(type, cell));
       case DOUBLE -> Double.valueOf(TextFormat.format(type, cell));
       default -> TextFormat.format(type, cell);

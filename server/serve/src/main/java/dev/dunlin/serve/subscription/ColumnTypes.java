@@ -30,6 +30,7 @@ final class ColumnTypes {
         .findFirst()
         .map(kind ->
             switch (kind) {
+              case CHAR -> PgType.BPCHAR.modified(modifier);
               case VARCHAR -> packed < 0 ? Type.TEXT : Type.varchar(packed);
               // A scale that is negative or over the precision fits only the plain type.
               case NUMERIC ->
@@ -51,8 +52,9 @@ final class ColumnTypes {
 
   private static boolean isWithin(Type given, Type local) {
     if (given.kind() != local.kind()) {
-      return INTEGERS.contains(given.kind())
-          && INTEGERS.indexOf(given.kind()) < INTEGERS.indexOf(local.kind());
+      return (given.equals(Type.JSON) && local.equals(Type.JSONB))
+          || (INTEGERS.contains(given.kind())
+              && INTEGERS.indexOf(given.kind()) < INTEGERS.indexOf(local.kind()));
     }
     // A text that is too long or a number that is too large is an error when it comes.
     return given.kind() != Type.Kind.NUMERIC

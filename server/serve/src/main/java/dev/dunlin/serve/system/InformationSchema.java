@@ -6,6 +6,7 @@ import static dev.dunlin.serve.system.Describing.SCHEMA;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.value.Timestamps;
+import dev.dunlin.expr.value.Types;
 import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.serve.wire.PgType;
@@ -96,8 +97,7 @@ record InformationSchema(PostgresCatalog of, CatalogRows rows) {
           .set("is_nullable", yesOrNo(field.nullable()))
           .set("data_type", type.sqlName())
           .set(
-              "character_maximum_length",
-              type.kind() == Type.Kind.VARCHAR ? unlessAny(type.precision()) : null)
+              "character_maximum_length", Types.isString(type) ? unlessAny(type.precision()) : null)
           .set("numeric_precision", precision(type))
           .set("numeric_scale", scale(type))
           .set("datetime_precision", timeDigits(type))
@@ -113,7 +113,7 @@ record InformationSchema(PostgresCatalog of, CatalogRows rows) {
   private static @Nullable Integer timeDigits(Type type) {
     return switch (type.kind()) {
       case DATE -> 0;
-      case TIMESTAMP, TIMESTAMPTZ, INTERVAL ->
+      case TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL ->
           type.hasTimePrecision() ? type.precision() : Timestamps.MICROSECOND_DIGITS;
       default -> null;
     };

@@ -28,14 +28,16 @@ public enum PgType {
   TIMESTAMPTZ(1184, 1185, Type.Kind.TIMESTAMPTZ, 8),
   INTERVAL(1186, 1187, Type.Kind.INTERVAL, 16),
   JSONB(3802, 3807, Type.Kind.JSONB, -1),
+  JSON(114, 199, Type.Kind.JSON, -1),
+  BPCHAR(1042, 1014, Type.Kind.CHAR, -1),
+  TIME(1083, 1183, Type.Kind.TIME, 8),
+  BYTEA(17, 1001, Type.Kind.BYTEA, -1),
   /** The catalog's type for names. We hold it as text. */
   NAME(19, 1003, Type.Kind.TEXT, 64),
   /** The catalog's type for the numbers of its objects. We hold it as an integer. */
   OID(26, 1028, Type.Kind.INTEGER, 4);
 
   private static final int UNSPECIFIED_OID = 0;
-  public static final int JSON_OID = 114;
-  static final int BPCHAR_OID = 1042;
   private static final int UNKNOWN_OID = 705;
   private static final int MODIFIER_OFFSET = 4;
   private static final Map<Integer, PgType> BY_ARRAY_OID =
@@ -86,8 +88,6 @@ public enum PgType {
   public static Type declared(int oid) {
     return switch (oid) {
       case UNSPECIFIED_OID, UNKNOWN_OID -> Type.UNKNOWN;
-      case BPCHAR_OID -> Type.TEXT;
-      case JSON_OID -> Type.JSONB;
       default ->
           find(oid)
               .or(() -> elementOf(oid).map(_ -> TEXT))
@@ -105,21 +105,21 @@ public enum PgType {
     }
     return switch (type.kind()) {
       case NUMERIC -> ((type.precision() << 16) | type.scale()) + MODIFIER_OFFSET;
-      case VARCHAR -> type.precision() + MODIFIER_OFFSET;
-      case TIMESTAMP, TIMESTAMPTZ -> type.precision();
+      case VARCHAR, CHAR -> type.precision() + MODIFIER_OFFSET;
+      case TIME, TIMESTAMP, TIMESTAMPTZ -> type.precision();
       default -> -1;
     };
   }
 
   /** The opposite of {@link #modifier}. */
   public Type modified(int modifier) {
-    if (modifier >= 0 && (this == TIMESTAMP || this == TIMESTAMPTZ)) {
+    if (modifier >= 0 && (this == TIME || this == TIMESTAMP || this == TIMESTAMPTZ)) {
       return new Type(kind, modifier, Type.ANY);
     }
     int packed = modifier - MODIFIER_OFFSET;
     return switch (packed < 0 ? TEXT : this) {
       case NUMERIC -> Type.numeric(packed >> 16, packed & 0xFFFF);
-      case VARCHAR -> Type.varchar(packed);
+      case VARCHAR, BPCHAR -> new Type(kind, packed, Type.ANY);
       default -> type();
     };
   }
@@ -143,7 +143,7 @@ public enum PgType {
       case DOUBLE -> "N";
       case TEXT -> "S";
       case TIMESTAMPTZ -> "D";
-      case INTERVAL -> "T";
+      case INTERVAL -> this == TIME ? "D" : "T";
       default -> "U";
     };
   }

@@ -5,7 +5,6 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.ArrayText;
 import dev.dunlin.expr.BinaryFormat;
 import dev.dunlin.expr.TextFormat;
-import dev.dunlin.expr.value.Texts;
 import dev.dunlin.sql.syntax.Limits;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -22,11 +21,7 @@ public final class WireValues {
 
   /** The cell for a parameter, for which the client declared the type {@code oid}. */
   public static Object parse(int oid, Type type, byte[] value, boolean binary, ZoneId zone) {
-    if (oid == PgType.BPCHAR_OID) {
-      // Its padding does not count, and goes when it becomes text.
-      return TextFormat.parse(type, Texts.trimEnd(Utf8.decode(value, 0, value.length), " "));
-    }
-    if (!binary || oid == PgType.JSON_OID) {
+    if (!binary) {
       return TextFormat.parse(type, Utf8.decode(value, 0, value.length), zone);
     }
     return PgType.elementOf(oid)

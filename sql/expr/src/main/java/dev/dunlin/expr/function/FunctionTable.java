@@ -31,6 +31,9 @@ public final class FunctionTable {
     CalendarFunctions.addTo(table);
     JsonFunctions.addTo(table);
     JsonBuilders.addTo(table);
+    WrittenJsonFunctions.addTo(table);
+    ByteaFunctions.addTo(table);
+    TimeOfDayFunctions.addTo(table);
     PlanFunctions.addTo(table);
     return table;
   }

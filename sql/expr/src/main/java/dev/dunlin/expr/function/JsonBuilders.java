@@ -51,7 +51,7 @@ final class JsonBuilders {
   private static void checkDocuments(Arguments row) {
     Texts.checkMadeLength(
         IntStream.range(0, row.count())
-            .filter(at -> row.type(at).equals(JSONB) && !row.isNull(at))
+            .filter(at -> row.type(at).isJson() && !row.isNull(at))
             .mapToLong(at -> row.text(at).length())
             .sum());
   }
@@ -80,7 +80,7 @@ final class JsonBuilders {
     if (Floats.isFloat(type) && !row.isNull(at) && !Meaning.FORMAT_5.applies()) {
       return TextFormat.format(type, row.cell(at));
     }
-    return type.equals(JSONB) ? null : value(row, at).asText();
+    return type.isJson() ? null : value(row, at).asText();
   }
 
   private static Json value(Arguments row, int at) {
@@ -93,7 +93,7 @@ final class JsonBuilders {
       return new Json.Decimal(Decimals.bounded(new BigDecimal(text)));
     }
     return switch (type.kind()) {
-      case JSONB -> row.json(at);
+      case JSON, JSONB -> row.json(at);
       case BOOLEAN -> new Json.Truth(row.whole(at) != 0);
       case TIMESTAMP, TIMESTAMPTZ ->
           new Json.Text(text.replaceFirst(" ", "T").replace("+00", "+00:00"));

@@ -93,7 +93,7 @@ final class JsonFunctions {
     return value;
   }
 
-  private static boolean isIndex(String step) {
+  static boolean isIndex(String step) {
     return step.matches(Meaning.FORMAT_5.applies() ? "[-+]?[0-9]{1,10}" : "\\s*[-+]?[0-9]{1,10}");
   }
 

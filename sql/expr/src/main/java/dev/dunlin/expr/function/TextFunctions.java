@@ -8,6 +8,7 @@ import static dev.dunlin.core.Type.UNKNOWN;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
+import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.TextFormat;
 import dev.dunlin.expr.kernel.Arguments;
@@ -51,6 +52,7 @@ final class TextFunctions {
         .define("ascii", TEXT)
         .returns(INTEGER, row -> row.text(0).isEmpty() ? 0 : row.text(0).codePointAt(0))
         .neverFails();
+    table.define(Casts.PADDED_TEXT, Type.CHAR).returns(TEXT, row -> row.text(0)).neverFails();
     table.define("md5", TEXT).returns(TEXT, row -> Texts.md5(row.text(0))).neverFails();
   }
 

@@ -165,8 +165,7 @@ final class TimeFunctions {
         .returns(TIMESTAMPTZ, row -> Timestamps.ofEpochSeconds(row.real(0)));
   }
 
-  private static void extracting(
-      FunctionTable table, Type type, Function<Arguments, BigDecimal> field) {
+  static void extracting(FunctionTable table, Type type, Function<Arguments, BigDecimal> field) {
     table.define("extract", TEXT, type).returns(TimeFunctions::fieldType, field::apply);
     table.define("date_part", TEXT, type).returns(DOUBLE, row -> field.apply(row).doubleValue());
   }

@@ -30,6 +30,7 @@ public final class Conversions {
           Types.isText(from)
               && (to.precision() == Type.ANY
                   || (from.precision() != Type.ANY && from.precision() <= to.precision()));
+      case CHAR -> Types.isString(from) && to.precision() == Type.ANY;
       case TIMESTAMP, TIMESTAMPTZ -> Types.isTimestamp(from);
       default -> false;
     };
@@ -56,10 +57,10 @@ public final class Conversions {
       return false;
     }
     return switch (to.kind()) {
-      case TEXT, VARCHAR -> to.precision() != Type.ANY;
+      case TEXT, VARCHAR, CHAR -> to.precision() != Type.ANY;
       case REAL, DOUBLE -> !(Types.isExact(from) && from.heldAsLong());
       case BOOLEAN -> !Integers.isInteger(from);
-      case DATE -> !Types.isTimestamp(from);
+      case DATE, TIME -> !Types.isTimestamp(from);
       default -> true;
     };
   }
@@ -69,10 +70,13 @@ public final class Conversions {
     if (from.equals(to)) {
       return cell;
     }
-    if (Types.isText(from) || from.kind() == Type.Kind.UNKNOWN) {
+    if (from.kind() == Type.Kind.CHAR && Types.isText(to)) {
+      return Texts.fit(to, Texts.unpadded((String) cell));
+    }
+    if (Types.isString(from) || from.kind() == Type.Kind.UNKNOWN) {
       return TextFormat.parse(to, (String) cell);
     }
-    if (Types.isText(to)) {
+    if (Types.isString(to)) {
       // A boolean is the one type whose cast to text is not its output form.
       return Texts.fit(
           to,
@@ -88,8 +92,15 @@ public final class Conversions {
         case REAL, DOUBLE -> fromFloat(from, to, Floats.value((Long) cell));
         case DATE -> Timestamps.ofDate((Long) cell);
         case TIMESTAMP, TIMESTAMPTZ ->
-            to.kind() == Type.Kind.DATE ? Timestamps.date((Long) cell) : cell;
-        case JSONB -> fromJson(to, JsonText.parseTop((String) cell));
+            switch (to.kind()) {
+              case DATE -> Timestamps.date((Long) cell);
+              case TIME -> Timestamps.timeOfDay((Long) cell);
+              default -> cell;
+            };
+        case TIME -> new Interval(0, 0, (Long) cell);
+        case INTERVAL -> Timestamps.timeOfDay(((Interval) cell).micros());
+        case JSON -> JsonText.normalise((String) cell);
+        case JSONB -> to.equals(Type.JSON) ? cell : fromJson(to, JsonText.parseTop((String) cell));
         default -> throw new IllegalArgumentException("no conversion from " + from + " to " + to);
       };
     } catch (ArithmeticException _) {
@@ -102,7 +113,7 @@ public final class Conversions {
     if (cell instanceof String text) {
       return TextFormat.parse(to, text, zone);
     }
-    if (Types.isText(to)) {
+    if (Types.isString(to)) {
       return Texts.fit(to, TextFormat.format(from, cell, zone));
     }
     return to.kind() == Type.Kind.TIMESTAMPTZ
@@ -158,6 +169,7 @@ public final class Conversions {
     return switch (type.kind()) {
       case REAL, DOUBLE, INTERVAL, JSONB -> false;
       case NUMERIC -> type.scale() != Type.ANY;
+      case CHAR -> type.precision() != Type.ANY;
       default -> true;
     };
   }
@@ -171,6 +183,7 @@ public final class Conversions {
       case Long bits -> Floats.value(bits) == 0 ? 0L : bits;
       case BigDecimal number -> Decimals.trimScale(number);
       case Interval span -> Intervals.canonical(span);
+      case String text when type.kind() == Type.Kind.CHAR -> Texts.unpadded(text);
       default -> JsonText.canonical((String) cell);
     };
   }

@@ -27,6 +27,8 @@ public final class DateTimeParser {
           |aug|august|sept?|september|oct|october|nov|november|dec|december)[+\\d].*|[ap]m-\\d.*\
           """);
 
+  private static final Pattern DATE_FIRST = Pattern.compile("\\s*\\d{3,}[-/]\\d+[-/]");
+
   private final Type type;
   private final String text;
   private int at;
@@ -73,6 +75,9 @@ public final class DateTimeParser {
 
   private long read(ZoneId assumed) {
     skipSpace();
+    if (type.kind() == Type.Kind.TIME) {
+      return readTimeOfDay();
+    }
     if (!Texts.isDigit(peek())) {
       return readSpecial();
     }
@@ -97,6 +102,20 @@ public final class DateTimeParser {
     } catch (SqlException | ArithmeticException _) {
       throw outOfRange();
     }
+  }
+
+  /** A date before it and a zone after it are checked, and ignored. */
+  private long readTimeOfDay() {
+    if (DATE_FIRST.matcher(text).lookingAt()) {
+      readDate();
+      var _ = Timestamps.makeDate(year, month, day);
+      skipSpace();
+    }
+    readTime();
+    for (skipSpace(); at < text.length(); skipSpace()) {
+      readSuffix();
+    }
+    return time;
   }
 
   private long readSpecial() {

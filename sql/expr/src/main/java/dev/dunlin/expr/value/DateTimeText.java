@@ -32,6 +32,12 @@ public final class DateTimeText {
     return (year > 0 ? out : out.append(" BC")).toString();
   }
 
+  public static String formatTimeOfDay(long micros) {
+    StringBuilder out = new StringBuilder();
+    appendClock(out, micros);
+    return out.toString();
+  }
+
   /** Appends the size of a time as hours, minutes, seconds and any fraction, with no sign. */
   static void appendClock(StringBuilder out, long micros) {
     pad(out, Math.abs(micros / Timestamps.HOUR), 2);

@@ -17,7 +17,7 @@ public final class Errors {
   /** A computed value does not fit its type. */
   public static SqlException outOfRange(Type type) {
     return switch (type.kind()) {
-      case DATE, INTERVAL ->
+      case DATE, TIME, INTERVAL ->
           new SqlException(SqlState.DATETIME_OUT_OF_RANGE, type.sqlName() + " out of range");
       case TIMESTAMP, TIMESTAMPTZ ->
           new SqlException(SqlState.DATETIME_OUT_OF_RANGE, "timestamp out of range");
@@ -32,7 +32,7 @@ public final class Errors {
   public static SqlException invalidText(Type type, String text) {
     String state =
         switch (type.kind()) {
-          case DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> SqlState.INVALID_DATETIME;
+          case DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> SqlState.INVALID_DATETIME;
           default -> SqlState.INVALID_TEXT;
         };
     String name = type.kind() == Type.Kind.TIMESTAMP ? "timestamp" : type.sqlName();

@@ -81,6 +81,14 @@ public final class Extraction {
     };
   }
 
+  public static BigDecimal ofTimeOfDay(String name, long micros) {
+    DateField field = DateField.named(name, Type.TIME);
+    if (!field.isWithinDay() && field != DateField.EPOCH) {
+      throw DateField.unsupported(name, Type.TIME);
+    }
+    return field.isWithinDay() ? ofTime(field, micros) : BigDecimal.valueOf(micros, 6);
+  }
+
   private static BigDecimal ofTime(DateField field, long micros) {
     return switch (field) {
       case HOUR -> BigDecimal.valueOf(micros / Timestamps.HOUR);

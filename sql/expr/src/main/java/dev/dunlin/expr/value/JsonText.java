@@ -138,7 +138,7 @@ public final class JsonText {
     }
   }
 
-  private static <T> T whole(String text, Function<JsonParser, T> reading) {
+  static <T extends @Nullable Object> T whole(String text, Function<JsonParser, T> reading) {
     try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), text)) {
       T value = reading.apply(parser);
       if (parser.nextToken() != null) {
@@ -333,7 +333,7 @@ public final class JsonText {
     out.append('"');
   }
 
-  private static SqlException invalid() {
+  static SqlException invalid() {
     return new SqlException(SqlState.INVALID_TEXT, "invalid input syntax for type json");
   }
 

@@ -32,15 +32,23 @@ public final class Texts {
   /** Text as a column of this type holds it. Only spaces may be cut from its end. */
   public static String fit(Type type, String text) {
     if (type.precision() == Type.ANY || text.length() <= type.precision()) {
-      return text;
+      return type.padded(text);
     }
     String kept = left(text, type.precision());
     if (!text.chars().skip(kept.length()).allMatch(character -> character == ' ')) {
       throw new SqlException(
-          SqlState.STRING_TOO_LONG,
-          "value too long for type character varying(" + type.precision() + ")");
+          SqlState.STRING_TOO_LONG, "value too long for type " + Types.fullName(type));
     }
-    return kept;
+    return type.padded(kept);
+  }
+
+  /** A CHAR without the spaces at its end, which do not count. */
+  public static String unpadded(String text) {
+    int end = text.length();
+    while (end > 0 && text.charAt(end - 1) == ' ') {
+      end--;
+    }
+    return text.substring(0, end);
   }
 
   public static int length(String text) {
@@ -179,12 +187,14 @@ public final class Texts {
   }
 
   public static String md5(String text) {
+    return HexFormat.of().formatHex(digest("MD5", text.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  public static byte[] digest(String algorithm, byte[] bytes) {
     try {
-      return HexFormat.of()
-          .formatHex(
-              MessageDigest.getInstance("MD5").digest(text.getBytes(StandardCharsets.UTF_8)));
+      return MessageDigest.getInstance(algorithm).digest(bytes);
     } catch (NoSuchAlgorithmException _) {
-      throw SqlException.notSupported("md5 on this Java runtime");
+      throw SqlException.notSupported(algorithm + " on this Java runtime");
     }
   }
 

@@ -60,7 +60,7 @@ public final class Timestamps {
     return Math.floorDiv(micros, DAY);
   }
 
-  static long timeOfDay(long micros) {
+  public static long timeOfDay(long micros) {
     return Math.floorMod(micros, DAY);
   }
 
@@ -139,5 +139,20 @@ public final class Timestamps {
     long unit = Decimals.powerOfTen(MICROSECOND_DIGITS - decimals);
     long half = micros < POSTGRES_EPOCH_DAY * DAY ? unit / 2 - 1 : unit / 2;
     return checked(Math.floorDiv(micros + half, unit) * unit);
+  }
+
+  /** A time or a timestamp, with no more decimals than its type has. */
+  public static long round(long micros, Type type) {
+    return type.kind() == Type.Kind.TIME
+        ? roundTimeOfDay(micros, type.precision())
+        : round(micros, type.precision());
+  }
+
+  /** A tie goes up, as it does for a timestamp of today. */
+  public static long roundTimeOfDay(long micros, int decimals) {
+    if (micros < 0 || micros > DAY) {
+      throw Errors.outOfRange(Type.TIME);
+    }
+    return round(POSTGRES_EPOCH_DAY * DAY + micros, decimals) - POSTGRES_EPOCH_DAY * DAY;
   }
 }

@@ -15,13 +15,20 @@ public final class Types {
               Type.Kind.NUMERIC,
               Type.Kind.REAL,
               Type.Kind.DOUBLE),
-          List.of(Type.Kind.VARCHAR, Type.Kind.TEXT),
+          List.of(Type.Kind.CHAR, Type.Kind.VARCHAR, Type.Kind.TEXT),
+          List.of(Type.Kind.TIME, Type.Kind.INTERVAL),
+          List.of(Type.Kind.JSON, Type.Kind.JSONB),
           List.of(Type.Kind.DATE, Type.Kind.TIMESTAMP, Type.Kind.TIMESTAMPTZ));
 
   private Types() {}
 
   public static boolean isText(Type type) {
     return type.kind() == Type.Kind.TEXT || type.kind() == Type.Kind.VARCHAR;
+  }
+
+  /** A text or a CHAR. */
+  public static boolean isString(Type type) {
+    return isText(type) || type.kind() == Type.Kind.CHAR;
   }
 
   public static boolean isTimestamp(Type type) {
@@ -55,7 +62,7 @@ public final class Types {
   public static boolean convertsImplicitly(Type from, Type to) {
     List<Type.Kind> family = family(from);
     return isUnknown(from)
-        || (isText(from) && isText(to))
+        || (isString(from) && isString(to))
         || family.indexOf(to.kind()) >= family.indexOf(from.kind());
   }
 
@@ -64,7 +71,7 @@ public final class Types {
     if (type.precision() == Type.ANY) {
       return type.sqlName();
     }
-    if (isTimestamp(type)) {
+    if (type.hasTimePrecision()) {
       return type.sqlName().replaceFirst(" ", "(" + type.precision() + ") ");
     }
     return type.sqlName()

@@ -237,7 +237,7 @@ record Expressions(Frame frame) {
     }
     return switch (name) {
       case "oid" -> value.as(Sort.OID);
-      case "name", "char", "bpchar", "character", "json" -> value.as(Sort.TEXT);
+      case "name", "bpchar", "json" -> value.as(Sort.TEXT);
       case "regproc" ->
           value.map(
               Sort.TEXT, cell -> CatalogCells.text(cell).replace(Names.CATALOG_SCHEMA + ".", ""));

@@ -185,7 +185,7 @@ final class AggregateFormula {
 
   private Expr ordered(Expr value) {
     return switch (value.type().kind()) {
-      case BOOLEAN, UUID, JSONB -> throw undefined(name, List.of(value));
+      case BOOLEAN, UUID, JSON, JSONB -> throw undefined(name, List.of(value));
       case VARCHAR, UNKNOWN -> binding.coerce(value, Type.TEXT);
       default -> value;
     };

@@ -39,7 +39,7 @@ final class Collations {
   Expr call(String function, List<Expr> arguments) {
     boolean isInC = arguments.stream().anyMatch(this::isInC);
     Expr result = Functions.call(function, arguments, isInC ? Ctype.C : Ctype.UNICODE);
-    if (isInC && Types.isText(result.type())) {
+    if (isInC && Types.isString(result.type())) {
       inC.add(result);
     }
     return result;
@@ -58,7 +58,7 @@ final class Collations {
     return inC.contains(value)
         || (value instanceof Expr.Input && columnsInC.contains(value))
         || (value instanceof Expr.Call call
-            && Types.isText(call.type())
+            && Types.isString(call.type())
             && call.arguments().stream().anyMatch(this::hasTextInC));
   }
 }

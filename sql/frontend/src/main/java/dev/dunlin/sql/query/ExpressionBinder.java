@@ -302,10 +302,7 @@ public final class ExpressionBinder {
   private Expr cast(Expr value, Type type, Token token) {
     return binding.made(
         quotes.getOrDefault(value, token),
-        () ->
-            binding
-                .writtenCasts()
-                .note(Casts.explicit(binding.parameters.asWritten(value, type), type)));
+        () -> binding.writtenCasts().note(Casts.explicit(value, type)));
   }
 
   private Expr intervalInUnits(IntervalInUnitsContext node) {

@@ -2,7 +2,6 @@ package dev.dunlin.sql.query;
 
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
-import dev.dunlin.expr.value.Types;
 import dev.dunlin.plan.LocalEventTime;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Tokens;
@@ -25,9 +24,6 @@ public final class Parameters {
 
   /** The same, as the client declared them. */
   private Map<Integer, Type> declaredArrays = Map.of();
-
-  private Map<Integer, String> jsonTexts = Map.of();
-  private int looseJsonCount;
 
   private final Map<Integer, LocalEventTime> eventTimes = new TreeMap<>();
 
@@ -67,32 +63,6 @@ public final class Parameters {
       }
     }
     return Optional.empty();
-  }
-
-  /** These parameters came as json, with a text that their jsonb values have not kept. */
-  public void declareJsonTexts(Map<Integer, String> textsByIndex) {
-    jsonTexts = textsByIndex;
-  }
-
-  /** Whether such a parameter has been used other than in a cast or for a column. */
-  public boolean hasLooseJson() {
-    return looseJsonCount > 0;
-  }
-
-  /** What is to be converted to a type: the value, or for text a json parameter's own text. */
-  @SuppressWarnings("ReferenceEquality") // An equal literal in the text is jsonb.
-  public Expr asWritten(Expr value, Type target) {
-    for (Map.Entry<Integer, String> json : jsonTexts.entrySet()) {
-      if (values.get(json.getKey()) == value
-          && value instanceof Expr.Literal(Type type, Object cell)) {
-        looseJsonCount--;
-        // A copy, since it is no longer json once it has been converted.
-        return Types.isText(target)
-            ? new Expr.Literal(Type.TEXT, json.getValue())
-            : new Expr.Literal(type, cell);
-      }
-    }
-    return value;
   }
 
   /** A parameter is read before it is bound, so whoever reads it must check it for this column. */
@@ -147,7 +117,6 @@ public final class Parameters {
     if (number > values.size()) {
       throw Errors.at(token, Errors.UNDEFINED_PARAMETER, "there is no parameter $" + number);
     }
-    looseJsonCount += jsonTexts.containsKey(number - 1) ? 1 : 0;
     return values.get(number - 1);
   }
 

@@ -47,7 +47,9 @@ public record Equality(Expr left, Expr right, boolean nullsMatch) {
    * and 1.0 equals 1.00, but an expression can tell them apart, and so can their text.
    */
   public static Expr identity(Expr value) {
-    return isCanonical(value.type()) ? value : Casts.explicit(value, Type.TEXT);
+    return isCanonical(value.type())
+        ? value
+        : Casts.explicit(Casts.keepingPadding(value), Type.TEXT);
   }
 
   private static List<Expr> heldAlike(List<Expr> sides) {

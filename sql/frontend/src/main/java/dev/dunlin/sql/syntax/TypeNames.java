@@ -13,15 +13,19 @@ import java.util.Set;
 public final class TypeNames {
   private static final int NUMERIC_DIGITS_MAX = 1_000;
   private static final int VARCHAR_LENGTH_MAX = 10_485_760;
+
+  /** Requests are bounded by their bytes as sent, so padding must not add very many. */
+  private static final int CHAR_LENGTH_MAX = 256;
+
   private static final int REAL_BITS = 24;
   private static final int DOUBLE_BITS = 53;
 
   private static final Set<String> UNSUPPORTED =
       Set.of(
           """
-          bigserial bit box bpchar bytea char character cidr circle daterange inet int4range
-          int8range json jsonpath line lseg macaddr money name numrange oid path point polygon
-          regclass regnamespace regproc regtype serial serial2 serial4 serial8 smallserial time timetz
+          bigserial bit box char cidr circle daterange inet int4range
+          int8range jsonpath line lseg macaddr money name numrange oid path point polygon
+          regclass regnamespace regproc regtype serial serial2 serial4 serial8 smallserial timetz
           tsquery tsrange tstzrange tsvector varbit xml\
           """
               .split("\\s+", -1));
@@ -54,6 +58,11 @@ public final class TypeNames {
           case "timestamptz" -> Type.TIMESTAMPTZ;
           case "interval" -> Type.INTERVAL;
           case "jsonb" -> Type.JSONB;
+          case "json" -> Type.JSON;
+          case "time" -> Type.TIME;
+          case "bytea" -> Type.BYTEA;
+          case "bpchar" ->
+              isOfOneCharacter(node) ? new Type(Type.Kind.CHAR, 1, Type.ANY) : Type.CHAR;
           default ->
               throw UNSUPPORTED.contains(name)
                   ? Errors.unsupported(node, "type " + name)
@@ -85,6 +94,7 @@ public final class TypeNames {
       case "int", "integer" -> "int4";
       case "bigint" -> "int8";
       case "decimal", "dec" -> "numeric";
+      case "character" -> "bpchar";
       case "real" -> "float4";
       case "float" ->
           node.modifiers() != null && Literals.count(node.modifiers().INTEGER(0)) <= REAL_BITS
@@ -92,6 +102,12 @@ public final class TypeNames {
               : "float8";
       case String name -> name;
     };
+  }
+
+  /** SQL's CHAR with no length is, except before a quoted text. */
+  private static boolean isOfOneCharacter(ScalarTypeContext node) {
+    return !Names.parts(node.name()).getLast().equals("bpchar")
+        && node.getParent() instanceof TypeContext;
   }
 
   private static Type modified(Type type, ScalarTypeContext node) {
@@ -113,7 +129,14 @@ public final class TypeNames {
     }
     return switch (type.kind()) {
       case VARCHAR -> Type.varchar(first(modifiers, VARCHAR_LENGTH_MAX, "length for type varchar"));
-      case TIMESTAMP, TIMESTAMPTZ -> {
+      case CHAR -> {
+        int length = first(modifiers, VARCHAR_LENGTH_MAX, "length for type char");
+        if (length > CHAR_LENGTH_MAX) {
+          throw Errors.unsupported(node, "a CHAR of over " + CHAR_LENGTH_MAX + " characters");
+        }
+        yield new Type(Type.Kind.CHAR, length, Type.ANY);
+      }
+      case TIME, TIMESTAMP, TIMESTAMPTZ -> {
         long decimals = Literals.count(modifiers.INTEGER(0));
         yield decimals < Timestamps.MICROSECOND_DIGITS
             ? new Type(type.kind(), (int) decimals, Type.ANY)
