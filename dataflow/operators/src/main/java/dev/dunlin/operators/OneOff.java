@@ -84,6 +84,7 @@ public final class OneOff {
         stream(project.input(), rows -> out.accept(projection.apply(rows)));
       }
       case Rel.Join join -> join(join, out);
+      case Rel.AsOf join -> asOf(join, out);
       case Rel.Aggregate aggregate -> aggregate(aggregate, out);
       case Rel.Timed timed -> stream(timed.asProject(), out);
       case Rel.Partitioned step -> partitioned(step, out);
@@ -138,6 +139,16 @@ public final class OneOff {
         });
     stream(left.rel(), rows -> state.addLeft(rows, narrow));
     state.finish(narrow);
+  }
+
+  private void asOf(Rel.AsOf join, Consumer<Batch> out) {
+    OneOffAsOf state = new OneOffAsOf(join, Batches.withSign(collect(join.right()), 1));
+    Consumer<Batch> counted =
+        rows -> {
+          charges.giveCopies(rows.weights());
+          out.accept(rows);
+        };
+    stream(join.left(), rows -> state.addLeft(rows, counted));
   }
 
   private void aggregate(Rel.Aggregate aggregate, Consumer<Batch> out) {

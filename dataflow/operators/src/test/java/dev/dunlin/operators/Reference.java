@@ -15,6 +15,7 @@ import dev.dunlin.plan.Reading;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rel.JoinKind;
 import dev.dunlin.plan.SortKey;
+import dev.dunlin.plan.TimeComparison;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -57,6 +58,7 @@ final class Reference {
               .forEach((row, weight) ->
                   out.add(evaluate(project.columns(), project.input().types(), row), weight));
       case Rel.Join join -> join(join, out);
+      case Rel.AsOf join -> asOf(join, out);
       case Rel.Aggregate aggregate -> aggregate(aggregate, out);
       case Rel.Rank rank -> rank(rank, out);
       case Rel.Window window ->
@@ -128,6 +130,34 @@ final class Reference {
       unmatched.forEach(
           (right, n) -> out.add(concat(Collections.nCopies(leftTypes.size(), null), right), n));
     }
+  }
+
+  private void asOf(Rel.AsOf join, Rows out) {
+    List<Type> leftTypes = join.left().types();
+    List<Type> rightTypes = join.right().types();
+    Expr inTime =
+        new TimeComparison(
+                join.leftTime(),
+                join.rightTime().shifted(leftTypes.size()),
+                join.looksBack(),
+                join.isStrict())
+            .condition();
+    List<List<Object>> rights = sorted(run(join.right()), rightTypes, join.order());
+    run(join.left())
+        .weights
+        .forEach((left, weight) -> {
+          List<List<Object>> matches =
+              rights.stream()
+                  .filter(right ->
+                      keysMatch(join.keys(), leftTypes, left, rightTypes, right)
+                          && holds(inTime, join.types(), concat(left, right)))
+                  .limit(join.count())
+                  .toList();
+          matches.forEach(right -> out.add(concat(left, right), weight));
+          if (matches.isEmpty()) {
+            out.add(concat(left, Collections.nCopies(rightTypes.size(), null)), weight);
+          }
+        });
   }
 
   private boolean keysMatch(

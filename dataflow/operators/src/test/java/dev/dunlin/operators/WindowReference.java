@@ -2,6 +2,7 @@ package dev.dunlin.operators;
 
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.Ordering;
 import dev.dunlin.plan.AggregateCall;
 import dev.dunlin.plan.Frame;
@@ -9,6 +10,7 @@ import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** Recomputes window functions by testing every row of a partition against every frame. */
@@ -51,6 +53,18 @@ final class WindowReference {
     return switch (call.kind()) {
       case FIRST -> values.isEmpty() ? null : values.getFirst();
       case LAST -> values.isEmpty() ? null : values.getLast();
+      case NTH -> {
+        int place = call.nth().place();
+        List<Integer> counted =
+            (place < 0 ? frame.reversed() : frame)
+                .stream()
+                    .filter(
+                        at -> Objects.equals(value(Ops.trueOrError(call.nth().counts()), at), 1L))
+                    .toList();
+        yield counted.size() < Math.abs(place)
+            ? null
+            : value(call.argument(), counted.get(Math.abs(place) - 1));
+      }
       case SESSION_FIRST -> beforeGap(values.reversed(), call.gap());
       case SESSION_LAST -> beforeGap(values, call.gap());
       case COUNT, SUM, MIN, MAX -> {

@@ -6,6 +6,7 @@ import dev.dunlin.dataflow.normal.FilterProject;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.function.PlanFunctions;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.RowIds;
 import java.util.List;
@@ -87,7 +88,9 @@ record Lineage(
         boolean oneLeft = hasKeyIn(join.left(), sources, join.leftKey());
         boolean oneRight =
             hasKeyIn(join.right(), sources, join.rightKey())
-                || (leftOnly && join.condition().equals(Ops.TRUE));
+                || (leftOnly && join.condition().equals(Ops.TRUE))
+                || (join.condition() instanceof Expr.Call call
+                    && call.function().equals(PlanFunctions.ONE_MATCH));
         multiplies = !oneLeft && !oneRight;
         // A row of the side that has one row for a key may have millions of partners.
         boolean byRight = inner && oneLeft && !oneRight;

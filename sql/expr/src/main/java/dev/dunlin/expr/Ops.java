@@ -99,6 +99,24 @@ public final class Ops {
     };
   }
 
+  public static Expr isNull(Expr value) {
+    return new Expr.Call(IS_NULL, List.of(value), Type.BOOLEAN);
+  }
+
+  public static Expr not(Expr condition) {
+    return new Expr.Call(NOT, List.of(condition), Type.BOOLEAN);
+  }
+
+  public static Expr isNotNull(Expr value) {
+    return not(isNull(value));
+  }
+
+  /** A value where a condition holds, and otherwise NULL. */
+  public static Expr onlyIf(Expr condition, Expr value) {
+    Expr none = new Expr.Literal(value.type(), null);
+    return new Expr.Call(CASE, List.of(condition, value, none), value.type());
+  }
+
   /** Whether a condition is true or an error. It is never an error itself. */
   public static Expr trueOrError(Expr condition) {
     Expr isError = new Expr.Call(IS_ERROR, List.of(condition), Type.BOOLEAN);

@@ -63,6 +63,7 @@ final class DeclaredTypes {
             ? left.get(column)
             : columns(join.right()).get(column - left.size());
       }
+      case Rel.AsOf join -> isDeclared(join.onKeys(), column);
       case Rel.Aggregate groups ->
           column < groups.keys().size()
               && isDeclared(groups.keys().get(column), columns(groups.input()));

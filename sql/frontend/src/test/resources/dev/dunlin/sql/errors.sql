@@ -178,3 +178,4 @@ SELECT make_timestamptz(2027, 1, 1, 12, 0, 0, '5')
 SELECT make_timestamptz(2027, 1, 1, 12, 0, 0, '+16')
 SELECT 1 FROM a JOIN b USING (x) AS a
 SELECT x IS odd FROM a
+SELECT (SELECT max(id) + y FROM b WHERE b.id < a.id) FROM a

@@ -315,3 +315,18 @@ SELECT trim_scale(variance(a) * 1e1000) FROM (VALUES (0), (3e-500), (-3e-500), (
 ((SELECT id FROM a OFFSET 1) ORDER BY id DESC) LIMIT 2
 SELECT NULL::int AS none, id FROM (SELECT id FROM a ORDER BY id DESC) s ORDER BY none LIMIT 3
 SELECT string_agg(t, ',' ORDER BY id) FROM (SELECT * FROM a ORDER BY to_jsonb(x)) s
+SELECT * FROM a, LATERAL (SELECT a.x * 2 AS twice, a.t) s WHERE twice > 1
+SELECT * FROM a LEFT JOIN LATERAL (SELECT b.t, b.n + a.n AS total, 1 AS one FROM b WHERE b.x = a.x) s ON s.t <> 'dog'
+SELECT * FROM a LEFT JOIN LATERAL (SELECT count(*) AS k, max(n) + a.y AS m FROM b WHERE b.x = a.x) s ON k <> 1
+SELECT * FROM a JOIN LATERAL (SELECT count(*) AS k FROM b WHERE b.x < a.x) s ON k <> 1
+SELECT * FROM a CROSS JOIN LATERAL (SELECT y, count(*) FROM c WHERE c.x <= a.x GROUP BY y) s
+SELECT * FROM a JOIN LATERAL (SELECT y, id AS other FROM b WHERE b.x = a.x) s USING (y)
+SELECT a.id, b.id, s.* FROM a, b LEFT JOIN LATERAL (SELECT c.t FROM c WHERE c.x = a.x AND c.y = b.y) s ON true WHERE a.y = b.y
+SELECT a.id, s.* FROM a, LATERAL (SELECT id FROM b WHERE b.y = a.y ORDER BY id DESC LIMIT 1) s
+SELECT a.id, s.* FROM a LEFT JOIN LATERAL (SELECT t, n FROM b WHERE b.x = a.x AND b.id <= a.id ORDER BY id DESC LIMIT 2) s ON true
+SELECT a.id, s.* FROM a, LATERAL (SELECT id FROM b WHERE b.id < a.id ORDER BY id DESC LIMIT 2 OFFSET 1) s
+SELECT id, (SELECT b.id FROM b WHERE b.n >= a.n ORDER BY b.n, b.id LIMIT 1), (SELECT coalesce(max(e.ts), a.ts) FROM a e WHERE e.y = a.y AND e.ts < a.ts) FROM a
+SELECT a.id, b.t FROM a, b WHERE b.y = a.y AND b.id = (SELECT max(id) FROM b WHERE b.y = a.y AND b.id <= a.id)
+SELECT y, (SELECT max(id) FROM b WHERE b.id < a.y), EXISTS (SELECT min(id) FROM b WHERE b.id > 5 * a.y) FROM a GROUP BY y
+SELECT asof.id FROM a asof JOIN b ON b.x > asof.x
+SELECT b.id FROM (SELECT x AS asof FROM a) s JOIN b ON b.x = asof JOIN c ON c.x > s.asof LEFT JOIN nothing ON true

@@ -55,6 +55,7 @@ public final class FilterPushdown {
               rel, Ops.identity(step.input().types()), step.partition()::contains, conjuncts, held);
       case Rel.Union _ -> Rels.map(rel, input -> push(input, conjuncts, held), expr -> expr);
       case Rel.Join join -> pushIntoJoin(join, conjuncts, held);
+      case Rel.AsOf join -> pushLeft(join, conjuncts, held);
     };
   }
 
@@ -110,6 +111,18 @@ public final class FilterPushdown {
             sorted.keys(),
             Ops.and(sorted.within())),
         after);
+  }
+
+  /** A filter of the right rows would change which of them is the nearest. */
+  private Rel pushLeft(Rel.AsOf join, List<Expr> conjuncts, List<Expr> held) {
+    JoinConditions sorted = JoinConditions.of(join.onKeys(), Lists.concat(conjuncts, copies(held)));
+    return filter(
+        join.with(
+            hold(join.left(), sorted.left(), List.of()),
+            term -> term,
+            push(join.right(), List.of(), List.of()),
+            term -> term),
+        sorted.after().stream().filter(conjuncts::contains).toList());
   }
 
   private static List<Expr> copies(List<Expr> held) {

@@ -8,6 +8,7 @@ import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.TimeBounds;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -60,6 +61,97 @@ public sealed interface Rel {
       return kind == JoinKind.SEMI || kind == JoinKind.ANTI
           ? left.types()
           : Lists.concat(left.types(), right.types());
+    }
+  }
+
+  /**
+   * An as-of join: a left join in which a left row matches only the first {@code count} right rows
+   * of its key, among those whose time is at or past its own in {@code order}. So a descending
+   * order looks back. A NULL or an error for a time matches nothing. All expressions are plain
+   * columns.
+   *
+   * @param order over the right rows: their time, and then the terms that break all ties
+   * @param isStrict whether a right row of the very same time is left out
+   */
+  record AsOf(
+      Rel left,
+      Rel right,
+      List<JoinKey> keys,
+      Expr leftTime,
+      List<SortKey> order,
+      boolean isStrict,
+      int count)
+      implements Rel {
+    /** A view's plan grows with the count. */
+    public static final int COUNT_MAX = 20;
+
+    public Expr rightTime() {
+      return order.getFirst().value();
+    }
+
+    public boolean looksBack() {
+      return order.getFirst().descending();
+    }
+
+    /** The left key, and then the time. */
+    public List<Expr> leftTerms() {
+      return Lists.concat(keys.stream().map(JoinKey::left).toList(), List.of(leftTime));
+    }
+
+    /** The right key, and then the terms of the order. */
+    public List<Expr> rightTerms() {
+      return Stream.concat(keys.stream().map(JoinKey::right), order.stream().map(SortKey::value))
+          .toList();
+    }
+
+    /** The join on the keys alone, which has the same columns. */
+    public Join onKeys() {
+      return new Join(JoinKind.LEFT, left, right, keys, Ops.TRUE);
+    }
+
+    /** The same join of other inputs, with each side's expressions replaced. */
+    public AsOf with(
+        Rel otherLeft, UnaryOperator<Expr> onLeft, Rel otherRight, UnaryOperator<Expr> onRight) {
+      return new AsOf(
+          otherLeft,
+          otherRight,
+          keys.stream()
+              .map(key ->
+                  new JoinKey(
+                      onLeft.apply(key.left()), onRight.apply(key.right()), key.nullsMatch()))
+              .toList(),
+          onLeft.apply(leftTime),
+          order.stream().map(key -> key.map(onRight)).toList(),
+          isStrict,
+          count);
+    }
+
+    /**
+     * For one that was given any expressions: a plan that computes them first. It has both sides'
+     * columns, and then whether the row has a match.
+     */
+    public Rel computingTerms() {
+      List<Expr> lefts = withTerms(left, leftTerms());
+      List<Expr> rights = withTerms(right, rightTerms());
+      AsOf plain =
+          with(
+              new Project(left, lefts),
+              term -> new Expr.Input(lefts.indexOf(term), term.type()),
+              new Project(right, rights),
+              term -> new Expr.Input(rights.indexOf(term), term.type()));
+      List<Expr> shown = new ArrayList<>(Ops.identity(left.types()));
+      Ops.identity(right.types()).forEach(column -> shown.add(column.shifted(lefts.size())));
+      shown.add(Ops.isNotNull(plain.rightTime().shifted(lefts.size())));
+      return new Project(plain, List.copyOf(shown));
+    }
+
+    private static List<Expr> withTerms(Rel side, List<Expr> terms) {
+      return Lists.concat(Ops.identity(side.types()), terms).stream().distinct().toList();
+    }
+
+    @Override
+    public List<Type> types() {
+      return Lists.concat(left.types(), right.types());
     }
   }
 

@@ -22,6 +22,7 @@ public final class RelCodec {
   private static final byte WINDOW = 9;
   private static final byte REPEAT = 10;
   private static final byte TIMED = 11;
+  private static final byte AS_OF = 12;
 
   private RelCodec() {}
 
@@ -41,6 +42,13 @@ public final class RelCodec {
       case Rel.Join join -> {
         out.writeByte(JOIN).writeEnum(join.kind()).writeList(join.keys(), RelCodec::writeJoinKey);
         ExprCodec.write(join.condition(), out);
+      }
+      case Rel.AsOf join -> {
+        ExprCodec.write(
+            join.leftTime(), out.writeByte(AS_OF).writeList(join.keys(), RelCodec::writeJoinKey));
+        out.writeList(join.order(), RelCodec::writeSortKey)
+            .writeBoolean(join.isStrict())
+            .writeInt(join.count());
       }
       case Rel.Aggregate aggregate -> {
         writeExpressions(aggregate.keys(), out.writeByte(AGGREGATE));
@@ -78,6 +86,15 @@ public final class RelCodec {
               inputs.getLast(),
               in.readList(RelCodec::readJoinKey),
               ExprCodec.read(in));
+      case AS_OF ->
+          new Rel.AsOf(
+              inputs.getFirst(),
+              inputs.getLast(),
+              in.readList(RelCodec::readJoinKey),
+              ExprCodec.read(in),
+              in.readList(RelCodec::readSortKey),
+              in.readBoolean(),
+              in.readInt());
       case AGGREGATE ->
           new Rel.Aggregate(
               inputs.getFirst(), readExpressions(in), in.readList(RelCodec::readCall));

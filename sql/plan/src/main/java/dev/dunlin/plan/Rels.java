@@ -18,6 +18,7 @@ public final class Rels {
       case Rel.Filter filter -> List.of(filter.input());
       case Rel.Project project -> List.of(project.input());
       case Rel.Join join -> List.of(join.left(), join.right());
+      case Rel.AsOf join -> List.of(join.left(), join.right());
       case Rel.Aggregate aggregate -> List.of(aggregate.input());
       case Rel.Partitioned step -> List.of(step.input());
       case Rel.Union union -> union.inputs();
@@ -45,6 +46,8 @@ public final class Rels {
                       new Rel.JoinKey(
                           expr.apply(key.left()), expr.apply(key.right()), key.nullsMatch())),
               expr.apply(join.condition()));
+      case Rel.AsOf join ->
+          join.with(input.apply(join.left()), expr, input.apply(join.right()), expr);
       case Rel.Aggregate aggregate ->
           new Rel.Aggregate(
               input.apply(aggregate.input()),

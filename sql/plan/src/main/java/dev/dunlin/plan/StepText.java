@@ -57,7 +57,7 @@ public final class StepText {
   private static String call(WindowCall call) {
     return "%s(%s from %s to %s)"
         .formatted(
-            word(call.kind()),
+            call.nth() == null ? word(call.kind()) : "value " + call.nth().place() + " of ",
             call.argument().equals(Ops.TRUE) ? "*" : ExprText.describe(call.argument()),
             edge(call.frame().start(), "start"),
             edge(call.frame().end(), "end"));

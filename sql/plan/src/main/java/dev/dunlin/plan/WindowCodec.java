@@ -4,6 +4,7 @@ import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.ExprCodec;
 
 /** The binary form of window functions, as a part of {@link RelCodec}. */
@@ -21,15 +22,23 @@ final class WindowCodec {
     writeEdge(call.frame().end(), out);
     call.type().write(out);
     out.writeLong(call.gap());
+    if (call.nth() instanceof WindowCall.Nth(Expr counts, int place)) {
+      ExprCodec.write(counts, out);
+      out.writeLong(place);
+    }
   }
 
   static WindowCall read(WireReader in) {
+    WindowCall.Kind kind = in.readEnum(WindowCall.Kind.class);
     return new WindowCall(
-        in.readEnum(WindowCall.Kind.class),
+        kind,
         ExprCodec.read(in),
         new Frame(readEdge(in), readEdge(in)),
         Type.read(in),
-        in.readLong());
+        in.readLong(),
+        kind == WindowCall.Kind.NTH
+            ? new WindowCall.Nth(ExprCodec.read(in), (int) in.readLong())
+            : null);
   }
 
   private static void writeEdge(Frame.Edge edge, WireWriter out) {

@@ -31,6 +31,7 @@ public final class RandomQueries {
           new FramedForm(),
           new TimeWindowForm(),
           new BandForm(),
+          new AsOfForm(),
           new RollupForm(),
           new AlikeForm(),
           new InnerOrderForm());

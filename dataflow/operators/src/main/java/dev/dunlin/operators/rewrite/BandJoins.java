@@ -127,7 +127,7 @@ public final class BandJoins {
         Ops.identity(join.types()));
   }
 
-  private static Expr bucket(Expr time, long width, long origin) {
+  static Expr bucket(Expr time, long width, long origin) {
     return new Expr.Call(
         PlanFunctions.BUCKET,
         List.of(time, new Expr.Literal(Type.BIGINT, width), new Expr.Literal(Type.BIGINT, origin)),

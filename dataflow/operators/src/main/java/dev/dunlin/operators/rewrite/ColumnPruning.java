@@ -31,6 +31,7 @@ public final class ColumnPruning {
         yield over(new Rel.Project(project.input(), columns), union(new BitSet(), columns));
       }
       case Rel.Join join -> pruneJoin(join, wanted);
+      case Rel.AsOf join -> pruneAsOf(join, wanted);
       case Rel.Aggregate aggregate -> pruneAggregate(aggregate, wanted);
       case Rel.Partitioned step when ignoresTies(step) -> {
         int width = step.input().types().size();
@@ -86,6 +87,21 @@ public final class ColumnPruning {
             keys,
             Renumbering.onto(read, join.condition()));
     return narrow(pruned, read.get(0, join.types().size()), wanted);
+  }
+
+  private static Rel pruneAsOf(Rel.AsOf join, BitSet wanted) {
+    int leftWidth = join.left().types().size();
+    BitSet left = union(wanted.get(0, leftWidth), join.leftTerms());
+    BitSet right = union(wanted.get(leftWidth, join.types().size()), join.rightTerms());
+    BitSet present = (BitSet) left.clone();
+    right.stream().forEach(index -> present.set(leftWidth + index));
+    Rel pruned =
+        join.with(
+            prune(join.left(), left),
+            term -> Renumbering.onto(left, term),
+            prune(join.right(), right),
+            term -> Renumbering.onto(right, term));
+    return narrow(pruned, present, wanted);
   }
 
   private static Rel pruneAggregate(Rel.Aggregate aggregate, BitSet wanted) {

@@ -94,6 +94,7 @@ public final class FaultCarrier {
       case Rel.Project mask when RowMask.is(mask) -> masked(carry(mask.input()), mask.columns());
       case Rel.Project project -> carry(project.input()).project(project.columns(), List.of());
       case Rel.Join join -> join(join, carry(join.left()), carry(join.right()));
+      case Rel.AsOf join -> asOf(join, carry(join.left()), carry(join.right()));
       case Rel.Aggregate aggregate -> aggregate(carry(aggregate.input()), aggregate);
       case Rel.Rank rank when rank.kind() == Rel.RankKind.CAPPED -> cap(carry(rank.input()), rank);
       case Rel.Rank rank -> rank(carry(rank.input()), rank);
@@ -154,6 +155,29 @@ public final class FaultCarrier {
       return JoinFaults.carry(join, left, right.withRel(merged), true);
     }
     return JoinFaults.carry(JoinFaults.guarded(join, left, right), left, right, single);
+  }
+
+  /**
+   * A right row in doubt spoils only the left rows that match it, since no other would match it if
+   * it were there. One whose key or place is unknown might be any row's match, so it becomes a row
+   * of its own, with an error in every cell.
+   */
+  private Carried asOf(Rel.AsOf join, Carried left, Carried right) {
+    List<Expr> unplaced = right.risky(join.rightTerms());
+    Expr isUnplaced = ErrorExprs.isError(ErrorExprs.any(unplaced));
+    Rel placed =
+        unplaced.isEmpty() ? right.rel() : new Rel.Filter(right.rel(), Ops.not(isUnplaced));
+    Carried matches = JoinFaults.carry(join, left, right.withRel(placed));
+    if (unplaced.isEmpty()) {
+      return matches;
+    }
+    keyMayRepeat = true;
+    List<Expr> errors =
+        join.types().stream()
+            .map(type -> ErrorExprs.unless(new Expr.Literal(type, null), unplaced))
+            .toList();
+    Carried failed = right.withRel(new Rel.Filter(right.rel(), isUnplaced));
+    return union(List.of(matches, failed.project(errors, unplaced)));
   }
 
   private Carried filter(Carried input, Expr condition) {

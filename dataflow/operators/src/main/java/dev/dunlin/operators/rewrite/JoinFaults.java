@@ -89,6 +89,29 @@ final class JoinFaults {
     return direct.project(columns, List.of());
   }
 
+  /** The same for an as-of join, none of whose right rows has an error in its key or order. */
+  static Carried carry(Rel.AsOf join, Carried left, Carried right) {
+    int offset = left.rel().types().size();
+    Carried rows =
+        new Carried(
+            join.with(left.rel(), term -> term, right.rel(), term -> term),
+            offset + right.width(),
+            left.faults(),
+            beside(left.fallible(), offset, right.fallible()),
+            beside(left.groupKeys(), offset, right.groupKeys()));
+    List<Expr> rightColumns = rows.columns().subList(offset, rows.columns().size());
+    List<Expr> causes = doubts(left.risky(join.leftTerms()), right, rightColumns);
+    if (causes.isEmpty() && offset == left.width()) {
+      return rows;
+    }
+    List<Expr> columns = new ArrayList<>(left.visibleColumns());
+    for (Expr column : rightColumns.subList(0, right.width())) {
+      columns.add(ErrorExprs.unless(column, causes));
+    }
+    // With one match at most, the left row is there once in any case.
+    return rows.project(columns, join.count() == 1 ? List.of() : causes);
+  }
+
   /** Whether one of the equalities that decide what matches may be an error. */
   static boolean equalityMayFail(Rel.Join join, Carried left, Carried right) {
     Carried pairs = joined(JoinKind.INNER, left, right, List.of(), Ops.TRUE);

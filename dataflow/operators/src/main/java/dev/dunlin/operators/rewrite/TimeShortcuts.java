@@ -9,6 +9,7 @@ import java.util.List;
 
 /** Rewrites sliding windows, sessions and joins bounded in time so that a change costs less. */
 public record TimeShortcuts(int planVersion) {
+  private static final int AS_OF_SINCE_PLAN_VERSION = 7;
 
   /** A plan with the same rows, which is an equal plan if it has none of those. */
   public Rel apply(Rel rel) {
@@ -41,10 +42,11 @@ public record TimeShortcuts(int planVersion) {
                 .filter(condition -> condition.inputs().length() <= leftWidth)
                 .toList();
         Rel left = rewrite(join.left(), onLeft);
-        yield BandJoins.apply(
-            new Rel.Join(join.kind(), left, rewrite(join.right()), join.keys(), join.condition()),
-            above,
-            planVersion);
+        Rel.Join step =
+            new Rel.Join(join.kind(), left, rewrite(join.right()), join.keys(), join.condition());
+        yield PeriodJoins.asAsOf(step, above)
+            .filter(_ -> planVersion >= AS_OF_SINCE_PLAN_VERSION)
+            .orElseGet(() -> BandJoins.apply(step, above, planVersion));
       }
       case Rel.Aggregate written -> {
         Rel.Aggregate aggregate =

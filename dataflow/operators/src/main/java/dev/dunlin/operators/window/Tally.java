@@ -1,6 +1,7 @@
 package dev.dunlin.operators.window;
 
 import static dev.dunlin.store.RowStore.NONE;
+import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.ColumnBuilder;
 import dev.dunlin.core.Marks;
@@ -40,6 +41,7 @@ abstract class Tally {
       case SUM -> SumTally.of(rows, cell, type, call.type());
       case MIN, MAX -> new Extreme(rows, cell, type, call.kind() == WindowCall.Kind.MAX);
       case FIRST, LAST -> new End(rows, cell, type, call.kind() == WindowCall.Kind.LAST);
+      case NTH -> new NthTally(rows, cell, type, requireNonNull(call.nth()));
       case SESSION_FIRST, SESSION_LAST ->
           new Session(rows, cell, call.gap(), call.kind() == WindowCall.Kind.SESSION_FIRST);
     };
@@ -51,7 +53,7 @@ abstract class Tally {
     clearValues();
   }
 
-  final void addRow(int row, long copies) {
+  void addRow(int row, long copies) {
     byte mark = takesMarks() ? Marks.VALUE : rows.mark(row, cell);
     if (mark == Marks.VALUE) {
       addValue(row, copies);
@@ -82,6 +84,24 @@ abstract class Tally {
       giveEmpty(out);
     } else {
       giveValue(out);
+    }
+  }
+
+  final boolean haveSameCell(int row, int other, boolean heldAsLong) {
+    return rows.mark(other, cell) == rows.mark(row, cell)
+        && (heldAsLong
+            ? rows.longCell(other, cell) == rows.longCell(row, cell)
+            : Objects.equals(rows.objectCell(other, cell), rows.objectCell(row, cell)));
+  }
+
+  final void giveCell(int row, boolean heldAsLong, ColumnBuilder out) {
+    byte mark = rows.mark(row, cell);
+    if (mark != Marks.VALUE) {
+      out.addMark(mark);
+    } else if (heldAsLong) {
+      out.addLong(rows.longCell(row, cell));
+    } else {
+      out.add(rows.objectCell(row, cell));
     }
   }
 
@@ -158,23 +178,12 @@ abstract class Tally {
 
     @Override
     final boolean hasSameValue(Tally other) {
-      int row = ((Choice) other).chosen;
-      return rows.mark(chosen, cell) == rows.mark(row, cell)
-          && (heldAsLong
-              ? rows.longCell(chosen, cell) == rows.longCell(row, cell)
-              : Objects.equals(rows.objectCell(chosen, cell), rows.objectCell(row, cell)));
+      return haveSameCell(chosen, ((Choice) other).chosen, heldAsLong);
     }
 
     @Override
     final void giveValue(ColumnBuilder out) {
-      byte mark = rows.mark(chosen, cell);
-      if (mark != Marks.VALUE) {
-        out.addMark(mark);
-      } else if (heldAsLong) {
-        out.addLong(rows.longCell(chosen, cell));
-      } else {
-        out.add(rows.objectCell(chosen, cell));
-      }
+      giveCell(chosen, heldAsLong, out);
     }
   }
 

@@ -4,12 +4,14 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.TimeBounds;
+import dev.dunlin.operators.rewrite.AsOfBuckets;
 import dev.dunlin.plan.JoinConditions;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -59,6 +61,9 @@ public final class Normaliser {
   private final Predicate<Step> mayFilterAfter;
   private final int planVersion;
 
+  /** The rows that some empty steps stand in for. */
+  private final IdentityHashMap<Rel, List<FilterProject>> standIns = new IdentityHashMap<>();
+
   /**
    * {@code mayFilterAfter} is asked of each join that would be shared by leaving filters till
    * later.
@@ -107,6 +112,9 @@ public final class Normaliser {
               .map(groups -> filterProjects(groups, conditions))
               .orElseGet(() -> List.of(join(join, conditions)));
       case Rel.Scan scan -> FilterProject.filter(bounded(operators.read(scan)), conditions);
+      case Rel.AsOf join -> FilterProject.filter(asOf(join, demand), conditions);
+      case Rel.Values standIn when standIns.containsKey(standIn) ->
+          FilterProject.filter(standIns.get(standIn), conditions);
       case Rel.Values values ->
           List.of(operators.share(new Step.Constants(values)).filter(conditions));
       case Rel.Project project -> FilterProject.filter(project(project, demand), conditions);
@@ -165,6 +173,21 @@ public final class Normaliser {
     return new JoinSharing(operators, mayFilterAfter, join.kind(), conditions, planVersion)
         .join(left, right)
         .filter(conditions.after());
+  }
+
+  /**
+   * Conditions stay above it, so all views that read the same right columns share its operators.
+   */
+  private List<FilterProject> asOf(Rel.AsOf join, Demand demand) {
+    Rel.AsOf overStandIns = (Rel.AsOf) Rels.map(join, this::standInFor, term -> term);
+    return filterProjects(AsOfBuckets.plan(overStandIns, demand.columns()));
+  }
+
+  /** A step that costs nothing to plan again, for an input that is used several times. */
+  private Rel standInFor(Rel input) {
+    Rel standIn = new Rel.Values(input.types(), List.of());
+    standIns.put(standIn, filterProjects(input));
+    return standIn;
   }
 
   /** Keys are sorted by how they are held, so that more aggregates look alike on the wire. */

@@ -36,6 +36,7 @@ record Labels(List<String> names, List<Integer> key) {
       case Rel.Aggregate aggregate -> of(aggregate.input(), catalog).grouped(aggregate);
       case Rel.Partitioned step -> of(step.input(), catalog);
       case Rel.Union union -> of(union.inputs().getFirst(), catalog);
+      case Rel.AsOf join -> of(join.onKeys(), catalog);
       case Rel.Join join -> {
         Labels left = of(join.left(), catalog);
         int width = join.left().types().size();

@@ -62,6 +62,7 @@ record Site(Rel input, List<Expr> conditions, List<Expr> expressions) {
       }
       case Rel.Union union -> union.inputs().forEach(input -> collect(input, conditions, sites));
       case Rel.Join join -> collectJoin(join, conditions, sites);
+      case Rel.AsOf join -> collectJoin(join.onKeys(), conditions, sites);
     }
   }
 

@@ -55,6 +55,9 @@ public final class PlanFunctions {
   /** Its argument. See {@link EventTime#markNoWindow}. */
   public static final String NO_WINDOW = "no_window";
 
+  /** Its argument: a join's condition that holds for at most one right row of a left row's key. */
+  public static final String ONE_MATCH = "one_match";
+
   /** For a value, whether it is descending and whether NULLs are first: its {@link SortText}. */
   public static final String SORT_TEXT = "sort_text";
 
@@ -133,6 +136,11 @@ public final class PlanFunctions {
         .returns(BIGINT, _ -> null)
         .neverFails()
         .specialised(PlanFunctions::buckets);
+    table
+        .define(ONE_MATCH, Type.BOOLEAN)
+        .returns(Type.BOOLEAN, row -> row.cell(0))
+        .neverFails()
+        .specialised(PlanFunctions::firstArgument);
     for (Type time : List.of(Type.DATE, TIMESTAMP, TIMESTAMPTZ)) {
       table
           .define(WINDOW_BOUND, time, UNKNOWN, BIGINT)

@@ -3,13 +3,13 @@
 // It is parsed with SLL prediction alone, so no choice may depend on which rule called this one.
 // No choice looks past a whole expression or query either: a pass over the tokens has already
 // turned each parenthesis that opens a query into a QUERY_OPEN, and each that has a field after
-// it into a FIELD_OPEN.
+// it into a FIELD_OPEN. That pass also finds the keywords that PostgreSQL takes for names.
 // Rules named `unsupported...` match only enough of a feature to name it.
 grammar Sql;
 
 options { caseInsensitive = true; }
 
-tokens { QUERY_OPEN, FIELD_OPEN }
+tokens { QUERY_OPEN, FIELD_OPEN, ASOF, MATCH_CONDITION }
 
 terminated : statement (';' | EOF) ;
 
@@ -122,7 +122,9 @@ connector
   ;
 
 // Any token is taken, so that a misplaced secret is not repeated in a syntax error.
-connectorOptions : (string | ~';')* ;
+// They may follow a name. If they could start with a dot, the parser would look ahead to the end of
+// the statement at the dot of every qualified name.
+connectorOptions : ((string | ~(';' | '.')) (string | ~';')*)? ;
 
 // Writes
 
@@ -243,7 +245,10 @@ table : tableLeaf join* ;
 join
   : (CROSS | NATURAL joinKind?) JOIN tableLeaf
   | joinKind? JOIN tableLeaf join* (ON expression | USING names (AS identifier)?)
-  ;
+    | (ASOF joinKind? | joinKind ASOF) JOIN tableLeaf matchCondition? (ON expression | USING names)?
+    ;
+
+matchCondition : MATCH_CONDITION '(' expression ')' ;
 
 joinKind : INNER | (LEFT | RIGHT | FULL) OUTER? ;
 

@@ -13,6 +13,7 @@ import dev.dunlin.sql.relational.Flow;
 import dev.dunlin.sql.syntax.Literals;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A bound query whose last steps depend on its use: a one-off SELECT sorts its answer, a subquery
@@ -74,6 +75,17 @@ public record Block(
         flow.rank(Rel.RankKind.ROW_NUMBER, correlation.partition("LIMIT"), order.keys(), place)
             .filter(bounds);
     return new Block(kept, outputs, correlation, order, 0, Long.MAX_VALUE);
+  }
+
+  /** The same subquery with its LIMIT left to an as-of join, if that can pick its rows. */
+  Optional<Block> asNearest() {
+    if (offset > 0) {
+      return Optional.empty();
+    }
+    return correlation
+        .toFirstRows(flow, order.keys(), limit)
+        .map(nearest ->
+            new Block(flow.providing(order.values()), outputs, nearest, order, 0, Long.MAX_VALUE));
   }
 
   /** The same subquery, tied to the query outside it by equalities alone. */

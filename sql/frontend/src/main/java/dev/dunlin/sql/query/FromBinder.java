@@ -18,10 +18,10 @@ import dev.dunlin.sql.grammar.SqlLexer;
 import dev.dunlin.sql.grammar.SqlParser.AliasContext;
 import dev.dunlin.sql.grammar.SqlParser.ColumnContext;
 import dev.dunlin.sql.grammar.SqlParser.DerivedTableContext;
+import dev.dunlin.sql.grammar.SqlParser.ExpressionContext;
 import dev.dunlin.sql.grammar.SqlParser.FromContext;
 import dev.dunlin.sql.grammar.SqlParser.IdentifierContext;
 import dev.dunlin.sql.grammar.SqlParser.JoinContext;
-import dev.dunlin.sql.grammar.SqlParser.JoinKindContext;
 import dev.dunlin.sql.grammar.SqlParser.NameContext;
 import dev.dunlin.sql.grammar.SqlParser.NamedTableContext;
 import dev.dunlin.sql.grammar.SqlParser.NestedTableContext;
@@ -50,6 +50,9 @@ final class FromBinder {
   /** Some of a FROM clause: its rows, its names as in a {@link Scope}, and its order. */
   record Source(JoinTree tree, List<Range> ranges, List<Named> columns, SortOrder order) {}
 
+  /** The names that two joined sides have together, and the conjuncts that pair their rows. */
+  record Pairing(List<Range> ranges, List<Named> columns, List<Expr> on) {}
+
   private final Scope outer;
   private final Binding binding;
   private final Symbols symbols;
@@ -68,23 +71,46 @@ final class FromBinder {
     }
     Source all = null;
     for (TableContext table : clause.table()) {
-      Source lateral = all == null ? null : lateral(all, table.tableLeaf());
-      if (lateral != null) {
-        all = joins(lateral, table.join());
-      } else {
-        all = all == null ? table(table) : product(all, table(table), table);
-      }
+      all = all == null ? table(table) : afterComma(all, table);
     }
     return requireNonNull(all);
   }
 
+  private Source afterComma(Source before, TableContext table) {
+    Source lateral =
+        table.tableLeaf() instanceof DerivedTableContext item && item.LATERAL() != null
+            ? dependent().lateral(before, item, null)
+            : lateral(before, table.tableLeaf());
+    if (lateral != null) {
+      return joins(lateral, table.join());
+    }
+    // A LATERAL subquery may read the items before the comma too. Such joins give the same rows
+    // when those are joined first.
+    boolean joinsLast =
+        table.join().stream()
+                .anyMatch(join ->
+                    join.tableLeaf() instanceof DerivedTableContext item && item.LATERAL() != null)
+            && table.join().stream()
+                .allMatch(join ->
+                    join.NATURAL() == null
+                        && join.USING() == null
+                        && List.of(SqlLexer.INNER, SqlLexer.LEFT).contains(keyword(join)));
+    return joinsLast
+        ? joins(product(before, leaf(table.tableLeaf()), table), table.join())
+        : product(before, table(table), table);
+  }
+
+  private DependentJoins dependent() {
+    return new DependentJoins(this, outer, binding);
+  }
+
   /** The table that a statement changes, joined to those of its FROM or USING. */
   Source beside(Source changed, List<TableContext> others) {
-    Source all = changed;
+    Source all = null;
     for (TableContext table : others) {
-      all = product(all, table(table), table);
+      all = all == null ? table(table) : afterComma(all, table);
     }
-    return all;
+    return all == null ? changed : product(changed, all, others.getFirst());
   }
 
   Source named(NameContext name, @Nullable AliasContext alias) {
@@ -158,6 +184,13 @@ final class FromBinder {
       Source lateral = join.join().isEmpty() ? lateral(source, join.tableLeaf()) : null;
       if (lateral != null) {
         source = on(lateral, join);
+      } else if (join.ASOF() != null) {
+        source = dependent().asOf(source, leaf(join.tableLeaf()), join);
+      } else if (join.tableLeaf() instanceof DerivedTableContext item && item.LATERAL() != null) {
+        if (!join.join().isEmpty()) {
+          throw Errors.unsupported(item, "LATERAL at the start of a nested join");
+        }
+        source = dependent().lateral(source, item, join);
       } else {
         Source right = joins(leaf(join.tableLeaf()), join.join());
         source = join.CROSS() != null ? product(source, right, join) : join(source, right, join);
@@ -190,7 +223,7 @@ final class FromBinder {
     if (node.expression() == null || (node.joinKind() != null && node.joinKind().INNER() == null)) {
       throw Errors.unsupported(node, "this join to a series that reads its other side");
     }
-    List<Expr> on = conditions(node, lateral.ranges(), lateral.columns());
+    List<Expr> on = conditions(node.expression(), lateral.ranges(), lateral.columns());
     return new Source(
         new JoinTree.Lateral(lateral.tree(), rows -> rows.filter(on)),
         lateral.ranges(),
@@ -198,14 +231,14 @@ final class FromBinder {
         lateral.order());
   }
 
-  private static List<Expr> present(List<Named> columns) {
+  static List<Expr> present(List<Named> columns) {
     return Named.values(columns).stream().filter(value -> !value.equals(Named.GONE)).toList();
   }
 
-  private List<Expr> conditions(JoinContext node, List<Range> ranges, List<Named> columns) {
+  List<Expr> conditions(ExpressionContext node, List<Range> ranges, List<Named> columns) {
     ExpressionBinder binder =
         new ExpressionBinder(binding, outer.with(ranges, columns), "JOIN conditions");
-    return Ops.conjuncts(binder.condition(node.expression(), "JOIN/ON"));
+    return Ops.conjuncts(binder.condition(node, "JOIN/ON"));
   }
 
   private Source function(TableFunctionContext node) {
@@ -266,10 +299,7 @@ final class FromBinder {
         Errors.refuse(table.TABLESAMPLE(), "TABLESAMPLE");
         yield named(table.name(), table.alias());
       }
-      case DerivedTableContext table -> {
-        Errors.refuse(table.LATERAL(), "LATERAL");
-        yield derived(table.query(), table.alias());
-      }
+      case DerivedTableContext table -> derived(table.query(), table.alias());
       case NestedTableContext nested -> renamed(table(nested.table()), nested.alias());
       case WrappedTableContext wrapped -> renamed(leaf(wrapped.tableLeaf()), wrapped.alias());
       case TableFunctionContext function -> function(function);
@@ -306,31 +336,46 @@ final class FromBinder {
             : left.order().joinedTo(right.order()));
   }
 
-  private Source join(Source left, Source right, JoinContext node) {
-    List<Range> ranges = ranges(left, right, node);
-    JoinKindContext kind = node.joinKind();
-    int keyword = kind == null ? SqlLexer.INNER : kind.getStart().getType();
+  private static int keyword(JoinContext node) {
+    return node.joinKind() == null ? SqlLexer.INNER : node.joinKind().getStart().getType();
+  }
+
+  /**
+   * By a join's ON or USING, if it has one. An error for a repeated name points at {@code place}.
+   */
+  Pairing pairing(Source left, Source right, @Nullable JoinContext node, ParserRuleContext place) {
+    List<Range> ranges = ranges(left, right, place);
     List<Named> columns = concat(left.columns(), right.columns());
-    List<Expr> on = new ArrayList<>();
-    if (node.expression() != null) {
-      on.addAll(conditions(node, ranges, columns));
-    } else {
-      List<String> shared = sharedNames(left, right, node);
-      List<Named> merged = new ArrayList<>();
-      for (String name : shared) {
-        List<Expr> sides =
-            List.of(only(left, name, "left", node), only(right, name, "right", node));
-        merged.add(new Named(name, binding.made(node, () -> merge(sides, keyword))));
-        on.add(binding.made(node, () -> Functions.call(Ops.EQUAL, sides)));
-      }
-      if (node.identifier() != null) {
-        Range alias = Range.of(Names.of(node.identifier()), merged);
-        ranges = beside(ranges, List.of(alias), node);
-      }
-      columns =
-          concat(
-              merged, columns.stream().filter(column -> !shared.contains(column.name())).toList());
+    if (node != null && node.expression() != null) {
+      return new Pairing(ranges, columns, conditions(node.expression(), ranges, columns));
+    } else if (node == null || (node.NATURAL() == null && node.USING() == null)) {
+      return new Pairing(ranges, columns, List.of());
     }
+    List<String> shared = sharedNames(left, right, node);
+    List<Named> merged = new ArrayList<>();
+    List<Expr> on = new ArrayList<>();
+    for (String name : shared) {
+      List<Expr> sides = List.of(only(left, name, "left", node), only(right, name, "right", node));
+      merged.add(new Named(name, binding.made(node, () -> merge(sides, keyword(node)))));
+      boolean isTime =
+          node.ASOF() != null && node.matchCondition() == null && name.equals(shared.getLast());
+      on.add(
+          binding.made(
+              node, () -> Functions.call(isTime ? Ops.GREATER_OR_EQUAL : Ops.EQUAL, sides)));
+    }
+    if (node.identifier() != null) {
+      ranges = beside(ranges, List.of(Range.of(Names.of(node.identifier()), merged)), node);
+    }
+    return new Pairing(
+        ranges,
+        concat(merged, columns.stream().filter(column -> !shared.contains(column.name())).toList()),
+        on);
+  }
+
+  private Source join(Source left, Source right, JoinContext node) {
+    Pairing pairing = pairing(left, right, node, node);
+    List<Expr> on = pairing.on();
+    int keyword = keyword(node);
     JoinTree tree =
         switch (keyword) {
           case SqlLexer.LEFT ->
@@ -348,7 +393,7 @@ final class FromBinder {
           case SqlLexer.FULL -> SortOrder.NONE;
           default -> left.order().joinedTo(right.order());
         };
-    return new Source(tree, ranges, columns, order);
+    return new Source(tree, pairing.ranges(), pairing.columns(), order);
   }
 
   /** The one column that USING makes of two. */

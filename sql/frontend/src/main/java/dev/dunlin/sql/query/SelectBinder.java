@@ -6,6 +6,7 @@ import dev.dunlin.core.Lists;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.plan.AggregateCall;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.SortKey;
 import dev.dunlin.sql.grammar.SqlParser.ExpressionContext;
@@ -77,7 +78,13 @@ final class SelectBinder {
     List<Expr> correlated = takeCorrelated(where, flow);
     flow = flow.filter(where).providing(correlated);
     Correlation correlation = Correlation.of(correlated, flow);
-    if (!correlation.others().isEmpty()
+    Optional<Correlation> extreme =
+        node.GROUP() == null && node.HAVING() == null
+            ? correlation.toExtreme(flow, aggregates.calls())
+            : Optional.empty();
+    if (extreme.isPresent()) {
+      correlation = extreme.get();
+    } else if (!correlation.others().isEmpty()
         && (groups || isDistinct() || !windows.symbols().isEmpty())) {
       OuterValues values = new OuterValues(flow, correlated, binding.symbols());
       flow = values.pairs();
@@ -87,7 +94,18 @@ final class SelectBinder {
     for (Map.Entry<Expr, Expr> copy : copies.entrySet()) {
       flow = flow.extend(copy.getKey(), copy.getValue());
     }
-    if (groups) {
+    if (extreme.isPresent()) {
+      // Only to refuse the columns that are neither grouped nor in the aggregate.
+      Flow rows = flow;
+      Flow grouped = rows.group(List.of(), aggregates.calls());
+      Lists.concat(Named.values(outputs), SortOrder.written(order).values()).stream()
+          .flatMap(value -> Symbols.in(value).stream())
+          .filter(rows::covers)
+          .forEach(grouped::lower);
+      for (Map.Entry<AggregateCall, Expr> call : aggregates.calls().entrySet()) {
+        flow = flow.extend(call.getValue(), call.getKey().argument());
+      }
+    } else if (groups) {
       List<Expr> read = new ArrayList<>(Named.values(outputs));
       Stream.of(List.of(having), distinctOn, windows.inputs()).forEach(read::addAll);
       order.forEach(key -> read.add(key.value()));

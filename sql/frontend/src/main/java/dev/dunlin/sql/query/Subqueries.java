@@ -14,6 +14,7 @@ import dev.dunlin.sql.grammar.SqlParser.QueryContext;
 import dev.dunlin.sql.grammar.SqlParser.ScalarQueryContext;
 import dev.dunlin.sql.relational.Equality;
 import dev.dunlin.sql.relational.Flow;
+import dev.dunlin.sql.relational.Nearest;
 import dev.dunlin.sql.relational.Nullability;
 import dev.dunlin.sql.relational.Symbols;
 import dev.dunlin.sql.relational.UniqueKeys;
@@ -119,14 +120,21 @@ final class Subqueries {
   }
 
   static Expr scalar(ExpressionBinder binder, ScalarQueryContext node) {
-    Block written = new Subqueries(binder, node.query()).block;
-    Subqueries subquery = new Subqueries(binder, written.byEqualities(binder.binding));
+    Binding binding = binder.binding;
+    Block written =
+        binding.symbols().inSubquery(() -> QueryBinder.bind(node.query(), binder.scope, binding));
+    Subqueries subquery =
+        new Subqueries(
+            binder,
+            written
+                .asNearest()
+                .filter(_ -> written.limit() == 1)
+                .orElseGet(() -> written.settled(binding).byEqualities(binding)));
     if (subquery.block.outputs().size() != 1) {
       throw Errors.syntax(node, "subquery must return only one column");
     }
     Expr value = Outputs.typed(subquery.block.outputs(), binder.binding).getFirst();
-    return subquery.symbols.defer(
-        value.type(), (outer, symbol) -> subquery.withScalar(outer, symbol, value));
+    return subquery.symbols.defer(value.type(), subquery.new Scalar(value));
   }
 
   /** Whether its equalities find at most one row, of which its other conditions ask more. */
@@ -167,9 +175,8 @@ final class Subqueries {
   private Flow withScalar(Flow outer, Expr symbol, Expr value) {
     Correlation correlation = block.correlation();
     List<Expr> on = correlation.conditions();
-    if (isTotal()) {
-      Flow totals = outer.join(Rel.JoinKind.LEFT, block.flow(), on);
-      return totals.replacing(correlation.ofNoRows()).extend(symbol, value);
+    if (isTotal() || correlation.nearest() != null) {
+      return new LateralJoin(binding, block, Map.of(symbol, value)).keepingAll(outer, List.of());
     }
     List<Expr> partition = correlation.partition("a scalar result");
     if (UniqueKeys.exists(block.flow().project(partition), binding.catalog())) {
@@ -229,6 +236,27 @@ final class Subqueries {
 
   private static Expr nullIfTrue(Expr condition) {
     return apply(Ops.AND, condition, new Expr.Literal(Type.BOOLEAN, null));
+  }
+
+  private final class Scalar implements Symbols.Deferred {
+    private final Expr value;
+
+    Scalar(Expr value) {
+      this.value = value;
+    }
+
+    @Override
+    public Flow provide(Flow flow, Expr symbol) {
+      return withScalar(flow, symbol, value);
+    }
+
+    @Override
+    public boolean looksUpNearestFor(Flow flow) {
+      Nearest nearest = block.correlation().nearest();
+      return nearest != null
+          && nearest.leftTerms().stream().allMatch(flow::covers)
+          && block.flow().covers(value);
+    }
   }
 
   private final class Exists implements Symbols.Deferred {

@@ -141,7 +141,7 @@ public final class Complexity {
     int width = plan.types().size();
     return switch (plan) {
       case Rel.Scan _, Rel.Values _ -> Collections.nCopies(width, Extent.LEAF);
-      case Rel.Filter _, Rel.Join _ -> read.subList(0, width);
+      case Rel.Filter _, Rel.Join _, Rel.AsOf _ -> read.subList(0, width);
       case Rel.Project _ -> own.subList(0, width);
       // A filter may move below the keys, but nothing is merged with a call's argument.
       case Rel.Aggregate aggregate ->
@@ -170,7 +170,7 @@ public final class Complexity {
   private static List<Expr> expressions(Rel plan) {
     List<Expr> all = new ArrayList<>();
     switch (plan) {
-      case Rel.Scan _, Rel.Union _ -> {}
+      case Rel.Scan _, Rel.Union _, Rel.AsOf _ -> {}
       case Rel.Values values -> values.rows().forEach(all::addAll);
       case Rel.Filter filter -> all.add(filter.condition());
       case Rel.Project project -> all.addAll(project.columns());

@@ -29,6 +29,9 @@ public final class CopyLimits {
 
   private static Rel limit(Rel rel, Catalog catalog) {
     Rel step = Rels.map(rel, input -> limit(input, catalog), UnaryOperator.identity());
+    if (step instanceof Rel.AsOf asOf && asOf.count() > 1 && isHeavy(asOf.left(), catalog)) {
+      return capped(step);
+    }
     if (!(step instanceof Rel.Join join)
         || !givesPairs(join)
         || Rels.inputs(join).stream().noneMatch(input -> isHeavy(input, catalog))
@@ -54,6 +57,7 @@ public final class CopyLimits {
           catalog.find(scan.relation()).orElseThrow() instanceof Relation.View view
               && view.key().isEmpty();
       case Rel.Aggregate _ -> false;
+      case Rel.AsOf join -> join.count() > 1 || comesFromJoin(join.left(), catalog);
       case Rel.Join join -> givesPairs(join) || comesFromJoin(join.left(), catalog);
       default -> Rels.inputs(rel).stream().anyMatch(input -> comesFromJoin(input, catalog));
     };

@@ -31,6 +31,10 @@ public record Equality(Expr left, Expr right, boolean nullsMatch) {
     return Optional.empty();
   }
 
+  public Equality turned() {
+    return new Equality(/* left= */ right, /* right= */ left, nullsMatch);
+  }
+
   public Expr condition() {
     return new Expr.Call(
         nullsMatch ? Ops.NOT_DISTINCT : Ops.EQUAL, List.of(left, right), Type.BOOLEAN);

@@ -53,7 +53,7 @@ public final class FailingConditions {
               && combinesRows(view.query(), catalog, seen);
       case Rel.Values _, Rel.Filter _, Rel.Project _, Rel.Repeat _, Rel.Timed _, Rel.Union _ ->
           Rels.inputs(plan).stream().anyMatch(input -> combinesRows(input, catalog, seen));
-      case Rel.Join _, Rel.Aggregate _, Rel.Rank _, Rel.Window _ -> true;
+      case Rel.Join _, Rel.AsOf _, Rel.Aggregate _, Rel.Rank _, Rel.Window _ -> true;
     };
   }
 
@@ -81,6 +81,14 @@ public final class FailingConditions {
         isFound |=
             (join.kind() != Rel.JoinKind.INNER && readsFailedRows(join.right()))
                 || (join.kind() == Rel.JoinKind.FULL && readsFailedRows(join.left()));
+      }
+      case Rel.AsOf join -> {
+        judge(join.leftTerms(), input);
+        judge(join.rightTerms(), inputs.getLast());
+        int leftWidth = join.left().types().size();
+        columns.or(input);
+        inputs.getLast().stream().forEach(column -> columns.set(leftWidth + column));
+        isFound |= readsFailedRows(join.right());
       }
       case Rel.Aggregate groups -> {
         judge(groups.keys(), input);

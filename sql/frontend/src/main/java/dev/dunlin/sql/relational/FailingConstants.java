@@ -60,7 +60,8 @@ public final class FailingConstants {
           yield Optional.of(unknown).filter(_ -> !isInner);
         }
         for (Rel.JoinKey key : join.keys()) {
-          visit(key.left(), input);
+          // A left join may be a subquery that stands behind a condition.
+          check(folded(key.left(), input), join.kind() == Rel.JoinKind.LEFT);
           visit(key.right(), inputs.getLast().orElseThrow());
         }
         yield Optional.of(isInner ? input : unknown);

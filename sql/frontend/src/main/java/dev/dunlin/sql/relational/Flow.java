@@ -1,11 +1,13 @@
 package dev.dunlin.sql.relational;
 
 import dev.dunlin.core.Lists;
+import dev.dunlin.core.Type;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.function.EventTime;
 import dev.dunlin.plan.AggregateCall;
+import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.SortKey;
@@ -135,10 +137,15 @@ public final class Flow {
 
   /** The same rows, with one more column. */
   public Flow extend(Expr symbol, Expr value) {
-    Flow source = providing(List.of(value));
-    List<Expr> all = new ArrayList<>(Ops.identity(source.rel.types()));
-    all.add(source.lower(value));
-    return source.withLast(new Rel.Project(source.rel, List.copyOf(all)), symbol);
+    return extend(Map.of(symbol, value));
+  }
+
+  /** The same with a column for each of these symbols, in order. */
+  public Flow extend(Map<Expr, Expr> values) {
+    List<Expr> added = List.copyOf(values.values());
+    Flow source = providing(added);
+    List<Expr> all = Lists.concat(Ops.identity(source.rel.types()), source.lower(added));
+    return source.withLast(new Rel.Project(source.rel, all), List.copyOf(values.keySet()));
   }
 
   /**
@@ -193,6 +200,21 @@ public final class Flow {
     return kind == Rel.JoinKind.SEMI || kind == Rel.JoinKind.ANTI
         ? with(joined)
         : pairs.with(joined);
+  }
+
+  /**
+   * The left join to the nearest rows of {@code right}. {@code found} says whether there was one.
+   */
+  public Flow joinNearest(Flow right, Nearest nearest, Expr found, Catalog catalog) {
+    Flow left = providing(nearest.leftTerms());
+    int width = left.rel.types().size();
+    Rel joined = nearest.join(left, right, catalog);
+    Map<Expr, Expr> both = new HashMap<>(left.columns);
+    right.columns.forEach((symbol, column) -> both.put(symbol, column.shifted(width)));
+    both.put(found, new Expr.Input(joined.types().size() - 1, Type.BOOLEAN));
+    Set<Expr> gone = new HashSet<>(left.ungrouped);
+    gone.addAll(right.ungrouped);
+    return new Flow(symbols, joined, both, gone);
   }
 
   /** The rows of both flows, which must have come from one flow by the same kind of steps. */

@@ -1,5 +1,6 @@
 package dev.dunlin.sql.relational;
 
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.expr.Expr;
@@ -8,7 +9,9 @@ import dev.dunlin.plan.Rel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** A FROM clause, kept as a tree until the WHERE clause can give its joins their keys. */
 public sealed interface JoinTree {
@@ -18,7 +21,7 @@ public sealed interface JoinTree {
   /** A series of constants. {@code crossJoin} gives some rows each of its values, with no join. */
   record Series(UnaryOperator<Flow> crossJoin) implements JoinTree {}
 
-  /** Rows that each have a series of their own. */
+  /** Rows that each have a series, a subquery or nearest rows of their own. */
   record Lateral(JoinTree rows, UnaryOperator<Flow> step) implements JoinTree {}
 
   /** Items that are separated by commas or CROSS JOIN, and may be joined in any order. */
@@ -71,11 +74,17 @@ public sealed interface JoinTree {
 
   private static Flow inner(Symbols symbols, Joined joined, List<Expr> filters) {
     List<Expr> on = new ArrayList<>(joined.on());
-    Flow left = joined.left().plan(symbols, filters);
+    Flow plain = joined.left().plan(symbols, filters);
     Flow right = joined.right().plan(symbols, filters);
+    List<Expr> lookups = lookupsIn(Lists.concat(on, filters), symbols, plain);
+    Flow left = plain.providing(lookups);
     on.addAll(takeKeys(left, right, filters));
-    List<Expr> afterwards = on.stream().filter(symbols::hasSubquery).toList();
-    on.removeIf(symbols::hasSubquery);
+    Predicate<Expr> needsPairs =
+        condition ->
+            Symbols.in(condition).stream()
+                .anyMatch(symbol -> symbols.hasSubquery(symbol) && !lookups.contains(symbol));
+    List<Expr> afterwards = on.stream().filter(needsPairs).toList();
+    on.removeIf(needsPairs);
     return left.join(Rel.JoinKind.INNER, right, on).filter(afterwards);
   }
 
@@ -85,7 +94,7 @@ public sealed interface JoinTree {
     List<Flow> waiting = new ArrayList<>(planned);
     Flow joined = waiting.removeFirst();
     while (!waiting.isEmpty()) {
-      Flow left = joined;
+      Flow left = joined.providing(lookupsIn(filters, symbols, joined));
       Flow right =
           waiting.stream()
               .filter(item -> filters.stream().anyMatch(filter -> isKey(filter, left, item)))
@@ -100,6 +109,22 @@ public sealed interface JoinTree {
               : left.join(Rel.JoinKind.INNER, right, keys);
     }
     return joined;
+  }
+
+  /**
+   * The as-of lookups that can be a join's keys if they are made before it, as in {@code r.since =
+   * (SELECT max(since) ... WHERE since <= p.at)}.
+   */
+  private static List<Expr> lookupsIn(List<Expr> conditions, Symbols symbols, Flow rows) {
+    return conditions.stream()
+        .flatMap(condition ->
+            condition instanceof Expr.Call call && call.function().equals(Ops.EQUAL)
+                ? Symbols.in(call).stream()
+                : Stream.empty())
+        .filter(symbol ->
+            Stream.ofNullable(symbols.definition(symbol))
+                .anyMatch(lookup -> lookup.looksUpNearestFor(rows)))
+        .toList();
   }
 
   private static List<Expr> takeKeys(Flow left, Flow right, List<Expr> filters) {

@@ -30,7 +30,7 @@ public final class Nullability {
           columns.add(values.rows().stream().anyMatch(row -> mayBeNull(row.get(place), List.of())));
         }
       }
-      case Rel.Filter _, Rel.Timed _ -> columns.addAll(inputs.getFirst());
+      case Rel.Filter _, Rel.Timed _, Rel.AsOf _ -> columns.addAll(inputs.getFirst());
       case Rel.Project project ->
           project.columns().forEach(column -> columns.add(mayBeNull(column, inputs.getFirst())));
       case Rel.Join join -> {

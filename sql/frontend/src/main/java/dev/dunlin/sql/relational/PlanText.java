@@ -55,6 +55,12 @@ public final class PlanText {
               + word(join.kind())
               + list(" on ", join.keys(), PlanText::joinKey)
               + where(join.condition());
+      case Rel.AsOf join ->
+          "As-of join"
+              + list(" on ", join.keys(), PlanText::joinKey)
+              + list(", first " + join.count() + " by ", join.order(), StepText::sortKey)
+              + (join.isStrict() ? " past " : " from ")
+              + ExprText.describe(join.leftTime());
       case Rel.Aggregate aggregate ->
           "Aggregate"
               + list(" ", aggregate.calls(), PlanText::call)

@@ -34,6 +34,11 @@ public final class Symbols {
     default Optional<Flow> keep(Flow flow, boolean wanted) {
       return Optional.empty();
     }
+
+    /** Whether it is an as-of join that needs only these rows. */
+    default boolean looksUpNearestFor(Flow flow) {
+      return false;
+    }
   }
 
   private record Reference(Supplier<String> name, int position) {}

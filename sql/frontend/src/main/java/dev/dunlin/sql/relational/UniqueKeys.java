@@ -97,6 +97,10 @@ public final class UniqueKeys {
         yield new Attributes(attributes(project.columns(), input.columns()), input.row());
       }
       case Rel.Join join -> join(join);
+      case Rel.AsOf join ->
+          join.count() == 1
+              ? withResults(join.left(), join.right().types().size())
+              : join(join.onKeys());
       case Rel.Aggregate aggregate -> aggregate(aggregate);
       case Rel.Rank rank -> rank(rank);
       case Rel.Window window -> withResults(window.input(), window.calls().size());

@@ -43,6 +43,7 @@ public final class Tokens {
       Limits.checkSize(tokens.size(), Limits.TOKENS_MAX, "the SQL text", "tokens");
     } while (token.getType() != Token.EOF);
     markQueries(tokens);
+    ContextualKeywords.mark(tokens);
     return tokens;
   }
 

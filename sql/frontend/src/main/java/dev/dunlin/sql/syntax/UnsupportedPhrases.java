@@ -11,7 +11,11 @@ final class UnsupportedPhrases {
   private static final int TOKENS_BEFORE = 5;
 
   /** {@code ending} is a regular expression for the tokens up to the one that did not fit. */
-  private record Phrase(String ending, String feature) {}
+  private record Phrase(String ending, String feature, String instead) {
+    Phrase(String ending, String feature) {
+      this(ending, feature, "");
+    }
+  }
 
   private static final List<Phrase> PHRASES =
       List.of(
@@ -34,6 +38,10 @@ final class UnsupportedPhrases {
           new Phrase("TRUNCATE .*(RESTART|CONTINUE)", "RESTART IDENTITY or CONTINUE IDENTITY"),
           new Phrase("TIME ZONE INTERVAL '", "an interval as the time zone"),
           new Phrase("FOR READ", "FOR READ ONLY"),
+          new Phrase(
+              "SYSTEM_TIME",
+              "FOR SYSTEM_TIME AS OF",
+              "Keep each version of a row with its start, and write ASOF JOIN r ON r.key = p.key AND r.since <= p.at."),
           new Phrase("\\) REPEATABLE", "TABLESAMPLE"),
           new Phrase("XML\\w+ \\( .*", "XML"),
           new Phrase("\\) (SEARCH|CYCLE)", "WITH RECURSIVE"));
@@ -42,7 +50,14 @@ final class UnsupportedPhrases {
 
   /** The error for a token that does not fit: a feature's refusal, or else a syntax error. */
   static SqlException errorAt(List<Token> tokens, Token stop) {
-    int at = tokens.indexOf(stop);
+    int found = tokens.indexOf(stop);
+    // In a join, the parser stops one word before the one that tells.
+    int at =
+        found >= 0
+                && stop.getType() == SqlLexer.FOR
+                && word(tokens.get(found + 1)).equals("SYSTEM_TIME")
+            ? found + 1
+            : found;
     StringJoiner words = new StringJoiner(" ", " ", "");
     tokens
         .subList(Math.max(0, at - TOKENS_BEFORE), at + 1)
@@ -57,9 +72,11 @@ final class UnsupportedPhrases {
     String text = words.toString();
     return PHRASES.stream()
         .filter(phrase -> text.matches("(?s).* (" + phrase.ending() + ")"))
-        .map(Phrase::feature)
         .findFirst()
-        .map(feature -> SqlException.notSupported(feature).at(Errors.position(stop)))
+        .map(phrase ->
+            SqlException.notSupported(phrase.feature())
+                .withDetail(phrase.instead())
+                .at(Errors.position(stop)))
         .orElseGet(() -> Errors.unexpected(stop));
   }
 

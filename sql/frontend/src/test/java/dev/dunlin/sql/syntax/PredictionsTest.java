@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dunlin.sql.Sql;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PredictionsTest {
@@ -48,6 +50,19 @@ class PredictionsTest {
       doubled = "(%1$s || %1$s)".formatted(doubled);
     }
     assertThat(Sql.parse("SELECT " + doubled)).hasSize(1);
+  }
+
+  @Test
+  void aQualifiedNameNeedsNoLookingAhead() {
+    Predictions fresh = Predictions.current(-1);
+    Random random = new Random(1);
+    String value =
+        Stream.generate(() -> expression(random, 4))
+            .limit(100)
+            .collect(Collectors.joining(", "))
+            .replaceAll("\\ba\\b", "t.a");
+    assertThat(Sql.parse("SELECT " + value)).hasSize(1);
+    assertThat(fresh.configurations()).isLessThan(Predictions.CONFIGURATIONS_MAX / 10);
   }
 
   private static String expression(Random random, int depth) {

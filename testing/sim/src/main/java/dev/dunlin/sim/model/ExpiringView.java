@@ -39,6 +39,12 @@ public enum ExpiringView {
       "SELECT window_start, count(*) FROM hop(events, at, INTERVAL '1 second', INTERVAL '3 seconds') GROUP BY 1"),
   SHARES(
       "SELECT k, (SELECT count(*) FROM events o WHERE date_trunc('second', o.at) = date_trunc('second', e.at)) FROM events e"),
+  PREVIOUS(
+      "SELECT e.k, p.amount FROM events e ASOF LEFT JOIN events p ON p.shop = e.shop AND p.at < e.at"),
+  NEXT_TWO(
+      "SELECT e.shop, count(*), sum(n.amount) FROM events e,"
+          + " LATERAL (SELECT amount FROM events n WHERE n.at >= e.at ORDER BY at LIMIT 2) n GROUP BY 1"),
+  NEAREST_SHOP("SELECT k, at, region FROM events e ASOF JOIN shops s ON s.shop <= e.amount"),
   RUNNING("SELECT k, sum(amount) OVER (PARTITION BY %1$s ORDER BY k) FROM events");
 
   private final String text;
