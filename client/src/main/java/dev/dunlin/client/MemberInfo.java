@@ -6,7 +6,7 @@ import dev.dunlin.core.NodeId;
  * A member of the cluster, as a roster shows it.
  *
  * @param address host:port
- * @param owned the shards that it runs. It serves clients only if there are some
+ * @param owned the shards that it runs
  * @param kept the shards of which it is a replica, owned or not
  * @param copying those of the kept whose history it does not have whole yet
  */

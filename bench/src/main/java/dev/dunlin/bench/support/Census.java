@@ -20,29 +20,33 @@ public final class Census {
   private Census() {}
 
   /**
-   * What each live member that owns a shard says of itself, by address. Empty if no contact
-   * answers.
+   * What each live member that owns a shard, or serves clients, says of itself, by address. Empty
+   * if no contact answers.
    */
   public static Map<String, NodeInfo> take(List<String> contacts) {
-    List<String> serving =
+    List<MemberInfo> up =
         contacts.stream()
             .map(Census::ask)
             .flatMap(Optional::stream)
             .filter(info -> info.member(info.node()).filter(MemberInfo::up).isPresent())
             .limit(1)
             .flatMap(info -> info.roster().stream())
-            .filter(member -> member.up() && member.owned() > 0)
-            .map(MemberInfo::address)
+            .filter(MemberInfo::up)
             .toList();
     List<CompletableFuture<Optional<NodeInfo>>> answers =
-        serving.stream()
+        up.stream()
+            .map(MemberInfo::address)
             .map(address ->
                 CompletableFuture.supplyAsync(() -> ask(address), Thread::startVirtualThread))
             .toList();
     Map<String, NodeInfo> nodes = new LinkedHashMap<>();
-    for (int i = 0; i < serving.size(); i++) {
-      String address = serving.get(i);
-      answers.get(i).join().ifPresent(info -> nodes.put(address, info));
+    for (int i = 0; i < up.size(); i++) {
+      MemberInfo member = up.get(i);
+      answers
+          .get(i)
+          .join()
+          .filter(info -> member.owned() > 0 || info.ready())
+          .ifPresent(info -> nodes.put(member.address(), info));
     }
     return nodes;
   }

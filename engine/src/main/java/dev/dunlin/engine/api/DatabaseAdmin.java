@@ -81,7 +81,7 @@ public interface DatabaseAdmin {
   /** Replaces the numbers that this node gives to any that asks for {@link #notes}. */
   void post(LongColumn note);
 
-  /** What each node that owns a shard has last posted. */
+  /** What each node that serves clients has last posted. */
   CompletableFuture<Map<NodeId, LongColumn>> notes();
 
   CompletableFuture<Workings> workings();
@@ -90,7 +90,7 @@ public interface DatabaseAdmin {
     return new LocalSessions();
   }
 
-  /** What {@link LocalSessions#answer} gives on each node that owns a shard. */
+  /** What {@link LocalSessions#answer} gives on each node that serves clients. */
   default CompletableFuture<Map<NodeId, List<Activity>>> sessions(OptionalLong toCancel) {
     return CompletableFuture.completedFuture(Map.of());
   }
