@@ -36,7 +36,7 @@ public final class CompiledExpression {
    */
   static boolean isCheaperOnSome(int rowCount, int users, Batch batch) {
     int callRows = 16;
-    return (long) (rowCount + callRows) * users < batch.size();
+    return (long) (rowCount + callRows) * users < batch.size() + callRows;
   }
 
   public Expr expression() {

@@ -1,25 +1,30 @@
 package dev.dunlin.dataflow.match;
 
-import static java.util.Objects.requireNonNull;
-
-import com.carrotsearch.hppc.IntArrayList;
 import dev.dunlin.core.Batch;
-import dev.dunlin.core.LongColumn;
+import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.operators.state.Ids;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+import java.util.stream.Gatherers;
 
 /**
- * Finds the rows of a batch that meet each of many filters. Each distinct condition is answered at
- * most once, as a set of rows, and a filter intersects its conditions' sets. A filter that has an
- * equality is looked at only if some row meets that equality. Immutable.
+ * Finds the rows of a batch that meet each of many filters. Comparisons with constants are answered
+ * by indexes, for {@linkplain FilterBlock 64 filters at once} or from {@link Postings}, so a filter
+ * that no row meets costs next to nothing. Its other conditions are evaluated on the rows that are
+ * left. Immutable.
  */
 final class PredicateIndex {
   /** Takes a filter's number and the rows that meet it, of which there is at least one. */
@@ -27,216 +32,253 @@ final class PredicateIndex {
     void accept(int filter, int[] rows);
   }
 
-  /** How a condition is answered, cheapest first. */
-  private sealed interface Check {}
-
-  private record Hashed(int condition) implements Check {}
-
-  private record Bounded(int index, long bound, int level, boolean below) implements Check {}
-
-  private record Evaluated(int condition, CompiledExpression compiledExpression, int users)
-      implements Check {}
-
   /**
    * An index computes its value for all rows. With fewer conditions on it than this, each does
    * better to compute it for the rows that its filter's other conditions have left.
    */
   private static final int COMPUTED_USERS_MIN = 6;
 
-  /** A bound is compared with each candidate if no more than this many in 64 rows are left. */
-  private static final int COMPARED_PER_WORD = 16;
+  /** An index of equalities with more classes has postings, and no words in the blocks. */
+  private static final int BLOCK_CLASSES_MAX = 128;
 
-  private final List<EqualityIndex> equalities = new ArrayList<>();
-  private final List<RangeIndex> ranges = new ArrayList<>();
-  private final Check[][] checksByFilter;
+  /**
+   * So many filters share their indexes of bounds. With one for all, the blocks' words would grow
+   * with the square of the filters.
+   */
+  private static final int RANGE_FILTERS_MAX = 16 * FilterBlock.FILTERS_MAX;
 
-  /** For each condition, the filters that it wakes. */
-  private final IntArrayList[] woken;
+  // How a filter's first rows are found, unless by the postings of an index with a number.
+  private static final int ALL_ROWS = -2;
+  private static final int BY_BLOCK = -1;
 
-  private final IntArrayList alwaysAwake = new IntArrayList();
+  /** A condition that no index answers. */
+  private record Residual(int number, CompiledExpression condition, int users) {}
+
+  /**
+   * @param posted the comparison that postings answer, if the access is by those
+   * @param compared those that its block answers
+   */
+  private record Filter(int number, int access, Comparison.@Nullable OneOf posted, List<Comparison> compared, List<Residual> residuals) {}
+
+  /** The filters with one access. */
+  private record Group(int access, List<Filter> filters, List<FilterBlock> blocks, @Nullable Postings postings) {}
+
+  private final List<ValueIndex> indexes = new ArrayList<>();
+  private final Map<Expr, Integer> equalities = new HashMap<>();
+  private final Map<Expr, Integer> boundedValues = new HashMap<>();
+  private final Map<CompiledExpression, Residual> residuals = new HashMap<>();
+  private final List<Group> groups = new ArrayList<>();
 
   /** A filter is a list of conditions that must all be true. */
   PredicateIndex(List<List<CompiledExpression>> filters) {
     Map<CompiledExpression, Integer> users = new LinkedHashMap<>();
-    filters.forEach(filter ->
-        filter.forEach(compiledExpression -> users.merge(compiledExpression, 1, Integer::sum)));
-    Map<CompiledExpression, Check> checks = plan(users);
-    woken = new IntArrayList[users.size()];
-    Arrays.setAll(woken, _ -> new IntArrayList(1));
-    checksByFilter = new Check[filters.size()][];
-    // Of a filter's equalities, the one that fewest filters have is likely the rarest in the rows.
-    Comparator<CompiledExpression> order =
-        Comparator.<CompiledExpression>comparingInt(
-                compiledExpression -> cost(requireNonNull(checks.get(compiledExpression))))
-            // The users of an evaluated condition share its cost.
-            .thenComparingLong(each ->
-                checks.get(each) instanceof Evaluated own
-                    ? each.cost() / own.users()
-                    : requireNonNull(users.get(each)));
-    for (int filter = 0; filter < filters.size(); filter++) {
-      Check[] own =
-          filters.get(filter).stream().sorted(order).map(checks::get).toArray(Check[]::new);
-      checksByFilter[filter] = own;
-      (own.length > 0 && own[0] instanceof Hashed first ? woken[first.condition()] : alwaysAwake)
-          .add(filter);
+    filters.forEach(filter -> filter.forEach(condition -> users.merge(condition, 1, Integer::sum)));
+    List<Comparison> comparisons = users.keySet().stream().map(CompiledExpression::comparison).filter(Objects::nonNull).toList();
+    byValue(comparisons, Comparison.OneOf.class).forEach((value, own) -> {
+      if (isWorthAnIndex(value, own.size())) {
+        equalities.put(value, add(new EqualityIndex(value, own)));
+      }
+    });
+    byValue(comparisons, Comparison.Bound.class).forEach((value, own) -> {
+      if (isWorthAnIndex(value, own.size())) {
+        boundedValues.put(value, indexes.size() + boundedValues.size());
+      }
+    });
+    Map<Integer, List<Filter>> byAccess = new TreeMap<>();
+    for (int number = 0; number < filters.size(); number++) {
+      Filter filter = plan(number, filters.get(number), users);
+      byAccess.computeIfAbsent(filter.access(), _ -> new ArrayList<>()).add(filter);
     }
+    byAccess.forEach((access, own) -> groups.add(group(access, own)));
   }
 
   /** Reports, in no particular order, the wanted filters that some row of a batch meets. */
   void match(Batch batch, IntPredicate isWanted, Matches matches) {
-    if (batch.isEmpty()) {
-      return;
-    }
-    Probe probe = new Probe(batch, isWanted, matches);
-    IntArrayList met = new IntArrayList();
-    for (EqualityIndex index : equalities) {
-      index.probe(batch, probe.rowsByCondition, met);
-    }
-    for (int i = 0; i < met.size(); i++) {
-      probe.test(woken[met.get(i)]);
-    }
-    probe.test(alwaysAwake);
-  }
-
-  private Map<CompiledExpression, Check> plan(Map<CompiledExpression, Integer> users) {
-    Map<CompiledExpression, Check> checks = new HashMap<>();
-    Map<Expr, Map<CompiledExpression, Comparison.OneOf>> oneOfs = new LinkedHashMap<>();
-    Map<Expr, Map<CompiledExpression, Comparison.Bound>> bounds = new LinkedHashMap<>();
-    for (CompiledExpression compiledExpression : users.keySet()) {
-      switch (compiledExpression.comparison()) {
-        case null -> {}
-        case Comparison.OneOf oneOf ->
-            oneOfs
-                .computeIfAbsent(oneOf.value(), _ -> new LinkedHashMap<>())
-                .put(compiledExpression, oneOf);
-        case Comparison.Bound bound ->
-            bounds
-                .computeIfAbsent(bound.value(), _ -> new LinkedHashMap<>())
-                .put(compiledExpression, bound);
+    if (!batch.isEmpty()) {
+      Probe probe = new Probe(batch, isWanted, matches);
+      for (Group group : groups) {
+        probe.match(group);
       }
     }
-    // An index on a value that only one condition reads would be slower than that condition.
-    oneOfs.entrySet().removeIf(group -> !isWorthAnIndex(group.getKey(), group.getValue().size()));
-    bounds.entrySet().removeIf(group -> !isWorthAnIndex(group.getKey(), group.getValue().size()));
-    oneOfs.forEach((value, group) -> {
-      EqualityIndex index = new EqualityIndex(value);
-      group.forEach((compiledExpression, oneOf) -> {
-        index.add(checks.size(), oneOf.cells());
-        checks.put(compiledExpression, new Hashed(checks.size()));
-      });
-      equalities.add(index);
-    });
-    bounds.forEach((value, group) -> {
-      RangeIndex index =
-          new RangeIndex(
-              value, group.values().stream().mapToLong(Comparison.Bound::bound).toArray());
-      group.forEach((compiledExpression, bound) ->
-          checks.put(
-              compiledExpression,
-              new Bounded(
-                  ranges.size(), bound.bound(), index.level(bound.bound()), bound.below())));
-      ranges.add(index);
-    });
-    users.forEach((compiledExpression, count) ->
-        checks.putIfAbsent(
-            compiledExpression, new Evaluated(checks.size(), compiledExpression, count)));
-    return checks;
   }
 
+  private static Map<Expr, List<Comparison>> byValue(List<Comparison> comparisons, Class<? extends Comparison> kind) {
+    return comparisons.stream().filter(kind::isInstance).collect(Collectors.groupingBy(Comparison::value, LinkedHashMap::new, Collectors.toList()));
+  }
+
+  /** An index on a value that only one condition reads would be slower than that condition. */
   private static boolean isWorthAnIndex(Expr value, int conditionCount) {
     return conditionCount >= (value instanceof Expr.Input ? 2 : COMPUTED_USERS_MIN);
   }
 
-  private static int cost(Check check) {
-    return switch (check) {
-      case Hashed _ -> 0;
-      case Bounded _ -> 1;
-      case Evaluated _ -> 2;
-    };
+  private int add(ValueIndex index) {
+    indexes.add(index);
+    return indexes.size() - 1;
   }
 
-  /** What is known of one batch so far. */
-  private final class Probe {
+  private Filter plan(int number, List<CompiledExpression> conditions, Map<CompiledExpression, Integer> users) {
+    Comparison.OneOf posted = conditions.stream().map(CompiledExpression::comparison).filter(Comparison.OneOf.class::isInstance).map(Comparison.OneOf.class::cast).filter(each -> classCount(each) > BLOCK_CLASSES_MAX).findFirst().orElse(null);
+    List<Comparison> compared = new ArrayList<>();
+    List<Residual> rest = new ArrayList<>(0);
+    for (CompiledExpression condition : conditions) {
+      switch (condition.comparison()) {
+        case Comparison.Bound bound when boundedValues.containsKey(bound.value()) -> compared.add(bound);
+        case Comparison.OneOf oneOf when equalities.containsKey(oneOf.value()) && classCount(oneOf) <= BLOCK_CLASSES_MAX -> compared.add(oneOf);
+        case Comparison.OneOf oneOf when oneOf.equals(posted) -> {}
+        case null, default -> rest.add(residuals.computeIfAbsent(condition, _ -> new Residual(residuals.size(), condition, requireNonNull(users.get(condition)))));
+      }
+    }
+    // The users of a condition share its cost.
+    rest.sort(Comparator.comparingLong(each -> each.condition().cost() / each.users()));
+    int access = posted != null ? numberOf(posted) : compared.isEmpty() ? ALL_ROWS : BY_BLOCK;
+    return new Filter(number, access, posted, compared, List.copyOf(rest));
+  }
+
+  /** That of an equality's index. The values with bounds have the numbers after those. */
+  private int numberOf(Comparison comparison) {
+    return requireNonNull((comparison instanceof Comparison.OneOf ? equalities : boundedValues).get(comparison.value()));
+  }
+
+  /** 0 if its value has no index. */
+  private int classCount(Comparison.OneOf oneOf) {
+    return equalities.containsKey(oneOf.value()) ? indexes.get(numberOf(oneOf)).classCount() : 0;
+  }
+
+  private Group group(int access, List<Filter> unsorted) {
+    // Filters that compare the same values go together, so that a block needs few indexes.
+    Map<BitSet, List<Filter>> byValues = new LinkedHashMap<>();
+    for (Filter filter : unsorted) {
+      BitSet values = new BitSet();
+      filter.compared().forEach(each -> values.set(numberOf(each)));
+      byValues.computeIfAbsent(values, _ -> new ArrayList<>()).add(filter);
+    }
+    List<Filter> filters = new ArrayList<>();
+    byValues.values().forEach(filters::addAll);
+    List<FilterBlock> blocks = new ArrayList<>();
+    filters.stream().gather(Gatherers.windowFixed(RANGE_FILTERS_MAX)).forEachOrdered(some -> blocks.addAll(blocksOf(some)));
+    return new Group(access, filters, blocks, access < 0 ? null : postingsOf(filters, (EqualityIndex) indexes.get(access)));
+  }
+
+  private static Postings postingsOf(List<Filter> filters, EqualityIndex index) {
+    return new Postings(filters.stream().map(filter -> requireNonNull(filter.posted()).cells().stream().mapToInt(index::classOf).toArray()).toList(), index.classCount());
+  }
+
+  private List<FilterBlock> blocksOf(List<Filter> filters) {
+    Map<Expr, Integer> ranges = new HashMap<>();
+    byValue(filters.stream().flatMap(each -> each.compared().stream()).toList(), Comparison.Bound.class)
+        .forEach((value, own) -> ranges.put(value, add(new RangeIndex(value, own))));
+    return filters.stream().map(filter -> classesOf(filter, ranges)).gather(Gatherers.windowFixed(FilterBlock.FILTERS_MAX)).map(some -> new FilterBlock(some, indexes)).toList();
+  }
+
+  private Map<Integer, BitSet> classesOf(Filter filter, Map<Expr, Integer> ranges) {
+    Map<Integer, BitSet> byIndex = new HashMap<>();
+    for (Comparison comparison : filter.compared()) {
+      int index = comparison instanceof Comparison.Bound ? requireNonNull(ranges.get(comparison.value())) : numberOf(comparison);
+      BitSet classes = indexes.get(index).classesOf(comparison);
+      byIndex.computeIfAbsent(index, _ -> classes).and(classes);
+    }
+    return byIndex;
+  }
+
+  /** What is known of one batch so far. As a function, it gives the rows' classes in an index. */
+  private final class Probe implements IntFunction<int[]> {
     private final Batch batch;
     private final IntPredicate isWanted;
     private final Matches matches;
-    private final long[] @Nullable [] rowsByCondition = new long[woken.length][];
-    private final long[] @Nullable [] reachedByIndex = new long[ranges.size()][];
-    private final @Nullable LongColumn[] valuesByIndex = new LongColumn[ranges.size()];
-    private final long[] all;
-    private final long[] candidates;
+    private final int[] @Nullable [] classesByIndex = new int[indexes.size()][];
+
+    /** A bit for each row that meets a residual, once that has been evaluated on all rows. */
+    private final long[] @Nullable [] bitsByResidual = new long[residuals.size()][];
 
     Probe(Batch batch, IntPredicate isWanted, Matches matches) {
       this.isWanted = isWanted;
       this.batch = batch;
       this.matches = matches;
-      all = RowSets.all(batch.size());
-      candidates = new long[all.length];
     }
 
-    void test(IntArrayList filters) {
-      for (int i = 0; i < filters.size(); i++) {
-        int filter = filters.get(i);
-        if (isWanted.test(filter) && narrow(checksByFilter[filter])) {
-          matches.accept(filter, RowSets.rows(candidates));
+    @Override
+    public int[] apply(int index) {
+      int[] classes = classesByIndex[index];
+      if (classes == null) {
+        classes = indexes.get(index).classify(batch);
+        classesByIndex[index] = classes;
+      }
+      return classes;
+    }
+
+    void match(Group group) {
+      List<Filter> filters = group.filters();
+      Postings postings = group.postings();
+      if (postings != null) {
+        postings.match(apply(group.access()), place -> isWanted.test(filters.get(place).number()),
+            (place, rows) -> finish(filters.get(place), group.blocks().get(place / FilterBlock.FILTERS_MAX).select(place % FilterBlock.FILTERS_MAX, this, rows)));
+      } else if (group.access() == BY_BLOCK) {
+        int[] rows = new int[batch.size()];
+        long[] met = BitMatrix.withRoomFor(batch.size());
+        for (int block = 0; block < group.blocks().size(); block++) {
+          int count = group.blocks().get(block).match(this, rows, met);
+          finishBlock(filters, block * FilterBlock.FILTERS_MAX, rows, met, count);
+        }
+      } else {
+        int[] all = Ids.range(0, batch.size());
+        for (Filter filter : filters) {
+          if (isWanted.test(filter.number())) {
+            finish(filter, all);
+          }
         }
       }
     }
 
-    private boolean narrow(Check[] checks) {
-      System.arraycopy(all, 0, candidates, 0, all.length);
-      for (Check check : checks) {
-        boolean anyLeft =
-            switch (check) {
-              case Hashed hashed -> {
-                long[] rows = rowsByCondition[hashed.condition()];
-                yield rows != null && RowSets.retain(candidates, rows);
-              }
-              case Bounded bounded -> retain(bounded);
-              case Evaluated evaluated -> RowSets.retain(candidates, evaluate(evaluated));
-            };
-        if (!anyLeft) {
-          return false;
+    /** Turns the bits of a block's filters for each row into the rows of each filter. */
+    private void finishBlock(List<Filter> filters, int first, int[] rows, long[] met, int count) {
+      long present = 0;
+      for (int at = 0; at < count; at++) {
+        present |= met[at];
+      }
+      int end = BitMatrix.transpose(met, count);
+      for (; present != 0; present &= present - 1) {
+        int bit = Long.numberOfTrailingZeros(present);
+        Filter filter = filters.get(first + bit);
+        if (isWanted.test(filter.number())) {
+          finish(filter, BitMatrix.select(met, end, bit, rows));
         }
       }
-      return true;
     }
 
-    /**
-     * The sets of all levels take a word for each bound and 64 rows, so few candidates do without.
-     */
-    private boolean retain(Bounded check) {
-      int index = check.index();
-      LongColumn values = valuesByIndex[index];
-      if (values == null) {
-        values = ranges.get(index).values(batch);
-        valuesByIndex[index] = values;
+    private void finish(Filter filter, int[] candidates) {
+      int[] rows = candidates;
+      for (int at = 0; at < filter.residuals().size() && rows.length > 0; at++) {
+        rows = select(filter.residuals().get(at), rows);
       }
-      long[] reached = reachedByIndex[index];
-      if (reached == null && RowSets.count(candidates) <= COMPARED_PER_WORD * candidates.length) {
-        return RangeIndex.compare(candidates, values, check.bound(), check.below());
+      if (rows.length > 0) {
+        matches.accept(filter.number(), rows);
       }
-      if (reached == null) {
-        reached = ranges.get(index).probe(values);
-        reachedByIndex[index] = reached;
-      }
-      return RangeIndex.retain(candidates, reached, check.level(), check.below());
     }
 
-    /** A set that holds the candidates that meet the condition, and no candidate that does not. */
-    private long[] evaluate(Evaluated check) {
-      long[] known = rowsByCondition[check.condition()];
-      if (known != null) {
-        return known;
+    private int[] select(Residual residual, int[] candidates) {
+      long[] bits = bitsByResidual[residual.number()];
+      if (bits == null) {
+        Evaluator evaluator = residual.condition().evaluator();
+        if (CompiledExpression.isCheaperOnSome(candidates.length, residual.users(), batch)) {
+          return evaluator.select(batch, candidates);
+        }
+        int[] rows = evaluator.select(batch);
+        if (residual.users() == 1 && candidates.length == batch.size()) {
+          return rows;
+        }
+        bits = new long[Math.ceilDiv(batch.size(), Long.SIZE)];
+        for (int row : rows) {
+          bits[row / Long.SIZE] |= 1L << row;
+        }
+        bitsByResidual[residual.number()] = bits;
       }
-      if (CompiledExpression.isCheaperOnSome(RowSets.count(candidates), check.users(), batch)) {
-        return RowSets.of(
-            check.compiledExpression().evaluator().select(batch, RowSets.rows(candidates)),
-            batch.size());
+      int[] kept = new int[candidates.length];
+      int count = 0;
+      for (int row : candidates) {
+        kept[count] = row;
+        count += (int) (bits[row >>> 6] >>> row) & 1;
       }
-      known = RowSets.of(check.compiledExpression().evaluator().select(batch), batch.size());
-      rowsByCondition[check.condition()] = known;
-      return known;
+      return Ids.first(kept, count);
     }
   }
 }

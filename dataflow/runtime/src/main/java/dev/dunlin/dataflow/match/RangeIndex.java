@@ -2,29 +2,54 @@ package dev.dunlin.dataflow.match;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
-import dev.dunlin.core.Marks;
 import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Expr;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+/** Some bounds on one value. Each stretch between two of them is a class. */
+final class RangeIndex implements ValueIndex {
+  /** The class of the values below all bounds. */
+  private static final int LOWEST = 1;
 
-/** All the bounds on one value, answered with one binary search for each row. */
-final class RangeIndex {
   private final Evaluator value;
   private final long[] bounds;
 
-  RangeIndex(Expr value, long[] bounds) {
+  RangeIndex(Expr value, Collection<Comparison> comparisons) {
     this.value = Evaluator.compile(value);
-    this.bounds = Arrays.stream(bounds).sorted().distinct().toArray();
+    bounds = comparisons.stream().mapToLong(each -> ((Comparison.Bound) each).bound()).sorted().distinct().toArray();
   }
 
-  /** How many of the bounds a value that is equal to this one reaches. */
-  int level(long number) {
-    // Every search takes the same steps and has no branch, since no processor could predict one.
-    int level = 0;
+  @Override
+  public int classCount() {
+    return LOWEST + 1 + bounds.length;
+  }
+
+  @Override
+  public BitSet classesOf(Comparison comparison) {
+    Comparison.Bound bound = (Comparison.Bound) comparison;
+    int firstReaching = LOWEST + 1 + Arrays.binarySearch(bounds, bound.bound());
+    BitSet classes = new BitSet(classCount());
+    classes.set(bound.below() ? LOWEST : firstReaching, bound.below() ? firstReaching : classCount());
+    return classes;
+  }
+
+  /** All rows take each step of their binary searches together, so no step waits for the last. */
+  @Override
+  public int[] classify(Batch batch) {
+    LongColumn column = (LongColumn) value.evaluate(batch);
+    long[] values = column.values();
+    int[] classes = new int[values.length];
     for (int left = bounds.length; left > 1; left -= left / 2) {
-      level += left / 2 * reaches(number, bounds[level + left / 2 - 1]);
+      int half = left / 2;
+      for (int row = 0; row < values.length; row++) {
+        classes[row] += half & -reaches(values[row], bounds[classes[row] + half - 1]);
+      }
     }
-    return level + reaches(number, bounds[level]);
+    for (int row = 0; row < values.length; row++) {
+      classes[row] += LOWEST + reaches(values[row], bounds[classes[row]]);
+    }
+    return ValueIndex.withMarks(column, classes);
   }
 
   /** 1 if a number is at least a bound, or else 0. */
@@ -34,51 +59,4 @@ final class RangeIndex {
     return (int) (~isBelow >>> (Long.SIZE - 1));
   }
 
-  LongColumn values(Batch batch) {
-    return (LongColumn) value.evaluate(batch);
-  }
-
-  /** As {@link #retain}, by comparing each row of the set with a bound. */
-  static boolean compare(long[] set, LongColumn column, long bound, boolean below) {
-    long[] values = column.values();
-    long left = 0;
-    for (int word = 0; word < set.length; word++) {
-      long kept = 0;
-      for (long bits = set[word]; bits != 0; bits &= bits - 1) {
-        int row = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-        kept |=
-            ((values[row] < bound) == below && column.mark(row) == Marks.VALUE ? 1L : 0L) << row;
-      }
-      set[word] = kept;
-      left |= kept;
-    }
-    return left != 0;
-  }
-
-  /** For each level, end to end, the set of rows that reach it. All that have a value reach 0. */
-  long[] probe(LongColumn column) {
-    long[] values = column.values();
-    int words = RowSets.words(values.length);
-    long[] reached = new long[(bounds.length + 1) * words];
-    for (int row = 0; row < values.length; row++) {
-      if (column.mark(row) == Marks.VALUE) {
-        reached[level(values[row]) * words + (row >>> 6)] |= 1L << row;
-      }
-    }
-    for (int at = reached.length - 1; at >= words; at--) {
-      reached[at - words] |= reached[at];
-    }
-    return reached;
-  }
-
-  /** Keeps the rows that reach a level, or those below it, and says whether any are left. */
-  static boolean retain(long[] set, long[] reached, int level, boolean below) {
-    long left = 0;
-    for (int word = 0; word < set.length; word++) {
-      long atLeast = reached[level * set.length + word];
-      set[word] &= below ? reached[word] & ~atLeast : atLeast;
-      left |= set[word];
-    }
-    return left != 0;
-  }
 }
