@@ -77,14 +77,14 @@ public final class Aggregation {
   }
 
   /** As {@link SelectionFolder#fold}. */
-  public void fold(Selection selection, SelectionFolder folder, AggregateLayout.PartConsumer out) {
-    folder.fold(layout, selection, out);
+  public void fold(Selection selection, AggregateLayout.PartConsumer out) {
+    SelectionFolder.fold(layout, selection, out);
   }
 
   /** As {@link SelectionFolder#tryFoldTagged}. */
   public boolean tryFoldTagged(
-      List<Selection> selections, SelectionFolder folder, AggregateLayout.PartConsumer out) {
-    return folder.tryFoldTagged(layout, selections, out);
+      List<Selection> selections, AggregateLayout.PartConsumer out) {
+    return SelectionFolder.tryFoldTagged(layout, selections, out);
   }
 
   /** How a part is stored, given a layout that finds rows by the group's key. */

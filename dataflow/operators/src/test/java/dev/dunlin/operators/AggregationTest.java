@@ -316,7 +316,7 @@ class AggregationTest {
       return aggregation.partials(rows);
     }
     List<Aggregation.Part> parts = new ArrayList<>();
-    SelectionFolder folder = new SelectionFolder();
+    
     SharedColumn weights = SharedColumn.whole(new LongColumn(rows.weights()));
     for (int remainder : List.of(0, 1)) {
       int[] half = IntStream.range(0, rows.size()).filter(row -> row % 2 == remainder).toArray();
@@ -329,7 +329,7 @@ class AggregationTest {
               .toArray(SharedColumn[]::new);
       aggregation.fold(
           new Selection(0, columns, weights, half),
-          folder,
+          
           (part, sums, own) -> parts.add(new Aggregation.Part(part, sums, own)));
     }
     return parts;

@@ -138,12 +138,12 @@ sealed interface ExchangeInput {
     }
 
     /** Gives the folded sections for some matches, unless their rows need {@link #sections}. */
-    boolean tryFold(Fanout.Matches matches, SelectionFolder folder, Consumer<Section> out) {
+    boolean tryFold(Fanout.Matches matches, Consumer<Section> out) {
       return family.kind() == Family.Kind.PARTIALS
           && atRoot.isPlain()
           && atRoot.tryFoldTagged(
               matches.selections(Family.TAG_COLUMNS),
-              folder,
+              
               (part, sumCount, rows) ->
                   out.accept(new Section(firstLane + part, target, sumCount, rows)));
     }

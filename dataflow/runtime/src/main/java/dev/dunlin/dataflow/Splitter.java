@@ -61,7 +61,7 @@ sealed interface Splitter {
 
     @Override
     public void split(Batch rows, IntPredicate isWanted, Sink sink) {
-      SelectionFolder folder = new SelectionFolder();
+      
       fanout.match(
           shuffle.widen(rows),
           isWanted,
@@ -70,7 +70,7 @@ sealed interface Splitter {
             for (Selection selection : matches.selections(Family.TAG_COLUMNS)) {
               aggregation.fold(
                   selection,
-                  folder,
+                  
                   (part, _, own) -> sink.accept(selection.operator(), part, own));
             }
           });

@@ -46,7 +46,6 @@ final class StagePass {
   private final Stage stage;
   private final Deque<Running> queue = new ArrayDeque<>();
   private final Fanout.Sink<ExchangeInput> sink = new Sender();
-  private final SelectionFolder folder = new SelectionFolder();
 
   /** By operator. It takes its input only after these. */
   private final Map<Integer, Deque<PartitionRead>> partitionReads = new HashMap<>(0);
@@ -570,7 +569,7 @@ final class StagePass {
     public void acceptMatches(ExchangeInput exchangeInput, Fanout.Matches matches) {
       if (fuse == null
           && exchangeInput instanceof ExchangeInput.Partials partials
-          && partials.tryFold(matches, folder, section -> sendFolded(partials, section))) {
+          && partials.tryFold(matches,  section -> sendFolded(partials, section))) {
         workRows += matches.rowCount();
       } else {
         matches.forEachBatch(rows -> send(exchangeInput, rows));

@@ -41,14 +41,14 @@ final class FlowBenchmark {
   /** Fewer rows in an epoch show its fixed costs. */
   private static final int SHARD_ROWS = Integer.getInteger("rows", 1_250);
 
-  private static final int EPOCHS_PER_SECOND = 10;
+  private static final int EPOCHS_PER_SECOND = Integer.getInteger("epochs", 10);
 
   /**
    * For so many new payments, one of a few seconds ago gets another amount, and so does an old one.
    */
   private static final int REVISED_ONE_IN = 100;
 
-  private static final int REVISED_AFTER_EPOCHS = 50;
+  private static final int REVISED_AFTER_EPOCHS = 5 * EPOCHS_PER_SECOND;
   private static final int AMOUNT = 4;
 
   /** For each payment. */
@@ -99,7 +99,8 @@ final class FlowBenchmark {
     RowCensus census = new RowCensus();
     for (int epoch = 0; epoch < warmUpEpochs + epochs; epoch++) {
       if (epoch == warmUpEpochs) {
-        start = Reading.of(cluster);
+        System.out.println("warmed up");
+ start = Reading.of(cluster);
         census = cluster.startCensus();
       }
       long slot = history + (long) epoch * epochRows;

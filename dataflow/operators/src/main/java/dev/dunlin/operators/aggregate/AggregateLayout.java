@@ -34,6 +34,10 @@ public final class AggregateLayout {
   final List<Total> totals = new ArrayList<>();
   final List<Bag> bags = new ArrayList<>();
   final List<Bag> countedBags;
+ final Bag[] valueBags;
+
+ /** How many columns the totals take in part 0. */
+ final int sumCount;
   final List<CallReader> readers = new ArrayList<>();
 
   /** Null if no call needs a group's values one by one. */
@@ -79,7 +83,9 @@ public final class AggregateLayout {
                     bag.content == Bag.Content.ERRORS
                         || (bag.content == Bag.Content.VALUES
                             && operands.get(bag.operand).argumentPlace >= 0));
-    countedBags = bags.stream().filter(Bag::isOnlyCounted).toList();
+    valueBags = bags.stream().filter(bag -> bag.content == Bag.Content.VALUES).toArray(Bag[]::new);
+ sumCount = totals.stream().mapToInt(each -> each.term().columnCount()).sum();
+ countedBags = bags.stream().filter(Bag::isOnlyCounted).toList();
     isStale =
         !summaryNumbers.isEmpty() && bags.stream().allMatch(Bag::hasOnlyExtremes)
             ? numberCount++
@@ -123,7 +129,7 @@ public final class AggregateLayout {
       return byKey.withLookups(Layout.Lookups.ROWS);
     }
     return part == 0
-        ? byKey.withSums(totals.stream().mapToInt(total -> total.term().columnCount()).sum())
+        ? byKey.withSums(sumCount)
         : byKey;
   }
 

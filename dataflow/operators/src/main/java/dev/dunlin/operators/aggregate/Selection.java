@@ -23,16 +23,8 @@ public record Selection(int operator, SharedColumn[] columns, SharedColumn weigh
     return new Batch(own, ((LongColumn) weights.column).gather(rows, 0, rows.length).values());
   }
 
-  /** Copies a number for each of its rows, from some that are placed like a column's cells. */
-  void copy(SharedColumn like, long[] numbers, long[] to, int first, int stride) {
-    if (like.isWhole) {
-      for (int at = 0; at < rows.length; at++) {
-        to[first + at * stride] = numbers[rows[at]];
-      }
-    } else {
-      for (int at = 0; at < rows.length; at++) {
-        to[first + at * stride] = numbers[at];
-      }
-    }
+  /** Where its rows' cells are in one of its columns. {@code counting} is 0, 1, 2 and so on. */
+  int[] placesIn(SharedColumn column, int[] counting) {
+    return column.isWhole ? rows : counting;
   }
 }

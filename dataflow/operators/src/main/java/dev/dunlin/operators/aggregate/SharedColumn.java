@@ -1,6 +1,8 @@
 package dev.dunlin.operators.aggregate;
 
+import dev.dunlin.core.ObjectColumn;
 import dev.dunlin.core.Column;
+import dev.dunlin.core.TextDictionary;
 import dev.dunlin.core.Grouping;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
@@ -19,7 +21,8 @@ public final class SharedColumn {
   /** Whether it has a cell for each row of the batch, or only for those of one selection. */
   final boolean isWhole;
 
-  private long @Nullable [] codes;
+  private int @Nullable [] codes;
+ private int codeCount;
   private int magnitudeBits = UNKNOWN;
   private int worstMark = UNKNOWN;
   private boolean hasValues;
@@ -43,23 +46,43 @@ public final class SharedColumn {
     return column;
   }
 
-  /** For each cell a number that only the cells with the same value and mark have. */
-  long[] codes() {
-    if (codes == null && column instanceof LongColumn longs && longs.marks() == null) {
-      codes = longs.values();
-    } else if (codes == null) {
-      int[] firstRows = Grouping.firstRows(List.of(column), column.size());
-      codes = new long[firstRows.length];
-      for (int row = 0; row < firstRows.length; row++) {
-        codes[row] = firstRows[row];
-      }
+  /** For each cell a small number that only the cells with the same value and mark have. */
+  int[] codes(KeyNumbering scratch) {
+    if (codes == null) {
+      codes = new int[column.size()];
+      TextDictionary dictionary = column instanceof ObjectColumn texts ? texts.dictionary() : null;
+ codeCount = scratch.number(words(), codes.length, dictionary == null ? Long.MAX_VALUE : dictionary.size(), codes);
     }
     return codes;
   }
 
-  /** As {@link #codes}, for a reader that skips the marked cells. */
-  long[] valueCodes() {
-    return column instanceof LongColumn longs ? longs.values() : codes();
+  private long[] words() {
+    if (column instanceof LongColumn longs && longs.marks() == null) {
+      return longs.values();
+    }
+    long[] words = new long[column.size()];
+ if (column instanceof ObjectColumn texts && texts.dictionary() != null) {
+ char[] coded = texts.codes();
+ for (int row = 0; row < words.length; row++) {
+ words[row] = coded[row];
+ }
+ return words;
+ }
+ int[] firstRows = Grouping.firstRows(List.of(column), column.size());
+    for (int row = 0; row < words.length; row++) {
+      words[row] = firstRows[row];
+    }
+    return words;
+  }
+
+  /** All {@link #codes} are below this, once they have been asked for. */
+  int codeCount() {
+    return codeCount;
+  }
+
+  /** The cells of a column of longs. */
+  long[] longs() {
+    return ((LongColumn) column).values();
   }
 
   /** No long is larger in magnitude than two to this power. It is 0 only if all are zero. */

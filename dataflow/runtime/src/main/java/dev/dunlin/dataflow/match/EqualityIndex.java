@@ -3,6 +3,7 @@ package dev.dunlin.dataflow.match;
 import com.carrotsearch.hppc.LongIntHashMap;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
+import dev.dunlin.core.TextDictionary;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.ObjectColumn;
 import dev.dunlin.expr.Evaluator;
@@ -23,10 +24,6 @@ final class EqualityIndex implements ValueIndex {
   /** Integer constants are looked up in an array if it has at most this many places for each. */
   private static final int PLACES_PER_CONSTANT = 64;
 
-  /**
-   * How many objects a batch remembers by identity. Equal cells of a batch are often one object.
-   */
-  private static final int REMEMBERED = 128;
 
   private final Evaluator value;
   private final LongIntHashMap longs = new LongIntHashMap();
@@ -36,6 +33,12 @@ final class EqualityIndex implements ValueIndex {
   private final int @Nullable [] byOffset;
 
   private final long least;
+
+  /** The classes of a dictionary's texts so far, which any thread may replace. */
+  private volatile @Nullable Coded coded;
+
+  @SuppressWarnings("ArrayRecordComponent") // Nobody changes or compares the array.
+  private record Coded(TextDictionary dictionary, int[] classes) {}
 
   EqualityIndex(Expr value, Collection<Comparison> comparisons) {
     this.value = Evaluator.compile(value);
@@ -87,7 +90,7 @@ final class EqualityIndex implements ValueIndex {
     switch (column) {
       case LongColumn cells when byOffset != null -> findByOffset(cells.values(), byOffset, classes);
       case LongColumn cells -> findLongs(cells.values(), classes);
-      case ObjectColumn cells -> findObjects(cells.values(), classes);
+      case ObjectColumn cells -> findObjects(cells, classes);
     }
     return ValueIndex.withMarks(column, classes);
   }
@@ -106,20 +109,33 @@ final class EqualityIndex implements ValueIndex {
     }
   }
 
-  @SuppressWarnings("ReferenceEquality") // It only saves a look-up.
-  private void findObjects(@Nullable Object[] cells, int[] classes) {
-    Object[] seen = new Object[REMEMBERED];
-    int[] found = new int[REMEMBERED];
-    for (int row = 0; row < cells.length; row++) {
-      Object cell = cells[row];
-      if (cell != null) {
-        int slot = (cell.hashCode() * 0x9E3779B9) >>> Integer.numberOfLeadingZeros(REMEMBERED - 1);
-        if (seen[slot] != cell) {
-          seen[slot] = cell;
-          found[slot] = objects.getOrDefault(cell, OTHER);
-        }
-        classes[row] = found[slot];
+  private void findObjects(ObjectColumn cells, int[] classes) {
+    TextDictionary dictionary = cells.dictionary();
+    if (dictionary == null) {
+      for (int row = 0; row < classes.length; row++) {
+        classes[row] = objects.getOrDefault(cells.cell(row), OTHER);
       }
+      return;
     }
+    int[] byCode = classesByCode(dictionary);
+    char[] codes = cells.codes();
+    for (int row = 0; row < classes.length; row++) {
+      classes[row] = byCode[codes[row]];
+    }
+  }
+
+  private int[] classesByCode(TextDictionary dictionary) {
+    Coded last = coded;
+    int[] known = last != null && last.dictionary().equals(dictionary) ? last.classes() : new int[] {MARKED};
+    int size = dictionary.size();
+    if (known.length >= size) {
+      return known;
+    }
+    int[] classes = Arrays.copyOf(known, size);
+    for (int code = known.length; code < size; code++) {
+      classes[code] = objects.getOrDefault(dictionary.text(code), OTHER);
+    }
+    coded = new Coded(dictionary, classes);
+    return classes;
   }
 }
