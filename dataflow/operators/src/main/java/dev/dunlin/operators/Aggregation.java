@@ -82,8 +82,7 @@ public final class Aggregation {
   }
 
   /** As {@link SelectionFolder#tryFoldTagged}. */
-  public boolean tryFoldTagged(
-      List<Selection> selections, AggregateLayout.PartConsumer out) {
+  public boolean tryFoldTagged(List<Selection> selections, AggregateLayout.PartConsumer out) {
     return SelectionFolder.tryFoldTagged(layout, selections, out);
   }
 

@@ -17,7 +17,6 @@ import dev.dunlin.expr.Ops;
 import dev.dunlin.operators.Rows.Failed;
 import dev.dunlin.operators.aggregate.AggregateRun;
 import dev.dunlin.operators.aggregate.Selection;
-import dev.dunlin.operators.aggregate.SelectionFolder;
 import dev.dunlin.operators.aggregate.SharedColumn;
 import dev.dunlin.operators.state.InputPart;
 import dev.dunlin.operators.state.OperatorState;
@@ -316,7 +315,7 @@ class AggregationTest {
       return aggregation.partials(rows);
     }
     List<Aggregation.Part> parts = new ArrayList<>();
-    
+
     SharedColumn weights = SharedColumn.whole(new LongColumn(rows.weights()));
     for (int remainder : List.of(0, 1)) {
       int[] half = IntStream.range(0, rows.size()).filter(row -> row % 2 == remainder).toArray();
@@ -329,7 +328,6 @@ class AggregationTest {
               .toArray(SharedColumn[]::new);
       aggregation.fold(
           new Selection(0, columns, weights, half),
-          
           (part, sums, own) -> parts.add(new Aggregation.Part(part, sums, own)));
     }
     return parts;

@@ -5,7 +5,6 @@ import dev.dunlin.core.Section;
 import dev.dunlin.core.Type;
 import dev.dunlin.dataflow.match.Fanout;
 import dev.dunlin.operators.Aggregation;
-import dev.dunlin.operators.aggregate.SelectionFolder;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -143,7 +142,6 @@ sealed interface ExchangeInput {
           && atRoot.isPlain()
           && atRoot.tryFoldTagged(
               matches.selections(Family.TAG_COLUMNS),
-              
               (part, sumCount, rows) ->
                   out.accept(new Section(firstLane + part, target, sumCount, rows)));
     }

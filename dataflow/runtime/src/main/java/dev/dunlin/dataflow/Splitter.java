@@ -5,7 +5,6 @@ import dev.dunlin.core.Section;
 import dev.dunlin.dataflow.match.Fanout;
 import dev.dunlin.operators.Aggregation;
 import dev.dunlin.operators.aggregate.Selection;
-import dev.dunlin.operators.aggregate.SelectionFolder;
 import java.util.function.IntPredicate;
 
 /** Divides the rows of one lane among the operators that they are for. */
@@ -61,7 +60,7 @@ sealed interface Splitter {
 
     @Override
     public void split(Batch rows, IntPredicate isWanted, Sink sink) {
-      
+
       fanout.match(
           shuffle.widen(rows),
           isWanted,
@@ -69,9 +68,7 @@ sealed interface Splitter {
             Aggregation aggregation = ((ExchangeInput.Partials) exchangeInput).atRoot();
             for (Selection selection : matches.selections(Family.TAG_COLUMNS)) {
               aggregation.fold(
-                  selection,
-                  
-                  (part, _, own) -> sink.accept(selection.operator(), part, own));
+                  selection, (part, _, own) -> sink.accept(selection.operator(), part, own));
             }
           });
     }

@@ -6,7 +6,6 @@ import dev.dunlin.core.Section;
 import dev.dunlin.dataflow.match.Fanout;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Ops;
-import dev.dunlin.operators.aggregate.SelectionFolder;
 import dev.dunlin.operators.state.Steps;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -569,7 +568,7 @@ final class StagePass {
     public void acceptMatches(ExchangeInput exchangeInput, Fanout.Matches matches) {
       if (fuse == null
           && exchangeInput instanceof ExchangeInput.Partials partials
-          && partials.tryFold(matches,  section -> sendFolded(partials, section))) {
+          && partials.tryFold(matches, section -> sendFolded(partials, section))) {
         workRows += matches.rowCount();
       } else {
         matches.forEachBatch(rows -> send(exchangeInput, rows));

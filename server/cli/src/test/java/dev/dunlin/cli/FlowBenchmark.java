@@ -100,7 +100,7 @@ final class FlowBenchmark {
     for (int epoch = 0; epoch < warmUpEpochs + epochs; epoch++) {
       if (epoch == warmUpEpochs) {
         System.out.println("warmed up");
- start = Reading.of(cluster);
+        start = Reading.of(cluster);
         census = cluster.startCensus();
       }
       long slot = history + (long) epoch * epochRows;

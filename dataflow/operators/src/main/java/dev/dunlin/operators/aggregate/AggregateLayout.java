@@ -34,10 +34,11 @@ public final class AggregateLayout {
   final List<Total> totals = new ArrayList<>();
   final List<Bag> bags = new ArrayList<>();
   final List<Bag> countedBags;
- final Bag[] valueBags;
+  final Bag[] valueBags;
 
- /** How many columns the totals take in part 0. */
- final int sumCount;
+  /** How many columns the totals take in part 0. */
+  final int sumCount;
+
   final List<CallReader> readers = new ArrayList<>();
 
   /** Null if no call needs a group's values one by one. */
@@ -84,8 +85,8 @@ public final class AggregateLayout {
                         || (bag.content == Bag.Content.VALUES
                             && operands.get(bag.operand).argumentPlace >= 0));
     valueBags = bags.stream().filter(bag -> bag.content == Bag.Content.VALUES).toArray(Bag[]::new);
- sumCount = totals.stream().mapToInt(each -> each.term().columnCount()).sum();
- countedBags = bags.stream().filter(Bag::isOnlyCounted).toList();
+    sumCount = totals.stream().mapToInt(each -> each.term().columnCount()).sum();
+    countedBags = bags.stream().filter(Bag::isOnlyCounted).toList();
     isStale =
         !summaryNumbers.isEmpty() && bags.stream().allMatch(Bag::hasOnlyExtremes)
             ? numberCount++
@@ -128,9 +129,7 @@ public final class AggregateLayout {
     if (bag != null && !bag.distinctTotals.isEmpty()) {
       return byKey.withLookups(Layout.Lookups.ROWS);
     }
-    return part == 0
-        ? byKey.withSums(sumCount)
-        : byKey;
+    return part == 0 ? byKey.withSums(sumCount) : byKey;
   }
 
   /** Gives the parts that these rows add to, unfolded. */

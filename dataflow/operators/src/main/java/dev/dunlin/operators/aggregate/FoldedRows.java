@@ -6,6 +6,7 @@ import dev.dunlin.core.ColumnFiller;
 import dev.dunlin.core.LongColumn;
 import java.util.Arrays;
 import java.util.List;
+
 /**
  * Gathers one part of the partials of some selections, one selection after another. A row is known
  * by one of the selected rows that it stands for, and its key is copied only at the end. The arrays
@@ -81,7 +82,8 @@ final class FoldedRows {
 
   /** Each row's cell in one of the selections' columns. */
   Column cells(List<Selection> selections, int place) {
-    ColumnFiller filler = new ColumnFiller(selections.getFirst().columns()[place].column instanceof LongColumn, size);
+    ColumnFiller filler =
+        new ColumnFiller(selections.getFirst().columns()[place].column instanceof LongColumn, size);
     for (int at = 0, start = 0; at < ends.size(); start = ends.get(at++)) {
       SharedColumn source = selections.get(at).columns()[place];
       filler.gather(source.column, source.isWhole ? rows : places, start, ends.get(at));
@@ -105,7 +107,8 @@ final class FoldedRows {
   /** Takes a sum out, as must be done with each that is used. Gives {@code like} if it is equal. */
   long[] take(int index, long[] like) {
     long[] sum = sum(index);
-    long[] taken = Arrays.equals(sum, 0, size, like, 0, like.length) ? like : Arrays.copyOf(sum, size);
+    long[] taken =
+        Arrays.equals(sum, 0, size, like, 0, like.length) ? like : Arrays.copyOf(sum, size);
     Arrays.fill(sum, 0, size, 0);
     isUsed[index] = false;
     return taken;

@@ -18,7 +18,10 @@ final class KeyNumbering {
 
   private int base = 1;
 
-  /** Sets the numbers of some keys, and says how many differ. Unless {@code limit} is the highest long, all are at least 0 and below it. */
+  /**
+   * Sets the numbers of some keys, and says how many differ. Unless {@code limit} is the highest
+   * long, all are at least 0 and below it.
+   */
   int number(long[] keys, int count, long limit, int[] numbers) {
     boolean isDirect = limit <= DIRECT_KEYS_MAX;
     int bits = 2 + Integer.SIZE - Integer.numberOfLeadingZeros(count);
@@ -30,7 +33,8 @@ final class KeyNumbering {
     if (firstPlaces.length < count) {
       firstPlaces = new int[2 * count];
     }
-    int found = isDirect ? numberDirectly(keys, count, numbers) : numberByHash(keys, count, bits, numbers);
+    int found =
+        isDirect ? numberDirectly(keys, count, numbers) : numberByHash(keys, count, bits, numbers);
     base += found;
     return found;
   }

@@ -1,7 +1,5 @@
 package dev.dunlin.operators.aggregate;
 
-import dev.dunlin.operators.state.Ids;
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
@@ -9,7 +7,9 @@ import dev.dunlin.core.Column;
 import dev.dunlin.core.Folding;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
+import dev.dunlin.operators.state.Ids;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +52,8 @@ public final class SelectionFolder {
   }
 
   /** Gives the parts that one aggregate's rows add to, folded. */
-  public static void fold(AggregateLayout layout, Selection selection, AggregateLayout.PartConsumer out) {
+  public static void fold(
+      AggregateLayout layout, Selection selection, AggregateLayout.PartConsumer out) {
     if (canFold(layout, selection)) {
       borrow().fold(layout, List.of(selection), false, out);
     } else {
@@ -129,7 +130,10 @@ public final class SelectionFolder {
     }
     for (int at = 0; at < batches.length; at++) {
       if (!batches[at].isEmpty()) {
-        out.accept(at == 0 ? 0 : layout.valueBags[at - 1].part(), at == 0 ? layout.sumCount : 0, batches[at]);
+        out.accept(
+            at == 0 ? 0 : layout.valueBags[at - 1].part(),
+            at == 0 ? layout.sumCount : 0,
+            batches[at]);
       }
     }
   }
@@ -252,7 +256,8 @@ public final class SelectionFolder {
       if (zeros == null && (isWide || !isUsed)) {
         zeros = new LongColumn(new long[rowCounts.length]);
       }
-      columns.add(isUsed ? new LongColumn(parts[0].take(1 + index, rowCounts)) : requireNonNull(zeros));
+      columns.add(
+          isUsed ? new LongColumn(parts[0].take(1 + index, rowCounts)) : requireNonNull(zeros));
       if (isWide) {
         columns.add(requireNonNull(zeros));
       }
@@ -288,7 +293,8 @@ public final class SelectionFolder {
     return rowCount;
   }
 
-  private static List<Column> keys(FoldedRows of, List<Selection> selections, int keyCount, boolean isTagged) {
+  private static List<Column> keys(
+      FoldedRows of, List<Selection> selections, int keyCount, boolean isTagged) {
     List<Column> columns = new ArrayList<>();
     if (isTagged) {
       columns.add(of.operators(selections));

@@ -1,11 +1,11 @@
 package dev.dunlin.operators.aggregate;
 
-import dev.dunlin.core.ObjectColumn;
 import dev.dunlin.core.Column;
-import dev.dunlin.core.TextDictionary;
 import dev.dunlin.core.Grouping;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
+import dev.dunlin.core.ObjectColumn;
+import dev.dunlin.core.TextDictionary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,7 @@ public final class SharedColumn {
   final boolean isWhole;
 
   private int @Nullable [] codes;
- private int codeCount;
+  private int codeCount;
   private int magnitudeBits = UNKNOWN;
   private int worstMark = UNKNOWN;
   private boolean hasValues;
@@ -51,7 +51,12 @@ public final class SharedColumn {
     if (codes == null) {
       codes = new int[column.size()];
       TextDictionary dictionary = column instanceof ObjectColumn texts ? texts.dictionary() : null;
- codeCount = scratch.number(words(), codes.length, dictionary == null ? Long.MAX_VALUE : dictionary.size(), codes);
+      codeCount =
+          scratch.number(
+              words(),
+              codes.length,
+              dictionary == null ? Long.MAX_VALUE : dictionary.size(),
+              codes);
     }
     return codes;
   }
@@ -61,14 +66,14 @@ public final class SharedColumn {
       return longs.values();
     }
     long[] words = new long[column.size()];
- if (column instanceof ObjectColumn texts && texts.dictionary() != null) {
- char[] coded = texts.codes();
- for (int row = 0; row < words.length; row++) {
- words[row] = coded[row];
- }
- return words;
- }
- int[] firstRows = Grouping.firstRows(List.of(column), column.size());
+    if (column instanceof ObjectColumn texts && texts.dictionary() != null) {
+      char[] coded = texts.codes();
+      for (int row = 0; row < words.length; row++) {
+        words[row] = coded[row];
+      }
+      return words;
+    }
+    int[] firstRows = Grouping.firstRows(List.of(column), column.size());
     for (int row = 0; row < words.length; row++) {
       words[row] = firstRows[row];
     }

@@ -1,6 +1,7 @@
 package dev.dunlin.dataflow.match;
 
 import java.util.Arrays;
+
 /**
  * Turns a word of 64 bits for each row into a list of rows for each bit. Transposing squares of 64
  * rows takes a few steps for a row, however many bits it has, and has no branch to mispredict.

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 sealed interface Comparison {
   Expr value();
 
-  /** The value is one of these cells. */
-  record OneOf(Expr value, Set<Object> cells) implements Comparison {}
+  /** The value is one of these cells or, if {@code negated}, none of them. */
+  record OneOf(Expr value, Set<Object> cells, boolean negated) implements Comparison {}
 
   /** The value is at least the bound or, if {@code below}, less than it. */
   record Bound(Expr value, long bound, boolean below) implements Comparison {}
@@ -39,7 +39,8 @@ sealed interface Comparison {
     }
     Object first = cells.iterator().next();
     return switch (function) {
-      case Ops.EQUAL, Ops.IN -> new OneOf(value, cells);
+      case Ops.EQUAL, Ops.IN -> new OneOf(value, cells, false);
+      case Ops.NOT_EQUAL -> new OneOf(value, cells, true);
       case Ops.LESS -> bound(value, first, !turned, false);
       case Ops.LESS_OR_EQUAL -> bound(value, first, !turned, true);
       case Ops.GREATER -> bound(value, first, turned, false);

@@ -1,20 +1,20 @@
 package dev.dunlin.dataflow.match;
 
 import com.carrotsearch.hppc.LongIntHashMap;
+import com.carrotsearch.hppc.ObjectIntHashMap;
+import com.carrotsearch.hppc.cursors.LongIntCursor;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
-import dev.dunlin.core.TextDictionary;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.ObjectColumn;
+import dev.dunlin.core.TextDictionary;
 import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Expr;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
-import org.jspecify.annotations.Nullable;
-import com.carrotsearch.hppc.ObjectIntHashMap;
-import com.carrotsearch.hppc.cursors.LongIntCursor;
 import java.util.LongSummaryStatistics;
+import org.jspecify.annotations.Nullable;
 
 /** The equalities, inequalities and IN lists on one value. Each constant is a class. */
 final class EqualityIndex implements ValueIndex {
@@ -23,7 +23,6 @@ final class EqualityIndex implements ValueIndex {
 
   /** Integer constants are looked up in an array if it has at most this many places for each. */
   private static final int PLACES_PER_CONSTANT = 64;
-
 
   private final Evaluator value;
   private final LongIntHashMap longs = new LongIntHashMap();
@@ -75,7 +74,10 @@ final class EqualityIndex implements ValueIndex {
     Comparison.OneOf oneOf = (Comparison.OneOf) comparison;
     BitSet classes = new BitSet();
     oneOf.cells().forEach(cell -> classes.set(classOf(cell)));
-    
+    if (oneOf.negated()) {
+      classes.flip(OTHER, classCount());
+    }
+
     return classes;
   }
 
@@ -88,7 +90,8 @@ final class EqualityIndex implements ValueIndex {
     Column column = value.evaluate(batch);
     int[] classes = new int[column.size()];
     switch (column) {
-      case LongColumn cells when byOffset != null -> findByOffset(cells.values(), byOffset, classes);
+      case LongColumn cells when byOffset != null ->
+          findByOffset(cells.values(), byOffset, classes);
       case LongColumn cells -> findLongs(cells.values(), classes);
       case ObjectColumn cells -> findObjects(cells, classes);
     }
@@ -126,7 +129,8 @@ final class EqualityIndex implements ValueIndex {
 
   private int[] classesByCode(TextDictionary dictionary) {
     Coded last = coded;
-    int[] known = last != null && last.dictionary().equals(dictionary) ? last.classes() : new int[] {MARKED};
+    int[] known =
+        last != null && last.dictionary().equals(dictionary) ? last.classes() : new int[] {MARKED};
     int size = dictionary.size();
     if (known.length >= size) {
       return known;

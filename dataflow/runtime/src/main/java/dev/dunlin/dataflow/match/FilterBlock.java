@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+
 /**
  * Tests the comparisons of up to 64 filters at once. For each class of each index, it has a word
  * with a bit for each filter that lets the class pass. A row meets the filters whose bits are in
@@ -12,7 +13,6 @@ import java.util.function.IntFunction;
  */
 final class FilterBlock {
   static final int FILTERS_MAX = Long.SIZE;
-
 
   /** The numbers of the indexes that its filters use, and the words of each by class. */
   private final int[] indexes;
@@ -23,9 +23,16 @@ final class FilterBlock {
    * @param filters for each, by the number of an index, the classes that it lets pass
    */
   FilterBlock(List<Map<Integer, BitSet>> filters, List<ValueIndex> byNumber) {
-    indexes = filters.stream().flatMap(each -> each.keySet().stream()).mapToInt(Integer::intValue).sorted().distinct().toArray();
+    indexes =
+        filters.stream()
+            .flatMap(each -> each.keySet().stream())
+            .mapToInt(Integer::intValue)
+            .sorted()
+            .distinct()
+            .toArray();
     words = new long[indexes.length][];
-    Arrays.setAll(words, at -> wordsOf(filters, indexes[at], byNumber.get(indexes[at]).classCount()));
+    Arrays.setAll(
+        words, at -> wordsOf(filters, indexes[at], byNumber.get(indexes[at]).classCount()));
   }
 
   private static long[] wordsOf(List<Map<Integer, BitSet>> filters, int index, int classCount) {

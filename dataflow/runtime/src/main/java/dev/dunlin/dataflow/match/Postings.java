@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+
 /**
  * Finds the rows of filters that each want a few of one index's many constants. Each constant lists
  * its filters, so a row costs only those. Immutable.

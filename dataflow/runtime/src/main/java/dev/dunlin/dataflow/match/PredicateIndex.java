@@ -1,5 +1,7 @@
 package dev.dunlin.dataflow.match;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.Batch;
 import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Expr;
@@ -16,9 +18,8 @@ import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the rows of a batch that meet each of many filters. Comparisons with constants are answered
@@ -58,10 +59,16 @@ final class PredicateIndex {
    * @param posted the comparison that postings answer, if the access is by those
    * @param compared those that its block answers
    */
-  private record Filter(int number, int access, Comparison.@Nullable OneOf posted, List<Comparison> compared, List<Residual> residuals) {}
+  private record Filter(
+      int number,
+      int access,
+      Comparison.@Nullable OneOf posted,
+      List<Comparison> compared,
+      List<Residual> residuals) {}
 
   /** The filters with one access. */
-  private record Group(int access, List<Filter> filters, List<FilterBlock> blocks, @Nullable Postings postings) {}
+  private record Group(
+      int access, List<Filter> filters, List<FilterBlock> blocks, @Nullable Postings postings) {}
 
   private final List<ValueIndex> indexes = new ArrayList<>();
   private final Map<Expr, Integer> equalities = new HashMap<>();
@@ -73,17 +80,23 @@ final class PredicateIndex {
   PredicateIndex(List<List<CompiledExpression>> filters) {
     Map<CompiledExpression, Integer> users = new LinkedHashMap<>();
     filters.forEach(filter -> filter.forEach(condition -> users.merge(condition, 1, Integer::sum)));
-    List<Comparison> comparisons = users.keySet().stream().map(CompiledExpression::comparison).filter(Objects::nonNull).toList();
-    byValue(comparisons, Comparison.OneOf.class).forEach((value, own) -> {
-      if (isWorthAnIndex(value, own.size())) {
-        equalities.put(value, add(new EqualityIndex(value, own)));
-      }
-    });
-    byValue(comparisons, Comparison.Bound.class).forEach((value, own) -> {
-      if (isWorthAnIndex(value, own.size())) {
-        boundedValues.put(value, indexes.size() + boundedValues.size());
-      }
-    });
+    List<Comparison> comparisons =
+        users.keySet().stream()
+            .map(CompiledExpression::comparison)
+            .filter(Objects::nonNull)
+            .toList();
+    byValue(comparisons, Comparison.OneOf.class)
+        .forEach((value, own) -> {
+          if (isWorthAnIndex(value, own.size())) {
+            equalities.put(value, add(new EqualityIndex(value, own)));
+          }
+        });
+    byValue(comparisons, Comparison.Bound.class)
+        .forEach((value, own) -> {
+          if (isWorthAnIndex(value, own.size())) {
+            boundedValues.put(value, indexes.size() + boundedValues.size());
+          }
+        });
     Map<Integer, List<Filter>> byAccess = new TreeMap<>();
     for (int number = 0; number < filters.size(); number++) {
       Filter filter = plan(number, filters.get(number), users);
@@ -102,8 +115,11 @@ final class PredicateIndex {
     }
   }
 
-  private static Map<Expr, List<Comparison>> byValue(List<Comparison> comparisons, Class<? extends Comparison> kind) {
-    return comparisons.stream().filter(kind::isInstance).collect(Collectors.groupingBy(Comparison::value, LinkedHashMap::new, Collectors.toList()));
+  private static Map<Expr, List<Comparison>> byValue(
+      List<Comparison> comparisons, Class<? extends Comparison> kind) {
+    return comparisons.stream()
+        .filter(kind::isInstance)
+        .collect(Collectors.groupingBy(Comparison::value, LinkedHashMap::new, Collectors.toList()));
   }
 
   /** An index on a value that only one condition reads would be slower than that condition. */
@@ -116,16 +132,33 @@ final class PredicateIndex {
     return indexes.size() - 1;
   }
 
-  private Filter plan(int number, List<CompiledExpression> conditions, Map<CompiledExpression, Integer> users) {
-    Comparison.OneOf posted = conditions.stream().map(CompiledExpression::comparison).filter(Comparison.OneOf.class::isInstance).map(Comparison.OneOf.class::cast).filter(each -> classCount(each) > BLOCK_CLASSES_MAX).findFirst().orElse(null);
+  private Filter plan(
+      int number, List<CompiledExpression> conditions, Map<CompiledExpression, Integer> users) {
+    Comparison.OneOf posted =
+        conditions.stream()
+            .map(CompiledExpression::comparison)
+            .filter(Comparison.OneOf.class::isInstance)
+            .map(Comparison.OneOf.class::cast)
+            .filter(each -> !each.negated() && classCount(each) > BLOCK_CLASSES_MAX)
+            .findFirst()
+            .orElse(null);
     List<Comparison> compared = new ArrayList<>();
     List<Residual> rest = new ArrayList<>(0);
     for (CompiledExpression condition : conditions) {
       switch (condition.comparison()) {
-        case Comparison.Bound bound when boundedValues.containsKey(bound.value()) -> compared.add(bound);
-        case Comparison.OneOf oneOf when equalities.containsKey(oneOf.value()) && classCount(oneOf) <= BLOCK_CLASSES_MAX -> compared.add(oneOf);
+        case Comparison.Bound bound when boundedValues.containsKey(bound.value()) ->
+            compared.add(bound);
+        case Comparison.OneOf oneOf
+            when equalities.containsKey(oneOf.value()) && classCount(oneOf) <= BLOCK_CLASSES_MAX ->
+            compared.add(oneOf);
         case Comparison.OneOf oneOf when oneOf.equals(posted) -> {}
-        case null, default -> rest.add(residuals.computeIfAbsent(condition, _ -> new Residual(residuals.size(), condition, requireNonNull(users.get(condition)))));
+        case null, default ->
+            rest.add(
+                residuals.computeIfAbsent(
+                    condition,
+                    _ ->
+                        new Residual(
+                            residuals.size(), condition, requireNonNull(users.get(condition)))));
       }
     }
     // The users of a condition share its cost.
@@ -136,7 +169,9 @@ final class PredicateIndex {
 
   /** That of an equality's index. The values with bounds have the numbers after those. */
   private int numberOf(Comparison comparison) {
-    return requireNonNull((comparison instanceof Comparison.OneOf ? equalities : boundedValues).get(comparison.value()));
+    return requireNonNull(
+        (comparison instanceof Comparison.OneOf ? equalities : boundedValues)
+            .get(comparison.value()));
   }
 
   /** 0 if its value has no index. */
@@ -155,25 +190,45 @@ final class PredicateIndex {
     List<Filter> filters = new ArrayList<>();
     byValues.values().forEach(filters::addAll);
     List<FilterBlock> blocks = new ArrayList<>();
-    filters.stream().gather(Gatherers.windowFixed(RANGE_FILTERS_MAX)).forEachOrdered(some -> blocks.addAll(blocksOf(some)));
-    return new Group(access, filters, blocks, access < 0 ? null : postingsOf(filters, (EqualityIndex) indexes.get(access)));
+    filters.stream()
+        .gather(Gatherers.windowFixed(RANGE_FILTERS_MAX))
+        .forEachOrdered(some -> blocks.addAll(blocksOf(some)));
+    return new Group(
+        access,
+        filters,
+        blocks,
+        access < 0 ? null : postingsOf(filters, (EqualityIndex) indexes.get(access)));
   }
 
   private static Postings postingsOf(List<Filter> filters, EqualityIndex index) {
-    return new Postings(filters.stream().map(filter -> requireNonNull(filter.posted()).cells().stream().mapToInt(index::classOf).toArray()).toList(), index.classCount());
+    return new Postings(
+        filters.stream()
+            .map(filter ->
+                requireNonNull(filter.posted()).cells().stream().mapToInt(index::classOf).toArray())
+            .toList(),
+        index.classCount());
   }
 
   private List<FilterBlock> blocksOf(List<Filter> filters) {
     Map<Expr, Integer> ranges = new HashMap<>();
-    byValue(filters.stream().flatMap(each -> each.compared().stream()).toList(), Comparison.Bound.class)
+    byValue(
+            filters.stream().flatMap(each -> each.compared().stream()).toList(),
+            Comparison.Bound.class)
         .forEach((value, own) -> ranges.put(value, add(new RangeIndex(value, own))));
-    return filters.stream().map(filter -> classesOf(filter, ranges)).gather(Gatherers.windowFixed(FilterBlock.FILTERS_MAX)).map(some -> new FilterBlock(some, indexes)).toList();
+    return filters.stream()
+        .map(filter -> classesOf(filter, ranges))
+        .gather(Gatherers.windowFixed(FilterBlock.FILTERS_MAX))
+        .map(some -> new FilterBlock(some, indexes))
+        .toList();
   }
 
   private Map<Integer, BitSet> classesOf(Filter filter, Map<Expr, Integer> ranges) {
     Map<Integer, BitSet> byIndex = new HashMap<>();
     for (Comparison comparison : filter.compared()) {
-      int index = comparison instanceof Comparison.Bound ? requireNonNull(ranges.get(comparison.value())) : numberOf(comparison);
+      int index =
+          comparison instanceof Comparison.Bound
+              ? requireNonNull(ranges.get(comparison.value()))
+              : numberOf(comparison);
       BitSet classes = indexes.get(index).classesOf(comparison);
       byIndex.computeIfAbsent(index, _ -> classes).and(classes);
     }
@@ -210,8 +265,16 @@ final class PredicateIndex {
       List<Filter> filters = group.filters();
       Postings postings = group.postings();
       if (postings != null) {
-        postings.match(apply(group.access()), place -> isWanted.test(filters.get(place).number()),
-            (place, rows) -> finish(filters.get(place), group.blocks().get(place / FilterBlock.FILTERS_MAX).select(place % FilterBlock.FILTERS_MAX, this, rows)));
+        postings.match(
+            apply(group.access()),
+            place -> isWanted.test(filters.get(place).number()),
+            (place, rows) ->
+                finish(
+                    filters.get(place),
+                    group
+                        .blocks()
+                        .get(place / FilterBlock.FILTERS_MAX)
+                        .select(place % FilterBlock.FILTERS_MAX, this, rows)));
       } else if (group.access() == BY_BLOCK) {
         int[] rows = new int[batch.size()];
         long[] met = BitMatrix.withRoomFor(batch.size());

@@ -7,6 +7,7 @@ import dev.dunlin.expr.Expr;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+
 /** Some bounds on one value. Each stretch between two of them is a class. */
 final class RangeIndex implements ValueIndex {
   /** The class of the values below all bounds. */
@@ -17,7 +18,12 @@ final class RangeIndex implements ValueIndex {
 
   RangeIndex(Expr value, Collection<Comparison> comparisons) {
     this.value = Evaluator.compile(value);
-    bounds = comparisons.stream().mapToLong(each -> ((Comparison.Bound) each).bound()).sorted().distinct().toArray();
+    bounds =
+        comparisons.stream()
+            .mapToLong(each -> ((Comparison.Bound) each).bound())
+            .sorted()
+            .distinct()
+            .toArray();
   }
 
   @Override
@@ -30,7 +36,8 @@ final class RangeIndex implements ValueIndex {
     Comparison.Bound bound = (Comparison.Bound) comparison;
     int firstReaching = LOWEST + 1 + Arrays.binarySearch(bounds, bound.bound());
     BitSet classes = new BitSet(classCount());
-    classes.set(bound.below() ? LOWEST : firstReaching, bound.below() ? firstReaching : classCount());
+    classes.set(
+        bound.below() ? LOWEST : firstReaching, bound.below() ? firstReaching : classCount());
     return classes;
   }
 
@@ -58,5 +65,4 @@ final class RangeIndex implements ValueIndex {
     long isBelow = difference ^ ((number ^ bound) & (difference ^ number));
     return (int) (~isBelow >>> (Long.SIZE - 1));
   }
-
 }

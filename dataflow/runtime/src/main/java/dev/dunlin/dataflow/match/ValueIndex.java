@@ -4,6 +4,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Marks;
 import java.util.BitSet;
+
 /**
  * Sorts rows into classes by one value, so that each of some comparisons is true for whole classes.
  * It is immutable once its comparisons have been added.
