@@ -8,6 +8,7 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.DefinitionCodec;
+import dev.dunlin.plan.HiddenTables;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Migrations;
 import dev.dunlin.plan.Numbering;
@@ -17,7 +18,6 @@ import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.Access;
-import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.plan.connect.Connectors;
 import java.util.Collection;
 import java.util.HashMap;
@@ -54,8 +54,11 @@ public final class CatalogVersion implements Catalog {
     }
   }
 
-  private static final Entry PROGRESS =
-      new Entry(ConnectorTables.PROGRESS, QueryVersions.first(ConnectorTables.PROGRESS, 0));
+  private static final Map<RelationId, Entry> HIDDEN =
+      HiddenTables.ALL.stream()
+          .collect(
+              Collectors.toMap(
+                  Relation::id, table -> new Entry(table, QueryVersions.first(table, 0))));
 
   /** An entry is under its id, and under its origin too if that is another. */
   private final Map<RelationId, Entry> byId;
@@ -508,7 +511,7 @@ public final class CatalogVersion implements Catalog {
   }
 
   private @Nullable Entry entryOrNull(RelationId id) {
-    return id.equals(ConnectorTables.PROGRESS.id()) ? PROGRESS : byId.get(id);
+    return HiddenTables.has(id) ? HIDDEN.get(id) : byId.get(id);
   }
 
   private Entry entry(RelationId id) {

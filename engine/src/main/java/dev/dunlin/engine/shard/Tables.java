@@ -22,11 +22,11 @@ import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.Horizons;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.AddedColumns;
+import dev.dunlin.plan.HiddenTables;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
 import dev.dunlin.plan.Violations;
-import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.RowSet;
 import dev.dunlin.store.Probe;
@@ -105,7 +105,7 @@ final class Tables {
     measured.clear();
     stagingTables.clear();
     followed = CatalogVersion.EMPTY;
-    for (Relation relation : Lists.concat(catalog.relations(), List.of(ConnectorTables.PROGRESS))) {
+    for (Relation relation : Lists.concat(catalog.relations(), List.copyOf(HiddenTables.ALL))) {
       if (relation instanceof Relation.Table) {
         publishWidth(table(relation.id(), catalog));
         deduplicationStore.openAnswersOf(relation.id());

@@ -4,11 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.MalformedException;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.message.BackupBlock;
+import dev.dunlin.plan.HiddenTables;
 import dev.dunlin.plan.SavedCatalog;
-import dev.dunlin.plan.connect.ConnectorTables;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
@@ -96,8 +97,7 @@ final class BackupFiles {
 
   /** The rows that a user would count. */
   static long rowsIn(BackupBlock block) {
-    return block.kind() == BackupBlock.Kind.ROWS
-            && block.owner() != ConnectorTables.PROGRESS.id().number()
+    return block.kind() == BackupBlock.Kind.ROWS && !HiddenTables.has(new RelationId(block.owner()))
         ? block.rowCount()
         : 0;
   }

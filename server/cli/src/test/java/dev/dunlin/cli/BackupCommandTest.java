@@ -109,6 +109,21 @@ class BackupCommandTest {
   }
 
   @Test
+  void aSerialColumnGoesOnAfterItsLastNumber() throws Exception {
+    LocalCluster first = start("first", 3);
+    sql(first, "CREATE TABLE t (id SERIAL PRIMARY KEY)");
+    sql(first, "INSERT INTO t VALUES (DEFAULT), (DEFAULT)");
+    first.nodes().forEach(NodeProcess::kill);
+    first.restart();
+    backUp(first, folder.resolve("serial")).assertSuccess();
+    first.nodes().forEach(NodeProcess::kill);
+
+    LocalCluster second = start("second", 3);
+    restore(second, folder.resolve("serial")).assertSuccess();
+    assertThat(sql(second, "INSERT INTO t DEFAULT VALUES RETURNING id")).containsExactly("3");
+  }
+
+  @Test
   void aBadBackupIsRefusedByNameAndLeavesTheClusterFitForOneOfFormat1() throws Exception {
     LocalCluster cluster = start("new", 3);
     restore(cluster, folder.resolve("nothing")).assertFailure("there is no backup at");

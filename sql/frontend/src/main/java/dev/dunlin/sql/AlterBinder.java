@@ -4,6 +4,7 @@ import dev.dunlin.core.Field;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Alteration;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Identity;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.grammar.SqlParser.AddColumnContext;
 import dev.dunlin.sql.grammar.SqlParser.AlterTableContext;
@@ -79,6 +80,9 @@ final class AlterBinder {
     ColumnBinder column = ColumnBinder.bind(definition, table, binding);
     Field field = column.field();
     Definitions.claimColumnName(field.name(), new HashSet<>(), definition);
+    if (Identity.of(column.initial()).isPresent()) {
+      throw Errors.unsupported(definition, "adding a serial or identity column");
+    }
     if (Defaults.makesUuid(column.initial())) {
       throw Errors.unsupported(definition, "adding a column whose default is gen_random_uuid()");
     }

@@ -78,6 +78,11 @@ public interface BindContext {
     return Optional.empty();
   }
 
+  /** The same for a serial or identity column. With none, such a column has no default. */
+  default Optional<Long> identityStandIn() {
+    return Optional.empty();
+  }
+
   /** Throws unless the session may read a relation that the statement's own text names. */
   default void checkRead(Relation relation) {}
 

@@ -3,6 +3,7 @@ package dev.dunlin.sql;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.plan.Identity;
 import dev.dunlin.sql.grammar.SqlParser.ColumnConstraintContext;
 import dev.dunlin.sql.grammar.SqlParser.ColumnDefinitionContext;
 import dev.dunlin.sql.grammar.SqlParser.OperandContext;
@@ -15,6 +16,7 @@ import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Names;
 import dev.dunlin.sql.syntax.TypeNames;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +25,9 @@ record ColumnBinder(Field field, Expr initial) {
   /** Binds all but its PRIMARY KEY and CHECK, which concern the table. */
   static ColumnBinder bind(ColumnDefinitionContext column, String table, Binding binding) {
     String name = Names.of(column.identifier());
-    Type type = TypeNames.of(column.type());
+    Optional<Type> serial = IdentityBinder.serial(column.type());
+    Type type = serial.orElseGet(() -> TypeNames.of(column.type()));
+    Optional<Identity> identity = serial.map(_ -> new Identity(Identity.Form.SERIAL, 1, 1));
     Set<Boolean> nullable = new HashSet<>();
     OperandContext initial = null;
     String where = " for column " + Errors.quote(name) + " of table " + Errors.quote(table);
@@ -31,14 +35,21 @@ record ColumnBinder(Field field, Expr initial) {
       refuse(constraint.unsupportedConstraint());
       if (constraint.NULL() != null) {
         nullable.add(constraint.NOT() == null);
-      } else if (constraint.DEFAULT() != null && initial != null) {
+      } else if ((constraint.DEFAULT() != null || constraint.identity() != null)
+          && (initial != null || identity.isPresent())) {
         throw Errors.syntax(constraint, "multiple default values specified" + where);
       } else if (constraint.DEFAULT() != null) {
         initial = constraint.operand();
+      } else if (constraint.identity() != null) {
+        identity = Optional.of(IdentityBinder.bind(constraint.identity(), type));
       }
+      identity.ifPresent(_ -> nullable.add(false));
       if (nullable.size() > 1) {
         throw Errors.syntax(constraint, "conflicting NULL/NOT NULL declarations" + where);
       }
+    }
+    if (identity.isPresent()) {
+      return new ColumnBinder(new Field(name, type, false), identity.get().asDefault(type));
     }
     Field field = new Field(name, type, !nullable.contains(false));
     return new ColumnBinder(

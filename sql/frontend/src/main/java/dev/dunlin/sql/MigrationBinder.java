@@ -129,6 +129,9 @@ final class MigrationBinder {
   private ColumnChange alterColumn(AlterColumnContext node) {
     String column = Names.of(node.identifier());
     Field field = table.fields().get(Alteration.place(table, column));
+    if (node.RESTART() != null) {
+      return IdentityBinder.restart(node, table);
+    }
     if (node.DEFAULT() != null) {
       return new ColumnChange.SetDefault(
           column,

@@ -226,6 +226,11 @@ final class WriteBinder {
         if (Defaults.isNewUuid(value, binding)) {
           throw Errors.unsupported(values.get(given), "gen_random_uuid() in SET");
         }
+        if (Defaults.isNewIdentity(value, binding)) {
+          throw Errors.unsupported(
+              values.get(given), "DEFAULT in SET, for a serial or identity column");
+        }
+        IdentityBinder.checkMayGive(table, place, name, binding);
         if (!table.primaryKey().contains(place)) {
           row.set(place, value);
         } else if (!value.equals(row.get(place)) && !keepsKey.test(place, value)) {

@@ -21,6 +21,7 @@ import dev.dunlin.sql.grammar.SqlParser.ValuesContext;
 import dev.dunlin.sql.grammar.SqlParser.WriteContext;
 import dev.dunlin.sql.query.Binding;
 import dev.dunlin.sql.query.Block;
+import dev.dunlin.sql.query.Defaults;
 import dev.dunlin.sql.query.ExpressionBinder;
 import dev.dunlin.sql.query.Outputs;
 import dev.dunlin.sql.query.QueryBinder;
@@ -58,6 +59,7 @@ record WrittenRows(Batch known, Optional<Query> query) {
   /** The rows of an INSERT. */
   static WrittenRows inserted(WriteContext node, Relation.Table table, Binding binding) {
     List<Integer> places = TableColumns.places(table, node.names());
+    var _ = IdentityBinder.overrides(node);
     QueryContext query = node.query();
     if (query == null) {
       requireCount(0, places, node);
@@ -72,6 +74,7 @@ record WrittenRows(Batch known, Optional<Query> query) {
     List<Expr> row = new ArrayList<>(table.defaults());
     for (int given = 0; given < block.outputs().size(); given++) {
       int place = places.get(given);
+      IdentityBinder.checkMayGive(table, place, node, binding);
       Expr value = block.outputs().get(given).value();
       ParserRuleContext written = Outputs.written(query.ordered().body(), given);
       row.set(
@@ -88,7 +91,8 @@ record WrittenRows(Batch known, Optional<Query> query) {
                   binding)
               : TableColumns.assign(value, table, place, written, binding));
     }
-    return dependsOnOrder(node, table) && !block.order().isEmpty()
+    boolean isNumbered = row.stream().anyMatch(value -> Defaults.isNewIdentity(value, binding));
+    return (isNumbered || dependsOnOrder(node, table)) && !block.order().isEmpty()
         ? of(block.giving(row).query(binding), table)
         : of(block.rows(row, binding), table, binding);
   }
@@ -137,6 +141,10 @@ record WrittenRows(Batch known, Optional<Query> query) {
       for (int given = 0; given < length; given++) {
         int place = places.get(given);
         row.set(place, TableColumns.value(cells.get(given), table, place, binder, binding));
+        if (Defaults.isNewIdentity(table.defaults().get(place), binding)
+            && !Defaults.isNewIdentity(row.get(place), binding)) {
+          IdentityBinder.checkMayGive(table, place, node, binding);
+        }
       }
       rows.add(row);
       Limits.checkSize((long) rows.size() * row.size(), Limits.PLAN_SIZE_MAX, "INSERT", "values");

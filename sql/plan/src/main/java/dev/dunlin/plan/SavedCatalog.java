@@ -4,7 +4,6 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.plan.access.Access;
-import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.plan.connect.Connectors;
 import java.util.List;
 import java.util.Map;
@@ -38,9 +37,7 @@ public record SavedCatalog(
 
   /** The ids of all tables whose rows belong in the backup. */
   public List<RelationId> storedTables() {
-    return Stream.concat(tables().stream(), Stream.of(ConnectorTables.PROGRESS))
-        .map(Relation::id)
-        .toList();
+    return Stream.concat(tables().stream(), HiddenTables.ALL.stream()).map(Relation::id).toList();
   }
 
   public void write(WireWriter out) {

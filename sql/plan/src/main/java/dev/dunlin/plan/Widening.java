@@ -10,6 +10,7 @@ import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.function.PlanFunctions;
 import dev.dunlin.expr.value.Types;
 import java.util.List;
+import java.util.Optional;
 
 /** The changes of a column's type that need no row to be rewritten. */
 final class Widening {
@@ -35,6 +36,10 @@ final class Widening {
   }
 
   static Expr retypedDefault(Expr value, Type type) {
+    Optional<Identity> identity = Identity.of(value);
+    if (identity.isPresent()) {
+      return identity.get().asDefault(type);
+    }
     return Casts.assign(
         value instanceof Expr.Call call && call.function().equals(PlanFunctions.ROUND_TIME)
             ? call.arguments().getFirst()

@@ -83,8 +83,7 @@ record CreateTableAs(Session session, Writes writes) {
       session.versions().wrote(new PendingDefinition(session, create).await().version());
       Relation.Table table =
           (Relation.Table) database.catalog().find(staged.text()).orElseThrow(Violations::dropped);
-      Mutation filled =
-          NewRows.prepare(rows, table, Optional.empty(), session.transaction().start());
+      Mutation filled = NewRows.prepare(rows, table, Optional.empty(), session);
       Database.Write write =
           new Database.Write(Optional.empty(), table.named(wanted.name()), filled, false);
       session.versions().wrote(session.waiter().await(database.write(write)).version());

@@ -277,9 +277,7 @@ final class DeferredWrites {
           .withDetail("Write before the ALTER TABLE, or after the COMMIT.");
     }
     Naming names = naming();
-    Mutation filled =
-        NewRows.prepare(
-            TextGrowth.limit(mutation), table, Optional.empty(), session.transaction().start());
+    Mutation filled = NewRows.prepare(TextGrowth.limit(mutation), table, Optional.empty(), session);
     Workspace.Written written =
         write(table, filled, new WriteId(names.seed, ++names.writeCount), returning);
     return new Database.Saved(0, written.rowCount(), new LongColumn(new long[0]), written.rows());

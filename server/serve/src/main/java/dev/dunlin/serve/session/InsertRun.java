@@ -110,7 +110,9 @@ final class InsertRun {
     }
     Batch rows = Batch.concat(run.stream().map(one -> one.write().mutation().rows()).toList());
     // The keys are settled here, so that the rows which were inserted can be told by them.
-    Mutation all = first.mutation().withRows(NewUuids.fill(rows, first.table(), Optional.empty()));
+    Mutation all =
+        NewRows.prepare(
+            first.mutation().withRows(rows), first.table(), Optional.empty(), writes.session());
     boolean maySkip = all instanceof Mutation.Insert insert && insert.skipConflicts();
     Database.Saved saved = writes.save(first.table(), all, maySkip);
     long[] positions = saved.positions().values();

@@ -58,19 +58,30 @@ final class NamedWrite {
       long rowsHash,
       List<RowLoader.Refusal> refusals,
       Optional<Bytes> secret,
-      LongColumn order) {
+      LongColumn order,
+      NewIdentities identities) {
     Try(Bytes request, long rowsHash, List<RowLoader.Refusal> refusals) {
-      this(request, rowsHash, refusals, Optional.of(NewUuids.newSecret()), NO_ORDER);
+      this(
+          request,
+          rowsHash,
+          refusals,
+          Optional.of(NewUuids.newSecret()),
+          NO_ORDER,
+          NewIdentities.NONE);
     }
 
     Try withOrder(LongColumn hashes) {
-      return new Try(request, rowsHash, refusals, secret, hashes);
+      return new Try(request, rowsHash, refusals, secret, hashes, identities);
+    }
+
+    Try with(NewIdentities taken) {
+      return new Try(request, rowsHash, refusals, secret, order, taken);
     }
 
     /** With no secret, they are left to follow from the name, as they did at that try. */
     Mutation withNewKeys(Mutation mutation, Relation.Table table) {
       return secret.isPresent() && NewRows.areIn(mutation)
-          ? mutation.withRows(NewUuids.fill(mutation.rows(), table, secret.get()))
+          ? identities.fill(mutation.withRows(NewUuids.fill(mutation.rows(), table, secret.get())))
           : mutation;
     }
 
@@ -78,8 +89,12 @@ final class NamedWrite {
       WireWriter out = new WireWriter(32).writeBytes(request.array()).writeLong(rowsHash);
       out.writeList(refusals, (refusal, to) -> refusal.error().write(to.writeLong(refusal.line())));
       secret.ifPresent(bytes -> out.writeBytes(bytes.array()));
-      if (order.size() > 0) {
+      boolean hasIdentities = !identities.equals(NewIdentities.NONE);
+      if (order.size() > 0 || hasIdentities) {
         out.writeInt(order.size()).writePacked(order.values());
+      }
+      if (hasIdentities) {
+        identities.write(out);
       }
       return new Bytes(out.toBytes());
     }
@@ -91,7 +106,8 @@ final class NamedWrite {
           in.readLong(),
           in.readList(from -> new RowLoader.Refusal(from.readLong(), SqlException.read(from))),
           in.remaining() == 0 ? Optional.empty() : Optional.of(new Bytes(in.readBytes())),
-          in.remaining() == 0 ? NO_ORDER : new LongColumn(in.readPacked(in.readInt())));
+          in.remaining() == 0 ? NO_ORDER : new LongColumn(in.readPacked(in.readInt())),
+          in.remaining() == 0 ? NewIdentities.NONE : NewIdentities.read(in));
     }
   }
 
@@ -128,7 +144,8 @@ final class NamedWrite {
       registerSearch();
     } else {
       long rowsHash = hash(mutation, searched.isPresent() ? varying(mutation.rows()) : List.of());
-      Try own = new Try(request, rowsHash, List.of());
+      Try own =
+          new Try(request, rowsHash, List.of()).with(NewIdentities.take(mutation, table, session));
       boolean keepsOrder = searched.isPresent() && returning.isWanted();
       Try first = register(keepsOrder ? own.withOrder(orderOf(own, mutation)) : own);
       if (first.rowsHash() != rowsHash) {
@@ -154,8 +171,7 @@ final class NamedWrite {
         || table.options().revision().isPresent()) {
       return false;
     }
-    Batch whole =
-        NewRows.prepare(mutation, table, Optional.of(id), session.transaction().start()).rows();
+    Batch whole = NewRows.prepare(mutation, table, Optional.of(id), session).rows();
     return KnownRows.distinctKeys(whole, table.primaryKey()).size() < rows.size();
   }
 
@@ -217,7 +233,8 @@ final class NamedWrite {
 
   /** Format 5 registered a transaction as it did a search: with no rows, and no secret. */
   static boolean mayBeOfFormat5Commit(Bytes description) {
-    return new Try(requestOf(description), 0, List.of(), Optional.empty(), NO_ORDER)
+    return new Try(
+            requestOf(description), 0, List.of(), Optional.empty(), NO_ORDER, NewIdentities.NONE)
         .encode()
         .equals(description);
   }
@@ -229,12 +246,15 @@ final class NamedWrite {
 
   /** For an UPDATE or a DELETE that reads to find its keys. A repeat of it may find others. */
   void registerSearch() {
-    var _ = register(0, List.of());
+    var _ = register(new Try(request, 0, List.of()));
   }
 
   /** The rows and refusals of the first try. A line that was bad then may be good by now. */
   RowLoader.Loaded asAtFirst(RowLoader.Loaded loaded) {
-    Try first = register(hash(loaded.mutation(), List.of()), shortened(loaded.refusals()));
+    Try first =
+        register(
+            new Try(request, hash(loaded.mutation(), List.of()), shortened(loaded.refusals()))
+                .with(NewIdentities.take(loaded.mutation(), table, session)));
     Set<Long> refused =
         first.refusals().stream().map(RowLoader.Refusal::line).collect(Collectors.toSet());
     long[] lines = loaded.lines().values();
@@ -264,10 +284,6 @@ final class NamedWrite {
   }
 
   /** Gives the first try under this name, which may be this one. */
-  private Try register(long rowsHash, List<RowLoader.Refusal> refusals) {
-    return register(new Try(request, rowsHash, refusals));
-  }
-
   private Try register(Try own) {
     Try first = register(session, id, own);
     session
@@ -306,7 +322,8 @@ final class NamedWrite {
   /** Hashes the number of rows, and in their order their keys and these further columns. */
   private long hash(Mutation mutation, List<Column> further) {
     Batch rows =
-        NewRows.prepare(mutation, table, Optional.of(id), session.transaction().start()).rows();
+        NewRows.prepare(NewIdentities.blanked(mutation, table), table, Optional.of(id), session)
+            .rows();
     List<Column> columns = new ArrayList<>(further);
     table.key().ifPresent(key -> columns.addAll(rows.columns(key)));
     return Arrays.stream(Hashing.hash(columns, rows.size())).reduce(rows.size(), Hashing::combine);

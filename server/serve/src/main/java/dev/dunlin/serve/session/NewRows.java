@@ -15,16 +15,20 @@ import java.util.Optional;
 final class NewRows {
   private NewRows() {}
 
-  /** {@code now} is what {@code now()} gives in the write's statement. */
+  /** Blocks if it has to take numbers for a serial or identity column. */
   static Mutation prepare(
-      Mutation mutation, Relation.Table table, Optional<WriteId> id, Instant now) {
+      Mutation mutation, Relation.Table table, Optional<WriteId> id, Session session) {
     if (!areIn(mutation)) {
       return mutation;
     }
     if (id.isPresent()) {
-      refuseKeyOfTheMoment(mutation.rows(), table, ChronoUnit.MICROS.between(Instant.EPOCH, now));
+      refuseKeyOfTheMoment(
+          mutation.rows(),
+          table,
+          ChronoUnit.MICROS.between(Instant.EPOCH, session.transaction().start()));
     }
-    return mutation.withRows(NewUuids.fill(mutation.rows(), table, id));
+    return NewIdentities.take(mutation, table, session)
+        .fill(mutation.withRows(NewUuids.fill(mutation.rows(), table, id)));
   }
 
   static boolean areIn(Mutation mutation) {

@@ -252,6 +252,11 @@ final class SessionContext implements BindContext, Catalog {
   }
 
   @Override
+  public Optional<Long> identityStandIn() {
+    return Optional.of(NewIdentities.STAND_IN);
+  }
+
+  @Override
   public Optional<SystemCatalog> systemCatalog() {
     return Optional.of(postgresCatalog());
   }

@@ -542,8 +542,7 @@ record Writes(Session session, Reads reads) {
     if (mutation.rows().isEmpty() && toMark.isEmpty()) {
       return new Database.Saved(0, 0, new LongColumn(new long[0]), mutation.rows());
     }
-    Mutation filled =
-        NewRows.prepare(TextGrowth.limit(mutation), table, id, session.transaction().start());
+    Mutation filled = NewRows.prepare(TextGrowth.limit(mutation), table, id, session);
     Database.Write write =
         new Database.Write(id, table, filled, returning.isWanted(), toMark, true)
             .notReturning(returning.unread());

@@ -9,10 +9,12 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.ExprText;
 import dev.dunlin.expr.TextFormat;
 import dev.dunlin.expr.value.Timestamps;
+import dev.dunlin.plan.Identity;
 import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RetentionZone;
 import dev.dunlin.plan.TableOptions;
+import dev.dunlin.sql.syntax.Literals;
 import dev.dunlin.sql.syntax.Names;
 import java.util.ArrayList;
 import java.util.List;
@@ -159,9 +161,27 @@ final class Describing {
     if (!(relation instanceof Relation.Table table)) {
       return null;
     }
+    if (Identity.of(table, column).isPresent()) {
+      return generation(table, column).isPresent()
+          ? null
+          : "nextval(%s::regclass)".formatted(Literals.quote(sequenceName(table, column)));
+    }
     Expr value = table.defaults().get(column);
     return value instanceof Expr.Literal literal && literal.cell() == null
         ? null
         : ExprText.describe(value);
+  }
+
+  /** Present for an identity column, and not for a serial one. */
+  static Optional<String> generation(Relation relation, int column) {
+    return Identity.of(relation, column)
+        .map(Identity::form)
+        .filter(form -> form != Identity.Form.SERIAL)
+        .map(form -> form.name().replace('_', ' '));
+  }
+
+  /** There is no such relation, but tools know a serial column by this name. */
+  static String sequenceName(Relation table, int column) {
+    return Names.quoteIfNeeded(table.name() + "_" + table.fields().get(column).name() + "_seq");
   }
 }

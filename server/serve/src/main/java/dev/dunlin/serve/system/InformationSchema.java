@@ -104,7 +104,8 @@ record InformationSchema(PostgresCatalog of, CatalogRows rows) {
           .set("udt_catalog", of.login().database())
           .set("udt_schema", Names.CATALOG_SCHEMA)
           .set("udt_name", PgType.of(type).catalogName())
-          .set("is_identity", "NO")
+          .set("is_identity", yesOrNo(Describing.generation(relation, c).isPresent()))
+          .set("identity_generation", Describing.generation(relation, c).orElse(null))
           .set("is_generated", "NEVER")
           .set("is_updatable", yesOrNo(relation.kind() == Relation.Kind.TABLE));
     }

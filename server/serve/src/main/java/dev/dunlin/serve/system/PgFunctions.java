@@ -3,6 +3,8 @@ package dev.dunlin.serve.system;
 import static dev.dunlin.sql.inspect.SystemCatalog.Routine.strict;
 
 import dev.dunlin.expr.value.Types;
+import dev.dunlin.plan.Identity;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.serve.wire.PgType;
 import dev.dunlin.sql.inspect.CatalogCells;
 import dev.dunlin.sql.inspect.Sort;
@@ -22,9 +24,8 @@ record PgFunctions(PostgresCatalog of) {
     if (name.matches("pg_\\w+_is_visible|has_\\w+_privilege|pg_has_role")) {
       return Optional.of(strict(Sort.BOOLEAN, _ -> true));
     }
-    // Nothing has a comment or a sequence, and no node knows the size of a whole relation.
-    if (name.matches(
-        "\\w+_description|pg_get_serial_sequence|pg_tablespace_location|pg_size_pretty")) {
+    // Nothing has a comment, and no node knows the size of a whole relation.
+    if (name.matches("\\w+_description|pg_tablespace_location|pg_size_pretty")) {
       return Optional.of(strict(Sort.TEXT, _ -> null));
     }
     if (name.matches("pg_(table|relation|total_relation|indexes|database|tablespace)_size")) {
@@ -40,6 +41,7 @@ record PgFunctions(PostgresCatalog of) {
           case "format_type" -> new Routine(Sort.TEXT, PgFunctions::formatType);
           case "pg_cancel_backend" ->
               unary(Sort.BOOLEAN, id -> of.backends().cancel(CatalogCells.number(id)));
+          case "pg_get_serial_sequence" -> strict(Sort.TEXT, this::sequenceName);
           case "pg_get_expr" -> unary(Sort.TEXT, CatalogCells::text);
           case "pg_get_userbyid" -> unary(Sort.TEXT, _ -> Describing.OWNER);
           case "pg_encoding_to_char" -> unary(Sort.TEXT, _ -> "UTF8");
@@ -117,5 +119,21 @@ record PgFunctions(PostgresCatalog of) {
                     .map(Names::quoteIfNeeded)
                     .orElse(""))
         .orElse(null);
+  }
+
+  private @Nullable String sequenceName(List<Object> arguments) {
+    Relation table =
+        arguments.size() == 2
+            ? of.owner(
+                    new References(of).cast("regclass").orElseThrow().apply(arguments.getFirst()))
+                .orElse(null)
+            : null;
+    for (int c = 0; table != null && c < table.fields().size(); c++) {
+      if (table.fields().get(c).name().equals(arguments.getLast())
+          && Identity.of(table, c).isPresent()) {
+        return Describing.SCHEMA + "." + Describing.sequenceName(table, c);
+      }
+    }
+    return null;
   }
 }

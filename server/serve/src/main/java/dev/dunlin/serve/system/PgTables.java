@@ -157,6 +157,11 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
         Field field = relation.fields().get(c);
         attribute(Describing.oid(relation), c, field)
             .set("attnotnull", !field.nullable())
+            .set(
+                "attidentity",
+                Describing.generation(relation, c)
+                    .map(how -> how.equals("ALWAYS") ? "a" : "d")
+                    .orElse(""))
             .set("atthasdef", Describing.defaultText(relation, c) != null);
       }
     }

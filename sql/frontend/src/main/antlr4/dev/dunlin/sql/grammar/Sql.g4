@@ -62,7 +62,7 @@ alteration
   | RESET tableOptions                                                    # resetOptions
   | IDENTIFIER (COLUMN? column=identifier)? TO newName=identifier         # rename
   | ALTER COLUMN? identifier
-    ( (SET | DROP) NOT NULL | DROP DEFAULT | SET DEFAULT operand
+    ( (SET | DROP) NOT NULL | DROP DEFAULT | SET DEFAULT operand | RESTART (WITH? wholeNumber)?
     | (SET DATA)? word=IDENTIFIER type (USING expression)?
     )                                                                     # alterColumn
   | DROP (COLUMN | CONSTRAINT)? (IF EXISTS)? identifier (CASCADE | RESTRICT)? # dropFromTable
@@ -77,11 +77,17 @@ tableElement
   ;
 
 columnConstraint
-  : (CONSTRAINT identifier)? (PRIMARY KEY | NOT? NULL | DEFAULT operand | check | unsupportedConstraint)
+  : (CONSTRAINT identifier)? (PRIMARY KEY | NOT? NULL | DEFAULT operand | check | identity | unsupportedConstraint)
   ;
 
+identity : GENERATED (ALWAYS | BY DEFAULT) AS IDENTITY ('(' sequenceOption+ ')')? ;
+
+sequenceOption : NO IDENTIFIER | (START | IDENTIFIER) (WITH | BY)? wholeNumber ;
+
+wholeNumber : ('+' | '-')? INTEGER ;
+
 unsupportedConstraint
-  : ( UNIQUE | FOREIGN KEY | REFERENCES | GENERATED | EXCLUDE USING | COLLATE | LIKE
+  : ( UNIQUE | FOREIGN KEY | REFERENCES | GENERATED ALWAYS AS parenthesized | EXCLUDE USING | COLLATE | LIKE
     | NOT? DEFERRABLE | INITIALLY
     ) (parenthesized | ~('(' | QUERY_OPEN | ')' | ',' | ';'))*
   ;
@@ -129,7 +135,7 @@ connectorOptions : ((string | ~(';' | '.')) (string | ~';')*)? ;
 // Writes
 
 write
-  : ( INSERT INTO name (AS identifier)? names? (query | DEFAULT VALUES) onConflict?
+  : ( INSERT INTO name (AS identifier)? names? overriding? (query | DEFAULT VALUES) onConflict?
     | UPDATE ONLY? name (AS? identifier)? assignments from? where?
     | DELETE FROM ONLY? name (AS? identifier)? (USING table (',' table)*)? where?
     )
@@ -142,6 +148,8 @@ onConflict
   ;
 
 indexPredicate : where ;
+
+overriding : OVERRIDING label label ;
 
 assignments : SET assignment (',' assignment)* ;
 
@@ -393,6 +401,7 @@ identifier
   | SUBSCRIPTION | SUBSTRING | TABLESPACE | TIES | TIME | TIMESTAMP | TRANSACTION | TRIM | TRUNCATE | UNCOMMITTED
   | UNKNOWN | UNLISTEN | UPDATE | VARYING | VERBOSE | VIEW | WITHIN | WITHOUT | WORK | WRITE | YEAR | ZONE
   | DATABASE | GRANT | OWNED | PASSWORD | PRIVILEGES | REASSIGN | REVOKE | ROLE
+  | ALWAYS | IDENTITY | OVERRIDING | RESTART
   | CURRENT | FOLLOWING | OTHERS | PRECEDING | UNBOUNDED
   ;
 
@@ -411,7 +420,7 @@ reserved
 // Tokens
 
 ABORT : 'abort' ;  ADD : 'add' ;  AFTER : 'after' ;  ALTER : 'alter' ;
-   ALL : 'all' ;  ANALYZE : 'analyze' ;  AND : 'and' ;
+   ALL : 'all' ;  ALWAYS : 'always' ;  ANALYZE : 'analyze' ;  AND : 'and' ;
 ANY : 'any' ;  ARRAY : 'array' ;  AS : 'as' ;  ASC : 'asc' ;  AT : 'at' ;
 BEGIN : 'begin' ;  BETWEEN : 'between' ;  BINARY : 'binary' ;  BOTH : 'both' ;  BY : 'by' ;
 CASCADE : 'cascade' ;  CASE : 'case' ;  CAST : 'cast' ;  CHAIN : 'chain' ;  CHAR : 'char' ;
@@ -435,7 +444,7 @@ FOLLOWING : 'following' ;
 GENERATED : 'generated' ;  GROUP : 'group' ;  GROUPING : 'grouping' ;  GROUPS : 'groups' ;
 GRANT : 'grant' ;
 HAVING : 'having' ;  HEADER : 'header' ;  HOLD : 'hold' ;  HOUR : 'hour' ;
-IF : 'if' ;  ILIKE : 'ilike' ;  IN : 'in' ;  INHERITS : 'inherits' ;  INITIALLY : 'initially' ;
+IDENTITY : 'identity' ;  IF : 'if' ;  ILIKE : 'ilike' ;  IN : 'in' ;  INHERITS : 'inherits' ;  INITIALLY : 'initially' ;
 INNER : 'inner' ;  INSERT : 'insert' ;  INTERSECT : 'intersect' ;  INTERVAL : 'interval' ;
 INTO : 'into' ;  IS : 'is' ;  ISNULL : 'isnull' ;  ISOLATION : 'isolation' ;
 JOIN : 'join' ;
@@ -448,7 +457,7 @@ NAMES : 'names' ;  NATURAL : 'natural' ;  NEXT : 'next' ;  NO : 'no' ;  NOT : 'n
 NOTHING : 'nothing' ;  NOTNULL : 'notnull' ;  NULL : 'null' ;  NULLS : 'nulls' ;
 OFFSET : 'offset' ;  ON : 'on' ;  ONLY : 'only' ;  OPERATOR : 'operator' ;  OR : 'or' ;
 ORDER : 'order' ;  OUTER : 'outer' ;  OVER : 'over' ;  OVERLAPS : 'overlaps' ;
-OTHERS : 'others' ;  OVERLAY : 'overlay' ;  OWNED : 'owned' ;
+OTHERS : 'others' ;  OVERLAY : 'overlay' ;  OVERRIDING : 'overriding' ;  OWNED : 'owned' ;
 PARTITION : 'partition' ;  POSITION : 'position' ;  PRECISION : 'precision' ;  PREPARE : 'prepare' ;
 PRECEDING : 'preceding' ;  PRIMARY : 'primary' ;  PROGRAM : 'program' ;
 PASSWORD : 'password' ;  PRIVILEGES : 'privileges' ;
@@ -456,7 +465,7 @@ QUOTE : 'quote' ;
 RANGE : 'range' ;  READ : 'read' ;  RECURSIVE : 'recursive' ;  REFERENCES : 'references' ;
 RELEASE : 'release' ;  REPEATABLE : 'repeatable' ;  REPLACE : 'replace' ;  RESET : 'reset' ;  RESTRICT : 'restrict' ;  RETURNING : 'returning' ;
 RIGHT : 'right' ;  ROLLBACK : 'rollback' ;  ROW : 'row' ;  ROWS : 'rows' ;
-REASSIGN : 'reassign' ;  REVOKE : 'revoke' ;  ROLE : 'role' ;
+REASSIGN : 'reassign' ;  RESTART : 'restart' ;  REVOKE : 'revoke' ;  ROLE : 'role' ;
 SAVEPOINT : 'savepoint' ;  SCHEMA : 'schema' ;  SECOND : 'second' ;  SELECT : 'select' ;
 SERIALIZABLE : 'serializable' ;  SESSION : 'session' ;  SESSION_USER : 'session_user' ;
 SET : 'set' ;  SETS : 'sets' ;  SHOW : 'show' ;  SIMILAR : 'similar' ;  SNAPSHOT : 'snapshot' ;

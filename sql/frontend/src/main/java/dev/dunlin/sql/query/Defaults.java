@@ -9,6 +9,7 @@ import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.SessionZone;
 import dev.dunlin.expr.Zoned;
 import dev.dunlin.expr.value.Zones;
+import dev.dunlin.plan.Identity;
 import dev.dunlin.plan.LocalEventTime;
 import dev.dunlin.plan.Relation;
 import java.util.List;
@@ -66,6 +67,9 @@ public final class Defaults {
     Expr value = table.defaults().get(place);
     if (value instanceof Expr.Literal) {
       return value;
+    }
+    if (Identity.of(value).isPresent()) {
+      return new Expr.Literal(value.type(), binding.context().identityStandIn().orElse(null));
     }
     if (table.options().revision().orElse(-1) != place) {
       return SessionZone.within(
@@ -132,6 +136,12 @@ public final class Defaults {
             .uuidStandIn()
             .filter(id -> id.equals(literal.cell()) || id.toString().equals(literal.cell()))
             .isPresent();
+  }
+
+  /** Whether a value is the stand-in for the next number of a serial or identity column. */
+  public static boolean isNewIdentity(Expr value, Binding binding) {
+    return value instanceof Expr.Literal(Type _, Long cell)
+        && binding.context().identityStandIn().equals(Optional.of(cell));
   }
 
   /** Whether a value calls for a new UUID, at any depth. */

@@ -23,7 +23,7 @@ public final class TypeNames {
   private static final Set<String> UNSUPPORTED =
       Set.of(
           """
-          bigserial bit box char cidr circle daterange inet int4range
+          bigserial bit box cidr circle daterange inet int4range
           int8range jsonpath line lseg macaddr money name numrange oid path point polygon
           regclass regnamespace regproc regtype serial serial2 serial4 serial8 smallserial timetz
           tsquery tsrange tstzrange tsvector varbit xml\
@@ -94,7 +94,7 @@ public final class TypeNames {
       case "int", "integer" -> "int4";
       case "bigint" -> "int8";
       case "decimal", "dec" -> "numeric";
-      case "character" -> "bpchar";
+      case "char", "character" -> "bpchar";
       case "real" -> "float4";
       case "float" ->
           node.modifiers() != null && Literals.count(node.modifiers().INTEGER(0)) <= REAL_BITS

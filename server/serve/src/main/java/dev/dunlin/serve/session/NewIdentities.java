@@ -1,0 +1,152 @@
+package dev.dunlin.serve.session;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Functions;
+import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.value.Integers;
+import dev.dunlin.plan.HiddenTables;
+import dev.dunlin.plan.Identity;
+import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Violations;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The numbers that one write has taken for its serial and identity columns. A statement is bound
+ * with a stand-in, which is replaced just before the rows are sent. A named write logs this with
+ * its name, since a retry must bring the same keys to the same shards.
+ */
+record NewIdentities(List<Run> runs) {
+  static final NewIdentities NONE = new NewIdentities(List.of());
+
+  /** It is never stored. It is positive, since a POST tries its CHECKs before it takes numbers. */
+  static final long STAND_IN = new SecureRandom().nextLong(1L << 62, Long.MAX_VALUE);
+
+  record Run(int column, long first, long increment) {}
+
+  /** Blocks. The numbers are used up, whatever becomes of the write. */
+  static NewIdentities take(Mutation mutation, Relation.Table table, Session session) {
+    List<Run> runs = new ArrayList<>(0);
+    for (int column : columnsOf(mutation, table)) {
+      long count =
+          Arrays.stream(((LongColumn) mutation.rows().column(column)).values())
+              .filter(cell -> cell == STAND_IN)
+              .count();
+      if (count > 0) {
+        runs.add(take(count, table, column, session));
+      }
+    }
+    return new NewIdentities(runs);
+  }
+
+  /** With 0 for each number, so that every node makes the same rows of one request. */
+  static Mutation blanked(Mutation mutation, Relation.Table table) {
+    return new NewIdentities(
+            columnsOf(mutation, table).stream().map(column -> new Run(column, 0, 0)).toList())
+        .fill(mutation);
+  }
+
+  Mutation fill(Mutation mutation) {
+    if (runs.isEmpty()) {
+      return mutation;
+    }
+    List<Column> columns = new ArrayList<>(mutation.rows().columns());
+    for (Run run : runs) {
+      LongColumn given = (LongColumn) columns.get(run.column());
+      long[] cells = given.values().clone();
+      long next = run.first();
+      for (int row = 0; row < cells.length; row++) {
+        if (cells[row] == STAND_IN) {
+          cells[row] = next;
+          next += run.increment();
+        }
+      }
+      columns.set(run.column(), new LongColumn(cells, given.marks()));
+    }
+    return mutation.withRows(mutation.rows().withColumns(columns));
+  }
+
+  void write(WireWriter out) {
+    out.writeList(
+        runs,
+        (run, to) -> to.writeInt(run.column()).writeLong(run.first()).writeLong(run.increment()));
+  }
+
+  static NewIdentities read(WireReader in) {
+    return new NewIdentities(
+        in.readList(from -> new Run(from.readInt(), from.readLong(), from.readLong())));
+  }
+
+  private static List<Integer> columnsOf(Mutation mutation, Relation.Table table) {
+    List<Integer> columns = new ArrayList<>(0);
+    for (int c = 0; c < table.defaults().size() && NewRows.areIn(mutation); c++) {
+      if (table.defaults().get(c) instanceof Expr.Literal(Type _, Long cell) && cell == STAND_IN) {
+        columns.add(c);
+      }
+    }
+    return columns;
+  }
+
+  private static Run take(long count, Relation.Table table, int column, Session session) {
+    Identity identity =
+        session
+            .deferred()
+            .visible(session.database().catalog())
+            .find(table.id())
+            .flatMap(stored -> Identity.of(stored, column))
+            .orElseThrow(Violations::dropped);
+    Batch wanted =
+        new BatchBuilder(HiddenTables.IDENTITIES.types(), 1)
+            .add(1, (long) table.id().number(), (long) column, identity.restarts(), count)
+            .build();
+    long taken = addToCounter(wanted, session.database());
+    try {
+      var _ = Integers.fit(table.types().get(column), identity.numberAfter(taken - 1));
+    } catch (SqlException | ArithmeticException _) {
+      throw new SqlException(
+              "2200H",
+              "column \"%s\" has run out of numbers".formatted(table.fields().get(column).name()))
+          .withDetail("Give it a wider type with ALTER TABLE.");
+    }
+    return new Run(column, identity.numberAfter(taken - count), identity.increment());
+  }
+
+  /** Gives the counter's new value. */
+  private static long addToCounter(Batch row, Database database) {
+    int last = row.width() - 1;
+    List<Expr> added = new ArrayList<>(Ops.identity(HiddenTables.IDENTITIES.types()));
+    added.set(
+        last,
+        Functions.call(
+            "+", List.of(added.get(last), new Expr.Input(row.width() + last, Type.BIGINT))));
+    Database.Write write =
+        new Database.Write(
+            Optional.empty(),
+            HiddenTables.IDENTITIES,
+            new Mutation.Upsert(row, Ops.TRUE, added),
+            true);
+    try {
+      return ((LongColumn) Writes.outcome(database.write(write)).returned().column(last))
+          .values()[0];
+    } catch (SqlException error) {
+      throw error.state().equals(SqlState.OUTCOME_UNKNOWN)
+          ? new SqlException(
+              SqlState.UNAVAILABLE, "the cluster is not available, and no row was sent")
+          : error;
+    }
+  }
+}
