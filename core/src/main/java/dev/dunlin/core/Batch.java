@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * A batch is immutable. A row may appear more than once: its weights add up.
  */
 public final class Batch {
+  private static final int TWIN_DISTANCE_MAX = 4;
+
   /** An array, because a call on a list of any of five classes is never inlined. */
   private final Column[] columns;
 
@@ -68,10 +70,12 @@ public final class Batch {
     Column[] slices = new Column[all.length];
     Column[] columns = new Column[all[0].width()];
     for (int c = 0; c < columns.length; c++) {
+      int twin = all[0].earlierTwin(c);
       for (int part = 0; part < all.length; part++) {
         slices[part] = all[part].columns[c];
+        twin = slices[part].equals(all[part].columns[twin]) ? twin : c;
       }
-      columns[c] = Column.concat(slices);
+      columns[c] = twin < c ? columns[twin] : Column.concat(slices);
     }
     for (int part = 0; part < all.length; part++) {
       slices[part] = new LongColumn(all[part].weights);
@@ -127,9 +131,21 @@ public final class Batch {
   public Batch gather(int[] rows, int from, int to) {
     Column[] picked = new Column[columns.length];
     for (int c = 0; c < picked.length; c++) {
-      picked[c] = columns[c].gather(rows, from, to);
+      int twin = earlierTwin(c);
+      picked[c] = twin < c ? picked[twin] : columns[c].gather(rows, from, to);
     }
     return new Batch(picked, LongColumn.gather(weights, rows, from, to));
+  }
+
+  /** A column shortly before this one that is the same object, or else the column itself. */
+  @SuppressWarnings("ReferenceEquality") // It only saves a copy.
+  private int earlierTwin(int column) {
+    for (int other = Math.max(0, column - TWIN_DISTANCE_MAX); other < column; other++) {
+      if (columns[other] == columns[column]) {
+        return other;
+      }
+    }
+    return column;
   }
 
   /** The rows from {@code from} up to {@code to - 1}. */
@@ -213,7 +229,11 @@ public final class Batch {
 
   /** About how much memory the batch holds, for bounding queues. */
   public long estimatedBytes() {
-    return 32L * (width() + 2) + 8L * size() * (width() + 1);
+    return estimatedBytes(size(), width());
+  }
+
+  static long estimatedBytes(int size, int width) {
+    return 32L * (width + 2) + 8L * size * (width + 1);
   }
 
   @Override

@@ -2,8 +2,6 @@ package dev.dunlin.core;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -28,17 +26,32 @@ public final class BatchCodec {
   }
 
   public static void write(Batch batch, WireWriter out) {
-    out.writeInt(batch.size()).writeInt(batch.width()).writePacked(batch.weights());
-    for (Column column : batch.columns()) {
-      byte[] marks = column.marks();
-      out.writeByte((column instanceof ObjectColumn ? OBJECTS : 0) | (marks == null ? 0 : MARKED));
-      if (marks != null) {
-        out.writeRaw(marks, 0, marks.length);
-      }
-      switch (column) {
-        case LongColumn longs -> out.writePacked(longs.values());
-        case ObjectColumn objects -> ObjectCodec.write(objects, out);
-      }
+    writeShape(batch.size(), batch.width(), out);
+    out.writePacked(batch.weights());
+    for (int c = 0; c < batch.width(); c++) {
+      writeColumn(batch.column(c), out);
+    }
+  }
+
+  /** The packed weights follow, and then the columns. */
+  static void writeShape(int size, int width, WireWriter out) {
+    out.writeInt(size).writeInt(width);
+  }
+
+  static void writeColumn(Column column, WireWriter out) {
+    writeMarks(column instanceof ObjectColumn, column.marks(), out);
+    if (column instanceof LongColumn longs) {
+      out.writePacked(longs.values());
+    } else {
+      ObjectCodec.write((ObjectColumn) column, out);
+    }
+  }
+
+  /** Starts a column. */
+  static void writeMarks(boolean hasObjects, byte @Nullable [] marks, WireWriter out) {
+    out.writeByte((hasObjects ? OBJECTS : 0) | (marks == null ? 0 : MARKED));
+    if (marks != null) {
+      out.writeRaw(marks, 0, marks.length);
     }
   }
 
@@ -49,23 +62,32 @@ public final class BatchCodec {
 
   /** Reads a batch, but refuses one of more than {@code cellsMax} cells before allocating it. */
   public static Batch read(WireReader in, long cellsMax) {
+    return readLazily(in, cellsMax).toBatch();
+  }
+
+  /** Reads a batch that a node wrote, but leaves its numbers in the reader's bytes. */
+  public static LazyBatch readLazily(WireReader in) {
+    return readLazily(in, Integer.MAX_VALUE);
+  }
+
+  private static LazyBatch readLazily(WireReader in, long cellsMax) {
     int size = in.readInt();
     int width = in.readCount();
     if (size < 0 || size * (width + 1L) > cellsMax) {
       throw new MalformedException(
           "a batch of " + size + " rows and " + width + " columns is too large");
     }
-    long[] weights = in.readPacked(size);
-    List<Column> columns = new ArrayList<>(width);
+    LazyBatch.Cells[] columns = new LazyBatch.Cells[width + 1];
+    columns[width] = new LazyBatch.Cells(null, in.viewPacked(size), null);
     for (int c = 0; c < width; c++) {
       byte flags = in.readByte();
       byte[] marks = (flags & MARKED) == 0 ? null : readMarks(in, size);
-      columns.add(
+      columns[c] =
           (flags & OBJECTS) == 0
-              ? new LongColumn(in.readPacked(size), marks)
-              : ObjectCodec.read(in, size, marks));
+              ? new LazyBatch.Cells(null, in.viewPacked(size), marks)
+              : LazyBatch.Cells.of(ObjectCodec.read(in, size, marks));
     }
-    return new Batch(columns, weights);
+    return new LazyBatch(size, columns);
   }
 
   /** How many cells and weights a batch has, from its first few bytes. */

@@ -67,16 +67,29 @@ public final class ColumnFiller {
   }
 
   public void append(Column source) {
+    append(source, 0, source.size());
+  }
+
+  /** Adds the cells from {@code from} up to {@code to - 1}. */
+  public void append(Column source, int from, int to) {
     if (source instanceof LongColumn column) {
-      System.arraycopy(column.values(), 0, longs, filled, source.size());
+      System.arraycopy(column.values(), from, longs, filled, to - from);
     } else {
-      appendObjects((ObjectColumn) source);
+      appendObjects((ObjectColumn) source, from, to);
     }
-    byte[] sourceMarks = source.marks();
+    endRun(source.marks(), from, to);
+  }
+
+  void append(PackedLongs source, byte @Nullable [] sourceMarks, int from, int to) {
+    source.copyTo(from, to, longs, filled);
+    endRun(sourceMarks, from, to);
+  }
+
+  private void endRun(byte @Nullable [] sourceMarks, int from, int to) {
     if (sourceMarks != null) {
-      System.arraycopy(sourceMarks, 0, marks(), filled, source.size());
+      System.arraycopy(sourceMarks, from, marks(), filled, to - from);
     }
-    filled += source.size();
+    filled += to - from;
   }
 
   public Column column() {
@@ -118,15 +131,15 @@ public final class ColumnFiller {
     }
   }
 
-  private void appendObjects(ObjectColumn source) {
+  private void appendObjects(ObjectColumn source, int from, int to) {
     chooseFormOf(source);
     if (dictionary != null && dictionary.equals(source.dictionary())) {
-      System.arraycopy(source.codes(), 0, codes, filled, source.size());
+      System.arraycopy(source.codes(), from, codes, filled, to - from);
     } else if (dictionary == null && source.dictionary() == null) {
-      System.arraycopy(source.values(), 0, objects, filled, source.size());
+      System.arraycopy(source.values(), from, objects, filled, to - from);
     } else {
-      for (int row = 0; row < source.size(); row++) {
-        set(filled + row, source.cell(row));
+      for (int row = from; row < to; row++) {
+        set(filled + row - from, source.cell(row));
       }
     }
   }

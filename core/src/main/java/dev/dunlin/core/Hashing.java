@@ -19,21 +19,24 @@ public final class Hashing {
   public static long[] hash(List<Column> key, int size) {
     long[] hashes = new long[size];
     for (int c = 0, width = key.size(); c < width; c++) {
-      switch (key.get(c)) {
-        case LongColumn longs -> {
-          long[] values = longs.values();
-          for (int row = 0; row < size; row++) {
-            hashes[row] = combine(hashes[row], values[row]);
-          }
-        }
-        case ObjectColumn objects -> {
-          for (int row = 0; row < size; row++) {
-            hashes[row] = combine(hashes[row], objects.word(row));
-          }
-        }
-      }
+      extend(hashes, 0, key.get(c), size);
     }
     return hashes;
+  }
+
+  /** Extends so many hashes, from {@code at} on, with the cells of one more column. */
+  static void extend(long[] hashes, int at, Column column, int size) {
+    if (column instanceof LongColumn longs) {
+      long[] values = longs.values();
+      for (int row = 0; row < size; row++) {
+        hashes[at + row] = combine(hashes[at + row], values[row]);
+      }
+    } else {
+      ObjectColumn objects = (ObjectColumn) column;
+      for (int row = 0; row < size; row++) {
+        hashes[at + row] = combine(hashes[at + row], objects.word(row));
+      }
+    }
   }
 
   /** The rows whose key, which is given by column, has a hash that passes a test. */

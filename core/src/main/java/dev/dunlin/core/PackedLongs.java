@@ -4,6 +4,8 @@ import java.util.Arrays;
 
 /** Numbers as {@link WireWriter#writePacked} wrote them. Any one can be read without the others. */
 public final class PackedLongs {
+  private static final byte[] NO_BYTES = {};
+
   private final byte[] bytes;
   private final long firstBit;
   private final long least;
@@ -18,6 +20,14 @@ public final class PackedLongs {
     this.width = width;
     firstBit = (long) Byte.SIZE * from;
     mask = -1L >>> (Long.SIZE - width);
+  }
+
+  static PackedLongs constant(long value) {
+    return new PackedLongs(NO_BYTES, 0, value, 0, 0);
+  }
+
+  boolean isAllZero() {
+    return width == 0 && least == 0;
   }
 
   public long get(int place) {

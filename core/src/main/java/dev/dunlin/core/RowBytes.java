@@ -60,7 +60,28 @@ public final class RowBytes {
     return bytes;
   }
 
-  /** The same for one row that is not in a batch yet. */
+  /**
+   * What the rows may take once a receiver has its own object for each cell. It looks at every
+   * cell, since a sample would miss one huge text, or count it many times.
+   */
+  public static long received(Batch rows) {
+    return heldOrEncoded(rows) + (long) OBJECT_BYTES * objectColumns(rows) * rows.size();
+  }
+
+  /** Each row adds at least this much to {@link #received}. */
+  public static long receivedRowMin(Batch rows) {
+    return Long.BYTES * (rows.width() + 1L) + (long) OBJECT_BYTES * objectColumns(rows);
+  }
+
+  private static int objectColumns(Batch rows) {
+    int count = 0;
+    for (int c = 0; c < rows.width(); c++) {
+      count += rows.column(c) instanceof ObjectColumn ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** As {@link #heldOrEncoded(Batch)}, for one row that is not in a batch yet. */
   public static long heldOrEncoded(@Nullable Object[] cells) {
     long bytes = Long.BYTES * (cells.length + 1L);
     for (Object cell : cells) {

@@ -63,6 +63,22 @@ public final class WireWriter {
     return size;
   }
 
+  void clear() {
+    size = 0;
+  }
+
+  /** The size of its buffers. */
+  long heldBytes() {
+    return bytes.length
+        + (long) Long.BYTES * numbers.length
+        + (long) Character.BYTES * zeros.length;
+  }
+
+  /** Writes all that another writer holds. */
+  public WireWriter writeRaw(WireWriter other) {
+    return writeRaw(other.bytes, 0, other.size);
+  }
+
   public byte[] toBytes() {
     return Arrays.copyOf(bytes, size);
   }
@@ -176,27 +192,23 @@ public final class WireWriter {
 
   /** Packs only the {@code count} values from one place on. */
   public WireWriter writePacked(long[] values, int from, int count) {
-    if (count == 0) {
+    return count == 0 ? this : writePacked(values, from, count, Packing.of(values, from, count));
+  }
+
+  /** The same for at least one value, with a packing that fits them all. */
+  WireWriter writePacked(long[] values, int from, int count, Packing packing) {
+    int end = from + count;
+    long least = packing.least();
+    long step = packing.step();
+    int width = packing.width();
+    writeLong(least).writeByte(width);
+    if (width == 0) {
       return this;
     }
-    int end = from + count;
-    long least = values[from];
-    long most = least;
-    for (int i = from; i < end; i++) {
-      least = Math.min(least, values[i]);
-      most = Math.max(most, values[i]);
-    }
-    writeLong(least);
-    if (least == most) {
-      return writeByte(0);
-    }
-    long step = most - least > 0 ? commonStep(values, from, end, least, most - least) : 1;
-    int width = Long.SIZE - Long.numberOfLeadingZeros((most - least) / step);
-    width = width > PACKED_BITS_MAX ? Long.SIZE : width;
-    writeByte(width).writeLong(step);
+    writeLong(step);
     makeRoom(Math.toIntExact((long) count * width / Byte.SIZE + 2 * Long.BYTES));
     int shift = Long.numberOfTrailingZeros(step);
-    long inverse = step == 1 ? 1 : inverseOf(step >>> shift);
+    long inverse = packing.inverse();
     byte[] into = bytes;
     int at = size;
     long pending = 0;
@@ -216,52 +228,6 @@ public final class WireWriter {
     LONGS.set(into, at, pending);
     size = at + Math.ceilDiv(pendingBits, Byte.SIZE);
     return this;
-  }
-
-  /** The greatest common divisor of the excesses, of which {@code range} is the largest. */
-  private static long commonStep(long[] values, int from, int end, long least, long range) {
-    long step = range;
-    for (int i = from; i < end && step > 1; ) {
-      long rest = (values[i] - least) % step;
-      if (rest == 0) {
-        i = skipMultiples(values, i + 1, end, least, step);
-      }
-      while (rest != 0) {
-        long next = step % rest;
-        step = rest;
-        rest = next;
-      }
-    }
-    return step;
-  }
-
-  /**
-   * The first value from {@code from} on whose excess is no multiple of the step. It needs no
-   * division for each.
-   */
-  private static int skipMultiples(long[] values, int from, int end, long least, long step) {
-    int shift = Long.numberOfTrailingZeros(step);
-    long inverse = inverseOf(step >>> shift);
-    long quotientMax = Long.MAX_VALUE / step;
-    for (int i = from; i < end; i++) {
-      long quotient = Long.rotateRight((values[i] - least) * inverse, shift);
-      if (quotient < 0 || quotient > quotientMax) {
-        return i;
-      }
-    }
-    return end;
-  }
-
-  /**
-   * What multiplies an odd number to 1, modulo 2^64. It divides that number's multiples exactly.
-   */
-  private static long inverseOf(long odd) {
-    long inverse = odd;
-    // Three bits are right at first, and each of Newton's steps doubles them.
-    for (int bits = 3; bits < Long.SIZE; bits *= 2) {
-      inverse *= 2 - odd * inverse;
-    }
-    return inverse;
   }
 
   private void makeRoom(int more) {

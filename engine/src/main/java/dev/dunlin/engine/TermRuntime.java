@@ -501,14 +501,14 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
     }
 
     @Override
+    public long messageBytesMax(int route, int messageCount) {
+      return route < 0 ? Long.MAX_VALUE : memory.exchangeMessagesBytesMax() / messageCount;
+    }
+
+    @Override
     public Optional<List<Section>> relieve(
-        int route, List<Section> sections, List<List<Section>> exchangeMessages) {
-      return route < 0 || exchangeMessages.isEmpty()
-          ? Optional.empty()
-          : Overflow.relieve(
-              sections,
-              exchangeMessages,
-              memory.exchangeMessagesBytesMax() / exchangeMessages.size());
+        List<Section> sections, List<List<Section>> exchangeMessages, long messageBytesMax) {
+      return Overflow.relieve(sections, exchangeMessages, messageBytesMax);
     }
 
     @Override

@@ -72,7 +72,7 @@ public final class CellCheck {
       switch (rows.column(c)) {
         case LongColumn longs -> checkLongs(field, longs.values());
         case ObjectColumn objects ->
-            characters += checkObjects(field, objects.values(), CHARACTERS_MAX - characters);
+            characters += checkObjects(field, objects, CHARACTERS_MAX - characters);
       }
     }
     return rows.estimatedBytes() + characters;
@@ -114,11 +114,10 @@ public final class CellCheck {
         }
       }
       case ObjectColumn objects -> {
-        @Nullable Object[] values = objects.values();
-        for (int row = 0; row < values.length; row++) {
+        for (int row = 0; row < objects.size(); row++) {
           fits &=
               (marks == null ? Marks.VALUE : marks[row])
-                  == (values[row] == null ? Marks.NULL : Marks.VALUE);
+                  == (objects.cell(row) == null ? Marks.NULL : Marks.VALUE);
         }
       }
     }
@@ -131,11 +130,12 @@ public final class CellCheck {
    * Gives the cells' length. A text that repeats is one object, and is mostly checked only once.
    */
   @SuppressWarnings("ReferenceEquality")
-  private static long checkObjects(Field field, @Nullable Object[] cells, long charactersMax) {
+  private static long checkObjects(Field field, ObjectColumn cells, long charactersMax) {
     @Nullable Object[] checked = new Object[CHECKED_SLOTS];
     int[] lengths = new int[CHECKED_SLOTS];
     long characters = 0;
-    for (Object cell : cells) {
+    for (int row = 0; row < cells.size(); row++) {
+      Object cell = cells.cell(row);
       if (cell != null) {
         int slot = cell instanceof String text ? text.hashCode() & (CHECKED_SLOTS - 1) : 0;
         if (checked[slot] != cell) {

@@ -2,11 +2,10 @@ package dev.dunlin.tree;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.dunlin.core.Batch;
 import dev.dunlin.core.Section;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * of one node, or the exchange messages of one hop.
  */
 final class Cover {
-  private static final Comparator<Section> BY_LANE = Comparator.comparingInt(Section::lane);
 
   private final List<@Nullable Part> parts;
   private int missing;
@@ -57,29 +55,30 @@ final class Cover {
     return taken;
   }
 
-  /** The parts' rows, as one section for each lane and target that has any. Any thread may call. */
-  static List<Section> merge(List<Part> parts) {
-    List<Section> all = new ArrayList<>();
+  /** The parts' rows, for each lane and target that has any. Any thread may call. */
+  static List<LaneRows> merge(List<Part> parts) {
+    List<Fragment> fragments = new ArrayList<>();
     for (Part part : parts) {
-      for (Section section : part.open()) {
-        if (!section.rows().isEmpty()) {
-          all.add(section);
+      for (Fragment fragment : part.open()) {
+        if (fragment.size() > 0) {
+          fragments.add(fragment);
         }
       }
     }
-    all.sort(BY_LANE);
-    List<Section> merged = new ArrayList<>();
+    Fragment[] all = sortedByLane(fragments);
+    List<LaneRows> merged = new ArrayList<>();
     int from = 0;
     boolean oneTarget = true;
-    for (int to = 1; to <= all.size(); to++) {
-      if (to < all.size() && all.get(to).lane() == all.get(from).lane()) {
-        oneTarget &= all.get(to).target().equals(all.get(from).target());
+    for (int to = 1; to <= all.length; to++) {
+      if (to < all.length && all[to].heading().lane() == all[from].heading().lane()) {
+        oneTarget &= all[to].heading().target().equals(all[from].heading().target());
         continue;
       }
+      Fragment[] lane = Arrays.copyOfRange(all, from, to);
       if (oneTarget) {
-        merged.add(concat(all.subList(from, to)));
+        merged.add(new LaneRows(lane));
       } else {
-        mergeByTarget(all.subList(from, to), merged);
+        mergeByTarget(lane, merged);
       }
       from = to;
       oneTarget = true;
@@ -87,27 +86,27 @@ final class Cover {
     return merged;
   }
 
-  private static void mergeByTarget(List<Section> lane, List<Section> merged) {
-    Map<Section.Target, List<Section>> byTarget = new LinkedHashMap<>();
-    for (Section section : lane) {
-      byTarget.computeIfAbsent(section.target(), _ -> new ArrayList<>()).add(section);
+  /** The sort is stable. It is of numbers, since a comparator costs an indirect call each time. */
+  private static Fragment[] sortedByLane(List<Fragment> fragments) {
+    long[] order = new long[fragments.size()];
+    for (int at = 0; at < order.length; at++) {
+      order[at] = ((long) fragments.get(at).heading().lane() << Integer.SIZE) | at;
     }
-    for (List<Section> sections : byTarget.values()) {
-      merged.add(concat(sections));
+    Arrays.sort(order);
+    Fragment[] sorted = new Fragment[order.length];
+    for (int at = 0; at < order.length; at++) {
+      sorted[at] = fragments.get((int) order[at]);
     }
+    return sorted;
   }
 
-  private static Section concat(List<Section> sections) {
-    Section first = sections.getFirst();
-    if (sections.size() == 1) {
-      return first;
+  private static void mergeByTarget(Fragment[] lane, List<LaneRows> merged) {
+    Map<Section.Target, List<Fragment>> byTarget = new LinkedHashMap<>();
+    for (Fragment fragment : lane) {
+      byTarget.computeIfAbsent(fragment.heading().target(), _ -> new ArrayList<>()).add(fragment);
     }
-    List<Batch> batches = new ArrayList<>(sections.size());
-    int sumCount = Section.NO_FOLD;
-    for (Section section : sections) {
-      batches.add(section.rows());
-      sumCount = Math.max(sumCount, section.sumCount());
+    for (List<Fragment> fragments : byTarget.values()) {
+      merged.add(new LaneRows(fragments.toArray(new Fragment[0])));
     }
-    return new Section(first.lane(), first.target(), sumCount, Batch.concat(batches));
   }
 }

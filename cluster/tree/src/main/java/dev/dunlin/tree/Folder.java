@@ -26,19 +26,20 @@ final class Folder {
   private final int[] restsLeft = new int[SLOTS];
   private final int[] rowsJudged = new int[SLOTS];
 
-  Section fold(int route, int hop, Section section) {
-    int size = section.rows().size();
+  LaneRows fold(int route, int hop, LaneRows rows) {
+    Section section = rows.heading();
+    int size = rows.size();
     if (section.sumCount() == Section.NO_FOLD || size < 2) {
-      return section;
+      return rows;
     }
     long lane = Hashing.combine(Hashing.combine(Hashing.combine(0, route), hop), section.lane());
     int slot = (int) lane & (SLOTS - 1);
     // A sudden growth, as in a storm, ends the rest.
     if (lanes[slot] == lane && restsLeft[slot] > 0 && size / 2 < rowsJudged[slot]) {
       restsLeft[slot]--;
-      return section;
+      return rows;
     }
-    Batch folded = Folding.fold(section.rows(), section.sumCount());
+    Batch folded = Folding.fold(rows.toSection().rows(), section.sumCount());
     if (size >= JUDGED_ROWS_MIN && size - folded.size() < size / GAIN_DIVISOR) {
       lanes[slot] = lane;
       restsLeft[slot] = REST_SECTIONS;
@@ -46,6 +47,6 @@ final class Folder {
     } else if (lanes[slot] == lane) {
       restsLeft[slot] = 0;
     }
-    return section.withRows(folded);
+    return LaneRows.of(section.withRows(folded));
   }
 }

@@ -4,6 +4,7 @@ import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.WireReader;
+import java.util.ArrayList;
 import java.util.List;
 
 /** One source's sections in a {@link Cover}. */
@@ -14,31 +15,39 @@ sealed interface Part {
   long bytes();
 
   /** Any one thread may call this, once. */
-  List<Section> open();
+  List<Fragment> open();
 
-  static Part of(List<Section> sections) {
-    return sections.isEmpty() ? EMPTY : new Decoded(List.copyOf(sections));
+  static Part of(List<Fragment> fragments) {
+    return fragments.isEmpty() ? EMPTY : new Decoded(fragments);
+  }
+
+  static Part ofSections(List<Section> sections) {
+    List<Fragment> fragments = new ArrayList<>(sections.size());
+    for (Section section : sections) {
+      fragments.add(new Fragment.Whole(section));
+    }
+    return of(fragments);
   }
 
   /** Sections that were made on this node, or came in a small exchange message. */
-  record Decoded(List<Section> sections) implements Part {
+  record Decoded(List<Fragment> fragments) implements Part {
     @Override
     public long bytes() {
       long bytes = 0;
-      for (Section section : sections) {
-        bytes += section.rows().estimatedBytes();
+      for (Fragment fragment : fragments) {
+        bytes += fragment.bytes();
       }
       return bytes;
     }
 
     @Override
-    public List<Section> open() {
-      return sections;
+    public List<Fragment> open() {
+      return fragments;
     }
   }
 
   /** The body of an exchange message, which stays as it came until its cover is exact. */
-  record Encoded(NodeId sender, WireReader body) implements Part {
+  record Encoded(NodeId sender, WireReader body, int shardCount) implements Part {
     private static final int GROWTH_IN_DECODING = 4;
 
     @Override
@@ -47,9 +56,9 @@ sealed interface Part {
     }
 
     @Override
-    public List<Section> open() {
+    public List<Fragment> open() {
       try {
-        return SectionCodec.readAll(body);
+        return Fragment.readAll(body, shardCount);
       } catch (MalformedException why) {
         throw new Unreadable(sender, why);
       }

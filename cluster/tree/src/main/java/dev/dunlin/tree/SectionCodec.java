@@ -1,5 +1,6 @@
 package dev.dunlin.tree;
 
+import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
@@ -11,6 +12,8 @@ import java.util.List;
 
 /** The binary form of a section. */
 public final class SectionCodec {
+  static final Batch NO_ROWS = Batch.empty(List.of());
+
   private static final byte BY_KEY = 0;
   private static final byte EVERY_SHARD = 1;
   private static final byte EVERY_NODE = 2;
@@ -19,6 +22,12 @@ public final class SectionCodec {
   private SectionCodec() {}
 
   public static void write(Section section, WireWriter out) {
+    writeHeading(section, out);
+    BatchCodec.write(section.rows(), out);
+  }
+
+  /** Writes all but the rows. */
+  static void writeHeading(Section section, WireWriter out) {
     out.writeInt(section.lane());
     switch (section.target()) {
       case Section.ByKey key -> out.writeByte(BY_KEY).writeInts(key.columns());
@@ -27,7 +36,10 @@ public final class SectionCodec {
       case Section.ToNode to -> out.writeByte(TO_NODE).writeInt(to.node().number());
     }
     out.writeInt(section.sumCount());
-    BatchCodec.write(section.rows(), out);
+  }
+
+  static Section readHeading(WireReader in) {
+    return new Section(in.readInt(), readTarget(in), in.readInt(), NO_ROWS);
   }
 
   /** Reads a count, and then that many sections. */
@@ -38,7 +50,7 @@ public final class SectionCodec {
     }
     List<Section> sections = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
-      sections.add(new Section(in.readInt(), readTarget(in), in.readInt(), BatchCodec.read(in)));
+      sections.add(readHeading(in).withRows(BatchCodec.read(in)));
     }
     return sections;
   }

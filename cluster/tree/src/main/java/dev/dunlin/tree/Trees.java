@@ -7,6 +7,8 @@ import static java.util.Objects.requireNonNull;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.Offload;
+import dev.dunlin.core.RowBytes;
+import dev.dunlin.core.Scatter;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
@@ -42,15 +44,26 @@ public final class Trees {
     byte[] seal(Consumer<WireWriter> body);
 
     /**
-     * What to send on a hop in place of some sections, if those are too much for a node that gets
-     * as many such exchange messages as this one sends. Any thread may call.
+     * The most that one of so many exchange messages may hold, by {@link RowBytes#received}. The
+     * next node gets as many as this one sends. Any thread may call.
+     */
+    default long messageBytesMax(int route, int messageCount) {
+      return Long.MAX_VALUE;
+    }
+
+    /**
+     * What to send on a hop in place of some sections, if an exchange message of theirs is over
+     * that bound. Any thread may call.
      */
     default Optional<List<Section>> relieve(
-        int route, List<Section> sections, List<List<Section>> exchangeMessages) {
+        List<Section> sections, List<List<Section>> exchangeMessages, long messageBytesMax) {
       return Optional.empty();
     }
 
-    /** Shrinks a section before a hop, in a way that folding sums cannot. Any thread may call. */
+    /**
+     * Shrinks a section for every node or shard before a hop, in a way that folding sums cannot.
+     * Any thread may call.
+     */
     default Section reduce(int route, Section section) {
       return section;
     }
@@ -98,16 +111,14 @@ public final class Trees {
   private final Outbox out;
   private final Map<ShardId, Integer> owned = new HashMap<>();
 
-  /** For each shard of the ring: its owner's digit for each hop, and its index here if owned. */
-  private final int[][] digitOfShard;
-
-  private final int[] ownIndexOfShard;
-
   /** The places that this node hosts, in order. */
   private final int[] hosted;
 
   /** For each of those and each hop, the digits from which exchange messages come, in order. */
   private final int[][][] sourceDigits;
+
+  /** For each of those and each hop, how it sorts the rows that it sends. */
+  private final HopBuckets[][] buckets;
 
   private final Delivery nothing;
   private final Rounds rounds;
@@ -120,25 +131,17 @@ public final class Trees {
     this.grid = grid;
     this.out = out;
     ownPlace = grid.place(self);
-    List<Shard> shards = ring.roster().shards();
-    digitOfShard = new int[grid.hops()][shards.size()];
-    ownIndexOfShard = new int[shards.size()];
-    for (int index = 0; index < shards.size(); index++) {
-      int place = grid.place(shards.get(index).owner());
-      for (int hop = 0; hop < grid.hops(); hop++) {
-        digitOfShard[hop][index] = grid.digit(place, hop);
-      }
-      ownIndexOfShard[index] = place == ownPlace ? owned.size() : -1;
-      if (place == ownPlace) {
-        owned.put(shards.get(index).id(), owned.size());
-      }
+    for (Shard shard : ring.ownedBy(self)) {
+      owned.put(shard.id(), owned.size());
     }
     check(!owned.isEmpty(), "a node with no shard would never send its parcels");
     nothing = new Delivery(Collections.nCopies(owned.size(), List.of()), List.of());
     hosted = grid.placesHostedBy(self).stream().mapToInt(place -> place).toArray();
     sourceDigits = new int[hosted.length][grid.hops()][];
+    buckets = new HopBuckets[hosted.length][grid.hops()];
     for (int index = 0; index < hosted.length; index++) {
       int place = hosted[index];
+      Arrays.setAll(buckets[index], hop -> new HopBuckets(ring, grid, place, hop));
       Arrays.setAll(
           sourceDigits[index],
           hop ->
@@ -156,7 +159,7 @@ public final class Trees {
     }
     Round round = requireNonNull(rounds.open(route, epoch), "a shard sent in a finished epoch");
     Cover leaf = round.cover(0, owned.size());
-    boolean first = leaf.add(requireNonNull(owned.get(source)), Part.of(sections));
+    boolean first = leaf.add(requireNonNull(owned.get(source)), Part.ofSections(sections));
     check(first, "a shard sent twice on route %d in epoch %d", route, epoch);
     if (leaf.isExact()) {
       forward(round, 0, ownPlace, leaf.take());
@@ -184,10 +187,10 @@ public final class Trees {
             && Arrays.binarySearch(sourceDigits[index][name.hop()], name.source() % radix) >= 0,
         "a parcel is misaddressed");
     Part part =
-        message.remaining() <= DECODED_AT_ONCE_BYTES_MAX
-            ? Part.of(SectionCodec.readAll(message))
-            : new Part.Encoded(
-                grid.host(grid.withDigit(place, name.hop(), name.source() % radix)), message);
+        partOf(
+            grid.host(grid.withDigit(place, name.hop(), name.source() % radix)),
+            name.hop(),
+            message);
     Round round = rounds.open(name.route(), name.epoch());
     if (round != null) {
       if (round.hear()) {
@@ -229,8 +232,8 @@ public final class Trees {
       rounds.finish(round);
       withRows(
           cover.take(),
-          sections -> {
-            Delivery delivery = delivery(sections);
+          lanes -> {
+            Delivery delivery = delivery(lanes);
             return () -> out.deliver(round.route(), round.epoch(), delivery);
           });
     }
@@ -249,7 +252,7 @@ public final class Trees {
   }
 
   /** Merges some parts and works on their rows, on any thread, and then runs what that returns. */
-  private void withRows(List<Part> parts, Function<List<Section>, Runnable> work) {
+  private void withRows(List<Part> parts, Function<List<LaneRows>, Runnable> work) {
     long bytes = 0;
     for (Part part : parts) {
       bytes += part.bytes();
@@ -266,95 +269,124 @@ public final class Trees {
   }
 
   private void forward(Round round, int hop, int place, List<Part> parts) {
-    withRows(parts, sections -> pack(round, hop, place, sections));
+    withRows(parts, lanes -> pack(round, hop, place, lanes));
   }
 
   /** Makes a hop's exchange messages, and returns what sends them. */
-  private Runnable pack(Round round, int hop, int place, List<Section> sections) {
+  private Runnable pack(Round round, int hop, int place, List<LaneRows> lanes) {
     List<Runnable> sends = new ArrayList<>();
     int ownDigit = grid.digit(place, hop);
     int radix = grid.radix(hop);
-    Split split = fittingSplit(round.route(), hop, ownDigit, sections);
-    // Starting after its own digit, each node sends in another order, and to itself last.
-    for (int step = 1; step <= radix; step++) {
-      int digit = (ownDigit + step) % radix;
-      int next = grid.withDigit(place, hop, digit);
-      if (!grid.hasTarget(next, hop)) {
-        continue;
+    try (Scatter scatter = Scatter.borrow(radix)) {
+      Split split = fittingSplit(round.route(), hop, place, lanes, scatter);
+      split.encode();
+      // Starting after its own digit, each node sends in another order, and to itself last.
+      for (int step = 1; step <= radix; step++) {
+        int digit = (ownDigit + step) % radix;
+        if (grid.hasTarget(grid.withDigit(place, hop, digit), hop)) {
+          sends.add(packWay(round, hop, place, digit, split));
+        }
       }
-      NodeId host = grid.host(next);
-      if (host.equals(self)) {
-        Part own = Part.of(split.sections(digit));
-        sends.add(() -> arrive(round, hop, next, ownDigit, own));
-        continue;
-      }
-      ExchangeMessageName name =
-          new ExchangeMessageName(
-              round.route(),
-              round.epoch(),
-              ring.roster().routing(),
-              hop,
-              place / grid.stride(hop),
-              next % grid.stride(hop + 1));
-      byte[] exchangeMessage =
-          out.seal(message -> {
-            name.write(message);
-            split.write(digit, message);
-          });
-      sends.add(() -> out.send(host, exchangeMessage));
     }
     return () -> sends.forEach(Runnable::run);
   }
 
-  private Split fittingSplit(int route, int hop, int ownDigit, List<Section> sections) {
-    Split split = splitByNextPlace(route, hop, sections);
-    if (sections.isEmpty()) {
+  private Runnable packWay(Round round, int hop, int place, int digit, Split split) {
+    int next = grid.withDigit(place, hop, digit);
+    NodeId host = grid.host(next);
+    if (host.equals(self)) {
+      Part own =
+          next == place
+              ? Part.of(split.ownFragments())
+              : partOf(self, hop, new WireReader(WireWriter.encode(to -> split.write(digit, to))));
+      return () -> arrive(round, hop, next, grid.digit(place, hop), own);
+    }
+    ExchangeMessageName name =
+        new ExchangeMessageName(
+            round.route(),
+            round.epoch(),
+            ring.roster().routing(),
+            hop,
+            place / grid.stride(hop),
+            next % grid.stride(hop + 1));
+    byte[] exchangeMessage =
+        out.seal(message -> {
+          name.write(message);
+          split.write(digit, message);
+        });
+    return () -> out.send(host, exchangeMessage);
+  }
+
+  private Part partOf(NodeId sender, int hop, WireReader body) {
+    int shardCount = hop == grid.hops() - 1 ? owned.size() : 0;
+    return body.remaining() <= DECODED_AT_ONCE_BYTES_MAX
+        ? Part.of(Fragment.readAll(body, shardCount))
+        : new Part.Encoded(sender, body, shardCount);
+  }
+
+  private Split fittingSplit(int route, int hop, int place, List<LaneRows> lanes, Scatter scatter) {
+    Split split = splitByNextPlace(route, hop, place, lanes, scatter);
+    // What a node's shards send to its own is in its memory already.
+    int messageCount = grid.radix(hop) - (hop == 0 ? 1 : 0);
+    if (lanes.isEmpty() || messageCount == 0) {
       return split;
     }
-    // What a node's shards send to its own is in its memory already.
-    List<List<Section>> exchangeMessages =
-        IntStream.range(0, grid.radix(hop))
-            .filter(digit -> hop > 0 || digit != ownDigit)
-            .mapToObj(split::sections)
-            .toList();
-    return out.relieve(route, sections, exchangeMessages)
-        .map(fewer -> splitByNextPlace(route, hop, fewer))
+    long bytesMax = out.messageBytesMax(route, messageCount);
+    if (bytesMax == Long.MAX_VALUE || split.wayBytesMax() <= bytesMax) {
+      return split;
+    }
+    List<List<Section>> exchangeMessages = split.sectionsByWay();
+    if (hop == 0) {
+      exchangeMessages.remove(grid.digit(place, hop));
+    }
+    return out.relieve(split.sections(), exchangeMessages, bytesMax)
+        .map(fewer -> fewer.stream().map(LaneRows::of).toList())
+        .map(fewer -> splitByNextPlace(route, hop, place, fewer, scatter))
         .orElse(split);
   }
 
-  private Split splitByNextPlace(int route, int hop, List<Section> sections) {
-    Split split = new Split(grid.radix(hop));
-    for (Section merged : sections) {
-      Section section = folder.fold(route, hop, out.reduce(route, merged));
-      if (section.rows().isEmpty()) {
+  private Split splitByNextPlace(
+      int route, int hop, int place, List<LaneRows> lanes, Scatter scatter) {
+    Split split =
+        new Split(
+            buckets[Arrays.binarySearch(hosted, place)][hop], grid.digit(place, hop), scatter);
+    for (LaneRows merged : lanes) {
+      LaneRows lane = folder.fold(route, hop, merged);
+      if (lane.size() == 0) {
         continue;
       }
-      switch (section.target()) {
-        case Section.ByKey key -> split.addByKey(section, key, ring, digitOfShard[hop]);
-        case Section.ToNode to -> split.add(grid.digit(grid.place(to.node()), hop), section);
-        case Section.EveryShard _, Section.EveryNode _ -> split.addToAll(section);
+      switch (lane.heading().target()) {
+        case Section.ByKey key -> split.addByKey(lane, key);
+        case Section.ToNode to ->
+            split.add(grid.digit(grid.place(to.node()), hop), lane.toSection());
+        case Section.EveryShard _, Section.EveryNode _ ->
+            split.addToAll(out.reduce(route, lane.toSection()));
       }
     }
     return split;
   }
 
   /** A root does not fold: the operators that take the rows group them anyway. */
-  private Delivery delivery(List<Section> sections) {
-    if (sections.isEmpty()) {
+  private Delivery delivery(List<LaneRows> lanes) {
+    if (lanes.isEmpty()) {
       return nothing;
     }
-    Split split = new Split(owned.size());
+    List<Section> forAll = new ArrayList<>();
     List<Section> forNode = new ArrayList<>();
-    for (Section section : sections) {
-      switch (section.target()) {
-        case Section.ByKey key -> split.addByKey(section, key, ring, ownIndexOfShard);
-        case Section.EveryShard _ -> split.addToAll(section);
-        case Section.EveryNode _, Section.ToNode _ -> forNode.add(section);
+    List<LaneRows> keyed = new ArrayList<>();
+    for (LaneRows lane : lanes) {
+      switch (lane.heading().target()) {
+        case Section.ByKey _ -> keyed.add(lane);
+        case Section.EveryShard _ -> forAll.add(lane.toSection());
+        case Section.EveryNode _, Section.ToNode _ -> forNode.add(lane.toSection());
       }
     }
     List<List<Section>> byShard = new ArrayList<>(owned.size());
-    for (int index = 0; index < owned.size(); index++) {
-      byShard.add(split.sections(index));
+    while (byShard.size() < owned.size()) {
+      byShard.add(new ArrayList<>(forAll));
+    }
+    for (LaneRows lane : keyed) {
+      lane.addByShard(byShard);
     }
     return new Delivery(byShard, forNode);
   }

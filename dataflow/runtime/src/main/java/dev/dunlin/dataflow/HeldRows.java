@@ -1,8 +1,6 @@
 package dev.dunlin.dataflow;
 
 import dev.dunlin.core.Batch;
-import dev.dunlin.core.Column;
-import dev.dunlin.core.ObjectColumn;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.RowBytes;
 import java.util.ArrayList;
@@ -21,8 +19,6 @@ import java.util.function.Consumer;
  * was given.
  */
 final class HeldRows {
-  /** What a text or a decimal takes besides its characters, once each receiver has its own. */
-  private static final int OBJECT_BYTES = 32;
 
   /** Weighing copies all rows, so at least this part of the bound is sent between two weighings. */
   private static final int UNWEIGHED_PART = 4;
@@ -63,13 +59,8 @@ final class HeldRows {
     this.waiting = waiting;
   }
 
-  /** It looks at every cell, since a sample would miss one huge text, or count it many times. */
   static long bytesOf(Batch rows) {
-    long bytes = RowBytes.heldOrEncoded(rows);
-    for (Column column : rows.columns()) {
-      bytes += column instanceof ObjectColumn ? (long) OBJECT_BYTES * rows.size() : 0;
-    }
-    return bytes;
+    return RowBytes.received(rows);
   }
 
   /** Input is in memory already, and to pass it on needs no more than that. */
