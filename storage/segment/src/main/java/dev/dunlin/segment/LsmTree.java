@@ -407,6 +407,19 @@ public final class LsmTree {
     }
   }
 
+  boolean hasRecentRows(long store) {
+    for (Memtable memtable : memtablesByStore.getOrDefault(store, List.of())) {
+      if (memtable.hasRows()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean hasSavedRows(long store) {
+    return files.manifest().hasRows(store);
+  }
+
   long discardedBefore(long store) {
     return memtablesByStore.getOrDefault(store, List.of()).stream()
         .mapToLong(Memtable::discardedBefore)

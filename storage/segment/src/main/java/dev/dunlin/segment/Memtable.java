@@ -62,6 +62,10 @@ final class Memtable {
     return discardedBefore;
   }
 
+  boolean hasRows() {
+    return rowCount > 0;
+  }
+
   boolean isFull() {
     return rowCount >= settings.memtableRows() || rowBytes >= settings.memtableBytes();
   }

@@ -59,6 +59,17 @@ public record SegmentManifest(
     layoutOf(store).ifPresent(layout -> tree.open(store, layout).latest().scan(Arc.WHOLE, out));
   }
 
+  /** Whether a store has any rows, even if they have cancelled or expired. */
+  boolean hasRows(long store) {
+    for (Segment segment : segments.reversed()) {
+      Directory runs = segment.directory();
+      if (runs.offset(runs.placeOf(store + 1)) > runs.offset(runs.placeOf(store))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** See {@link RowSet#discardBefore}. */
   long discardedBefore(long store) {
     long[] latest = {Long.MIN_VALUE};

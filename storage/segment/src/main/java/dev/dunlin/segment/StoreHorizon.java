@@ -27,6 +27,9 @@ public final class StoreHorizon {
     private final Layout layout;
     private final IntUnaryOperator placeOf;
 
+    /** The last cut at which the store was seen to have no rows. */
+    private long emptyAtCut = -1;
+
     private OfStore(Layout layout, IntUnaryOperator placeOf) {
       this.layout = layout;
       this.placeOf = placeOf;
@@ -44,6 +47,15 @@ public final class StoreHorizon {
             .filter(step -> step.epoch() <= version)
             .forEach(step -> out.accept(placed(step.cutoff()), step.epoch()));
       }
+    }
+
+    /** Rows reach the files only through memtables, so the files are searched only once. */
+    private boolean isEmpty(long store, long lastCut, long cut) {
+      if (tree.hasRecentRows(store) || (emptyAtCut != lastCut && tree.hasSavedRows(store))) {
+        return false;
+      }
+      emptyAtCut = cut;
+      return true;
     }
 
     private Cutoff placed(Cutoff cutoff) {
@@ -100,7 +112,11 @@ public final class StoreHorizon {
     }
     check(epoch >= steps.getLast().epoch(), "a horizon is moved in a past epoch");
     if (!cutoff.covers(last)) {
-      record(epoch, last, true);
+      stores.forEach((store, own) -> {
+        if (record(store, own, epoch, last)) {
+          tree.closeMemtable(store, epoch);
+        }
+      });
       ended.add(new Step(epoch, last));
     }
     steps.add(new Step(epoch, cutoff));
@@ -132,23 +148,27 @@ public final class StoreHorizon {
     tree.closeHorizon(this, epoch);
   }
 
-  /** All rows from one cut up to the next have been added. */
+  /**
+   * All rows from one cut up to the next have been added. Most operators have stores that stay
+   * empty, and those need no cutoff.
+   */
   void recordAt(long lastCut, long cut) {
-    if (!at(lastCut).covers(at(cut))) {
-      record(cut, at(cut), false);
+    Cutoff cutoff = at(cut);
+    if (!at(lastCut).covers(cutoff)) {
+      stores.forEach((store, own) -> {
+        if (!own.isEmpty(store, lastCut, cut)) {
+          var _ = record(store, own, cut, cutoff);
+        }
+      });
     }
   }
 
-  private void record(long epoch, Cutoff cutoff, boolean isLast) {
-    stores.forEach((store, own) -> {
-      Cutoff placed = own.placed(cutoff);
-      if (!placed.isNone()) {
-        tree.memtable(store, own.layout.withTime(placed.column()), epoch)
-            .discardBefore(placed.time());
-        if (isLast) {
-          tree.closeMemtable(store, epoch);
-        }
-      }
-    });
+  /** Returns false if the store lacks the cutoff's column. */
+  private boolean record(long store, OfStore own, long epoch, Cutoff cutoff) {
+    Cutoff placed = own.placed(cutoff);
+    if (!placed.isNone()) {
+      tree.memtable(store, own.layout.withTime(placed.column()), epoch).discardBefore(placed.time());
+    }
+    return !placed.isNone();
   }
 }

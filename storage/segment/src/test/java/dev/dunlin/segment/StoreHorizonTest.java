@@ -60,6 +60,22 @@ class StoreHorizonTest {
     assertThat((double) mergedBytes).isLessThan(2.0 * (double) addedBytes);
   }
 
+  @Test
+  void onlyAStoreWithRowsRecordsCutoffs() {
+    List<Integer> runCounts = new ArrayList<>();
+    for (long epoch = 1; epoch <= 4 * CUT_EPOCHS; epoch++) {
+      horizon.moveTo(epoch, new Cutoff(1, epoch));
+      RowSet rows = open(1);
+      if (epoch == 2 * CUT_EPOCHS + 1) {
+        rows.add(epoch, new BatchBuilder(TYPES, 1).add(1, 7L, 3L * CUT_EPOCHS, 0L).build());
+      }
+      cutIfDue(epoch, MergePolicy.DEFAULT);
+    }
+    segments.forEach(segment -> runCounts.add(segment.directory().size()));
+    assertThat(runCounts).containsExactly(0, 0, 1, 1);
+    assertThat(collect(out -> manifest(4 * CUT_EPOCHS).scan(1, SETTINGS, out))).isEmpty();
+  }
+
   private void compareWithLists(int seed) {
     Random random = new Random(seed);
     List<List<Long>> live = new ArrayList<>();
