@@ -179,7 +179,8 @@ final class Chain {
 
   void discard() {
     files.discard();
-    deltas.clear();
+    deltas.values().forEach(files::forget);
+deltas.clear();
     inventory = null;
   }
 
@@ -206,6 +207,7 @@ final class Chain {
 
   private void forget(Delta delta) {
     deltas.remove(delta.span());
+files.forget(delta);
     inventory = null;
   }
 }

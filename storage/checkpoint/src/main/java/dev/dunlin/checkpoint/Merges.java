@@ -107,10 +107,9 @@ final class Merges {
     }
     try {
       SegmentManifest manifest =
-          host.open.open(replica.chain.files.shard, tiling.getLast().span().through(), tiling);
+          host.open.outline(replica.chain.files.shard, tiling.getLast().span().through(), tiling);
       replica.liveBytes =
-          host.settings.merges().weigh(manifest, _ -> true).outcomeBytes(0, tiling.size());
-      manifest.release().run();
+          host.settings.merges().weighAll(manifest, _ -> true).outcomeBytes(0, tiling.size());
     } catch (DamagedSegmentError _) {
       // The chain hears of the damage, and then fetches that delta again.
     }
@@ -158,7 +157,7 @@ final class Merges {
 
   private void startIfDue(CheckpointReplica replica, long cut, List<Delta> tiling) {
     ShardId shard = replica.chain.files.shard;
-    SegmentManifest manifest = host.open.open(shard, cut, tiling);
+    SegmentManifest outline = host.open.outline(shard, cut, tiling);
     // A store that is dropped stays so, and therefore the word of an earlier cut is safe.
     Map.Entry<Long, LongPredicate> known = liveStores.floorEntry(cut);
     LongPredicate isLive = known == null ? _ -> true : known.getValue();
@@ -169,7 +168,7 @@ final class Merges {
             .collect(Collectors.toSet());
     List<Span> spans = tiling.stream().map(Delta::span).toList();
     MergePolicy policy = host.settings.merges();
-    MergePolicy.Weights weights = policy.weigh(manifest, isLive);
+    MergePolicy.Weights weights = host.room.isShort() ? policy.weighAll(outline, isLive) : policy.weigh(outline, isLive);
     replica.liveBytes = weights.outcomeBytes(0, tiling.size());
     IntPredicate isFree = place -> !taken.contains(tiling.get(place));
     long[] pinnedBytes = replica.chain.pinnedBytes(tiling);
@@ -209,9 +208,9 @@ final class Merges {
                     weights.outcomeBytes(choice.from(), choice.to()))
                 .orElse(null);
     if (choice == null || claim == null) {
-      manifest.release().run();
       return;
-    }
+}
+SegmentManifest manifest = host.open.open(shard, cut, tiling);
     List<Delta> inputs = tiling.subList(choice.from(), choice.to());
     running.add(new Running(replica, inputs, manifest, claim, choice.isForGarbage()));
     Merge merge =

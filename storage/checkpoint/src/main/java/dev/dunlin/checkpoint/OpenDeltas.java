@@ -20,8 +20,17 @@ import java.util.Map;
  * after it is deleted, so nothing that happens to a chain can take it from under a reader.
  */
 final class OpenDeltas {
+  private static final ByteSource NOT_OPEN =
+      (_, _) -> {
+        throw new IllegalStateException("the rows of an outline were read");
+      };
+
   /** The halves of a shard read one delta, but only for them is it mixed. */
-  private record Key(Delta delta, boolean isMixed) {}
+  private record Key(Delta delta, boolean isMixed) {
+    static Key of(Delta delta, ShardId reader) {
+      return new Key(delta, !delta.label().maker().equals(reader));
+    }
+  }
 
   private static final class Shared<T> {
     final T value;
@@ -36,6 +45,9 @@ final class OpenDeltas {
   private final Map<String, Shared<Disk.Reader>> files = new HashMap<>();
   private final Map<Key, Shared<Segment>> segments = new HashMap<>();
 
+  /** Kept while a chain has the delta, since its merges are weighed at every checkpoint. */
+  private final Map<Delta, Directory> directories = new HashMap<>();
+
   OpenDeltas(Host host) {
     this.host = host;
   }
@@ -47,12 +59,11 @@ final class OpenDeltas {
     List<Increment> increments = new ArrayList<>();
     try {
       for (Delta delta : tiling) {
-        Key key = new Key(delta, !delta.label().maker().equals(shard));
-        Shared<Segment> segment = segments.computeIfAbsent(key, _ -> new Shared<>(read(key)));
-        segment.users++;
+        Key key = Key.of(delta, shard);
+Segment segment = retain(key);
         keys.add(key);
-        opened.add(segment.value);
-        increments.add(new Increment(delta.span().after(), delta.span().through(), segment.value));
+        opened.add(segment);
+        increments.add(new Increment(delta.span().after(), delta.span().through(), segment));
         if (delta.span().isMerged()) {
           increments.clear();
         }
@@ -65,6 +76,33 @@ final class OpenDeltas {
         cut, opened, increments, () -> host.loop.execute(() -> keys.forEach(this::release)));
   }
 
+  /** The same with no open file. Only its directories can be read, and it needs no release. */
+  SegmentManifest outline(ShardId shard, long cut, List<Delta> tiling) {
+    List<Segment> outlines = new ArrayList<>(tiling.size());
+    for (Delta delta : tiling) {
+      Key key = Key.of(delta, shard);
+      Directory directory = directories.get(delta);
+      if (directory == null) {
+        directory = retain(key).directory();
+        release(key);
+      }
+      outlines.add(new Segment(NOT_OPEN, directory, key.isMixed()));
+    }
+    return new SegmentManifest(cut, outlines, () -> {});
+  }
+
+  /** A chain no longer has it. */
+  void forget(Delta delta) {
+    directories.remove(delta);
+  }
+
+  private Segment retain(Key key) {
+    Shared<Segment> segment = segments.computeIfAbsent(key, _ -> new Shared<>(read(key)));
+    segment.users++;
+    directories.put(key.delta(), segment.value.directory());
+    return segment.value;
+  }
+
   private Segment read(Key key) {
     Delta delta = key.delta();
     Shared<Disk.Reader> file =
@@ -72,9 +110,8 @@ final class OpenDeltas {
     file.users++;
     ByteSource bytes = new Contents(delta, file.value);
     try {
-      return new Segment(
-          bytes,
-          Directory.read(bytes, delta.label().length(), delta.label().indexLength()),
+      Directory known = directories.get(delta);
+      return new Segment(bytes, known != null ? known : Directory.read(bytes, delta.label().length(), delta.label().indexLength()),
           key.isMixed());
     } catch (DamagedSegmentError damage) {
       releaseFile(delta.file());

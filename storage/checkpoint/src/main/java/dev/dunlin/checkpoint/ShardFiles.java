@@ -99,6 +99,11 @@ final class ShardFiles {
     }
   }
 
+  /** Drops what is cached of a delta. */
+  void forget(Delta delta) {
+    host.open.forget(delta);
+  }
+
   /** Runs {@code done} once all that was written is synced, unless the shard is discarded first. */
   void sync(Runnable done) {
     host.disk.sync(() -> {

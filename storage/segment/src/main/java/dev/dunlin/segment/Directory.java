@@ -54,8 +54,12 @@ public final class Directory {
    */
   private final long[] visitCosts;
 
-  /** The merge policy asks for this at every cut. */
+  private long visitCost;
+
+  // The merge policy asks for these at every cut.
   private final double retractionBytes;
+  private final int mostRunsOfAStore;
+  private final StoreSample sample;
 
   /** With 0 for any tag, which keeps them few. */
   private final List<Layout> layouts;
@@ -73,6 +77,12 @@ public final class Directory {
       offsets[place + 1] = offsets[place] + get(Field.LENGTH, place);
     }
     retractionBytes = IntStream.range(0, size).mapToDouble(this::retractionBytes).sum();
+    int most = 0;
+    for (int from = 0; from < size; from = endOfStore(from)) {
+      most = Math.max(most, endOfStore(from) - from);
+    }
+    mostRunsOfAStore = most;
+    sample = StoreSample.of(this);
   }
 
   /** Takes the runs in the order that they were written in. */
@@ -87,8 +97,10 @@ public final class Directory {
         place -> layouts.computeIfAbsent(retag(runs.get(place).layout(), 0), _ -> layouts.size()));
     return Checksummed.encode(out -> {
       out.writeInt(runs.size());
+long[] values = new long[runs.size()];
       for (Field field : Field.values()) {
-        writeColumn(runs.stream().mapToLong(field.of).toArray(), out);
+        Arrays.setAll(values, place -> field.of.applyAsLong(runs.get(place)));
+writeColumn(values, out);
       }
       writeColumn(layoutPlaces, out);
       out.writeList(layouts.keySet(), Directory::writeLayout);
@@ -132,6 +144,29 @@ public final class Directory {
 
   void noteVisit(int place, long costRows) {
     visitCosts[place] += costRows;
+    visitCost += costRows;
+  }
+
+  /** Of all runs. */
+  long visitCost() {
+    return visitCost;
+  }
+
+  int mostRunsOfAStore() {
+    return mostRunsOfAStore;
+  }
+
+  StoreSample sample() {
+    return sample;
+  }
+
+  /** The place after the last run of the same store as this one. */
+  int endOfStore(int place) {
+    int end = place + 1;
+    while (end < stores.length && stores[end] == stores[place]) {
+      end++;
+    }
+    return end;
   }
 
   TimeRange times(int place) {
@@ -195,7 +230,11 @@ public final class Directory {
   /** A node has hundreds of directories open, so they are packed in memory too. */
   private static PackedLongs readColumn(int size, WireReader in) {
     long[] values = new long[size];
-    Arrays.setAll(values, place -> in.readLong() + (place == 0 ? 0 : values[place - 1]));
+    long last = 0;
+    for (int place = 0; place < size; place++) {
+      last += in.readLong();
+      values[place] = last;
+    }
     return new WireReader(WireWriter.encode(out -> out.writePacked(values))).viewPacked(size);
   }
 

@@ -34,11 +34,6 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
   /** In one segment. */
   static final int RUNS_OF_A_STORE_MAX = 64;
 
-  /** Joining so few runs of a store is not worth a merge of its own. */
-  private static final int FEW_RUNS = 3;
-
-  /** The same for a store that expires, whose {@link TimeSlices} a merge would keep apart. */
-  private static final int FEW_SLICED_RUNS = 6;
 
   /** A segment has at most this part of the rows that expire, unless it is small. */
   private static final int SLICES_MIN = 8;
@@ -75,41 +70,17 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
     boolean allows(int from, int to);
   }
 
-  /**
-   * @param deadBytes of the runs that a merge would drop unread
-   * @param retractionBytes of the rows that take back others
-   * @param expiringBytes of the other runs whose rows expire by time
-   * @param expiredBytes about how much of those has expired
-   */
-  private record Usage(
-      long bytes,
-      long deadBytes,
-      double retractionBytes,
-      long expiringBytes,
-      long expiredBytes,
-      boolean isUntidy) {
-    /** Counts what has expired as garbage. */
-    Usage withExpiredAsDead() {
-      return new Usage(
-          bytes,
-          deadBytes + expiredBytes,
-          retractionBytes,
-          expiringBytes - expiredBytes,
-          0,
-          isUntidy);
-    }
-  }
 
   /** What the segments of a manifest have in them. */
   public static final class Weights {
-    private final List<Usage> usages;
+    private final List<SegmentUsage> usages;
 
-    private Weights(List<Usage> usages) {
+    private Weights(List<SegmentUsage> usages) {
       this.usages = usages;
     }
 
     public long bytes(int from, int to) {
-      return usages.subList(from, to).stream().mapToLong(Usage::bytes).sum();
+      return usages.subList(from, to).stream().mapToLong(SegmentUsage::bytes).sum();
     }
 
     /** About how long the outcome of merging them is. */
@@ -121,7 +92,7 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
     private long garbageBytes(int from, int to) {
       double bytes = 0;
       for (int place = from; place < to; place++) {
-        Usage usage = usages.get(place);
+        SegmentUsage usage = usages.get(place);
         bytes +=
             (double) usage.deadBytes() + (from == 0 && place > 0 ? 2 * usage.retractionBytes() : 0);
       }
@@ -129,8 +100,14 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
     }
   }
 
+  /** Estimates by a {@link StoreSample}, which may be off by a tenth of a segment. */
   public Weights weigh(SegmentManifest manifest, LongPredicate isLive) {
-    return new Weights(usages(manifest, isLive));
+    return weightsOf(UsageSurvey.of(manifest, isLive, Directory::sample));
+  }
+
+  /** Looks at every run, for a disk on which even a little garbage counts. */
+  public Weights weighAll(SegmentManifest manifest, LongPredicate isLive) {
+    return weightsOf(UsageSurvey.of(manifest, isLive, StoreSample::all));
   }
 
   /** With more segments than this, merges are behind. */
@@ -152,7 +129,7 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
    */
   public Optional<Choice> choose(
       Weights weights, IntPredicate isFree, Alignment alignment, Alignment fits) {
-    List<Usage> usages = weights.usages;
+    List<SegmentUsage> usages = weights.usages;
     long sliceBytesMax = sliceBytesMax(usages);
     return forGarbage(usages, isFree)
         .filter(choice -> fits.allows(choice.from(), choice.to()))
@@ -220,7 +197,7 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
    * Half the usual count is enough once newer segments have been merged, since these would
    * otherwise wait among far larger ones.
    */
-  private boolean isDue(List<Usage> usages, int from, int to, long sliceBytesMax) {
+  private boolean isDue(List<SegmentUsage> usages, int from, int to, long sliceBytesMax) {
     double total = 0;
     double largest = 0;
     long expiringBytes = 0;
@@ -238,12 +215,12 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
     return to - from >= count && largest * count <= total * UNEVENNESS_MAX;
   }
 
-  private double weight(Usage usage) {
+  private double weight(SegmentUsage usage) {
     return (double) (usage.bytes() + chargeBytes);
   }
 
   /** The window that writes least for each segment that it removes. */
-  private Optional<Choice> bySize(List<Usage> usages, IntPredicate isFree, Alignment windows) {
+  private Optional<Choice> bySize(List<SegmentUsage> usages, IntPredicate isFree, Alignment windows) {
     Choice best = null;
     double bestCost = Double.MAX_VALUE;
     for (int from = 0; from < usages.size(); from++) {
@@ -260,18 +237,18 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
   }
 
   /** A retraction is sure to meet its row only in a merge that starts at the oldest segment. */
-  private Optional<Choice> forGarbage(List<Usage> usages, IntPredicate isFree) {
+  private Optional<Choice> forGarbage(List<SegmentUsage> usages, IntPredicate isFree) {
     Choice best = null;
     double bestShare = GARBAGE_SHARE_MIN;
     double least =
         (double)
             Math.max(
-                garbageBytesMin, usages.stream().mapToLong(Usage::bytes).sum() / GARBAGE_PART_MIN);
+                garbageBytesMin, usages.stream().mapToLong(SegmentUsage::bytes).sum() / GARBAGE_PART_MIN);
     for (int from = 0; from < usages.size(); from++) {
       double total = 0;
       double garbage = 0;
       for (int to = from + 1; to <= usages.size() && isFree.test(to - 1); to++) {
-        Usage usage = usages.get(to - 1);
+        SegmentUsage usage = usages.get(to - 1);
         total += (double) usage.bytes();
         garbage +=
             (double) usage.deadBytes() + (from == 0 && to > 1 ? 2 * usage.retractionBytes() : 0);
@@ -284,103 +261,25 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
     return Optional.ofNullable(best);
   }
 
-  private static Optional<Choice> untidy(List<Usage> usages, IntPredicate isFree) {
+  private static Optional<Choice> untidy(List<SegmentUsage> usages, IntPredicate isFree) {
     return IntStream.range(0, usages.size())
         .filter(place -> usages.get(place).isUntidy() && isFree.test(place))
         .mapToObj(place -> new Choice(place, place + 1))
         .findFirst();
   }
 
-  private long sliceBytesMax(List<Usage> usages) {
+  private long sliceBytesMax(List<SegmentUsage> usages) {
     return Math.max(
         SMALL_SLICE_FACTOR * garbageBytesMin,
-        usages.stream().mapToLong(Usage::expiringBytes).sum() / SLICES_MIN);
+        usages.stream().mapToLong(SegmentUsage::expiringBytes).sum() / SLICES_MIN);
   }
 
-  private List<Usage> usages(SegmentManifest manifest, LongPredicate isLive) {
-    LongObjectHashMap<Cutoff> cutoffs = new LongObjectHashMap<>();
-    List<Usage> usages = new ArrayList<>();
-    manifest
-        .segments()
-        .reversed()
-        .forEach(each -> usages.add(usage(manifest, each, isLive, cutoffs)));
+  private Weights weightsOf(List<SegmentUsage> usages) {
     // A slice will soon have expired whole. Rows that came in no order of time have to be merged.
     boolean areInOrder =
-        usages.stream().mapToLong(Usage::expiredBytes).sum() <= 2 * sliceBytesMax(usages);
-    return usages.reversed().stream()
-        .map(usage -> areInOrder ? usage : usage.withExpiredAsDead())
-        .toList();
+        usages.stream().mapToLong(SegmentUsage::expiredBytes).sum() <= 2 * sliceBytesMax(usages);
+    return new Weights(usages.stream().map(usage -> areInOrder ? usage : usage.withExpiredAsDead()).toList());
   }
 
-  /**
-   * Whether a store has too many runs in a segment, or reads have spent more on its several runs
-   * than it would take to join them and copy the rest.
-   */
-  private static boolean hasSplinters(Directory runs, LongPredicate expires) {
-    long lossRows = 0;
-    for (int from = 0, to = 0; from < runs.size(); from = to) {
-      long visitCost = 0;
-      long rowCount = 0;
-      while (to < runs.size() && runs.store(to) == runs.store(from)) {
-        to++;
-      }
-      boolean areFew =
-          to - from <= FEW_RUNS || (to - from <= FEW_SLICED_RUNS && expires.test(runs.store(from)));
-      for (int place = from; !areFew && place < to; place++) {
-        visitCost += runs.visitCost(place);
-        rowCount += runs.rowCount(place);
-      }
-      if (to - from > RUNS_OF_A_STORE_MAX) {
-        return true;
-      }
-      lossRows += Math.max(0, visitCost - rowCount);
-    }
-    return lossRows > runs.offset(runs.size()) / Merge.COPIED_BYTES_FOR_EACH_ROW;
-  }
 
-  /** {@code cutoffs} has those of the later segments, by store, and gains this one's. */
-  private static Usage usage(
-      SegmentManifest manifest,
-      Segment segment,
-      LongPredicate isLive,
-      LongObjectHashMap<Cutoff> cutoffs) {
-    Directory runs = segment.directory();
-    long deadBytes = 0;
-    long expiringBytes = 0;
-    double expiredBytes = 0;
-    boolean lacksBounds = false;
-    double retractionBytes = runs.retractionBytes();
-    for (int place = runs.size() - 1; place >= 0; place--) {
-      long store = runs.store(place);
-      long length = runs.offset(place + 1) - runs.offset(place);
-      Cutoff cutoff = cutoffs.getOrDefault(store, Cutoff.NONE);
-      if (runs.discardedBefore(place) > cutoff.time()
-          && (cutoff.isNone() || cutoff.column() == runs.timeColumn(place))) {
-        cutoff = new Cutoff(runs.timeColumn(place), runs.discardedBefore(place));
-        cutoffs.put(store, cutoff);
-      }
-      boolean hasBounds = !cutoff.isNone() && cutoff.column() == runs.timeColumn(place);
-      double expiredShare = hasBounds ? runs.times(place).shareBefore(cutoff.time()) : 0;
-      if (!isLive.test(store) || expiredShare == 1) {
-        deadBytes += length;
-        retractionBytes -= runs.retractionBytes(place);
-      } else if (!cutoff.isNone()) {
-        expiringBytes += length;
-        expiredBytes += expiredShare * (double) length;
-        // It is from before the retention. Only a merge can tell which of its rows have expired.
-        lacksBounds |=
-            !hasBounds
-                && length > 0
-                && manifest.layoutOf(store).orElseThrow().timeColumn() == cutoff.column();
-      }
-    }
-    boolean isUntidy = segment.isMixed() || hasSplinters(runs, cutoffs::containsKey);
-    return new Usage(
-        runs.offset(runs.size()),
-        deadBytes,
-        retractionBytes,
-        expiringBytes,
-        (long) expiredBytes,
-        isUntidy || lacksBounds);
-  }
 }

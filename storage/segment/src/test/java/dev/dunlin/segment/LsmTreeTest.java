@@ -110,6 +110,26 @@ class LsmTreeTest {
   }
 
   @Test
+  void aSampleOfThousandsOfStoresShowsAboutAsMuchGarbageAsAllDo() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<EncodedRun> runs = new ArrayList<>();
+    for (long store = 0; store < 3000; store++) {
+      Batch rows = timed(0, store % 500 == 0 ? 20_000 : random.nextInt(1, 100), 1);
+      runs.add(EncodedRun.of(store, Layout.keyed(List.of(1)), rows, SegmentSettings.DEFAULT));
+    }
+    Segment segment = Segment.inMemory(runs);
+    assertThat(segment.directory().sample().members()).hasSizeLessThan(100);
+    SegmentManifest manifest = new SegmentManifest(1, List.of(segment), () -> {});
+    for (LongPredicate isLive :
+        List.<LongPredicate>of(
+            _ -> true, _ -> false, store -> store % 500 == 0, store -> store > 999)) {
+      long sampled = MergePolicy.DEFAULT.weigh(manifest, isLive).outcomeBytes(0, 1);
+      long exact = MergePolicy.DEFAULT.weighAll(manifest, isLive).outcomeBytes(0, 1);
+      assertThat(Math.abs(sampled - exact)).isLessThan(segment.length() / 10);
+    }
+  }
+
+  @Test
   void runsAreJoinedForTheirRetractionsOnlyIfThoseCanCancel() {
     LongFunction<Integer> runsLeft =
         retracted -> {
