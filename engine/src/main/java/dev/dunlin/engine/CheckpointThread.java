@@ -1,5 +1,6 @@
 package dev.dunlin.engine;
 
+import dev.dunlin.engine.shard.LiveStores;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.checkpoint.CheckpointSettings;
@@ -127,8 +128,11 @@ final class CheckpointThread implements Archive {
   }
 
   @Override
-  public void safe(long cut, LongPredicate isLive) {
-    onCheckpointThread(files -> files.safe(cut, isLive));
+  public void safe(long cut, LiveStores stores) {
+    onCheckpointThread(files -> {
+files.noteReadStores(stores.readByOwners());
+files.safe(cut, stores::isLive);
+});
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow;
 
+import java.util.function.LongPredicate;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.segment.Layout;
 import java.util.Collection;
@@ -77,6 +78,12 @@ public interface Plan {
 
   /** Whether the operator of a store is gone, as opposed to present or yet to come. */
   boolean isDropped(long store);
+
+  /**
+   * The stores of the operators that a version waits for, while these views are watched. Only
+   * queries read the others.
+   */
+  LongPredicate awaitedStores(Set<RelationId> watched);
 
   /** How a live store's rows are kept. The rows that are given to it say how many are sums. */
   Layout layoutOf(long store);

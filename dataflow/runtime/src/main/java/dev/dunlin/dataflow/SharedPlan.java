@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow;
 
+import java.util.function.LongPredicate;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
@@ -167,6 +168,16 @@ record SharedPlan(
   public boolean isDropped(long store) {
     int operator = StoreNumbers.operatorOf(store);
     return operator < nextOperator && nodes.find(operator) == null;
+  }
+
+  @Override
+  public LongPredicate awaitedStores(Set<RelationId> watched) {
+    Watchers watchers = new Watchers(this, watched);
+    return store -> {
+      int operator = StoreNumbers.operatorOf(store);
+      Node node = nodes.find(operator);
+      return node == null || node.hasFeeds() || watchers.watches(operator);
+    };
   }
 
   @Override

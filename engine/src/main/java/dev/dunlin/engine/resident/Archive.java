@@ -1,5 +1,6 @@
 package dev.dunlin.engine.resident;
 
+import dev.dunlin.engine.shard.LiveStores;
 import dev.dunlin.checkpoint.Checkpoints;
 import dev.dunlin.checkpoint.Sieve;
 import dev.dunlin.core.Batch;
@@ -17,7 +18,7 @@ public interface Archive {
 
   void save(ShardId shard, LsmTree.Checkpoint checkpoint);
 
-  void safe(long cut, LongPredicate isLive);
+  void safe(long cut, LiveStores stores);
 
   void open(ShardId shard, long cut, Sieve sieve, Checkpoints.Reader<SegmentManifest> reader);
 

@@ -10,9 +10,8 @@ import java.util.function.LongPredicate;
 
 /** What a shard needs of its checkpoints at a cut that {@code rules} govern. */
 public record ShardSieve(Shard shard, EpochCatalog epochCatalog) implements Sieve {
-  /** The same on every shard. */
-  public static LongPredicate liveStores(EpochCatalog epochCatalog) {
-    return store -> Store.isLive(store, epochCatalog);
+  public static LiveStores liveStores(EpochCatalog epochCatalog) {
+    return new LiveStores(epochCatalog);
   }
 
   @Override

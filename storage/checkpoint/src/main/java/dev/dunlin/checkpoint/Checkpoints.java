@@ -184,6 +184,11 @@ public final class Checkpoints {
     host.saves.spend(bytes, bytes);
   }
 
+  /** Says which stores an owner reads, so that all replicas keep those quick to look into. */
+  public void noteReadStores(LongPredicate isRead) {
+    merges.noteRead(isRead);
+  }
+
   /**
    * A cut is safe. A merge for it, or for a later one, may leave out the stores that are not live.
    */

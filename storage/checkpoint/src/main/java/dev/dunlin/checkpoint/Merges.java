@@ -63,7 +63,8 @@ final class Merges {
   /** The replicas to look at, in their turn. Each comes back with a safe cut or its merge's end. */
   private final SequencedSet<CheckpointReplica> unjudged = new LinkedHashSet<>();
 
-  private long replicaCount;
+  private LongPredicate isRead = _ -> true;
+private long replicaCount;
   private boolean hasMergedGarbage;
 
   Merges(Host host, Executor threads) {
@@ -75,7 +76,11 @@ final class Merges {
     replicaCount = replicas;
   }
 
-  void noteLive(long cut, LongPredicate isLive) {
+  void noteRead(LongPredicate stores) {
+isRead = stores;
+}
+
+void noteLive(long cut, LongPredicate isLive) {
     liveStores.put(cut, isLive);
     if (liveStores.size() > CUTS_WITH_RULES_MAX) {
       liveStores.pollFirstEntry();
@@ -214,7 +219,7 @@ SegmentManifest manifest = host.open.open(shard, cut, tiling);
     List<Delta> inputs = tiling.subList(choice.from(), choice.to());
     running.add(new Running(replica, inputs, manifest, claim, choice.isForGarbage()));
     Merge merge =
-        new Merge(manifest, choice, isLive, replica.ringPoints(), host.settings.segments());
+        new Merge(manifest, choice, isLive, replica.ringPoints(), host.settings.segments()).readingOnly(isRead);
     new Compaction(host, replica, inputs, cut, merge, threads, running.getLast()).start();
   }
 

@@ -21,6 +21,8 @@ import java.util.stream.IntStream;
  * stores, and a store may have several. It is held by column, since there may be thousands.
  */
 public final class Directory {
+private static final int SHORT_RUN_BYTES = 16 << 10;
+
   /** The numbers that it has of each run. Their order is part of the stored format. */
   @SuppressWarnings("ImmutableEnumChecker") // The functions have no state.
   private enum Field {
@@ -150,6 +152,25 @@ writeColumn(values, out);
   /** Of all runs. */
   long visitCost() {
     return visitCost;
+  }
+
+  /**
+   * Whether a run of this length counts as garbage only once all of it has expired. A short run is
+   * not sliced by time, so one correction stretches its bounds far back. Thousands of such runs
+   * would look like much garbage.
+   */
+  boolean hidesExpiry(long runLength) {
+    return size() > StoreSample.FEW_RUNS && runLength <= SHORT_RUN_BYTES;
+  }
+
+  /** Whether this process has turned to any of a store's runs. */
+  boolean isRead(long store) {
+    for (int place = placeOf(store); place < size() && stores[place] == store; place++) {
+      if (visitCosts[place] > 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   int mostRunsOfAStore() {

@@ -14,9 +14,8 @@ import org.jspecify.annotations.Nullable;
  * belongs to another shard, and what is dropped or discarded at the manifest's cut. So the outcome
  * serves for that cut and later ones. Any one thread at a time may run a step.
  *
- * <p>A store gets one run, unless joining its runs would gain little: they are long, few of their
- * rows can fold, and this process seldom reads them. Such runs keep their bytes, and are joined
- * once there are many. That spares them every other level of merges.
+ * <p>A store's runs are joined into one, or into one for each of its {@link TimeSlices}, except for
+ * those that the {@link JoinPolicy} has it copy.
  */
 public final class Merge implements RunStream {
   /** What a step costs for each run before its first row, counted in rows. */
@@ -27,19 +26,12 @@ public final class Merge implements RunStream {
   /** Room for the index page that each run is at. */
   private static final long CACHE_BYTES_FOR_EACH_RUN = 32 << 10;
 
-  /** Runs may stay apart only if they have this many blocks on average, and few negative rows. */
-  private static final int APART_BLOCKS_MIN = 4;
-
-  private static final int ROWS_FOR_EACH_NEGATIVE_MIN = 16;
-
-  /** The outcome will be read for about this many times as long as the inputs have been. */
-  private static final int LIFE_FACTOR = 16;
 
   private final SegmentManifest manifest;
   private final List<Segment> inputs;
 
-  /** Whether each retraction among the inputs is sure to meet its row. */
-  private final boolean startsAtOldest;
+  private final JoinPolicy joinPolicy;
+private final boolean isForGarbage;
 
   /** The place in the manifest of the first segment after the inputs. */
   private final int firstLater;
@@ -56,74 +48,49 @@ public final class Merge implements RunStream {
   private long @Nullable [] stores;
   private int storesBegun;
   private boolean joinsWideRows;
+private LongPredicate isRead = _ -> true;
 
   /** What is left to do for the last store that was begun. */
-  private final Deque<RunMerge> pending = new ArrayDeque<>();
+  private final Deque<Task> pending = new ArrayDeque<>();
 
-  /** Some runs of a store, within some times, which are joined into one or else copied. */
-  private final class RunMerge {
-    final Sources sources;
-    final RunWriter writer;
-    final boolean keepsBytes;
-    long position;
-    int runsCopied;
-    int pagesCopied;
+  private interface Task {
+    /** Does a step, and says how many rows it was worth. The last step takes it off the queue. */
+    long advance();
+  }
 
-    RunMerge(long store, Sources sources) {
-      this.sources = sources;
-      writer = new RunWriter(store, sources.layout(), settings, output::add);
-      List<Run> runs = sources.runs();
-      keepsBytes =
-          runs.stream().allMatch(run -> losesNothing(run, sources))
-              && (runs.size() == 1 || gainsLittle(runs.stream().mapToLong(Run::visitCost).sum()));
+  private final class Copy implements Task {
+    private final Run run;
+    private int pagesCopied;
+
+    Copy(Run run) {
+      this.run = run;
     }
 
-    private boolean gainsLittle(long visitCost) {
-      List<Run> runs = sources.runs();
-      long negativeRows = runs.stream().mapToLong(run -> run.info.negativeRows()).sum();
-      long length = runs.stream().mapToLong(run -> run.info.length()).sum();
-      long rowCount = sources.rowCount();
-      long blockCount = Math.max(rowCount / settings.blockRows(), length / settings.blockBytes());
-      return sources.layout().sumCount() == 0
-          && !(joinsWideRows && length > rowCount * settings.blockBytes())
-          && runs.size() <= MergePolicy.RUNS_OF_A_STORE_MAX
-          && blockCount >= (long) APART_BLOCKS_MIN * runs.size()
-          && visitCost * LIFE_FACTOR < rowCount
-          && (negativeRows * ROWS_FOR_EACH_NEGATIVE_MIN <= rowCount
-              || (!startsAtOldest && fewCancelInSample()));
-    }
-
-    /** Where expiry takes rows back, half of all rows are retractions, but of far older rows. */
-    private boolean fewCancelInSample() {
-      long end = sources.stepEnd(0, settings.blockRows());
-      Gathering sample = sources.gather(0, end);
-      try (RowBuffer left = sample.sort(0, end)) {
-        return left != null
-            && (long) (sample.rowCount() - left.size()) * ROWS_FOR_EACH_NEGATIVE_MIN
-                <= 2L * sample.rowCount();
-      }
-    }
-
-    /** Does a step, and says how many rows it was worth. */
-    long advance() {
-      return keepsBytes ? copyPage() : joinRows();
-    }
-
-    private long copyPage() {
-      Run run = sources.runs().get(runsCopied);
+    @Override
+    public long advance() {
       byte[] bytes = run.readPage(pagesCopied++);
       output.add(bytes);
       if (pagesCopied == run.pageCount()) {
-        written.add(run.info.with(sources.layout(), Long.MIN_VALUE));
-        pagesCopied = 0;
-        if (++runsCopied == sources.runs().size()) {
-          pending.removeFirst();
-        }
+        written.add(run.info.with(run.info.layout(), Long.MIN_VALUE));
+        pending.removeFirst();
       }
       return RUN_COST_ROWS + (long) bytes.length / COPIED_BYTES_FOR_EACH_ROW;
     }
+  }
 
-    private long joinRows() {
+  /** Makes one run of some runs' rows within some times. */
+  private final class Join implements Task {
+    private final Sources sources;
+    private final RunWriter writer;
+    private long position;
+
+    Join(long store, Sources sources) {
+      this.sources = sources;
+      writer = new RunWriter(store, sources.layout(), settings, output::add);
+    }
+
+    @Override
+    public long advance() {
       int runCount = sources.runs().size();
       // A step reads a block of every run, and should use most of each.
       int stepRows =
@@ -150,39 +117,6 @@ public final class Merge implements RunStream {
     }
   }
 
-  /** Thousands of short runs lie end to end, and each would cost a call to the system. */
-  private static final class ReadAhead implements ByteSource {
-    static final int RUN_BYTES_MAX = 8 << 10;
-    private static final int BYTES = 4 * RUN_BYTES_MAX;
-
-    private final Segment segment;
-    private byte[] bytes = {};
-    private long start;
-
-    ReadAhead(Segment segment) {
-      this.segment = segment;
-    }
-
-    @Override
-    public byte[] read(long offset, int length) {
-      if (offset < start || offset + length > start + bytes.length) {
-        start = Math.max(0, offset + length - RUN_BYTES_MAX);
-        bytes = segment.bytes().read(start, (int) Math.min(BYTES, segment.length() - start));
-      }
-      int from = (int) (offset - start);
-      return Arrays.copyOfRange(bytes, from, from + length);
-    }
-
-    @Override
-    public void reportDamage() {
-      segment.bytes().reportDamage();
-    }
-
-    @Override
-    public String toString() {
-      return segment.bytes().toString();
-    }
-  }
 
   public Merge(
       SegmentManifest manifest,
@@ -192,7 +126,8 @@ public final class Merge implements RunStream {
       SegmentSettings settings) {
     this.manifest = manifest;
     inputs = manifest.segments().subList(choice.from(), choice.to());
-    startsAtOldest = choice.from() == 0;
+    joinPolicy = new JoinPolicy(settings, choice.from() == 0 && choice.to() > 1);
+isForGarbage = choice.isForGarbage();
     firstLater = choice.to();
     this.isLive = isLive;
     this.shardHolds = shardHolds;
@@ -208,6 +143,12 @@ public final class Merge implements RunStream {
    */
   Merge joiningWideRows() {
     joinsWideRows = true;
+    return this;
+  }
+
+  /** Says which stores are read here or on an owner. The others' short runs may stay apart. */
+  public Merge readingOnly(LongPredicate stores) {
+    isRead = stores;
     return this;
   }
 
@@ -245,31 +186,68 @@ public final class Merge implements RunStream {
     List<Cutoff> later = manifest.cutoffsFrom(firstLater, store);
     List<StoredCutoff> own = StoredCutoff.among(runs);
     own.removeIf(each -> later.stream().anyMatch(cutoff -> cutoff.covers(each.cutoff())));
+    boolean expires = layout.timeColumn() != Layout.NO_TIME && !(later.isEmpty() && own.isEmpty());
 
-    Cutoffs cutoffs = new Cutoffs(later.isEmpty() ? Cutoff.NONE : later.getLast());
+    // One that holds for all the runs stays behind them, so a copy may keep rows that it hides.
+    Cutoff last =
+        !own.isEmpty() && own.getLast().runCount() == runs.size()
+            ? own.removeLast().cutoff()
+            : Cutoff.NONE;
+    Cutoffs cutoffs = new Cutoffs(later.isEmpty() ? last : later.getLast());
     later.forEach(cutoff -> cutoffs.add(cutoff, runs));
+    cutoffs.add(last, runs);
     for (StoredCutoff each : own) {
       cutoffs.add(each.cutoff(), runs.subList(0, each.runCount()));
       // It has yet to reach the earlier segments. Coming first, it spares the rows added after it.
-      written.add(
-          new RunWriter(store, layout.withTime(each.cutoff().column()), settings, output::add)
-              .finish(each.cutoff().time()));
+      writeCutoff(store, layout, each.cutoff());
     }
     runs.removeIf(run -> run.info.rowCount() == 0 || cutoffs.takeAllOf(run));
 
     Sources all = new Sources(layout, Long.MAX_VALUE, TimeRange.ALL, cutoffs, runs, List.of());
-    boolean expires = layout.timeColumn() != Layout.NO_TIME && !(later.isEmpty() && own.isEmpty());
-    boolean isSliced = expires && TimeSlices.isWorthIt(all.rowCount(), settings);
-    if (isSliced && all.stepEnd(0, 2 * settings.stepRows()) == Positions.END) {
-      sliceAtOnce(store, all);
-      return RUN_COST_ROWS * (long) runs.size() + all.rowCount();
+    Predicate<Run> isCopyable =
+        run -> hasOwnRows(run, layout) && (!cutoffs.mayTakeAnyOf(run) || (own.isEmpty() && mayKeepExpired(run)));
+    List<Run> copied =
+        runs.size() == 1 && isCopyable.test(runs.getFirst())
+            ? runs
+            : joinPolicy.runsToCopy(all, isCopyable.and(this::mayStayApart), isRead.test(store));
+    copied.forEach(run -> pending.add(new Copy(run)));
+    long joinedRows = join(store, all.only(run -> !copied.contains(run)), expires);
+    if (!last.isNone()) {
+      pending.add(() -> {
+        writeCutoff(store, layout, last);
+        pending.removeFirst();
+        return 0;
+      });
     }
-    if (isSliced) {
-      TimeSlices.around(sliceOf(all)).forEach(times -> planSlice(store, all.within(times)));
+    return RUN_COST_ROWS * (runs.size() + 1L) + joinedRows;
+  }
+
+  private void writeCutoff(long store, Layout layout, Cutoff cutoff) {
+    written.add(
+        new RunInfo(store, layout.withTime(cutoff.column()), 0, 0, 0, 0, 0, TimeRange.NONE, cutoff.time()));
+  }
+
+  /** A merge for garbage must drop all that the policy has counted, or it would be due again. */
+  private boolean mayKeepExpired(Run run) {
+    return !isForGarbage
+        || inputs.stream().anyMatch(input -> input.directory().hidesExpiry(run.info.length()));
+  }
+
+  private boolean mayStayApart(Run run) {
+    return !joinsWideRows || run.info.length() <= run.info.rowCount() * settings.blockBytes();
+  }
+
+  /** Says how many rows it has joined at once. */
+  private long join(long store, Sources sources, boolean expires) {
+    if (!expires || !TimeSlices.isWorthIt(sources.rowCount(), settings)) {
+      plan(store, sources);
+    } else if (sources.stepEnd(0, 2 * settings.stepRows()) == Positions.END) {
+      sliceAtOnce(store, sources);
+      return sources.rowCount();
     } else {
-      plan(store, all);
+      TimeSlices.around(sliceOf(sources)).forEach(times -> plan(store, sources.within(times)));
     }
-    return RUN_COST_ROWS;
+    return 0;
   }
 
   /** Rows that fit one step need no pass for each range of times. */
@@ -290,27 +268,13 @@ public final class Merge implements RunStream {
     }
   }
 
-  /** A few corrections among its rows are no reason to join the long runs of a slice. */
-  private void planSlice(long store, Sources sources) {
-    Predicate<Run> isLong =
-        run -> losesNothing(run, sources) && TimeSlices.isWorthIt(run.info.rowCount(), settings);
-    Sources longRuns = sources.only(isLong);
-    RunMerge copy = longRuns.runs().isEmpty() ? null : new RunMerge(store, longRuns);
-    if (copy != null
-        && copy.keepsBytes
-        && sources.only(isLong.negate()).rowCount() * ROWS_FOR_EACH_NEGATIVE_MIN
-            <= longRuns.rowCount()
-        && longRuns.runs().size() < MergePolicy.RUNS_OF_A_STORE_MAX / 4) {
-      pending.add(copy);
-      plan(store, sources.only(isLong.negate()));
-    } else {
-      plan(store, sources);
-    }
-  }
 
   private void plan(long store, Sources sources) {
-    if (!sources.runs().isEmpty()) {
-      pending.add(new RunMerge(store, sources));
+    List<Run> runs = sources.runs();
+    if (runs.size() == 1 && losesNothing(runs.getFirst(), sources)) {
+      pending.add(new Copy(runs.getFirst()));
+    } else if (!runs.isEmpty()) {
+      pending.add(new Join(store, sources));
     }
   }
 
@@ -331,9 +295,13 @@ public final class Merge implements RunStream {
     return TimeRange.ALL;
   }
 
+  /** Whether it has only this shard's rows, in the store's present layout. */
+  private static boolean hasOwnRows(Run run, Layout layout) {
+    return !run.isMixed() && run.info.layout().equals(layout);
+  }
+
   private static boolean losesNothing(Run run, Sources sources) {
-    return !run.isMixed()
-        && run.info.layout().equals(sources.layout())
+    return hasOwnRows(run, sources.layout())
         && run.liesWithin(sources.layout().timeColumn(), sources.times())
         && !sources.cutoffs().mayTakeAnyOf(run);
   }

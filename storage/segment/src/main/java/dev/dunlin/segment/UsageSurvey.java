@@ -67,7 +67,8 @@ final class UsageSurvey {
           cutoff = new Cutoff(runs.timeColumn(place), runs.discardedBefore(place));
           state.cutoff = cutoff;
         }
-        double length = member.scale() * (double) (runs.offset(place + 1) - runs.offset(place));
+        long ownLength = runs.offset(place + 1) - runs.offset(place);
+double length = member.scale() * (double) ownLength;
         boolean hasBounds = !cutoff.isNone() && cutoff.column() == runs.timeColumn(place);
         double expiredShare = hasBounds ? runs.times(place).shareBefore(cutoff.time()) : 0;
         if (!state.isLive || expiredShare == 1) {
@@ -75,7 +76,7 @@ final class UsageSurvey {
           retractionBytes -= member.scale() * runs.retractionBytes(place);
         } else if (!cutoff.isNone()) {
           expiringBytes += length;
-          expiredBytes += expiredShare * length;
+          expiredBytes += runs.hidesExpiry(ownLength) ? 0 : expiredShare * length;
           // It is from before the retention. Only a merge can tell which of its rows have expired.
           lacksBounds |=
               !hasBounds

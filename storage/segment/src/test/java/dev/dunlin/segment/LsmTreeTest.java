@@ -152,6 +152,26 @@ class LsmTreeTest {
   }
 
   @Test
+  void shortRunsAreJoinedOnlyIfTheyAreReadOrFold() {
+    assertThat(runsAfterMergeOfSums(300, false)).isEqualTo(10);
+    assertThat(runsAfterMergeOfSums(300, true)).isOne();
+    assertThat(runsAfterMergeOfSums(0, false)).isOne();
+  }
+
+  private static int runsAfterMergeOfSums(long keyShift, boolean isRead) {
+    Layout layout = Layout.keyed(List.of(1)).withSums(1);
+    SegmentSettings settings = SegmentSettings.DEFAULT;
+    List<Segment> segments =
+        LongStream.range(0, 10)
+            .mapToObj(cut -> timed(cut * keyShift, cut * keyShift + 300, 1))
+            .map(rows -> Segment.inMemory(List.of(EncodedRun.of(1, layout, rows, settings))))
+            .toList();
+    SegmentManifest manifest = new SegmentManifest(10, segments, () -> {});
+    Merge merge = new Merge(manifest, new MergePolicy.Choice(0, 10), _ -> true, _ -> true, settings);
+    return Segment.inMemory(merge.readingOnly(_ -> isRead)).directory().size();
+  }
+
+  @Test
   void theDiskLevelsOffWhileAsManyRowsLeaveAsArrive() {
     List<Segment> segments = new ArrayList<>();
     long liveBytes = 50 * MemorySegments.bytes(List.of(segmentOf(0, 1)));
