@@ -10,8 +10,15 @@ package dev.dunlin.log;
 public record Limits(long segmentBytes, int pieceBytes, boolean keepsSpare) {
   public static final Limits DEFAULT = new Limits(64L << 20, 1 << 20);
 
-  public Limits(long segmentBytes, int pieceBytes) {
+  private static final long EARLY_SEGMENT_BYTES = 8 << 20;
+
+public Limits(long segmentBytes, int pieceBytes) {
     this(segmentBytes, pieceBytes, true);
+  }
+
+  /** Where a segment may end if it is the only one. A change of files costs a few syncs. */
+  long earlySegmentBytes() {
+    return Math.min(segmentBytes, EARLY_SEGMENT_BYTES);
   }
 
   /** A disk that is too small for full segments has no room for a spare either. */

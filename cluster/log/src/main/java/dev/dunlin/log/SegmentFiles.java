@@ -45,6 +45,14 @@ final class SegmentFiles {
   }
 
   /**
+   * Whether to begin another segment. That is done early once all earlier ones have been let go, so
+   * two files take turns, each about as long as the log that is kept.
+   */
+  boolean isFull(Place end) {
+    return end.offset() >= (starts.size() == 1 ? limits.earlySegmentBytes() : limits.segmentBytes());
+  }
+
+  /**
    * Ends a segment, and gives the start of the next. A sync must come before {@link #prepare}:
    * start-up takes stale bytes for damage in any segment but the last.
    */

@@ -19,7 +19,6 @@ final class SegmentWriter {
 
   private final Disk disk;
   private final SegmentFiles files;
-  private final long segmentBytes;
   private final Runnable atNewSegment;
   private final Runnable afterSync;
   private final IntPredicate mayStart;
@@ -40,7 +39,6 @@ final class SegmentWriter {
   SegmentWriter(
       Disk disk,
       SegmentFiles files,
-      long segmentBytes,
       Place end,
       Runnable atNewSegment,
       Runnable afterSync,
@@ -48,7 +46,6 @@ final class SegmentWriter {
     this.mayStart = mayStart;
     this.disk = disk;
     this.files = files;
-    this.segmentBytes = segmentBytes;
     this.end = end;
     this.atNewSegment = atNewSegment;
     this.afterSync = afterSync;
@@ -102,7 +99,7 @@ final class SegmentWriter {
 
   private void sync(List<Runnable> ready) {
     isSyncing = true;
-    boolean isFull = end.offset() >= segmentBytes;
+    boolean isFull = files.isFull(end);
     if (isFull) {
       end = files.endAt(end);
       isAtNewSegment = true;

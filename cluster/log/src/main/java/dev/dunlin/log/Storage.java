@@ -41,7 +41,7 @@ final class Storage {
     files = new SegmentFiles(disk, limits, random);
     writer =
         new SegmentWriter(
-            disk, files, limits.segmentBytes(), end, this::writeManifest, afterSync, mayStartSync);
+            disk, files, end, this::writeManifest, afterSync, mayStartSync);
   }
 
   /** The term in which this node holds a shard, or 0 if it does not. */
