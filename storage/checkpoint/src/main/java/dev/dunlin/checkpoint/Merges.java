@@ -128,19 +128,15 @@ void noteLive(long cut, LongPredicate isLive) {
    */
   static boolean isAligned(List<Span> tiling, int from, int to) {
     long outer =
-        Math.min(from == 0 ? Long.MAX_VALUE : rank(tiling.get(from - 1)), rank(tiling.get(to - 1)));
+        Math.min(from == 0 ? Long.MAX_VALUE : tiling.get(from - 1).rank(), tiling.get(to - 1).rank());
     for (int place = from; place < to - 1; place++) {
-      if (rank(tiling.get(place)) >= outer) {
+      if (tiling.get(place).rank() >= outer) {
         return false;
       }
     }
     return true;
   }
 
-  /** The largest power of two that has a multiple among a delta's epochs. */
-  private static long rank(Span span) {
-    return Long.highestOneBit(span.after() ^ span.through());
-  }
 
   private void startDue() {
     while (running.size() < Math.max(RUNNING_MIN, replicaCount / 4) && !unjudged.isEmpty()) {

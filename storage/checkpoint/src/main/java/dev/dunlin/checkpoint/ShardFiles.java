@@ -51,7 +51,12 @@ final class ShardFiles {
     }
   }
 
-  private final Host host;
+  /** A pack ends early at a boundary of about this many deltas, once it has this part of its size. */
+  private static final int ALIGNED_DELTAS = 4;
+
+  private static final int SHORT_PACK_PART = 8;
+
+private final Host host;
   final ShardId shard;
   private final Map<String, Integer> users = new TreeMap<>();
 
@@ -141,6 +146,12 @@ final class ShardFiles {
       synced.accept(delta);
       release(file);
     });
+    // Merges end at such boundaries. A pack across one would outlast its merged deltas.
+    Span span = label.span();
+    if (host.disk.size(file) >= host.settings.packBytes() / SHORT_PACK_PART
+        && span.rank() >= ALIGNED_DELTAS * (span.through() - span.after())) {
+      closePack();
+    }
   }
 
   /** Ends a file that holds one delta's contents, and lets go of it after {@code synced}. */

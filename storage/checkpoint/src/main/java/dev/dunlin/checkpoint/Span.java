@@ -27,6 +27,11 @@ record Span(long after, long through, long safeCut, boolean isFormat4) implement
     out.writeLong(after).writeLong(through).writeLong(safeCut).writeBoolean(isFormat4);
   }
 
+  /** The largest power of two that has a multiple among its epochs. */
+  long rank() {
+    return Long.highestOneBit(after ^ through);
+  }
+
   boolean isMerged() {
     return safeCut > 0;
   }
