@@ -1,5 +1,12 @@
 package dev.dunlin.engine.rules;
 
+import java.util.zip.InflaterInputStream;
+import java.util.zip.DeflaterInputStream;
+import java.util.zip.Deflater;
+import java.io.UncheckedIOException;
+import java.io.InputStream;
+import java.io.IOException;
+import java.io.ByteArrayInputStream;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -28,6 +35,8 @@ final class CatalogDelta {
   private static final List<Type> TYPES =
       List.of(Type.BIGINT, Type.BIGINT, Type.BIGINT, Type.UNKNOWN);
 
+  private static final int BUFFER_BYTES = 64 << 10;
+
   /** The codes are part of the stored format. */
   enum Part {
     /** Lasting notices of the epochs after the last catalog snapshot, and before the cut. */
@@ -38,7 +47,10 @@ final class CatalogDelta {
     LATEST(2),
 
     /** What the lasting notices up to and in one epoch had come to, in place of those. */
-    RECAP(3);
+    RECAP(3),
+
+    /** The same in the zlib format, from format 7 on. Every replica of every shard has a copy. */
+    DEFLATED_SNAPSHOT(4);
 
     final long code;
 
@@ -70,6 +82,32 @@ final class CatalogDelta {
     List<Batch> all = new ArrayList<>(List.of(Batch.empty(TYPES)));
     all.addAll(parts);
     return Folding.consolidate(Batch.concat(all));
+  }
+
+  static Bytes deflate(Bytes catalogSnapshot) {
+    try (Deflater fast = new Deflater(Deflater.BEST_SPEED)) {
+      return readAll(new DeflaterInputStream(new ByteArrayInputStream(catalogSnapshot.array()), fast, BUFFER_BYTES));
+    }
+  }
+
+  /** A sum's catalog snapshots from an epoch on, in their plain form. */
+  static NavigableMap<Long, Bytes> catalogSnapshots(Batch sum, long firstEpoch) {
+    NavigableMap<Long, Bytes> found = new TreeMap<>();
+    read(sum, Part.RECAP).tailMap(firstEpoch).forEach((epoch, one) -> found.put(epoch, one.getFirst()));
+    read(sum, Part.DEFLATED_SNAPSHOT).tailMap(firstEpoch).forEach((epoch, one) -> found.put(epoch, inflate(one.getFirst())));
+    return found;
+  }
+
+  private static Bytes inflate(Bytes deflated) {
+    return readAll(new InflaterInputStream(new ByteArrayInputStream(deflated.array())));
+  }
+
+  private static Bytes readAll(InputStream in) {
+    try (in) {
+      return new Bytes(in.readAllBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** One part of a sum, by epoch and then in order. */

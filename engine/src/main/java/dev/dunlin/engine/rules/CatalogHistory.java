@@ -197,7 +197,7 @@ public final class CatalogHistory {
     if (epochCatalog.recapped() > after) {
       long epoch = epochCatalog.recapped() - 1;
       lasting.add(
-          1, CatalogDelta.Part.RECAP, epoch, 0, requireNonNull(catalogSnapshotsByEpoch.get(epoch)));
+          1, CatalogDelta.Part.DEFLATED_SNAPSHOT, epoch, 0, requireNonNull(catalogSnapshotsByEpoch.get(epoch)));
     }
     noticesByEpoch
         .subMap(Math.max(after, epochCatalog.recapped()), through)
@@ -266,13 +266,12 @@ public final class CatalogHistory {
                       store.getKey() == PASSING_STORE || store.getKey().equals(stores.lastKey()))
                   .flatMap(store -> store.getValue().stream())
                   .toList());
-      CatalogDelta.read(sum, CatalogDelta.Part.RECAP)
-          .tailMap(current)
+      CatalogDelta.catalogSnapshots(sum, current)
           .forEach((epoch, catalogSnapshot) -> {
             skipTo(epoch + 1);
-            catalogStateMachine.resume(catalogSnapshot.getFirst(), current);
+            catalogStateMachine.resume(catalogSnapshot, current);
             noteRules();
-            noteCatalogSnapshot(epoch, catalogSnapshot.getFirst());
+            countFrom(catalogSnapshot);
           });
       CatalogDelta.read(sum, CatalogDelta.Part.LASTING)
           .tailMap(current)
@@ -308,7 +307,12 @@ public final class CatalogHistory {
   }
 
   private void noteCatalogSnapshot(long epoch, Bytes catalogSnapshot) {
-    catalogSnapshotsByEpoch.put(epoch, catalogSnapshot);
+    catalogSnapshotsByEpoch.put(epoch, CatalogDelta.deflate(catalogSnapshot));
+    countFrom(catalogSnapshot);
+  }
+
+  /** Begins to count towards the next catalog snapshot. */
+  private void countFrom(Bytes catalogSnapshot) {
     catalogSnapshotBytes = catalogSnapshot.array().length;
     lastingBytes = 0;
   }
