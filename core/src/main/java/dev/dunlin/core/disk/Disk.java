@@ -1,5 +1,6 @@
 package dev.dunlin.core.disk;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
@@ -37,6 +38,14 @@ public interface Disk {
 
   /** Adds bytes to a file, creating it if need be. Nobody changes {@code bytes} afterwards. */
   void append(String file, byte[] bytes);
+
+  /** The same for many arrays, end to end. A real disk need not join them on the heap. */
+  default void appendAll(String file, List<byte[]> parts) {
+    ByteBuffer joined =
+        ByteBuffer.allocate(Math.toIntExact(parts.stream().mapToLong(part -> part.length).sum()));
+    parts.forEach(joined::put);
+    append(file, joined.array());
+  }
 
   void truncate(String file, long size);
 

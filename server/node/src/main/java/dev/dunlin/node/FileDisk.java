@@ -42,6 +42,9 @@ final class FileDisk implements Disk, AutoCloseable {
   /** The JDK copies each call through a native buffer of its size, which it then keeps. */
   private static final int CALL_BYTES_MAX = 1 << 20;
 
+  /** Writes pass through a buffer that stays in the processor's cache. */
+  private static final int WRITE_BUFFER_BYTES = 256 << 10;
+
   /**
    * The nanoseconds in the time of change of a file whose bytes have all been synced. Any later
    * write ends the mark, since the system then sets the time anew. A lost mark costs only reads.
@@ -50,7 +53,7 @@ final class FileDisk implements Disk, AutoCloseable {
 
   private sealed interface Change {}
 
-  private record Append(String file, long offset, ByteBuffer bytes) implements Change {}
+  private record Append(String file, long offset, List<byte[]> parts) implements Change {}
 
   private record Truncate(String file, long size) implements Change {}
 
@@ -81,7 +84,8 @@ final class FileDisk implements Disk, AutoCloseable {
   // The writer's.
   private final Map<String, FileChannel> open = new HashMap<>();
   private final Set<String> unsynced = new HashSet<>();
-  private boolean namesChanged;
+  private final ByteBuffer buffer = ByteBuffer.allocateDirect(WRITE_BUFFER_BYTES);
+private boolean namesChanged;
 
   /** Callbacks run on {@code caller}. */
   FileDisk(Path folder, Executor caller, Guard guard) throws IOException {
@@ -190,9 +194,18 @@ final class FileDisk implements Disk, AutoCloseable {
 
   @Override
   public void append(String file, byte[] bytes) {
+    appendAll(file, List.of(bytes));
+  }
+
+  @Override
+  public void appendAll(String file, List<byte[]> parts) {
     long offset = size(file);
-    sizes.put(file, offset + bytes.length);
-    changes.add(new Append(file, offset, ByteBuffer.wrap(bytes)));
+    long end = offset;
+    for (byte[] part : parts) {
+      end += part.length;
+    }
+    sizes.put(file, end);
+    changes.add(new Append(file, offset, List.copyOf(parts)));
   }
 
   @Override
@@ -285,11 +298,29 @@ final class FileDisk implements Disk, AutoCloseable {
 
   private void write(Append append) throws IOException {
     FileChannel channel = changing(append.file());
-    ByteBuffer bytes = append.bytes();
-    while (bytes.position() < bytes.capacity()) {
-      bytes.limit((int) Math.min(bytes.capacity(), (long) bytes.position() + CALL_BYTES_MAX));
-      channel.write(bytes, append.offset() + bytes.position());
+    long offset = append.offset();
+    for (byte[] part : append.parts()) {
+      for (int at = 0; at < part.length; ) {
+        int count = Math.min(buffer.remaining(), part.length - at);
+        buffer.put(part, at, count);
+        at += count;
+        if (!buffer.hasRemaining()) {
+          offset = drainBuffer(channel, offset);
+        }
+      }
     }
+    var _ = drainBuffer(channel, offset);
+  }
+
+  /** Returns the offset after its bytes. */
+  private long drainBuffer(FileChannel channel, long offset) throws IOException {
+    long end = offset;
+    buffer.flip();
+    while (buffer.hasRemaining()) {
+      end += channel.write(buffer, end);
+    }
+    buffer.clear();
+    return end;
   }
 
   private FileChannel changing(String file) throws IOException {

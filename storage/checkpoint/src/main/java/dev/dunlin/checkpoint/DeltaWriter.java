@@ -51,12 +51,6 @@ final class DeltaWriter {
     if (file == null && length > host.settings.packedBytesMax()) {
       file = files.create(ShardFiles.Kind.DELTA);
     }
-    // Short blocks are joined, so that each is not a call to the system.
-    if (file != null && bytes.length > host.settings.pieceBytes() / 16) {
-      writeGathered(file);
-      host.disk.append(file, bytes);
-      return;
-    }
     gathered.add(bytes);
     gatheredBytes += bytes.length;
     if (file != null && gatheredBytes >= host.settings.pieceBytes()) {
@@ -98,9 +92,7 @@ final class DeltaWriter {
 
   private void writeGathered(String target) {
     if (gatheredBytes > 0) {
-      ByteBuffer joined = ByteBuffer.allocate(gatheredBytes);
-      gathered.forEach(joined::put);
-      host.disk.append(target, joined.array());
+      host.disk.appendAll(target, gathered);
     }
     gathered.clear();
     gatheredBytes = 0;

@@ -1,5 +1,6 @@
 package dev.dunlin.checkpoint;
 
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.overlay.Histories;
 import java.nio.ByteBuffer;
@@ -133,11 +134,9 @@ private final Host host;
       pack = create(Kind.PACK);
     }
     String file = pack;
-    ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(Header.BYTES + label.length()));
-    bytes.put(new Header(host.cluster(), shard, label, packSettled).encode());
-    contents.forEach(bytes::put);
+    byte[] header = new Header(host.cluster(), shard, label, packSettled).encode();
     Delta delta = new Delta(label, file, host.disk.size(file) + Header.BYTES);
-    host.disk.append(file, bytes.array());
+    host.disk.appendAll(file, Lists.concat(List.of(header), contents));
     retain(file);
     sync(() -> {
       if (file.equals(pack)) {
