@@ -148,6 +148,9 @@ final class Chain {
    * those of a better tiling that it is still fetching.
    */
   void prune(long safeCut, List<Span> sought) {
+    if (inventory().isOneTiling()) {
+      return;
+    }
     inventory()
         .bestTiling(safeCut)
         .ifPresent(best -> {

@@ -215,7 +215,10 @@ final class CheckpointReplica {
       case Message.Doubt doubt -> source.doubt(doubt.label());
       case Message.Bundle bundle -> toFetchers(fetcher -> fetcher.take(bundle, peers));
       case Message.Offer offer -> toFetchers(fetcher -> fetcher.take(offer));
-      case Message.Piece piece -> toFetchers(fetcher -> fetcher.take(piece, peers));
+      case Message.Piece piece -> {
+recent.take(piece, peers);
+history.take(piece, peers);
+}
     }
   }
 

@@ -158,11 +158,21 @@ final class Fetcher {
       copy = null;
       finish(current.label, writer, peers);
       current.claim.release();
-    } else {
+wake.run();
+} else {
       writer.whenDrained(() -> {
         current.drained = length;
-        wake.run();
+goOn();
       });
+    }
+  }
+
+  /** Between the pieces of a copy nothing has changed that the replica needs to look at. */
+  private void goOn() {
+    if (copy != null && request != NO_REQUEST && !copy.claim.isOverdrawn()) {
+      askForPieces(copy);
+    } else {
+      wake.run();
     }
   }
 
@@ -233,7 +243,7 @@ final class Fetcher {
           waitMillis,
           () -> {
             waitingForTurn = false;
-            wake.run();
+goOn();
           });
     }
     return waitMillis == 0;

@@ -1,5 +1,6 @@
 package dev.dunlin.checkpoint;
 
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.WireReader;
@@ -21,13 +22,52 @@ import org.jspecify.annotations.Nullable;
  * The deltas that a node has synced of one shard, with their lengths. They may overlap and leave
  * gaps. A <em>tiling</em> is a choice of them that goes from epoch 0 to a cut with neither.
  */
-record Inventory(SortedMap<Span, Long> lengths) {
+final class Inventory {
   static final Inventory EMPTY = new Inventory(Collections.emptySortedMap());
 
   private static final long DELTA_COST = 1L << 40;
   private static final long FORMAT_4_COST = 1L << 44;
 
   private record Way(long cost, @Nullable Span last) {}
+
+  private final SortedMap<Span, Long> lengths;
+
+  // Every event on a replica asks for these.
+  private final long end;
+  private final long safeCut;
+  private final boolean hasFormat4;
+
+  /** Where the deltas start, if they are one tiling with none to spare, as they nearly always are. */
+  private final long @Nullable [] starts;
+
+  Inventory(SortedMap<Span, Long> lengths) {
+    this.lengths = lengths;
+    long[] afters = new long[lengths.size()];
+    int count = 0;
+    long lastCut = 0;
+    long lastSafeCut = 0;
+    boolean isAnyOld = false;
+    boolean isTiling = true;
+    for (Span span : lengths.keySet()) {
+      afters[count++] = span.after();
+      isTiling &= span.after() == lastCut;
+      lastCut = Math.max(lastCut, span.through());
+      lastSafeCut = Math.max(lastSafeCut, span.safeCut());
+      isAnyOld |= span.isFormat4();
+    }
+    end = lastCut;
+    safeCut = lastSafeCut;
+    hasFormat4 = isAnyOld;
+    starts = isTiling ? afters : null;
+  }
+
+  SortedMap<Span, Long> lengths() {
+    return lengths;
+  }
+
+  boolean isOneTiling() {
+    return starts != null;
+  }
 
   static Inventory read(WireReader in) {
     return new Inventory(new TreeMap<>(in.readMap(Span::read, WireReader::readLong)));
@@ -48,7 +88,7 @@ record Inventory(SortedMap<Span, Long> lengths) {
   }
 
   boolean hasFormat4() {
-    return lengths.keySet().stream().anyMatch(Span::isFormat4);
+    return hasFormat4;
   }
 
   /** Whether one delta has all these epochs. */
@@ -59,6 +99,9 @@ record Inventory(SortedMap<Span, Long> lengths) {
 
   /** How far it goes from a cut without a gap. */
   long reach(long from) {
+if (starts != null) {
+return Arrays.binarySearch(starts, from) >= 0 ? end : from;
+}
     NavigableSet<Long> reached = new TreeSet<>(List.of(from));
     for (Span span : lengths.keySet()) {
       if (reached.contains(span.after())) {
@@ -70,12 +113,12 @@ record Inventory(SortedMap<Span, Long> lengths) {
 
   /** The last cut that it has a delta for. */
   long end() {
-    return lengths.keySet().stream().mapToLong(Span::through).max().orElse(0);
+    return end;
   }
 
   /** The latest cut that a merge was made for. It is known to be safe. */
   long safeCut() {
-    return lengths.keySet().stream().mapToLong(Span::safeCut).max().orElse(0);
+    return safeCut;
   }
 
   /**
@@ -89,6 +132,16 @@ record Inventory(SortedMap<Span, Long> lengths) {
   Optional<List<Span>> nearestTiling(long cut, Inventory own) {
     return tiling(
         cut, span -> own.has(span) ? 0 : Header.BYTES + requireNonNull(lengths.get(span)));
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Inventory that && lengths.equals(that.lengths);
+  }
+
+  @Override
+  public int hashCode() {
+    return lengths.hashCode();
   }
 
   private Optional<List<Span>> tiling(long cut, ToLongFunction<Span> cost) {

@@ -13,11 +13,6 @@ import java.util.Comparator;
  * @param isFormat4 whether it still has the form that {@link Format4} reads
  */
 record Span(long after, long through, long safeCut, boolean isFormat4) implements Comparable<Span> {
-  private static final Comparator<Span> ORDER =
-      Comparator.comparingLong(Span::after)
-          .thenComparingLong(Span::through)
-          .thenComparingLong(Span::safeCut)
-          .thenComparing(Span::isFormat4);
 
   static Span read(WireReader in) {
     return new Span(in.readLong(), in.readLong(), in.readLong(), in.readBoolean());
@@ -38,6 +33,9 @@ record Span(long after, long through, long safeCut, boolean isFormat4) implement
 
   @Override
   public int compareTo(Span other) {
-    return ORDER.compare(this, other);
+    int order = Long.compare(after, other.after);
+    order = order != 0 ? order : Long.compare(through, other.through);
+    order = order != 0 ? order : Long.compare(safeCut, other.safeCut);
+    return order != 0 ? order : Boolean.compare(isFormat4, other.isFormat4);
   }
 }
