@@ -21,7 +21,8 @@ final class Gathering {
   private final TimeRange times;
   private final Cutoffs cutoffs;
   private final List<Batch> batches = new ArrayList<>();
-  private final List<Part> parts = new ArrayList<>();
+  private final List<PackedRows> packs = new ArrayList<>(0);
+private final List<Part> parts = new ArrayList<>();
   private int rowCount;
   private long[] blockTimes = {};
 
@@ -41,6 +42,12 @@ final class Gathering {
       batches.add(selected);
       rowCount += selected.size();
     }
+  }
+
+  /** Takes all, whatever their times. */
+  void addWhole(PackedRows rows) {
+    packs.add(rows);
+    rowCount += rows.size();
   }
 
   void add(RecentRows source, Batch rows) {
@@ -89,7 +96,7 @@ final class Gathering {
     if (rowCount == 0) {
       return null;
     }
-    int width = batches.isEmpty() ? parts.getFirst().block().width() : batches.getFirst().width();
+    int width = width();
     boolean[] hasCodes = new boolean[width];
     boolean[] hasMarks = new boolean[width];
     for (Batch batch : batches) {
@@ -104,6 +111,12 @@ final class Gathering {
         hasMarks[column] |= part.block().column(column).marks != null;
       }
     }
+    for (PackedRows pack : packs) {
+      for (int column = 0; column < width; column++) {
+        hasCodes[column] = pack.hasObjects(column);
+        hasMarks[column] |= pack.hasMarks(column);
+      }
+    }
     RowBuffer buffer = new RowBuffer(rowCount, hasCodes, hasMarks);
     for (Part part : parts) {
       int[] rows = part.rows();
@@ -114,6 +127,7 @@ final class Gathering {
       }
     }
     batches.forEach(buffer::add);
+packs.forEach(buffer::add);
     Sorting.sort(buffer, Shape.of(layout), from, to);
     return buffer;
   }
@@ -123,6 +137,13 @@ final class Gathering {
     try (RowBuffer rows = sort(from, to)) {
       return rows == null || rows.size() == 0 ? null : rows.toBatch();
     }
+  }
+
+  private int width() {
+    if (!parts.isEmpty()) {
+      return parts.getFirst().block().width();
+    }
+    return batches.isEmpty() ? packs.getFirst().width() : batches.getFirst().width();
   }
 
   private void add(Part part, int count) {

@@ -117,7 +117,7 @@ final class Memtable {
   List<EncodedRun> encode() {
     Gathering all = new Gathering(layout, TimeRange.ALL);
     if (recent != null) {
-      recent.forEachBatch(all::add);
+      recent.addAllTo(all);
     }
     List<EncodedRun> runs = new ArrayList<>(1);
     try (RowBuffer rows = all.sort(0, Positions.END)) {

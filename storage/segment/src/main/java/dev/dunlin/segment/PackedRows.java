@@ -20,7 +20,9 @@ final class PackedRows {
   static final int BATCH_ROWS_MAX = 128;
 
   private static final int ROWS_MAX = 2048;
-  private static final int GROWTH = 4;
+  /** Room is made for at least so many batches like the first. */
+  private static final int BATCHES_MIN = 4;
+
   private static final Object[] NO_OBJECTS = {};
 
   /** Column c holds objects if bit c is set. */
@@ -31,15 +33,19 @@ final class PackedRows {
   private final int objectWidth;
 
   /** Each row's weight, and then its long cells. */
-  private long[] longs = {};
+  private final long[] longs;
 
-  private @Nullable Object[] objects = NO_OBJECTS;
+  private final @Nullable Object[] objects;
   private byte @Nullable [] marks;
-  private int capacity;
-  private int size;
+  private final int capacity;
+  private long markedColumns;
+private int size;
 
-  /** For rows with the columns of these, which {@link #suits}. */
-  PackedRows(Batch like) {
+  /**
+   * For rows with the columns of these, which {@link #suits}. It never grows, but has room for half
+   * as many rows as came before it.
+   */
+  PackedRows(Batch like, int earlierRows) {
     long columns = 0;
     width = like.width();
     for (int column = 0; column < width; column++) {
@@ -48,6 +54,9 @@ final class PackedRows {
     objectColumns = columns;
     objectWidth = Long.bitCount(columns);
     longWidth = 1 + width - objectWidth;
+    capacity = Math.clamp(earlierRows / 2, BATCHES_MIN * like.size(), ROWS_MAX);
+    longs = new long[capacity * longWidth];
+    objects = objectWidth == 0 ? NO_OBJECTS : new Object[capacity * objectWidth];
   }
 
   static boolean suits(Batch rows) {
@@ -55,12 +64,11 @@ final class PackedRows {
   }
 
   boolean hasRoomFor(Batch rows) {
-    return size + rows.size() <= ROWS_MAX;
+    return size + rows.size() <= capacity;
   }
 
   void add(Batch rows) {
     int count = rows.size();
-    makeRoom(size + count);
     int longPlace = 0;
     int objectPlace = 0;
     put(rows.weights(), longPlace++);
@@ -80,10 +88,59 @@ final class PackedRows {
         if (own[row] != Marks.VALUE) {
           marks = marks == null ? new byte[capacity * width] : marks;
           marks[(size + row) * width + column] = own[row];
+markedColumns |= 1L << column;
         }
       }
     }
     size += count;
+  }
+
+  int size() {
+    return size;
+  }
+
+  int width() {
+    return width;
+  }
+
+  boolean hasObjects(int column) {
+    return (objectColumns >>> column & 1) != 0;
+  }
+
+  boolean hasMarks(int column) {
+    return (markedColumns >>> column & 1) != 0;
+  }
+
+  void copyWeights(long[] into, int at) {
+    copyLongs(0, into, at);
+  }
+
+  /** Of a column of longs. */
+  void copyValues(int column, long[] into, int at) {
+    copyLongs(1 + column - objectsBefore(column), into, at);
+  }
+
+  /** Of a column of objects. */
+  void copyCodes(int column, CellDictionary codes, long[] into, int at) {
+    for (int row = 0, place = objectsBefore(column); row < size; row++) {
+      into[at + row] = codes.codeOf(objects[row * objectWidth + place]);
+    }
+  }
+
+  void copyMarks(int column, long[] into, int at) {
+    for (int row = 0; row < size; row++) {
+      into[at + row] = marks == null ? Marks.VALUE : marks[row * width + column];
+    }
+  }
+
+  private int objectsBefore(int column) {
+    return Long.bitCount(objectColumns & ((1L << column) - 1));
+  }
+
+  private void copyLongs(int place, long[] into, int at) {
+    for (int row = 0; row < size; row++) {
+      into[at + row] = longs[row * longWidth + place];
+    }
   }
 
   Batch slice(int from, int to) {
@@ -99,7 +156,7 @@ final class PackedRows {
     int objectPlace = 0;
     for (int column = 0; column < width; column++) {
       byte[] own = marksOf(rows, count, column);
-      if ((objectColumns >>> column & 1) == 0) {
+      if (!hasObjects(column)) {
         columns.add(new LongColumn(longsOf(rows, count, longPlace++), own));
       } else {
         @Nullable Object[] values = new Object[count];
@@ -138,13 +195,4 @@ final class PackedRows {
     }
   }
 
-  /** Many stores take only one batch between two cuts, so the first gets no room to spare. */
-  private void makeRoom(int rowCount) {
-    if (rowCount > capacity) {
-      capacity = capacity == 0 ? rowCount : Math.min(ROWS_MAX, GROWTH * rowCount);
-      longs = Arrays.copyOf(longs, capacity * longWidth);
-      objects = objectWidth == 0 ? objects : Arrays.copyOf(objects, capacity * objectWidth);
-      marks = marks == null ? null : Arrays.copyOf(marks, capacity * width);
-    }
-  }
 }

@@ -28,7 +28,7 @@ final class RecentRows {
   private static final int LATEST = 4;
   private static final int NUMBERS = 5;
 
-  /** One large batch, or many small ones. */
+  /** One batch, or many small ones. */
   private static final class Chunk {
     final int start;
     final @Nullable Batch batch;
@@ -38,7 +38,8 @@ final class RecentRows {
     Chunk(int start, Batch first) {
       this.start = start;
       end = start;
-      packed = PackedRows.suits(first) ? new PackedRows(first) : null;
+      // Many stores take only one batch between two cuts.
+packed = start > 0 && PackedRows.suits(first) ? new PackedRows(first, start) : null;
       batch = packed == null ? first : null;
     }
 
@@ -113,8 +114,14 @@ final class RecentRows {
     return epochs[EPOCH];
   }
 
-  void forEachBatch(Consumer<Batch> out) {
-    forEachBatch(Integer.MAX_VALUE, out);
+  void addAllTo(Gathering all) {
+    for (Chunk chunk : chunks) {
+      if (chunk.packed == null) {
+        all.add(requireNonNull(chunk.batch));
+      } else {
+        all.addWhole(chunk.packed);
+      }
+    }
   }
 
   private void forEachBatch(int end, Consumer<Batch> out) {

@@ -140,6 +140,21 @@ final class RowBuffer implements AutoCloseable {
     size += count;
   }
 
+  void add(PackedRows rows) {
+    rows.copyWeights(cells, weightsAt() + size);
+    for (int column = 0; column < width(); column++) {
+      if (hasCodes[column]) {
+        rows.copyCodes(column, dictionary(), cells, valuesAt(column) + size);
+      } else {
+        rows.copyValues(column, cells, valuesAt(column) + size);
+      }
+      if (markLanes[column] != UNMARKED) {
+        rows.copyMarks(column, cells, marksAt(column) + size);
+      }
+    }
+    size += rows.size();
+  }
+
   /** Adds a block's rows from one up to another. */
   void add(Block block, int from, int to) {
     int count = to - from;
