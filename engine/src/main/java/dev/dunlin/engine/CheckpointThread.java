@@ -1,6 +1,5 @@
 package dev.dunlin.engine;
 
-import dev.dunlin.engine.shard.LiveStores;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.checkpoint.CheckpointSettings;
@@ -15,6 +14,7 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.resident.Archive;
+import dev.dunlin.engine.shard.LiveStores;
 import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.SegmentManifest;
 import dev.dunlin.segment.SegmentSettings;
@@ -130,9 +130,9 @@ final class CheckpointThread implements Archive {
   @Override
   public void safe(long cut, LiveStores stores) {
     onCheckpointThread(files -> {
-files.noteReadStores(stores.readByOwners());
-files.safe(cut, stores::isLive);
-});
+      files.noteReadStores(stores.readByOwners());
+      files.safe(cut, stores::isLive);
+    });
   }
 
   @Override

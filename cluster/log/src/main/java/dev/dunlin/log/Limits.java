@@ -12,7 +12,7 @@ public record Limits(long segmentBytes, int pieceBytes, boolean keepsSpare) {
 
   private static final long EARLY_SEGMENT_BYTES = 8 << 20;
 
-public Limits(long segmentBytes, int pieceBytes) {
+  public Limits(long segmentBytes, int pieceBytes) {
     this(segmentBytes, pieceBytes, true);
   }
 

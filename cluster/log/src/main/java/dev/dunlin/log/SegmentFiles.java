@@ -49,7 +49,8 @@ final class SegmentFiles {
    * two files take turns, each about as long as the log that is kept.
    */
   boolean isFull(Place end) {
-    return end.offset() >= (starts.size() == 1 ? limits.earlySegmentBytes() : limits.segmentBytes());
+    return end.offset()
+        >= (starts.size() == 1 ? limits.earlySegmentBytes() : limits.segmentBytes());
   }
 
   /**

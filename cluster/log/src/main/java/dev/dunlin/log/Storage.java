@@ -39,9 +39,7 @@ final class Storage {
     recordIndexs = loader.recordIndexs();
     blindDamage = loader.blindDamage();
     files = new SegmentFiles(disk, limits, random);
-    writer =
-        new SegmentWriter(
-            disk, files, end, this::writeManifest, afterSync, mayStartSync);
+    writer = new SegmentWriter(disk, files, end, this::writeManifest, afterSync, mayStartSync);
   }
 
   /** The term in which this node holds a shard, or 0 if it does not. */

@@ -12,7 +12,7 @@ class LogSizeTest {
     for (int megabytes = 0; megabytes < 30; megabytes++) {
       scene.saveEpoch("x".repeat(1 << 20));
       scene.drain();
-            scene.owner().trim(OneShard.ID, scene.owner().openEpoch(OneShard.ID) - 1);
+      scene.owner().trim(OneShard.ID, scene.owner().openEpoch(OneShard.ID) - 1);
       scene.group.settle();
       Disk disk = scene.disk(0);
       assertThat(disk.list().stream().mapToLong(disk::size).sum()).isLessThan(20 << 20);

@@ -1,6 +1,5 @@
 package dev.dunlin.dataflow;
 
-import java.util.function.LongPredicate;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.segment.Layout;
 import java.util.Collection;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 
 /** One version of the shared plan. Immutable, so all of a node's threads read it. */
 public interface Plan {

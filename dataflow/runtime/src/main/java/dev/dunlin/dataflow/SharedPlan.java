@@ -1,6 +1,5 @@
 package dev.dunlin.dataflow;
 
-import java.util.function.LongPredicate;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
@@ -17,6 +16,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 
 /** One version of the plan. It shares all that did not change with the version before. */
 record SharedPlan(

@@ -1,10 +1,10 @@
 package dev.dunlin.engine.resident;
 
-import dev.dunlin.engine.shard.LiveStores;
 import dev.dunlin.checkpoint.Checkpoints;
 import dev.dunlin.checkpoint.Sieve;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.ShardId;
+import dev.dunlin.engine.shard.LiveStores;
 import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.SegmentManifest;
 import dev.dunlin.segment.SegmentSettings;

@@ -1,12 +1,5 @@
 package dev.dunlin.engine.rules;
 
-import java.util.zip.InflaterInputStream;
-import java.util.zip.DeflaterInputStream;
-import java.util.zip.Deflater;
-import java.io.UncheckedIOException;
-import java.io.InputStream;
-import java.io.IOException;
-import java.io.ByteArrayInputStream;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -18,6 +11,10 @@ import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Type;
 import dev.dunlin.segment.EncodedRun;
 import dev.dunlin.segment.SegmentSettings;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -25,6 +22,9 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterInputStream;
+import java.util.zip.InflaterInputStream;
 
 /**
  * The notices of a checkpoint, as weighted rows. Each delta takes back what held only for the cut
@@ -86,15 +86,21 @@ final class CatalogDelta {
 
   static Bytes deflate(Bytes catalogSnapshot) {
     try (Deflater fast = new Deflater(Deflater.BEST_SPEED)) {
-      return readAll(new DeflaterInputStream(new ByteArrayInputStream(catalogSnapshot.array()), fast, BUFFER_BYTES));
+      return readAll(
+          new DeflaterInputStream(
+              new ByteArrayInputStream(catalogSnapshot.array()), fast, BUFFER_BYTES));
     }
   }
 
   /** A sum's catalog snapshots from an epoch on, in their plain form. */
   static NavigableMap<Long, Bytes> catalogSnapshots(Batch sum, long firstEpoch) {
     NavigableMap<Long, Bytes> found = new TreeMap<>();
-    read(sum, Part.RECAP).tailMap(firstEpoch).forEach((epoch, one) -> found.put(epoch, one.getFirst()));
-    read(sum, Part.DEFLATED_SNAPSHOT).tailMap(firstEpoch).forEach((epoch, one) -> found.put(epoch, inflate(one.getFirst())));
+    read(sum, Part.RECAP)
+        .tailMap(firstEpoch)
+        .forEach((epoch, one) -> found.put(epoch, one.getFirst()));
+    read(sum, Part.DEFLATED_SNAPSHOT)
+        .tailMap(firstEpoch)
+        .forEach((epoch, one) -> found.put(epoch, inflate(one.getFirst())));
     return found;
   }
 

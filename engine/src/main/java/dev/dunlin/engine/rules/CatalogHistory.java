@@ -197,7 +197,11 @@ public final class CatalogHistory {
     if (epochCatalog.recapped() > after) {
       long epoch = epochCatalog.recapped() - 1;
       lasting.add(
-          1, CatalogDelta.Part.DEFLATED_SNAPSHOT, epoch, 0, requireNonNull(catalogSnapshotsByEpoch.get(epoch)));
+          1,
+          CatalogDelta.Part.DEFLATED_SNAPSHOT,
+          epoch,
+          0,
+          requireNonNull(catalogSnapshotsByEpoch.get(epoch)));
     }
     noticesByEpoch
         .subMap(Math.max(after, epochCatalog.recapped()), through)

@@ -6,7 +6,6 @@ import dev.dunlin.engine.rules.CatalogHistory;
 import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.segment.Layout;
-import java.util.function.LongPredicate;
 
 /** What a shard needs of its checkpoints at a cut that {@code rules} govern. */
 public record ShardSieve(Shard shard, EpochCatalog epochCatalog) implements Sieve {

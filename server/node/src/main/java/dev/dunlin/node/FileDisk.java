@@ -85,7 +85,7 @@ final class FileDisk implements Disk, AutoCloseable {
   private final Map<String, FileChannel> open = new HashMap<>();
   private final Set<String> unsynced = new HashSet<>();
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(WRITE_BUFFER_BYTES);
-private boolean namesChanged;
+  private boolean namesChanged;
 
   /** Callbacks run on {@code caller}. */
   FileDisk(Path folder, Executor caller, Guard guard) throws IOException {

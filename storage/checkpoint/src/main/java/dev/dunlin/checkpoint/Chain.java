@@ -183,7 +183,7 @@ final class Chain {
   void discard() {
     files.discard();
     deltas.values().forEach(files::forget);
-deltas.clear();
+    deltas.clear();
     inventory = null;
   }
 
@@ -210,7 +210,7 @@ deltas.clear();
 
   private void forget(Delta delta) {
     deltas.remove(delta.span());
-files.forget(delta);
+    files.forget(delta);
     inventory = null;
   }
 }

@@ -216,9 +216,9 @@ final class CheckpointReplica {
       case Message.Bundle bundle -> toFetchers(fetcher -> fetcher.take(bundle, peers));
       case Message.Offer offer -> toFetchers(fetcher -> fetcher.take(offer));
       case Message.Piece piece -> {
-recent.take(piece, peers);
-history.take(piece, peers);
-}
+        recent.take(piece, peers);
+        history.take(piece, peers);
+      }
     }
   }
 

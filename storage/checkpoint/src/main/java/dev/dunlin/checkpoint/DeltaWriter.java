@@ -2,7 +2,6 @@ package dev.dunlin.checkpoint;
 
 import dev.dunlin.segment.Directory;
 import dev.dunlin.segment.RunInfo;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

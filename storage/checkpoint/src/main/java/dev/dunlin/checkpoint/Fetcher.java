@@ -158,11 +158,11 @@ final class Fetcher {
       copy = null;
       finish(current.label, writer, peers);
       current.claim.release();
-wake.run();
-} else {
+      wake.run();
+    } else {
       writer.whenDrained(() -> {
         current.drained = length;
-goOn();
+        goOn();
       });
     }
   }
@@ -243,7 +243,7 @@ goOn();
           waitMillis,
           () -> {
             waitingForTurn = false;
-goOn();
+            goOn();
           });
     }
     return waitMillis == 0;

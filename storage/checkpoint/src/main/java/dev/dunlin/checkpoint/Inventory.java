@@ -1,11 +1,11 @@
 package dev.dunlin.checkpoint;
 
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -37,7 +37,9 @@ final class Inventory {
   private final long safeCut;
   private final boolean hasFormat4;
 
-  /** Where the deltas start, if they are one tiling with none to spare, as they nearly always are. */
+  /**
+   * Where the deltas start, if they are one tiling with none to spare, as they nearly always are.
+   */
   private final long @Nullable [] starts;
 
   Inventory(SortedMap<Span, Long> lengths) {
@@ -99,9 +101,9 @@ final class Inventory {
 
   /** How far it goes from a cut without a gap. */
   long reach(long from) {
-if (starts != null) {
-return Arrays.binarySearch(starts, from) >= 0 ? end : from;
-}
+    if (starts != null) {
+      return Arrays.binarySearch(starts, from) >= 0 ? end : from;
+    }
     NavigableSet<Long> reached = new TreeSet<>(List.of(from));
     for (Span span : lengths.keySet()) {
       if (reached.contains(span.after())) {

@@ -64,7 +64,7 @@ final class Merges {
   private final SequencedSet<CheckpointReplica> unjudged = new LinkedHashSet<>();
 
   private LongPredicate isRead = _ -> true;
-private long replicaCount;
+  private long replicaCount;
   private boolean hasMergedGarbage;
 
   Merges(Host host, Executor threads) {
@@ -77,10 +77,10 @@ private long replicaCount;
   }
 
   void noteRead(LongPredicate stores) {
-isRead = stores;
-}
+    isRead = stores;
+  }
 
-void noteLive(long cut, LongPredicate isLive) {
+  void noteLive(long cut, LongPredicate isLive) {
     liveStores.put(cut, isLive);
     if (liveStores.size() > CUTS_WITH_RULES_MAX) {
       liveStores.pollFirstEntry();
@@ -128,7 +128,8 @@ void noteLive(long cut, LongPredicate isLive) {
    */
   static boolean isAligned(List<Span> tiling, int from, int to) {
     long outer =
-        Math.min(from == 0 ? Long.MAX_VALUE : tiling.get(from - 1).rank(), tiling.get(to - 1).rank());
+        Math.min(
+            from == 0 ? Long.MAX_VALUE : tiling.get(from - 1).rank(), tiling.get(to - 1).rank());
     for (int place = from; place < to - 1; place++) {
       if (tiling.get(place).rank() >= outer) {
         return false;
@@ -136,7 +137,6 @@ void noteLive(long cut, LongPredicate isLive) {
     }
     return true;
   }
-
 
   private void startDue() {
     while (running.size() < Math.max(RUNNING_MIN, replicaCount / 4) && !unjudged.isEmpty()) {
@@ -169,7 +169,8 @@ void noteLive(long cut, LongPredicate isLive) {
             .collect(Collectors.toSet());
     List<Span> spans = tiling.stream().map(Delta::span).toList();
     MergePolicy policy = host.settings.merges();
-    MergePolicy.Weights weights = host.room.isShort() ? policy.weighAll(outline, isLive) : policy.weigh(outline, isLive);
+    MergePolicy.Weights weights =
+        host.room.isShort() ? policy.weighAll(outline, isLive) : policy.weigh(outline, isLive);
     replica.liveBytes = weights.outcomeBytes(0, tiling.size());
     IntPredicate isFree = place -> !taken.contains(tiling.get(place));
     long[] pinnedBytes = replica.chain.pinnedBytes(tiling);
@@ -210,12 +211,13 @@ void noteLive(long cut, LongPredicate isLive) {
                 .orElse(null);
     if (choice == null || claim == null) {
       return;
-}
-SegmentManifest manifest = host.open.open(shard, cut, tiling);
+    }
+    SegmentManifest manifest = host.open.open(shard, cut, tiling);
     List<Delta> inputs = tiling.subList(choice.from(), choice.to());
     running.add(new Running(replica, inputs, manifest, claim, choice.isForGarbage()));
     Merge merge =
-        new Merge(manifest, choice, isLive, replica.ringPoints(), host.settings.segments()).readingOnly(isRead);
+        new Merge(manifest, choice, isLive, replica.ringPoints(), host.settings.segments())
+            .readingOnly(isRead);
     new Compaction(host, replica, inputs, cut, merge, threads, running.getLast()).start();
   }
 

@@ -60,7 +60,7 @@ final class OpenDeltas {
     try {
       for (Delta delta : tiling) {
         Key key = Key.of(delta, shard);
-Segment segment = retain(key);
+        Segment segment = retain(key);
         keys.add(key);
         opened.add(segment);
         increments.add(new Increment(delta.span().after(), delta.span().through(), segment));
@@ -111,7 +111,11 @@ Segment segment = retain(key);
     ByteSource bytes = new Contents(delta, file.value);
     try {
       Directory known = directories.get(delta);
-      return new Segment(bytes, known != null ? known : Directory.read(bytes, delta.label().length(), delta.label().indexLength()),
+      return new Segment(
+          bytes,
+          known != null
+              ? known
+              : Directory.read(bytes, delta.label().length(), delta.label().indexLength()),
           key.isMixed());
     } catch (DamagedSegmentError damage) {
       releaseFile(delta.file());

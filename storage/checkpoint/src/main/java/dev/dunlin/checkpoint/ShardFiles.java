@@ -3,7 +3,6 @@ package dev.dunlin.checkpoint;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.overlay.Histories;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -52,12 +51,14 @@ final class ShardFiles {
     }
   }
 
-  /** A pack ends early at a boundary of about this many deltas, once it has this part of its size. */
+  /**
+   * A pack ends early at a boundary of about this many deltas, once it has this part of its size.
+   */
   private static final int ALIGNED_DELTAS = 4;
 
   private static final int SHORT_PACK_PART = 8;
 
-private final Host host;
+  private final Host host;
   final ShardId shard;
   private final Map<String, Integer> users = new TreeMap<>();
 

@@ -2,7 +2,6 @@ package dev.dunlin.checkpoint;
 
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
-import java.util.Comparator;
 
 /**
  * Names the delta of the epochs {@code (after, through]}. All deltas of one span add up to the

@@ -194,7 +194,8 @@ class CheckpointsTest {
     safeCut = 15 * STEP;
     for (long cut = STEP; cut <= safeCut; cut += STEP) {
       // The empty node counts its files from 1, and must not come to one of these names by chance.
-      files.put(new ShardFiles.Name(SHARD, 1_000_000 + cut, ShardFiles.Kind.DELTA).file(),
+      files.put(
+          new ShardFiles.Name(SHARD, 1_000_000 + cut, ShardFiles.Kind.DELTA).file(),
           history.format4File(SHARD, cut));
     }
     for (int crashMillis = 0; crashMillis < 12; crashMillis++) {

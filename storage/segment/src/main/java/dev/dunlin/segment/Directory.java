@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
  * stores, and a store may have several. It is held by column, since there may be thousands.
  */
 public final class Directory {
-private static final int SHORT_RUN_BYTES = 16 << 10;
+  private static final int SHORT_RUN_BYTES = 16 << 10;
 
   /** The numbers that it has of each run. Their order is part of the stored format. */
   @SuppressWarnings("ImmutableEnumChecker") // The functions have no state.
@@ -99,10 +99,10 @@ private static final int SHORT_RUN_BYTES = 16 << 10;
         place -> layouts.computeIfAbsent(retag(runs.get(place).layout(), 0), _ -> layouts.size()));
     return Checksummed.encode(out -> {
       out.writeInt(runs.size());
-long[] values = new long[runs.size()];
+      long[] values = new long[runs.size()];
       for (Field field : Field.values()) {
         Arrays.setAll(values, place -> field.of.applyAsLong(runs.get(place)));
-writeColumn(values, out);
+        writeColumn(values, out);
       }
       writeColumn(layoutPlaces, out);
       out.writeList(layouts.keySet(), Directory::writeLayout);

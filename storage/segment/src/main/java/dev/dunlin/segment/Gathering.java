@@ -22,7 +22,9 @@ final class Gathering {
   private final Cutoffs cutoffs;
   private final List<Batch> batches = new ArrayList<>();
   private final List<PackedRows> packs = new ArrayList<>(0);
-private final List<Part> parts = new ArrayList<>();
+  private final List<Part> parts = new ArrayList<>();
+  private @Nullable Run lastRun;
+  private int runCount;
   private int rowCount;
   private long[] blockTimes = {};
 
@@ -59,7 +61,7 @@ private final List<Part> parts = new ArrayList<>();
     if (run.liesWithin(layout.timeColumn(), times)
         && !run.isMixed()
         && !cutoffs.mayTakeAnyOf(run)) {
-      add(new Part(block, from, to, null), to - from);
+      add(run, new Part(block, from, to, null), to - from);
       return;
     }
     int[] rows = new int[to - from];
@@ -81,6 +83,7 @@ private final List<Part> parts = new ArrayList<>();
     kept = run.keepOwn(block, rows, kept);
     boolean isRange = kept > 0 && rows[kept - 1] - rows[0] == kept - 1;
     add(
+        run,
         isRange
             ? new Part(block, rows[0], rows[0] + kept, null)
             : new Part(block, 0, 0, Arrays.copyOf(rows, kept)),
@@ -96,6 +99,12 @@ private final List<Part> parts = new ArrayList<>();
     if (rowCount == 0) {
       return null;
     }
+    RowBuffer buffer = decode();
+    Sorting.sort(buffer, Shape.of(layout), from, to);
+    return buffer;
+  }
+
+  private RowBuffer decode() {
     int width = width();
     boolean[] hasCodes = new boolean[width];
     boolean[] hasMarks = new boolean[width];
@@ -127,14 +136,15 @@ private final List<Part> parts = new ArrayList<>();
       }
     }
     batches.forEach(buffer::add);
-packs.forEach(buffer::add);
-    Sorting.sort(buffer, Shape.of(layout), from, to);
+    packs.forEach(buffer::add);
     return buffer;
   }
 
   /** The same as a batch, unless no row is left. */
   @Nullable Batch toBatch(long from, long to) {
-    try (RowBuffer rows = sort(from, to)) {
+    // A run gives just the wanted rows, sorted and folded.
+    boolean isSorted = runCount == 1 && batches.isEmpty() && packs.isEmpty();
+    try (RowBuffer rows = isSorted ? decode() : sort(from, to)) {
       return rows == null || rows.size() == 0 ? null : rows.toBatch();
     }
   }
@@ -146,8 +156,10 @@ packs.forEach(buffer::add);
     return batches.isEmpty() ? packs.getFirst().width() : batches.getFirst().width();
   }
 
-  private void add(Part part, int count) {
+  private void add(Run run, Part part, int count) {
     if (count > 0) {
+      runCount += run.equals(lastRun) ? 0 : 1;
+      lastRun = run;
       parts.add(part);
       rowCount += count;
     }

@@ -5,8 +5,8 @@ import java.util.function.Predicate;
 
 /**
  * Chooses which of a store's runs a merge copies as they are. That takes under a tenth of the time
- * of joining them. Runs are joined if that folds many rows, if reads gain as much, or once there are
- * many. So most rows are decoded only at every other level of merges.
+ * of joining them. Runs are joined if that folds many rows, if reads gain as much, or once there
+ * are many. So most rows are decoded only at every other level of merges.
  *
  * @param meetsOldest whether each retraction among the runs is sure to meet its row
  */

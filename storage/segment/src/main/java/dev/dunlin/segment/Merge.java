@@ -2,7 +2,6 @@ package dev.dunlin.segment;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -26,12 +25,11 @@ public final class Merge implements RunStream {
   /** Room for the index page that each run is at. */
   private static final long CACHE_BYTES_FOR_EACH_RUN = 32 << 10;
 
-
   private final SegmentManifest manifest;
   private final List<Segment> inputs;
 
   private final JoinPolicy joinPolicy;
-private final boolean isForGarbage;
+  private final boolean isForGarbage;
 
   /** The place in the manifest of the first segment after the inputs. */
   private final int firstLater;
@@ -48,7 +46,7 @@ private final boolean isForGarbage;
   private long @Nullable [] stores;
   private int storesBegun;
   private boolean joinsWideRows;
-private LongPredicate isRead = _ -> true;
+  private LongPredicate isRead = _ -> true;
 
   /** What is left to do for the last store that was begun. */
   private final Deque<Task> pending = new ArrayDeque<>();
@@ -117,7 +115,6 @@ private LongPredicate isRead = _ -> true;
     }
   }
 
-
   public Merge(
       SegmentManifest manifest,
       MergePolicy.Choice choice,
@@ -127,7 +124,7 @@ private LongPredicate isRead = _ -> true;
     this.manifest = manifest;
     inputs = manifest.segments().subList(choice.from(), choice.to());
     joinPolicy = new JoinPolicy(settings, choice.from() == 0 && choice.to() > 1);
-isForGarbage = choice.isForGarbage();
+    isForGarbage = choice.isForGarbage();
     firstLater = choice.to();
     this.isLive = isLive;
     this.shardHolds = shardHolds;
@@ -205,7 +202,9 @@ isForGarbage = choice.isForGarbage();
 
     Sources all = new Sources(layout, Long.MAX_VALUE, TimeRange.ALL, cutoffs, runs, List.of());
     Predicate<Run> isCopyable =
-        run -> hasOwnRows(run, layout) && (!cutoffs.mayTakeAnyOf(run) || (own.isEmpty() && mayKeepExpired(run)));
+        run ->
+            hasOwnRows(run, layout)
+                && (!cutoffs.mayTakeAnyOf(run) || (own.isEmpty() && mayKeepExpired(run)));
     List<Run> copied =
         runs.size() == 1 && isCopyable.test(runs.getFirst())
             ? runs
@@ -224,7 +223,8 @@ isForGarbage = choice.isForGarbage();
 
   private void writeCutoff(long store, Layout layout, Cutoff cutoff) {
     written.add(
-        new RunInfo(store, layout.withTime(cutoff.column()), 0, 0, 0, 0, 0, TimeRange.NONE, cutoff.time()));
+        new RunInfo(
+            store, layout.withTime(cutoff.column()), 0, 0, 0, 0, 0, TimeRange.NONE, cutoff.time()));
   }
 
   /** A merge for garbage must drop all that the policy has counted, or it would be due again. */
@@ -267,7 +267,6 @@ isForGarbage = choice.isForGarbage();
       }
     }
   }
-
 
   private void plan(long store, Sources sources) {
     List<Run> runs = sources.runs();

@@ -1,7 +1,5 @@
 package dev.dunlin.segment;
 
-import com.carrotsearch.hppc.LongObjectHashMap;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
@@ -33,7 +31,6 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
 
   /** In one segment. */
   static final int RUNS_OF_A_STORE_MAX = 64;
-
 
   /** A segment has at most this part of the rows that expire, unless it is small. */
   private static final int SLICES_MIN = 8;
@@ -69,7 +66,6 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
   public interface Alignment {
     boolean allows(int from, int to);
   }
-
 
   /** What the segments of a manifest have in them. */
   public static final class Weights {
@@ -220,7 +216,8 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
   }
 
   /** The window that writes least for each segment that it removes. */
-  private Optional<Choice> bySize(List<SegmentUsage> usages, IntPredicate isFree, Alignment windows) {
+  private Optional<Choice> bySize(
+      List<SegmentUsage> usages, IntPredicate isFree, Alignment windows) {
     Choice best = null;
     double bestCost = Double.MAX_VALUE;
     for (int from = 0; from < usages.size(); from++) {
@@ -243,7 +240,8 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
     double least =
         (double)
             Math.max(
-                garbageBytesMin, usages.stream().mapToLong(SegmentUsage::bytes).sum() / GARBAGE_PART_MIN);
+                garbageBytesMin,
+                usages.stream().mapToLong(SegmentUsage::bytes).sum() / GARBAGE_PART_MIN);
     for (int from = 0; from < usages.size(); from++) {
       double total = 0;
       double garbage = 0;
@@ -278,8 +276,7 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
     // A slice will soon have expired whole. Rows that came in no order of time have to be merged.
     boolean areInOrder =
         usages.stream().mapToLong(SegmentUsage::expiredBytes).sum() <= 2 * sliceBytesMax(usages);
-    return new Weights(usages.stream().map(usage -> areInOrder ? usage : usage.withExpiredAsDead()).toList());
+    return new Weights(
+        usages.stream().map(usage -> areInOrder ? usage : usage.withExpiredAsDead()).toList());
   }
-
-
 }

@@ -11,13 +11,26 @@ import java.util.function.LongPredicate;
 
 /** The manifest that an LSM tree reads, and the runs of it that have been needed. */
 final class OpenSegments {
-  /** A store's runs, oldest first. Some of {@code all} only record a cutoff. */
-  private record Stored(List<Run> all, List<Run> withRows, List<StoredCutoff> cutoffs) {}
+  /**
+   * A store's runs, oldest first. Some of {@code all} only record a cutoff.
+   *
+   * @param ends for each segment, the place in {@code all} after its runs
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Nobody changes or compares the array.
+  private record Stored(
+      int[] ends, List<Run> all, List<Run> withRows, List<StoredCutoff> cutoffs) {}
 
   private final LongPredicate shardHolds;
   private final PageCache cache;
   private final Map<Segment, IntObjectHashMap<Run>> opened = new HashMap<>();
-  private final LongObjectHashMap<Stored> byStore = new LongObjectHashMap<>();
+  private LongObjectHashMap<Stored> byStore = new LongObjectHashMap<>();
+
+  /** That of the manifest before, which has nearly the same segments. */
+  private LongObjectHashMap<Stored> formerByStore = new LongObjectHashMap<>();
+
+  /** Where each segment was in that one, or -1. */
+  private int[] formerPlaces = {};
+
   private SegmentManifest manifest = SegmentManifest.EMPTY;
 
   OpenSegments(LongPredicate shardHolds, PageCache cache) {
@@ -38,7 +51,9 @@ final class OpenSegments {
         runs.values().forEach((ObjectProcedure<Run>) Run::close);
       }
     }
-    byStore.clear();
+    formerByStore = byStore;
+    byStore = new LongObjectHashMap<>(formerByStore.size());
+    formerPlaces = next.segments().stream().mapToInt(manifest.segments()::indexOf).toArray();
     manifest.release().run();
     manifest = next;
   }
@@ -60,12 +75,23 @@ final class OpenSegments {
     Stored known = byStore.get(store);
     if (known == null) {
       List<Run> runs = new ArrayList<>();
-      for (Segment segment : manifest.segments()) {
-        segment.forEachRun(store, place -> runs.add(open(segment, place, runs)));
+      Stored former = formerByStore.remove(store);
+      int[] ends = new int[formerPlaces.length];
+      for (int at = 0; at < ends.length; at++) {
+        int was = formerPlaces[at];
+        if (former != null && was >= 0) {
+          for (int run = was == 0 ? 0 : former.ends()[was - 1]; run < former.ends()[was]; run++) {
+            runs.add(former.all().get(run));
+          }
+        } else {
+          Segment segment = manifest.segments().get(at);
+          segment.forEachRun(store, place -> runs.add(open(segment, place, runs)));
+        }
+        ends[at] = runs.size();
       }
       List<Run> withRows = new ArrayList<>(runs);
       withRows.removeIf(run -> run.info.rowCount() == 0);
-      known = new Stored(runs, withRows, StoredCutoff.among(runs));
+      known = new Stored(ends, runs, withRows, StoredCutoff.among(runs));
       byStore.put(store, known);
     }
     return known;

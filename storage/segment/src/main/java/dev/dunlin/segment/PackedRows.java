@@ -20,6 +20,7 @@ final class PackedRows {
   static final int BATCH_ROWS_MAX = 128;
 
   private static final int ROWS_MAX = 2048;
+
   /** Room is made for at least so many batches like the first. */
   private static final int BATCHES_MIN = 4;
 
@@ -39,7 +40,7 @@ final class PackedRows {
   private byte @Nullable [] marks;
   private final int capacity;
   private long markedColumns;
-private int size;
+  private int size;
 
   /**
    * For rows with the columns of these, which {@link #suits}. It never grows, but has room for half
@@ -88,7 +89,7 @@ private int size;
         if (own[row] != Marks.VALUE) {
           marks = marks == null ? new byte[capacity * width] : marks;
           marks[(size + row) * width + column] = own[row];
-markedColumns |= 1L << column;
+          markedColumns |= 1L << column;
         }
       }
     }
@@ -194,5 +195,4 @@ markedColumns |= 1L << column;
       longs[(size + row) * longWidth + place] = values[row];
     }
   }
-
 }

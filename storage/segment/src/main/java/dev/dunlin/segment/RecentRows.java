@@ -39,7 +39,7 @@ final class RecentRows {
       this.start = start;
       end = start;
       // Many stores take only one batch between two cuts.
-packed = start > 0 && PackedRows.suits(first) ? new PackedRows(first, start) : null;
+      packed = start > 0 && PackedRows.suits(first) ? new PackedRows(first, start) : null;
       batch = packed == null ? first : null;
     }
 

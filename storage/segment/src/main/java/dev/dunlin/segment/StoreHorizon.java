@@ -167,7 +167,8 @@ public final class StoreHorizon {
   private boolean record(long store, OfStore own, long epoch, Cutoff cutoff) {
     Cutoff placed = own.placed(cutoff);
     if (!placed.isNone()) {
-      tree.memtable(store, own.layout.withTime(placed.column()), epoch).discardBefore(placed.time());
+      tree.memtable(store, own.layout.withTime(placed.column()), epoch)
+          .discardBefore(placed.time());
     }
     return !placed.isNone();
   }

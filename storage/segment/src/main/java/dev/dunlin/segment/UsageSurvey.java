@@ -68,7 +68,7 @@ final class UsageSurvey {
           state.cutoff = cutoff;
         }
         long ownLength = runs.offset(place + 1) - runs.offset(place);
-double length = member.scale() * (double) ownLength;
+        double length = member.scale() * (double) ownLength;
         boolean hasBounds = !cutoff.isNone() && cutoff.column() == runs.timeColumn(place);
         double expiredShare = hasBounds ? runs.times(place).shareBefore(cutoff.time()) : 0;
         if (!state.isLive || expiredShare == 1) {

@@ -167,7 +167,8 @@ class LsmTreeTest {
             .map(rows -> Segment.inMemory(List.of(EncodedRun.of(1, layout, rows, settings))))
             .toList();
     SegmentManifest manifest = new SegmentManifest(10, segments, () -> {});
-    Merge merge = new Merge(manifest, new MergePolicy.Choice(0, 10), _ -> true, _ -> true, settings);
+    Merge merge =
+        new Merge(manifest, new MergePolicy.Choice(0, 10), _ -> true, _ -> true, settings);
     return Segment.inMemory(merge.readingOnly(_ -> isRead)).directory().size();
   }
 

@@ -23,7 +23,9 @@ final class MemorySegments {
       }
       // No answer may depend on this.
       boolean isRead = segments.size() % 2 == 0;
-      Segment merged = Segment.inMemory(new Merge(manifest, choice, isLive, holds, settings).readingOnly(_ -> isRead));
+      Segment merged =
+          Segment.inMemory(
+              new Merge(manifest, choice, isLive, holds, settings).readingOnly(_ -> isRead));
       writtenBytes += merged.length();
       segments.subList(choice.from(), choice.to()).clear();
       segments.add(choice.from(), merged);
