@@ -25,7 +25,8 @@ import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Restarts a twentieth of the nodes in each phase of a replace, under the usual clients and checks.
@@ -40,14 +41,15 @@ class ChurnTest {
   private static final ViewSpec SPEND = new ViewSpec(ViewShape.SPEND, 0, ViewSpec.LASTING);
   private static final ViewSpec PEAKS = new ViewSpec(ViewShape.PEAKS, 0, ViewSpec.LASTING);
 
-  @Test
-  void nodesRestartInEachPhaseOfAReplace() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void nodesRestartInEachPhaseOfAReplace(int nodesPerShard) {
     long first = Long.getLong("seed", 0);
     LongStream.range(first, first + Long.getLong("seeds", 2))
         .parallel()
         .forEach(seed -> {
           try {
-            new Play(seed).run();
+            new Play(seed, nodesPerShard).run();
           } catch (RuntimeException | AssertionError failure) {
             throw new AssertionError("seed " + seed + ": " + failure.getMessage(), failure);
           }
@@ -58,11 +60,12 @@ class ChurnTest {
     private final SplittableRandom random;
     private final Stage stage;
 
-    Play(long seed) {
+    Play(long seed, int nodesPerShard) {
       random = new SplittableRandom(seed);
+      Layout layout = Layout.draw(NODES, random).withBuilds(BuildSettings.slow(8));
       stage =
           new Stage(
-              Layout.draw(NODES, random).withBuilds(BuildSettings.slow(8)),
+              nodesPerShard == 1 ? layout : layout.withNodesPerShard(nodesPerShard),
               Workload.Mix.LIGHT,
               random.split(),
               Optional.empty());

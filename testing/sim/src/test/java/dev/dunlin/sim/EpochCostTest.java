@@ -22,8 +22,12 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Counts what an epoch costs each node of a large cluster in which every node takes writes. */
+@ParameterizedClass
+@CsvSource({"1, 60", "3, 22"})
 class EpochCostTest {
   private static final int NODES = Integer.getInteger("nodes", 216);
 
@@ -34,29 +38,51 @@ class EpochCostTest {
   private static final long WRITE_PAUSE_MICROS = 40_000;
   private static final int EPOCHS = 6;
 
+  /**
+   * Three exchanges deep. With {@code -Dview=true} the counts are printed, and exceed the bounds.
+   */
+  private static final String VIEW =
+      """
+      CREATE MATERIALIZED VIEW v AS SELECT m % 50 AS c, count(*) FROM (SELECT n % 500 AS b, sum(a) AS m
+      FROM (SELECT id % 5000 AS a, max(id) AS n FROM t GROUP BY 1) x GROUP BY 1) y GROUP BY 1\
+      """;
+
   private final Delay wire = new Delay(2_000, 1000, 10_000);
-  private final Console console =
-      new Console(
-          new Layout(
-              NODES,
-              GRID_WIDTH,
-              1,
-              1,
-              false,
-              Settings.DEFAULT.withEpochMillis(150),
-              new Delay(50, 1000, 1_000),
-              wire,
-              wire,
-              Integer.MAX_VALUE),
-          new SplittableRandom(1));
-  private final Cluster cluster = console.cluster;
-  private final Database first = cluster.processes().getFirst().database();
   private final List<CompletableFuture<Database.Saved>> answers = new ArrayList<>();
+  private final Console console;
+  private final Cluster cluster;
+  private final Database first;
+  private final int nodesPerShard;
+  private final int messagesMax;
+
+  EpochCostTest(int nodesPerShard, int messagesMax) {
+    this.nodesPerShard = nodesPerShard;
+    this.messagesMax = messagesMax;
+    Layout layout =
+        new Layout(
+            NODES,
+            GRID_WIDTH,
+            1,
+            1,
+            false,
+            Settings.DEFAULT.withEpochMillis(150),
+            new Delay(50, 1000, 1_000),
+            wire,
+            wire,
+            Integer.MAX_VALUE,
+            nodesPerShard);
+    console = new Console(layout, new SplittableRandom(1));
+    cluster = console.cluster;
+    first = cluster.processes().getFirst().database();
+  }
 
   @Test
   void messagesRecordsAndSyncsDoNotGrowWithTheWrites() {
     Checker checker = new Checker(cluster);
     console.define(first, "CREATE TABLE t (id BIGINT PRIMARY KEY)");
+    if (Boolean.getBoolean("view")) {
+      console.define(first, VIEW);
+    }
     writeFor(3);
 
     Traffic traffic = cluster.network().startCounting();
@@ -66,19 +92,21 @@ class EpochCostTest {
     double nodeEpochs = (double) NODES * (double) writeFor(EPOCHS);
     double rows = (double) (WRITE_ROWS * (answers.size() - writesBefore)) / nodeEpochs;
     double messages = traffic.mean().messages() / 2 * NODES / nodeEpochs;
+    double frames = (double) traffic.frameCount() / nodeEpochs;
     double records = (double) (checker.inputRecordCount() - recordsBefore) / 3 / nodeEpochs;
     double syncs = (double) (syncCount() - syncsBefore) / nodeEpochs;
     System.out.printf(
         Locale.ROOT,
-        "for each node and epoch: %.0f rows, %.1f messages sent, %.2f records, %.1f syncs%n",
+        "for each node and epoch: %.0f rows, %.1f messages sent in %.1f frames, %.2f records, %.1f syncs%n",
         rows,
         messages,
+        frames,
         records,
         syncs);
 
     assertThat(rows).isGreaterThan(50);
-    assertThat(messages).isLessThan(60);
-    assertThat(records).isLessThan(1.5);
+    assertThat(messages).isLessThan(messagesMax);
+    assertThat(records).isLessThan(1.5 / nodesPerShard);
     assertThat(syncs).isLessThan(4);
     assertThat(console.outcomes(answers)).containsOnly(Console.DONE);
     assertThat(console.read(first, "SELECT count(*) FROM t", false).rows().column(0).cell(0))

@@ -150,7 +150,7 @@ public final class Network {
     check(!to.equals(from.machine()), "a node sent a message to itself");
     scheduler.trace(Arrays.hashCode(message));
     if (traffic != null) {
-      traffic.count(from.machine(), to, message.length);
+      traffic.count(from.machine(), to, message, scheduler.nowMicros());
     }
     if (recorded.size() < RECORDED_MAX) {
       recorded.add(new Recorded(from.machine(), to, new Bytes(message)));

@@ -1,5 +1,6 @@
 package dev.dunlin.sim.world;
 
+import dev.dunlin.engine.TrafficClass;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -20,7 +21,17 @@ public final class Traffic {
     long bytes;
   }
 
+  private record Way(Machine from, Machine to, TrafficClass lane) {}
+
   private final Map<Machine, Tally> tallies = new HashMap<>();
+  private final Set<Way> waysOfTask = new HashSet<>();
+  private long taskMicros;
+  private long frameCount;
+
+  /** A frame is what one task sends on one connection. A real node may join several tasks' too. */
+  public long frameCount() {
+    return frameCount;
+  }
 
   public Load mean() {
     return new Load(
@@ -37,9 +48,14 @@ public final class Traffic {
         (double) tallies.values().stream().mapToLong(each -> each.bytes).max().orElse(0));
   }
 
-  void count(Machine from, Machine to, int bytes) {
-    countAt(from, to, bytes);
-    countAt(to, from, bytes);
+  void count(Machine from, Machine to, byte[] message, long nowMicros) {
+    countAt(from, to, message.length);
+    countAt(to, from, message.length);
+    if (nowMicros != taskMicros) {
+      taskMicros = nowMicros;
+      waysOfTask.clear();
+    }
+    frameCount += waysOfTask.add(new Way(from, to, TrafficClass.of(message))) ? 1 : 0;
   }
 
   private void countAt(Machine machine, Machine peer, int bytes) {

@@ -1,0 +1,157 @@
+package dev.dunlin.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Hashing;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.engine.Settings;
+import dev.dunlin.engine.TrafficClass;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.overlay.Hosts;
+import dev.dunlin.overlay.Ring;
+import dev.dunlin.overlay.Roster;
+import dev.dunlin.overlay.Shard;
+import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.sim.world.Cluster;
+import dev.dunlin.sim.world.Delay;
+import dev.dunlin.sim.world.Layout;
+import dev.dunlin.sim.world.Machine;
+import dev.dunlin.sim.world.Network;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Sixteen nodes with five shards. Ten of the eleven guests keep a replica, and one is spare. */
+class GuestsTest {
+  private static final long SECOND = 1_000_000;
+  private static final int NODES = 16;
+
+  private final Delay quick = new Delay(500, 1000, 10_000);
+  private final Console console =
+      new Console(
+          new Layout(NODES, 2, 1, 2, false, Settings.DEFAULT, quick, quick, quick, 100, 3),
+          new SplittableRandom(1));
+  private final Cluster cluster = console.cluster;
+  private final Roster roster = cluster.rosters().newest();
+  private final List<Machine> owners =
+      roster.shards().stream().map(shard -> cluster.machine(roster, shard.owner())).toList();
+  private final Machine spare =
+      Hosts.of(roster).byGuest().keySet().stream()
+          .filter(node -> roster.shards().stream().noneMatch(shard -> shard.group().contains(node)))
+          .map(node -> cluster.machine(roster, node))
+          .findFirst()
+          .orElseThrow();
+  private long rowCount;
+
+  GuestsTest() {
+    console.define(on(spare), "CREATE TABLE t (id BIGINT PRIMARY KEY)");
+  }
+
+  /** No log waits for the spare, so only its host's wait for its agreement can ensure this. */
+  @Test
+  void aGuestThatHearsLateMissesNoDefinitionAndNoSavedWrite() {
+    Database owner = on(owners.getFirst());
+    Network.Loss late = new Network.Loss(spare, GuestsTest::isData);
+    cluster.network().begin(late);
+    CompletableFuture<?> defined =
+        console.startDefine(owner, "CREATE TABLE u (id INT PRIMARY KEY)");
+    List<CompletableFuture<Database.Saved>> writes = putFor(owners.getFirst(), SECOND);
+    long saved = writes.stream().filter(CompletableFuture::isDone).count();
+    CompletableFuture<Database.Answer> read = console.startRead(on(spare), "SELECT * FROM t", 0);
+
+    assertThat(defined.isDone()).isEqualTo(on(spare).catalog().find("u").isPresent());
+    cluster.network().end(late);
+    assertThat((long) console.await(read).rows().size()).isGreaterThanOrEqualTo(saved);
+    console.await(defined);
+    assertThat(on(spare).catalog().find("u")).isPresent();
+  }
+
+  /**
+   * The other guests have agreed to the epoch before the cut, and the only row is for a shard whose
+   * replicas are all on this side. So the round of the write route ends.
+   */
+  @Test
+  void allOwnersTogetherAreAMinorityAndAcknowledgeNothing() {
+    assertThat(console.outcomes(putFor(spare, SECOND))).containsOnly(Console.DONE);
+    console.scheduler.runFor(SECOND / 4);
+    Network.Loss late = new Network.Loss(spare, GuestsTest::isData);
+    cluster.network().begin(late);
+    var _ = console.startRead(on(owners.getFirst()), "SELECT * FROM t", 0);
+    console.scheduler.runFor(SECOND / 10);
+
+    long hash = Hashing.hash(List.of(new LongColumn(new long[] {rowCount})), 1)[0];
+    Shard home = roster.shards().get(new Ring(roster).indexOf(hash));
+    Set<Machine> minority = new LinkedHashSet<>(owners);
+    minority.add(spare);
+    home.group().forEach(node -> minority.add(cluster.machine(roster, node)));
+    cluster.network().block(new Network.Split(minority));
+    CompletableFuture<Database.Saved> write = put(spare);
+    cluster.network().end(late);
+
+    assertThat(console.outcome(write)).isNotEqualTo(Console.DONE);
+  }
+
+  @Test
+  void guestsCountAmongTheClocksAndInReportsOfAllNodes() {
+    console.scheduler.runFor(3 * SECOND);
+
+    assertThat(Instant.EPOCH.plus(on(spare).clockMicros(), ChronoUnit.MICROS))
+        .isBetween(cluster.calendar().minusSeconds(5), cluster.calendar());
+    assertThat(console.await(on(spare).notes())).hasSize(NODES);
+  }
+
+  @Test
+  void theStandbyTakesOverAndTheOwnerReturnsAsAGuest() {
+    Shard shard = roster.shards().getFirst();
+    Machine victim = owners.getFirst();
+    // Several checkpoints, so that nobody has the first barriers any more.
+    List<CompletableFuture<Database.Saved>> writes = putFor(spare, 12 * SECOND);
+
+    cluster.stop(victim, Cluster.Ending.KILL);
+    long killedAt = console.scheduler.nowMicros();
+    console.await(put(spare));
+    assertThat(console.countRows(on(spare), "SELECT * FROM t")).isEqualTo(rowCount);
+    // This is simulated time. It counts the protocols' waits, and not the replay's work.
+    assertThat(console.scheduler.nowMicros() - killedAt).isLessThan(3 * SECOND / 2);
+    assertThat(console.outcomes(writes)).containsOnly(Console.DONE);
+
+    cluster.start(victim);
+    console.awaitUntil(cluster::isHealthy);
+    assertThat(shard.standby()).contains(cluster.rosters().newest().shards().getFirst().owner());
+    console.await(put(victim));
+    assertThat(console.countRows(on(victim), "SELECT * FROM t")).isEqualTo(rowCount);
+  }
+
+  private List<CompletableFuture<Database.Saved>> putFor(Machine machine, long micros) {
+    List<CompletableFuture<Database.Saved>> answers = new ArrayList<>();
+    for (long passed = 0; passed < micros; passed += 7_000) {
+      answers.add(put(machine));
+      console.scheduler.runFor(7_000);
+    }
+    return answers;
+  }
+
+  private CompletableFuture<Database.Saved> put(Machine machine) {
+    Relation.Table table = (Relation.Table) on(machine).catalog().find("t").orElseThrow();
+    Batch row = Batch.inserts(List.of(new LongColumn(new long[] {rowCount++})), 1);
+    return on(machine)
+        .write(new Database.Write(Optional.empty(), table, new Mutation.Put(row), false));
+  }
+
+  private static boolean isData(byte[] message) {
+    return TrafficClass.of(message) == TrafficClass.DATA;
+  }
+
+  private static Database on(Machine machine) {
+    return machine.process().orElseThrow().database();
+  }
+}
