@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * A batch is immutable. A row may appear more than once: its weights add up.
  */
 public final class Batch {
-  private static final int TWIN_DISTANCE_MAX = 4;
 
   /** An array, because a call on a list of any of five classes is never inlined. */
   private final Column[] columns;
@@ -70,12 +69,10 @@ public final class Batch {
     Column[] slices = new Column[all.length];
     Column[] columns = new Column[all[0].width()];
     for (int c = 0; c < columns.length; c++) {
-      int twin = all[0].earlierTwin(c);
       for (int part = 0; part < all.length; part++) {
         slices[part] = all[part].columns[c];
-        twin = slices[part].equals(all[part].columns[twin]) ? twin : c;
       }
-      columns[c] = twin < c ? columns[twin] : Column.concat(slices);
+      columns[c] = Column.concat(slices);
     }
     for (int part = 0; part < all.length; part++) {
       slices[part] = new LongColumn(all[part].weights);
@@ -127,25 +124,16 @@ public final class Batch {
     return new Batch(others, weights);
   }
 
-  /** The rows at {@code rows[from]} up to {@code rows[to - 1]}. */
+  /**
+   * The rows at {@code rows[from]} up to {@code rows[to - 1]}. Each column gets new arrays, which
+   * the caller may change until it shares the batch.
+   */
   public Batch gather(int[] rows, int from, int to) {
     Column[] picked = new Column[columns.length];
     for (int c = 0; c < picked.length; c++) {
-      int twin = earlierTwin(c);
-      picked[c] = twin < c ? picked[twin] : columns[c].gather(rows, from, to);
+      picked[c] = columns[c].gather(rows, from, to);
     }
     return new Batch(picked, LongColumn.gather(weights, rows, from, to));
-  }
-
-  /** A column shortly before this one that is the same object, or else the column itself. */
-  @SuppressWarnings("ReferenceEquality") // It only saves a copy.
-  private int earlierTwin(int column) {
-    for (int other = Math.max(0, column - TWIN_DISTANCE_MAX); other < column; other++) {
-      if (columns[other] == columns[column]) {
-        return other;
-      }
-    }
-    return column;
   }
 
   /** The rows from {@code from} up to {@code to - 1}. */

@@ -10,6 +10,14 @@ import org.junit.jupiter.api.Test;
 
 class BatchTest {
   @Test
+  void gatheredColumnsShareNoArrayEvenIfTheirSourcesDo() {
+    Column zeros = new LongColumn(new long[1]);
+    Batch copy = Batch.inserts(List.of(zeros, zeros), 1).gather(new int[] {0}, 0, 1);
+    ((LongColumn) copy.column(0)).values()[0] = 7;
+    assertThat(copy.row(0)).containsExactly(7L, 0L);
+  }
+
+  @Test
   void bucketsHoldEachRowOnceInItsFirstOrder() {
     for (int seed = 0; seed < RandomBatches.SEEDS; seed++) {
       Random random = new Random(seed);
