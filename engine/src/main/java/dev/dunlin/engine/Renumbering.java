@@ -20,13 +20,14 @@ final class Renumbering {
    * a routing term give the same answer.
    */
   static boolean isDue(Roster roster, Numbering numbering) {
-    long lastRevival =
-        roster.descent().revivals().stream()
-            .mapToLong(Descent.Revival::roster)
-            .filter(number -> number <= roster.routing())
-            .max()
-            .orElse(roster.descent().since());
-    return numbering.roster() < Math.max(lastRevival, roster.histories().firstRoster());
+    long lastRevival = -1;
+    for (Descent.Revival revival : roster.descent().revivals()) {
+      if (revival.roster() <= roster.routing()) {
+        lastRevival = Math.max(lastRevival, revival.roster());
+      }
+    }
+    long since = lastRevival < 0 ? roster.descent().since() : lastRevival;
+    return numbering.roster() < Math.max(since, roster.histories().firstRoster());
   }
 
   static Command.Renumber notice(

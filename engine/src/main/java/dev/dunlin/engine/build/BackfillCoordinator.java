@@ -138,11 +138,13 @@ public final class BackfillCoordinator {
   /** This waits for no survey, since the shard's epoch may be long in finishing. */
   private void answerOverruns() {
     Set<Overrun> overruns = new LinkedHashSet<>();
-    localShards.ownedWorkers().forEach(worker -> overruns.addAll(worker.admin().overruns()));
-    overruns.stream()
-        .filter(overrun -> !answered.contains(overrun))
-        .map(ViewLimits::after)
-        .forEach(log);
+    for (ShardWorker worker : localShards.ownedWorkers()) {
+      for (Overrun overrun : worker.admin().overruns()) {
+        if (overruns.add(overrun) && !answered.contains(overrun)) {
+          log.accept(ViewLimits.after(overrun));
+        }
+      }
+    }
     answered = overruns;
   }
 

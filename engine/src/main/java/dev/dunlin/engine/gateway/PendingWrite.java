@@ -120,6 +120,9 @@ final class PendingWrite {
   /** Whether one row could be rejected and another saved, or its shards must agree on an epoch. */
   final boolean needsTrial;
 
+  private final int rowCount;
+  private final List<RelationId> tables = new ArrayList<>(1);
+  private final boolean mayOverwrite;
   private final Caller caller;
   private final GatewayContext gatewayContext;
 
@@ -190,7 +193,20 @@ final class PendingWrite {
     this.onlyDeletes = onlyDeletes;
     this.result = result;
     this.gatewayContext = gatewayContext;
-    splits.forEach(split -> tallies.put(split.id(), new Tally(split)));
+    int rows = 0;
+    boolean overwrites = false;
+    boolean hasRowsToTry = false;
+    for (SplitWrite split : splits) {
+      tallies.put(split.id(), new Tally(split));
+      tables.add(split.request().table().id());
+      rows += split.hashes().size();
+      overwrites |= split.mayOverwrite();
+      hasRowsToTry |=
+          split.slowCheck().isPresent()
+              || split.needsTrial(gatewayContext.clockMicros, gatewayContext.horizons);
+    }
+    rowCount = rows;
+    mayOverwrite = overwrites;
     wantsWhole =
         terms.naming().isPresent()
             || terms.definition().isPresent()
@@ -198,14 +214,7 @@ final class PendingWrite {
             || (terms.stage().isEmpty()
                 && hasSeveralPieces()
                 && splits.stream().allMatch(split -> split.request().inOneEpoch()));
-    needsTrial =
-        terms.isTrial()
-            || terms.holder().isPresent()
-            || splits.stream().anyMatch(split -> split.slowCheck().isPresent())
-            || wantsWhole
-            || splits.stream()
-                .anyMatch(
-                    split -> split.needsTrial(gatewayContext.clockMicros, gatewayContext.horizons));
+    needsTrial = terms.isTrial() || terms.holder().isPresent() || wantsWhole || hasRowsToTry;
     Ring ring = gatewayContext.place().ring();
     isUncut =
         !needsTrial
@@ -333,11 +342,11 @@ final class PendingWrite {
   }
 
   int rowCount() {
-    return splits.stream().mapToInt(split -> split.hashes().size()).sum();
+    return rowCount;
   }
 
   List<RelationId> tables() {
-    return splits.stream().map(split -> split.request().table().id()).toList();
+    return tables;
   }
 
   /** Whether some of it may be saved, or may yet be. */
@@ -380,7 +389,6 @@ final class PendingWrite {
    * tells how long it lay in the socket of a node that stalled.
    */
   boolean isOrphan(boolean hasWaited) {
-    boolean mayOverwrite = splits.stream().anyMatch(SplitWrite::mayOverwrite);
     if (mayBeLogged && !mayOverwrite) {
       return false;
     }
@@ -412,7 +420,9 @@ final class PendingWrite {
 
   /** They are committed, or no shard would have told of them. */
   List<RelationId> stagesOfEarlierTries() {
-    return stagesMet.stream().filter(stage -> !terms.stage().equals(Optional.of(stage))).toList();
+    List<RelationId> stages = new ArrayList<>(stagesMet);
+    terms.stage().ifPresent(stages::remove);
+    return stages;
   }
 
   private boolean hasSavedRows() {
@@ -449,13 +459,12 @@ final class PendingWrite {
 
   private Database.Saved saved() {
     Numbering numbering = gatewayContext.numbering();
-    List<Database.Saved> each =
-        tallies.values().stream().map(tally -> tally.saved(numbering)).toList();
-    return each.size() == 1
-        ? each.getFirst()
-        : new Database.Saved(
+    if (tallies.size() == 1) {
+      return tallies.values().iterator().next().saved(numbering);
+    }
+    return new Database.Saved(
             numbering.versionOf(wonEpoch),
-            each.stream().mapToLong(Database.Saved::rowCount).sum(),
+            tallies.values().stream().mapToLong(tally -> tally.saved(numbering).rowCount()).sum(),
             new LongColumn(new long[0]),
             Batch.empty(List.of()));
   }

@@ -113,6 +113,18 @@ final class Tally {
         AddedColumns.fit(rows.withColumns(Lists.concat(ids, rows.columns())), table), table);
   }
 
+  /** Nearly every row has the position of the row before it. */
+  private LongColumn versions(Numbering numbering) {
+    long[] versions = new long[positions.length];
+    for (int row = 0; row < positions.length; row++) {
+      versions[row] =
+          row > 0 && positions[row] == positions[row - 1]
+              ? versions[row - 1]
+              : numbering.versionOf(positions[row]);
+    }
+    return new LongColumn(versions);
+  }
+
   Database.Saved saved(Numbering numbering) {
     Relation.Table table = split.request().table();
     split
@@ -121,7 +133,7 @@ final class Tally {
     return new Database.Saved(
         numbering.versionOf(hasSavedRows ? version : idleVersion),
         rowCount,
-        new LongColumn(Arrays.stream(positions).map(numbering::versionOf).toArray()),
+        versions(numbering),
         returned.isEmpty()
             ? RowIds.hide(Batch.empty(table.types()), table)
             : inOrder(Batch.concat(returned)));

@@ -43,6 +43,7 @@ public record TableDates(
    */
   public boolean isForExpiry(long epoch) {
     return epoch % EXPIRY_PERIOD_EPOCHS == 0
+        && (hasRetention() || !ended.isEmpty())
         && (retainedFrom.values().stream().anyMatch(from -> from < epoch)
             || ended.stream().anyMatch(past -> past.from() < epoch && epoch < past.until()));
   }

@@ -35,6 +35,9 @@ public final class EpochDates {
 
     /** The last epoch that is known to have closed by a time, or 0. */
     public long lastClosedBy(long micros) {
+      if (all.isEmpty() || micros < all.getFirst().micros()) {
+        return 0;
+      }
       int place =
           Collections.binarySearch(
               all, new Dated(0, micros), Comparator.comparingLong(Dated::micros));
