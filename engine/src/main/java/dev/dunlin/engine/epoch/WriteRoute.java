@@ -56,6 +56,9 @@ public final class WriteRoute {
     /** Whether to ask, in a barrier, that the next epoch have a round. */
     boolean requestRoute();
 
+    /** Takes in the writes that came without waking the event loop. Call just before a round. */
+    void admitArrivals();
+
     /** How many writes wait for a round. */
     int waitingCount();
 
@@ -132,6 +135,7 @@ public final class WriteRoute {
   }
 
   void send(long epoch, Catalog catalog) {
+    writers.admitArrivals();
     sentEpoch = epoch;
     unanswered.add(epoch);
     List<Section> sections = writers.take(epoch, catalog);

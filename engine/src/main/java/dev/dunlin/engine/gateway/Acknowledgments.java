@@ -47,7 +47,7 @@ final class Acknowledgments {
             answer.completeExceptionally(Futures.errorOf(failure));
           }
         });
-    gatewayContext.eventLoop.execute(() -> {
+    gatewayContext.arrivals.follow(() -> {
       Held<T> write = new Held<>(saving, answer, gatewayContext.nowMillis());
       if (!leaves(write)) {
         held.add(write);

@@ -42,6 +42,7 @@ final class GatewayContext {
   record Standstill(Cluster cluster, long version) {}
 
   final Loop eventLoop;
+  final Arrivals arrivals;
   final Executor queries;
   final Memory memory;
   private final Environment environment;
@@ -81,6 +82,7 @@ final class GatewayContext {
 
   GatewayContext(Environment environment) {
     eventLoop = environment.eventLoop();
+    arrivals = new Arrivals(eventLoop);
     queries = environment.queries();
     memory = environment.memory();
     encoding = memory.requests().newAccount();

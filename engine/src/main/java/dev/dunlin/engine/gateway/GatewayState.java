@@ -64,13 +64,17 @@ final class GatewayState {
   }
 
   void startIn(Tenure sentIn, CompletableFuture<?> result, Runnable start) {
-    context.eventLoop.execute(() -> {
+    startIn(sentIn, result, start, false);
+  }
+
+  void startIn(Tenure sentIn, CompletableFuture<?> result, Runnable start, boolean mayWaitForRound) {
+    context.arrivals.add(() -> {
       if (sentIn.lastsInto(reviewTenure())) {
         start.run();
       } else {
         result.completeExceptionally(GatewayContext.wasOut());
       }
-    });
+    }, mayWaitForRound);
   }
 
   /**

@@ -104,6 +104,7 @@ final class WriteBatcher implements WriteRoute.Writers {
     }
     waiting.add(write);
     waitingBytes += write.bytes;
+    tellArrivals();
     return true;
   }
 
@@ -111,6 +112,7 @@ final class WriteBatcher implements WriteRoute.Writers {
   boolean withdraw(PendingWrite write) {
     if (waiting.remove(write)) {
       waitingBytes -= write.bytes;
+      tellArrivals();
       return true;
     }
     Long epoch = sentIn.remove(write);
@@ -142,6 +144,11 @@ final class WriteBatcher implements WriteRoute.Writers {
   }
 
   @Override
+  public void admitArrivals() {
+    context.arrivals.runAll();
+  }
+
+  @Override
   public int waitingCount() {
     return waiting.size();
   }
@@ -159,6 +166,7 @@ final class WriteBatcher implements WriteRoute.Writers {
     List<PendingWrite> round = List.copyOf(waiting);
     waiting.clear();
     waitingBytes = 0;
+    tellArrivals();
     rounds.put(epoch, round);
     round.forEach(write -> sentIn.put(write, epoch));
     return toSections(round);
@@ -184,6 +192,11 @@ final class WriteBatcher implements WriteRoute.Writers {
         listener.answered(write, epoch, byTicket.getOrDefault((long) ticket, Map.of()));
       }
     }
+  }
+
+  /** The pace tells a lone write from several, so the event loop must hear of two at once. */
+  private void tellArrivals() {
+    context.arrivals.setRoundDue(waiting.size() > 1);
   }
 
   /** Relays join the rows of one table, so all gateways must send them with the same columns. */

@@ -73,7 +73,8 @@ final class WriteRequests {
     CompletableFuture<Saved> settled = new CompletableFuture<>();
     PendingWrite pending =
         new PendingWrite(List.of(split), terms, onlyDeletes, caller, gatewayContext, settled);
-    state.startIn(caller.tenure(), settled, () -> writes.start(pending));
+    boolean mayWait = pending.isUncut() && pending.bytes <= Arrivals.WRITE_BYTES_MAX;
+    state.startIn(caller.tenure(), settled, () -> writes.start(pending), mayWait);
     return settled.thenCompose(saved -> {
       CompletableFuture<Saved> shown = CompletableFuture.completedFuture(saved);
       for (RelationId stage : pending.stagesOfEarlierTries()) {

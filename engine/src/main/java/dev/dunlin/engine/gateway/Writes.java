@@ -199,6 +199,7 @@ final class Writes {
   }
 
   void tick() {
+    gatewayContext.arrivals.runAll();
     registrations.tick();
     Cluster cluster = gatewayContext.cluster();
     long now = gatewayContext.nowMillis();

@@ -230,6 +230,11 @@ public final class Host implements Gateways {
 
   /** A busy guest is taken to have as many as in the last epoch. */
   @Override
+  public void admitArrivals() {
+    ownWriters.admitArrivals();
+  }
+
+  @Override
   public int waitingCount() {
     int count = ownWriters.waitingCount();
     for (Guest guest : guests) {

@@ -184,9 +184,10 @@ public final class HostedCluster implements Cluster {
     long epoch = close.epoch();
     long current = catalogHistory.current();
     check(epoch == current, "a guest was asked to close epoch %d in epoch %d", epoch, current);
+    WriteRoute.Writers writers = gateway.writers();
+    writers.admitArrivals();
     firstReadyEpoch = Math.min(firstReadyEpoch, epoch);
     readyEpoch = epoch;
-    WriteRoute.Writers writers = gateway.writers();
     int writeCount = writers.waitingCount();
     ToHost.Ready ready =
         new ToHost.Ready(
