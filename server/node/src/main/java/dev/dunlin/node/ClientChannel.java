@@ -1,5 +1,7 @@
 package dev.dunlin.node;
 
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.CompletableFuture;
 import dev.dunlin.engine.api.Caller;
 import dev.dunlin.membership.Tenure;
 import dev.dunlin.serve.ClientConnection;
@@ -55,6 +57,7 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
   private final PendingConnections pendingConnections;
   private final Tenure tenure;
   private final UnreadInput unread;
+  private final Output unbuffered = new Output();
   private final Buffer output = new Buffer();
 
   /**
@@ -109,6 +112,16 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
   @Override
   public OutputStream output() {
     return output;
+  }
+
+  @Override
+  public void startFlush() throws IOException {
+    unbuffered.leavesCopy = true;
+    try {
+      output.flush();
+    } finally {
+      unbuffered.leavesCopy = false;
+    }
   }
 
   @Override
@@ -304,10 +317,10 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
    * It takes its memory only once the client is admitted. Until then each write goes straight out.
    */
   private final class Buffer extends OutputStream {
-    private volatile OutputStream target = new Output();
+    private volatile OutputStream target = unbuffered;
 
     void begin() {
-      target = new BufferedOutputStream(new Output(), OUTPUT_BUFFER_BYTES);
+      target = new BufferedOutputStream(unbuffered, OUTPUT_BUFFER_BYTES);
     }
 
     @Override
@@ -326,7 +339,11 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
     }
   }
 
+  /** For one writer at a time. */
   private final class Output extends OutputStream {
+    private boolean leavesCopy;
+    private CompletableFuture<Boolean> lastWrite = CompletableFuture.completedFuture(true);
+
     @Override
     public void write(int value) throws IOException {
       write(new byte[] {(byte) value}, 0, 1);
@@ -336,24 +353,45 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
     public void write(byte[] bytes, int from, int length) throws IOException {
       for (int at = 0; at < length; at += WRITE_BYTES_MAX) {
         int count = Math.min(WRITE_BYTES_MAX, length - at);
-        // Its listener must run even if the loop has stopped.
-        ChannelPromise written =
-            new DefaultChannelPromise(channel, ImmediateEventExecutor.INSTANCE);
-        // The future's own await is a monitor's wait.
-        CountDownLatch done = new CountDownLatch(1);
-        written.addListener(_ -> done.countDown());
-        channel.writeAndFlush(Unpooled.wrappedBuffer(bytes, from + at, count), written);
-        try {
-          done.await();
-          if (!written.isSuccess()) {
-            throw new IOException("the connection has ended", written.cause());
-          }
-        } catch (InterruptedException _) {
-          // The loop may still read these bytes, which the caller is now free to change.
-          ClientChannel.this.close();
-          throw interrupted();
+        awaitLastWrite();
+        if (leavesCopy) {
+          send(Unpooled.copiedBuffer(bytes, from + at, count));
+        } else {
+          send(Unpooled.wrappedBuffer(bytes, from + at, count));
+          awaitLastWrite();
         }
       }
+    }
+
+    @Override
+    public void flush() throws IOException {
+      if (!leavesCopy) {
+        awaitLastWrite();
+      }
+    }
+
+    private void awaitLastWrite() throws IOException {
+      try {
+        lastWrite.get();
+      } catch (ExecutionException failed) {
+        throw new IOException("the connection has ended", failed);
+      } catch (InterruptedException _) {
+        // The loop may still read these bytes, which the caller is now free to change.
+        ClientChannel.this.close();
+        throw interrupted();
+      }
+    }
+
+    private void send(ByteBuf bytes) {
+      // Its listener must run even if the loop has stopped.
+      ChannelPromise written = new DefaultChannelPromise(channel, ImmediateEventExecutor.INSTANCE);
+      // The promise's own await is a monitor's wait.
+      CompletableFuture<Boolean> done = new CompletableFuture<>();
+      written.addListener(_ -> {
+        var _ = written.isSuccess() ? done.complete(true) : done.completeExceptionally(written.cause());
+      });
+      lastWrite = done;
+      channel.writeAndFlush(bytes, written);
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.dunlin.serve;
 
+import java.io.IOException;
 import dev.dunlin.engine.api.Caller;
 import dev.dunlin.membership.Tenure;
 import java.io.Closeable;
@@ -16,6 +17,14 @@ public interface ClientConnection extends Closeable {
   InputStream input();
 
   OutputStream output();
+
+  /**
+   * Flushes the output, but need not wait until the socket has taken it, which would cost the
+   * caller a wake-up. A close may drop those bytes, unless a flush has come between.
+   */
+  default void startFlush() throws IOException {
+    output().flush();
+  }
 
   default InetAddress host() {
     return InetAddress.getLoopbackAddress();

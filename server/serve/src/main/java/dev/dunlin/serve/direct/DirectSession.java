@@ -112,7 +112,7 @@ public final class DirectSession {
     this.isOutdated = isOutdated;
     this.principal = principal;
     this.connection = connection;
-    outbox = new Outbox(connection.output());
+    outbox = new Outbox(connection);
     feeds = new Feeds(database, principal, outbox);
     confirmations = new Confirmations(database);
     backupCalls = new BackupCalls(database, principal, memory);

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.direct;
 
+import dev.dunlin.serve.ClientConnection;
 import dev.dunlin.client.protocol.Frames;
 import dev.dunlin.client.protocol.Response;
 import java.io.IOException;
@@ -18,10 +19,12 @@ final class Outbox {
   }
 
   private final BlockingQueue<Task> tasks = new LinkedBlockingQueue<>();
+  private final ClientConnection connection;
   private final OutputStream out;
 
-  Outbox(OutputStream out) {
-    this.out = out;
+  Outbox(ClientConnection connection) {
+    this.connection = connection;
+    out = connection.output();
   }
 
   /** Any thread may call. */
@@ -33,7 +36,7 @@ final class Outbox {
   void run() throws IOException, InterruptedException {
     while (true) {
       if (tasks.isEmpty()) {
-        out.flush();
+        connection.startFlush();
       }
       tasks.take().run();
     }
