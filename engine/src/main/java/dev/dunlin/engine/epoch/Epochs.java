@@ -80,7 +80,7 @@ public final class Epochs {
       Ring ring,
       LocalShards localShards,
       InputLog log,
-      ShardWorker.ExchangeSender exchangeSender,
+      ShardWorker.ExchangeSender trees,
       Pace pace,
       InstantSource calendar,
       ResourcePressure resourcePressure,
@@ -93,7 +93,7 @@ public final class Epochs {
     this.ring = ring;
     this.localShards = localShards;
     this.log = log;
-    this.exchangeSender = exchangeSender;
+    exchangeSender = pace.batching(trees);
     this.pace = pace;
     this.resourcePressure = resourcePressure;
     this.calendar = calendar;

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.epoch;
 
+import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.core.Loop;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.overlay.Roster;
@@ -54,6 +55,8 @@ public final class Pace {
   /** For this long after a late epoch, the node counts as having no time to spare. */
   private static final long WARY_MILLIS = 500;
 
+  private static final int HOLDS_IN_EPOCH = 10;
+
   private record Closing(long epoch, long atMillis) {}
 
   private final long epochMillis;
@@ -103,6 +106,11 @@ public final class Pace {
     closedAtMillis = clock.nowMillis();
     // Rosters can follow each other faster than cuts, so a new one does not start the wait again.
     cutAtMillis = closedAtMillis - cutMillis;
+  }
+
+  /** The same sender, which may hold messages back for a small part of an epoch. */
+  ShardWorker.ExchangeSender batching(ShardWorker.ExchangeSender sender) {
+    return new BatchingSender(sender, clock, epochMillis / HOLDS_IN_EPOCH);
   }
 
   /** The epoch has inputs, or a reader waits for it. */

@@ -23,6 +23,7 @@ final class Sender {
   private final Turns turns;
   private final List<Feed> feeds = new ArrayList<>();
   private @Nullable Connection connection;
+  private boolean isFlushQueued;
 
   /** The newest connection, as the event loop knows it. The worker's may lag. */
   private volatile @Nullable Connection newest;
@@ -103,5 +104,12 @@ final class Sender {
         to.exchangeSender.send(shard, route, epoch, sections);
       }
     });
+    if (!isFlushQueued && to.exchangeSender.needsFlush()) {
+      isFlushQueued = true;
+      turns.atPause(() -> {
+        isFlushQueued = false;
+        turns.tellEventLoop(() -> to.exchangeSender.flush(shard));
+      });
+    }
   }
 }

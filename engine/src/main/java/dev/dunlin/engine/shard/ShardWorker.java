@@ -73,6 +73,14 @@ public final class ShardWorker {
 
     /** Runs a task once little waits for the links, unless the roster ends first. */
     void whenClear(Runnable task);
+
+    /** Whether it holds messages back for a {@link #flush}. Any thread may ask. */
+    default boolean needsFlush() {
+      return false;
+    }
+
+    /** The shard has nothing more to send for now. */
+    default void flush(ShardId shard) {}
   }
 
   /** A shard that is catching up may hold as much of recent changes as this many memtables. */

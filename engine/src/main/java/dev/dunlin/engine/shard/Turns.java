@@ -44,6 +44,11 @@ final class Turns {
     worker.addChore(() -> run(chore));
   }
 
+  /** Queues a brief task for when no slice waits. Call in a turn. */
+  void atPause(Runnable task) {
+    worker.atPause(() -> run(task));
+  }
+
   /** Runs a job on another thread, and what that returns in a turn. */
   void putAside(Supplier<Runnable> job) {
     worker.putAside(() -> submit(job.get()));

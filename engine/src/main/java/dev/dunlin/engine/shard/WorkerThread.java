@@ -1,5 +1,6 @@
 package dev.dunlin.engine.shard;
 
+import java.util.Deque;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -21,7 +22,7 @@ public final class WorkerThread implements Executor {
 
   // The thread's own.
   private final Queue<Runnable> slices = new ArrayDeque<>();
-  private final Queue<Runnable> chores = new ArrayDeque<>();
+  private final Deque<Runnable> chores = new ArrayDeque<>();
   private boolean turnQueued;
   private int slicesSincePause;
 
@@ -54,6 +55,12 @@ public final class WorkerThread implements Executor {
   /** Queues a slice of work that can wait for a pause. Call on the thread. */
   void addChore(Runnable chore) {
     chores.add(chore);
+    queueTurn();
+  }
+
+  /** Queues a brief task for the start of the next pause. Call on the thread. */
+  void atPause(Runnable task) {
+    chores.addFirst(task);
     queueTurn();
   }
 
