@@ -18,14 +18,17 @@ public final class DroppedColumns {
 
   /** The places of the columns that have not been dropped. */
   public static List<Integer> livePlaces(List<Field> fields) {
-    return IntStream.range(0, fields.size())
-        .filter(c -> !fields.get(c).isDropped())
-        .boxed()
-        .toList();
+    List<Integer> places = new ArrayList<>(fields.size());
+    for (int place = 0; place < fields.size(); place++) {
+      if (!fields.get(place).isDropped()) {
+        places.add(place);
+      }
+    }
+    return places;
   }
 
   public static boolean areIn(Relation relation) {
-    return relation.fields().stream().anyMatch(Field::isDropped);
+    return livePlaces(relation.fields()).size() < relation.fields().size();
   }
 
   /** The relation as it is described to clients. It cannot be used to read or write. */

@@ -415,11 +415,15 @@ public final class DirectSession {
     }
     database.checkRoomForWrite();
     Batch sent = BatchCodec.read(new WireReader(request.rows().array()), CellCheck.CELLS_MAX);
-    // The client may have described the table before it gained its last columns.
-    List<Integer> live = DroppedColumns.livePlaces(target.columns());
-    int widthMin = (int) live.stream().filter(c -> c < AddedColumns.firstWidth(table)).count();
-    List<Integer> places = live.subList(0, Math.clamp(sent.width(), widthMin, live.size()));
-    List<Field> known = places.stream().map(table.fields()::get).toList();
+    List<Integer> places = new ArrayList<>();
+    List<Field> known = new ArrayList<>();
+    for (int place : DroppedColumns.livePlaces(target.columns())) {
+      // The client may have described the table before it gained its last columns.
+      if (places.size() < sent.width() || place < AddedColumns.firstWidth(table)) {
+        places.add(place);
+        known.add(table.fields().get(place));
+      }
+    }
     int cost = (int) Math.min(BUDGET_BYTES, REQUEST_COST_BYTES + CellCheck.checkWrite(known, sent));
     principal.checkMayPut(table, sent);
     Batch rows =
