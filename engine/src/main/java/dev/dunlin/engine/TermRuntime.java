@@ -1,5 +1,6 @@
 package dev.dunlin.engine;
 
+import dev.dunlin.engine.epoch.CpuLoad;
 import static dev.dunlin.core.MalformedException.require;
 
 import dev.dunlin.core.Bytes;
@@ -143,7 +144,7 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
             localShards,
             log,
             new RoutedSender(),
-            new Pace(settings, seat.roster, eventLoop, environment.cpuMillisPerCore()),
+            new Pace(settings, seat.roster, eventLoop, new CpuLoad(environment.cpuMillisPerCore(), environment.machineLoad(), eventLoop.nowMillis())),
             environment.calendar(),
             resourcePressure,
             straggling,

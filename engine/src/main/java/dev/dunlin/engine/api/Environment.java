@@ -1,5 +1,6 @@
 package dev.dunlin.engine.api;
 
+import java.util.function.DoubleSupplier;
 import dev.dunlin.checkpoint.Room;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.MalformedException;
@@ -29,6 +30,8 @@ import java.util.random.RandomGenerator;
  * @param offload takes the event loop's work on rows
  * @param calendar the time of day, for retention, and for the versions after a cold start
  * @param cpuMillisPerCore the CPU time of the process so far, over the number of its cores
+ * @param machineLoad the part of the machine's or container's cores that all programs have used
+ *     since the last call
  * @param collectorMillis how long the garbage collector has paused the process so far
  */
 public record Environment(
@@ -46,6 +49,7 @@ public record Environment(
     RandomGenerator random,
     InstantSource calendar,
     LongSupplier cpuMillisPerCore,
+    DoubleSupplier machineLoad,
     LongSupplier collectorMillis,
     Observer observer) {
   /** The membership thread's thread, and the links of the control lane, which are used on it. */

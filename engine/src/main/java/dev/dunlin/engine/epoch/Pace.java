@@ -61,6 +61,10 @@ public final class Pace {
 
   private final long epochMillis;
   private final long longestMillis;
+
+  /** How much longer still an epoch gets while CPU time is short. A large cluster's costs more. */
+  private final long shortageMillis;
+
   private final Deque<Closing> unfinished = new ArrayDeque<>();
 
   /**
@@ -89,19 +93,20 @@ public final class Pace {
   private long wantedInTime;
   private long wantedAtOnce;
 
-  public Pace(Settings settings, Roster roster, Loop clock, LongSupplier cpuMillisPerCore) {
+  public Pace(Settings settings, Roster roster, Loop clock, CpuLoad cpuLoad) {
     epochMillis =
         settings.epochMillis() == Settings.BY_SIZE
             ? Sizing.epochMillis(roster)
             : settings.epochMillis();
     longestMillis =
         epochMillis + (settings.epochMillis() == Settings.BY_SIZE ? SLOW_PLAN_MILLIS_MAX : 0);
+    shortageMillis = settings.epochMillis() == Settings.BY_SIZE ? Sizing.slackMillis(roster) : 0;
     idleMillis = IDLE_EPOCH_MILLIS + IDLE_SLACK_FACTOR * Sizing.slackMillis(roster);
     hurriedMillis = Math.min(epochMillis, Sizing.slackMillis(roster)) / 2;
     promptMillis = PROMPT_MILLIS + PROMPT_SLACK_FACTOR * Sizing.slackMillis(roster);
     cutMillis = settings.checkpointMillis();
     this.clock = clock;
-    cpuLoad = new CpuLoad(cpuMillisPerCore, clock.nowMillis());
+    this.cpuLoad = cpuLoad;
     adjustedAtMillis = clock.nowMillis();
     closedAtMillis = clock.nowMillis();
     // Rosters can follow each other faster than cuts, so a new one does not start the wait again.
@@ -179,7 +184,10 @@ public final class Pace {
     if (epoch <= wantedAtOnce) {
       millis = hurriedMillis;
     } else if (epoch <= wantedInTime) {
-      millis = Math.clamp(Math.round(lengthOverWork * workMillis), epochMillis, longestMillis);
+      double shortage =
+          (lengthOverWork - LENGTH_OVER_WORK_MIN) / (LENGTH_OVER_WORK_MAX - LENGTH_OVER_WORK_MIN);
+      long millisMax = longestMillis + Math.round(shortage * (double) shortageMillis);
+      millis = Math.clamp(Math.round(lengthOverWork * workMillis), epochMillis, millisMax);
     } else if (epoch <= wanted || isCutAwaited) {
       millis = epochMillis;
     }

@@ -16,8 +16,9 @@ class PaceTest {
 
   private long nowMillis;
   private long cpuMillis;
+  private double machineLoad;
   private long lastEpoch;
-  private final Pace pace = new Pace(Settings.DEFAULT, SMALL, new Clock(), () -> cpuMillis);
+  private final Pace pace = new Pace(Settings.DEFAULT, SMALL, new Clock(), new CpuLoad(() -> cpuMillis, () -> machineLoad, 0));
 
   @Test
   void anEpochClosesSoonerTheMoreItIsWanted() {
@@ -65,6 +66,14 @@ class PaceTest {
     assertThat(lengthAfter(10_000, 0.6, 30)).isEqualTo(EPOCH_MILLIS);
     assertThat(lengthAfter(3_000, 1, 30)).isEqualTo(90);
     assertThat(lengthAfter(10_000, 0.6, 30)).isEqualTo(EPOCH_MILLIS);
+  }
+
+  @Test
+  void epochsGrowWhileOtherNodesFillTheMachine() {
+    machineLoad = 0.95;
+    assertThat(lengthAfter(10_000, 0.3, 30)).isEqualTo(90);
+    machineLoad = 0.6;
+    assertThat(lengthAfter(10_000, 0.3, 30)).isEqualTo(EPOCH_MILLIS);
   }
 
   /** As on a machine whose cores other programs take. */

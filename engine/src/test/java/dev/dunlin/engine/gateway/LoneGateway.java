@@ -86,6 +86,7 @@ final class LoneGateway implements Cluster, Loop {
                 null,
                 () -> 0,
                 () -> 0,
+                () -> 0,
                 null));
     List<Member> members =
         IntStream.rangeClosed(1, 3)

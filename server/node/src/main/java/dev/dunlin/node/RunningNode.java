@@ -314,6 +314,7 @@ public final class RunningNode implements AutoCloseable {
             new SecureRandom(),
             InstantSource.system(),
             () -> system.getProcessCpuTime() / 1_000_000 / options.cores(),
+            system::getCpuLoad,
             CollectorPauses::totalMillis,
             new ToOperator(folder, eventLoop, commentary));
     eventLoop.execute(() -> {

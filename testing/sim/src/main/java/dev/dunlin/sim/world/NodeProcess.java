@@ -165,6 +165,7 @@ public final class NodeProcess {
             random.split(),
             () -> cluster.calendar().plus(machine.calendarError()),
             () -> 0,
+            () -> 0,
             () -> collectorMillis,
             new Observer());
     engine = new Engine(origin, environment, layout.settings());
