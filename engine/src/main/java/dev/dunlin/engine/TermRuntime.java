@@ -1,6 +1,5 @@
 package dev.dunlin.engine;
 
-import dev.dunlin.engine.epoch.CpuLoad;
 import static dev.dunlin.core.MalformedException.require;
 
 import dev.dunlin.core.Bytes;
@@ -19,6 +18,7 @@ import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.api.VersionWaits;
 import dev.dunlin.engine.build.BackfillCoordinator;
+import dev.dunlin.engine.epoch.CpuLoad;
 import dev.dunlin.engine.epoch.Epochs;
 import dev.dunlin.engine.epoch.Pace;
 import dev.dunlin.engine.epoch.Straggling;
@@ -144,7 +144,14 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
             localShards,
             log,
             new RoutedSender(),
-            new Pace(settings, seat.roster, eventLoop, new CpuLoad(environment.cpuMillisPerCore(), environment.machineLoad(), eventLoop.nowMillis())),
+            new Pace(
+                settings,
+                seat.roster,
+                eventLoop,
+                new CpuLoad(
+                    environment.cpuMillisPerCore(),
+                    environment.machineLoad(),
+                    eventLoop.nowMillis())),
             environment.calendar(),
             resourcePressure,
             straggling,

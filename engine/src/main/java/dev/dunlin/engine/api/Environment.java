@@ -1,6 +1,5 @@
 package dev.dunlin.engine.api;
 
-import java.util.function.DoubleSupplier;
 import dev.dunlin.checkpoint.Room;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.MalformedException;
@@ -12,6 +11,7 @@ import dev.dunlin.segment.LsmTree;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 

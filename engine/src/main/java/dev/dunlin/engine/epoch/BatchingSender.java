@@ -35,10 +35,7 @@ final class BatchingSender implements ShardWorker.ExchangeSender {
   private long dueAtMillis;
   private boolean isTimerSet;
 
-  BatchingSender(
-      ShardWorker.ExchangeSender sender,
-      Loop eventLoop,
-      long holdMillisMax) {
+  BatchingSender(ShardWorker.ExchangeSender sender, Loop eventLoop, long holdMillisMax) {
     this.sender = sender;
     this.eventLoop = eventLoop;
     this.holdMillisMax = holdMillisMax;
@@ -52,7 +49,10 @@ final class BatchingSender implements ShardWorker.ExchangeSender {
     if (route == Routes.WRITES) {
       routedEpoch = epoch;
     }
-    isHolding = epoch <= routedEpoch && epoch > routedEpoch - EPOCHS_BEHIND_MAX && workersEpoch >= epoch - 1;
+    isHolding =
+        epoch <= routedEpoch
+            && epoch > routedEpoch - EPOCHS_BEHIND_MAX
+            && workersEpoch >= epoch - 1;
     // The round of writes comes before the epoch's close, so nothing could join it.
     if (route == Routes.WRITES || route == Routes.HANDSHAKE || !isHolding) {
       flush(shard);

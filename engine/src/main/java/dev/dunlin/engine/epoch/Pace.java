@@ -1,12 +1,11 @@
 package dev.dunlin.engine.epoch;
 
-import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.core.Loop;
 import dev.dunlin.engine.Settings;
+import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.overlay.Roster;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.function.LongSupplier;
 
 /**
  * Decides when a node would like to close an epoch, or to call for a checkpoint. No answer depends

@@ -67,14 +67,17 @@ final class GatewayState {
     startIn(sentIn, result, start, false);
   }
 
-  void startIn(Tenure sentIn, CompletableFuture<?> result, Runnable start, boolean mayWaitForRound) {
-    context.arrivals.add(() -> {
-      if (sentIn.lastsInto(reviewTenure())) {
-        start.run();
-      } else {
-        result.completeExceptionally(GatewayContext.wasOut());
-      }
-    }, mayWaitForRound);
+  void startIn(
+      Tenure sentIn, CompletableFuture<?> result, Runnable start, boolean mayWaitForRound) {
+    context.arrivals.add(
+        () -> {
+          if (sentIn.lastsInto(reviewTenure())) {
+            start.run();
+          } else {
+            result.completeExceptionally(GatewayContext.wasOut());
+          }
+        },
+        mayWaitForRound);
   }
 
   /**

@@ -463,9 +463,9 @@ final class PendingWrite {
       return tallies.values().iterator().next().saved(numbering);
     }
     return new Database.Saved(
-            numbering.versionOf(wonEpoch),
-            tallies.values().stream().mapToLong(tally -> tally.saved(numbering).rowCount()).sum(),
-            new LongColumn(new long[0]),
-            Batch.empty(List.of()));
+        numbering.versionOf(wonEpoch),
+        tallies.values().stream().mapToLong(tally -> tally.saved(numbering).rowCount()).sum(),
+        new LongColumn(new long[0]),
+        Batch.empty(List.of()));
   }
 }

@@ -18,7 +18,9 @@ class PaceTest {
   private long cpuMillis;
   private double machineLoad;
   private long lastEpoch;
-  private final Pace pace = new Pace(Settings.DEFAULT, SMALL, new Clock(), new CpuLoad(() -> cpuMillis, () -> machineLoad, 0));
+  private final Pace pace =
+      new Pace(
+          Settings.DEFAULT, SMALL, new Clock(), new CpuLoad(() -> cpuMillis, () -> machineLoad, 0));
 
   @Test
   void anEpochClosesSoonerTheMoreItIsWanted() {

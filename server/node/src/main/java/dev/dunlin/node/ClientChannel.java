@@ -1,7 +1,5 @@
 package dev.dunlin.node;
 
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.CompletableFuture;
 import dev.dunlin.engine.api.Caller;
 import dev.dunlin.membership.Tenure;
 import dev.dunlin.serve.ClientConnection;
@@ -27,7 +25,8 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -388,7 +387,8 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
       // The promise's own await is a monitor's wait.
       CompletableFuture<Boolean> done = new CompletableFuture<>();
       written.addListener(_ -> {
-        var _ = written.isSuccess() ? done.complete(true) : done.completeExceptionally(written.cause());
+        var _ =
+            written.isSuccess() ? done.complete(true) : done.completeExceptionally(written.cause());
       });
       lastWrite = done;
       channel.writeAndFlush(bytes, written);

@@ -42,6 +42,29 @@ class ClientChannelTest {
   }
 
   @Test
+  void flushesThatAreNotAwaitedKeepTheirBytesAndTheirOrder() throws Exception {
+    byte[] sent = new byte[20 << 20];
+    new Random(4).nextBytes(sent);
+    Consumer<ClientConnection> sendAll =
+        connection -> {
+          try {
+            for (int at = 0; at < sent.length; at += 4096) {
+              connection.output().write(sent, at, 4096);
+              connection.startFlush();
+            }
+            connection.output().flush();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        };
+    try (Peer _ = node(sendAll);
+        Socket socket = connect()) {
+      socket.getOutputStream().write(new byte[8]);
+      assertThat(Arrays.mismatch(socket.getInputStream().readAllBytes(), sent)).isEqualTo(-1);
+    }
+  }
+
+  @Test
   void aClientThatNeverReadsIsSoonUnableToWrite() throws Exception {
     AtomicLong written = new AtomicLong();
     try (Peer _ = node(ClientChannelTest::echo);

@@ -1,9 +1,9 @@
 package dev.dunlin.serve;
 
-import java.io.IOException;
 import dev.dunlin.engine.api.Caller;
 import dev.dunlin.membership.Tenure;
 import java.io.Closeable;
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;

@@ -7,7 +7,6 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Projection;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * A dropped column keeps its place in a table's rows, so that no row, plan or logged write has to
