@@ -40,6 +40,9 @@ public final class Faults {
 
   /** A view's query, by the rules of its plan version. */
   public static Rel carry(Relation.View view, Function<RelationId, Relation> relations) {
+    if (view.kind() == Relation.Kind.INDEX) {
+      return view.query();
+    }
     boolean hidesRows = view.planVersion() >= HIDES_ROWS_SINCE && !view.plainViews().isEmpty();
     return carry(
         view.query(), relations, view.key(), view.sortColumnCount(), view.planVersion(), hidesRows);
@@ -56,7 +59,8 @@ public final class Faults {
 
   /** Whether any row of a view can hold an error. When unsure, this says yes. */
   public static boolean mayFail(Relation.View view, Function<RelationId, Relation> relations) {
-    return new FaultCarrier(relations, view.planVersion()).mayFail(view.query());
+    return view.kind() != Relation.Kind.INDEX
+        && new FaultCarrier(relations, view.planVersion()).mayFail(view.query());
   }
 
   private static Rel carry(

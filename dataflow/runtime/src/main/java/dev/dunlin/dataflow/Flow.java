@@ -311,8 +311,9 @@ final class Flow implements ShardFlow {
   }
 
   @Override
-  public Optional<SlicedScan> lookUpInSlices(RelationId view, int width, long version, Probe keys) {
-    return reader.lookUpInSlices(view, width, version, keys);
+  public Optional<SlicedScan> lookUpInSlices(
+      RelationId view, int width, long version, Probe keys, boolean isIndex) {
+    return reader.lookUpInSlices(view, width, version, keys, isIndex);
   }
 
   @Override

@@ -191,7 +191,8 @@ public interface ShardFlow {
   }
 
   /** The same for some keys. Empty if each has few rows, so that {@link #scan} will be brief. */
-  Optional<SlicedScan> lookUpInSlices(RelationId view, int width, long version, Probe keys);
+  Optional<SlicedScan> lookUpInSlices(
+      RelationId view, int width, long version, Probe keys, boolean isIndex);
 
   /** One that is only {@linkplain Planner#retire retired} is neither this nor live. */
   boolean isSuspended(RelationId view);

@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the shared plan: each view is a stateless tail on a graph of shared operators. */
 public final class SharedPlanner implements Planner {
+  private static final int KEYED_GROUPS_SINCE_PLAN_VERSION = 7;
+
   private final Graph graph = new Graph();
   private final Set<RelationId> filteringLate = new HashSet<>();
   private final Map<RelationId, List<RelationId>> inputs = new HashMap<>();
@@ -145,12 +147,29 @@ public final class SharedPlanner implements Planner {
     List<FilterProject> filterProjects =
         new Normaliser(graph, mayFilterAfter, view.planVersion()).filterProjects(view.query());
     FilterProject tail =
-        filterProjects.size() == 1 && graph.step(filterProjects.getFirst().source()).canBeScanned()
+        isReadInPlace(view, filterProjects)
             ? filterProjects.getFirst()
-            : keep(filterProjects, view.key().orElse(List.of()));
+            : keep(
+                filterProjects,
+                view.kind() == Relation.Kind.INDEX ? List.of(0) : view.key().orElse(List.of()));
     graph.addView(
         new ViewPlan(view.id(), filterProjects, tail, view.sortColumnCount(), Optional.empty()));
     plan = null;
+  }
+
+  /** Whether a view's last operator can serve its reads, and its lookups by key. */
+  private boolean isReadInPlace(Relation.View view, List<FilterProject> rows) {
+    Step step = graph.step(rows.getFirst().source());
+    if (rows.size() > 1 || !step.canBeScanned() || view.kind() == Relation.Kind.INDEX) {
+      return false;
+    }
+    // Groups are found by all that they are grouped by, though a part of that may be the view's
+    // key.
+    return view.planVersion() < KEYED_GROUPS_SINCE_PLAN_VERSION
+        || !(step instanceof Step.Aggregate)
+        || view.key()
+            .filter(key -> !key.isEmpty() && key.size() < step.keyTypes().size())
+            .isEmpty();
   }
 
   /** Stores a view's rows with its key in front, if it has one. */

@@ -164,6 +164,10 @@ class StatefulInstance implements OperatorInstance {
         && CachedPartitions.needsWholePartitions(step.rel(), operator.storesDerivedRows());
   }
 
+  Snapshot stored(long version) {
+    return parts.apply(0).at(version);
+  }
+
   boolean readsWholePartitions() {
     return readsWholePartitions(operator);
   }

@@ -4,6 +4,7 @@ import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.operators.state.Steps;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.store.Probe;
@@ -58,16 +59,20 @@ final class ViewReader {
     });
   }
 
-  Optional<SlicedScan> lookUpInSlices(RelationId view, int width, long version, Probe keys) {
+  Optional<SlicedScan> lookUpInSlices(
+      RelationId view, int width, long version, Probe keys, boolean isIndex) {
     ViewPlan viewPlan = operators.plan().views().get(view.number()).forScanOf(width);
-    if (!StatefulInstance.readsWholePartitions(
-        operators.plan().nodes().get(viewPlan.tail().source()).operator())) {
+    Operator holder = operators.plan().nodes().get(viewPlan.tail().source()).operator();
+    // One key of an index may have millions of rows.
+    boolean hasLargeKeys = isIndex && holder.step() instanceof Step.Materialize;
+    if (!hasLargeKeys && !StatefulInstance.readsWholePartitions(holder)) {
       return Optional.empty();
     }
     List<Arc> arcs = new ArrayList<>();
     keys.forEachArc(arcs::add);
+    ViewRead read = read(viewPlan, version, keys::select);
     return Optional.of(
-        new SlicedScan(read(viewPlan, version, keys::select).partitionsInSteps(arcs)));
+        new SlicedScan(hasLargeKeys ? read.keptRowsInSteps(arcs) : read.partitionsInSteps(arcs)));
   }
 
   boolean isSuspended(RelationId view) {

@@ -212,6 +212,11 @@ public abstract class CompositeDatabase implements Database {
   }
 
   @Override
+  public List<String> accessPaths(Query query) {
+    return adminPart().accessPaths(query);
+  }
+
+  @Override
   public VersionWaits versionWaits() {
     return adminPart().versionWaits();
   }

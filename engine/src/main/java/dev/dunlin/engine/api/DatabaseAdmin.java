@@ -7,6 +7,7 @@ import dev.dunlin.engine.api.Database.Commit;
 import dev.dunlin.engine.api.Database.Defined;
 import dev.dunlin.membership.Tenure;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Query;
 import dev.dunlin.plan.access.User;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +73,9 @@ public interface DatabaseAdmin {
 
   /** A view's operators and routes, as lines of text. */
   List<String> explain(RelationId view);
+
+  /** For each scan of a query in turn, whether a read would scan it, or look it up and how. */
+  List<String> accessPaths(Query query);
 
   NodeStatus status();
 

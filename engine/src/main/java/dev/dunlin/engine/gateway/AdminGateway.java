@@ -19,6 +19,8 @@ import dev.dunlin.engine.api.Ticket;
 import dev.dunlin.engine.api.VersionWaits;
 import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.engine.api.Workings;
+import dev.dunlin.engine.lookup.AccessPath;
+import dev.dunlin.engine.lookup.LiveIndexes;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.rules.Authorship;
@@ -26,6 +28,7 @@ import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.membership.MembershipThread;
 import dev.dunlin.membership.Tenure;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Query;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -132,6 +135,12 @@ final class AdminGateway implements DatabaseAdmin {
         .plan()
         .explain(
             current.catalog().require(view).id(), table -> current.catalog().require(table).name());
+  }
+
+  @Override
+  public List<String> accessPaths(Query query) {
+    return new LiveIndexes()
+        .paths(query, state.epochCatalog()).stream().map(AccessPath::describe).toList();
   }
 
   @Override

@@ -12,6 +12,9 @@ import dev.dunlin.core.Type;
 import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Spool;
+import dev.dunlin.engine.lookup.LiveIndexes;
+import dev.dunlin.engine.lookup.Prober;
+import dev.dunlin.engine.lookup.ReadPlanner;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.CatalogVersion;
@@ -33,10 +36,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +70,9 @@ final class Reads {
 
     /** The table by whose shards its answer is to be finished, if it is read in pages. */
     Optional<RelationId> paged = Optional.empty();
+
+    /** The indexes that it will use, if it is to be planned with probes. */
+    Optional<List<Relation.View>> indexes = Optional.empty();
 
     /** 0 until the cluster is live. */
     long versionWanted;
@@ -106,6 +114,7 @@ final class Reads {
 
   private final GatewayContext gatewayContext;
   private final ScatterGather scatterGather;
+  private final LiveIndexes liveIndexes = new LiveIndexes();
   private final List<Read> waiting = new ArrayList<>();
   private final Map<Read, Long> asked = new LinkedHashMap<>();
 
@@ -257,9 +266,26 @@ final class Reads {
               read.versionMin, read.latest ? cluster.finished() : cluster.versionWithAllSaved());
     }
     cluster.want(read.versionWanted);
+    read.indexes = Optional.empty();
     long version = cluster.finished();
     if (version < read.versionWanted || read.latest) {
       version = cluster.finishedFor(Rels.relations(read.query.rows()));
+    }
+    if (version >= read.versionWanted) {
+      read.indexes =
+          read.paged.isPresent()
+              ? Optional.empty()
+              : liveIndexes.usedBy(read.query, cluster.epochCatalog());
+      List<RelationId> indexes =
+          read.indexes.stream().flatMap(List::stream).map(Relation::id).toList();
+      long indexed = indexes.isEmpty() ? version : cluster.finishedFor(indexes);
+      if (indexed >= read.versionWanted) {
+        version = Math.min(version, indexed);
+      } else if (gatewayContext.nowMillis() - read.wantedAtMillis < FRESH_WAIT_MILLIS) {
+        return false;
+      } else {
+        read.indexes = Optional.empty();
+      }
     }
     long whole = cluster.epochCatalog().partialVersions().lastWhole(read.origins, version);
     if (whole < version && whole < read.versionWanted) {
@@ -345,6 +371,7 @@ final class Reads {
       return false;
     }
     OldZoneRules.refuse(read.query, catalog);
+    read.indexes = Optional.empty();
     return tryAskAt(read, still.version(), !read.latest, still.cluster().epochCatalog());
   }
 
@@ -355,6 +382,7 @@ final class Reads {
     Optional<Suspension> suspended = ViewStates.suspension(read.query, read.latest, epochCatalog);
     if (suspended.isEmpty()) {
       ask(read, version, stale, epochCatalog);
+      return true;
     } else if (version >= suspended.get().since()) {
       ask(read, suspended.get().lastVersion(), true, epochCatalog);
     }
@@ -378,8 +406,55 @@ final class Reads {
   }
 
   private void ask(Read read, long epoch, boolean stale, EpochCatalog epochCatalog) {
+    if (read.indexes.isEmpty()) {
+      ask(read, read.query, epoch, stale, epochCatalog);
+      return;
+    }
+    CatalogVersion catalog = epochCatalog.catalog();
+    Map<RelationId, List<Relation.View>> indexes =
+        read.indexes.get().stream()
+            .filter(index -> catalog.firstVersion(index.id()) <= epoch)
+            .collect(Collectors.groupingBy(index -> catalog.scannedBy(index).getFirst()));
+    VersionTimes times = timesOf(epoch);
+    Prober prober =
+        new ShardProber(
+            gatewayContext,
+            scatterGather,
+            epochCatalog,
+            epoch,
+            probe ->
+                split(
+                    new Query(
+                        probe.rows(),
+                        probe.fields(),
+                        probe.order(),
+                        0,
+                        probe.limit(),
+                        read.query.overlays()),
+                    catalog.numbering().versionOf(epoch),
+                    times,
+                    catalog::require),
+            ticket -> asked.put(read, ticket),
+            read.result);
+    var _ =
+        new ReadPlanner(epochCatalog, relation -> indexes.getOrDefault(relation, List.of()), prober)
+            .plan(read.query)
+            .thenAccept(planned ->
+                ask(read, read.query.withRows(planned.rows()), epoch, stale, epochCatalog))
+            .exceptionally(failure -> {
+              failed(
+                  read,
+                  SqlException.of(
+                      failure.getCause() instanceof RuntimeException cause
+                          ? cause
+                          : new CompletionException(failure)));
+              return null;
+            });
+  }
+
+  private void ask(Read read, Query query, long epoch, boolean stale, EpochCatalog epochCatalog) {
     long version = epochCatalog.catalog().numbering().versionOf(epoch);
-    SplitQuery split = split(read.query, version, timesOf(epoch), epochCatalog.catalog()::require);
+    SplitQuery split = split(query, version, timesOf(epoch), epochCatalog.catalog()::require);
     Optional<LongColumn> homes = Lookup.homes(split.fragments(), epochCatalog);
     Optional<Catalog> catalog =
         Optional.of(requireNonNull(gatewayContext.readable()).rulesAfter(epoch).catalog());
@@ -462,7 +537,7 @@ final class Reads {
             error -> failed(read, error)));
   }
 
-  private static boolean areFew(List<Tagged> parts) {
+  static boolean areFew(List<Tagged> parts) {
     return parts.stream().mapToLong(Tagged::heapBytes).sum() <= FEW_BYTES_MAX
         && parts.stream()
             .allMatch(part ->

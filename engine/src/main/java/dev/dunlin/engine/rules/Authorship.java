@@ -2,6 +2,7 @@ package dev.dunlin.engine.rules;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Index;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Migration;
 import dev.dunlin.plan.Relation;
@@ -33,6 +34,11 @@ public final class Authorship {
     switch (definition) {
       case Definition.Create(Relation.Table _, boolean _) ->
           throw Permissions.denied("to create a table");
+      case Definition.Create(Relation index, boolean _)
+          when index.kind() == Relation.Kind.INDEX -> {
+        checkMayCreateViews(permissions);
+        permissions.checkOwns(Index.indexedName(index));
+      }
       case Definition.Create _ -> checkMayCreateViews(permissions);
       case Definition.Replace _, Definition.ReplacePlain _ -> {
         checkMayCreateViews(permissions);

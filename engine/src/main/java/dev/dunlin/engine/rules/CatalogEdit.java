@@ -7,6 +7,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Alteration;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Index;
 import dev.dunlin.plan.Migration;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.StagedName;
@@ -317,6 +318,20 @@ final class CatalogEdit {
     migration.newName().ifPresent(name -> builds.checkNameIsFree(name, preparation));
     addViews(ViewChange.of(migration, catalog));
     catalog = MigrationRules.apply(migration, target, catalog, version);
+    Relation after = catalog.require(target.id());
+    List<String> orphans =
+        catalog.relations().stream()
+            .filter(each ->
+                Index.of(each)
+                    .filter(index ->
+                        Index.indexedName(each).equals(after.name())
+                            && index.needsDroppedColumn(after))
+                    .isPresent())
+            .map(Relation::name)
+            .toList();
+    if (!orphans.isEmpty()) {
+      drop(new Definition.Drop(orphans, Relation.Kind.INDEX, false, false));
+    }
     return true;
   }
 
@@ -334,7 +349,10 @@ final class CatalogEdit {
   private boolean drop(Definition.Drop drop, long author) {
     List<String> building =
         drop.names().stream()
-            .filter(name -> drop.kind() == Relation.Kind.MATERIALIZED_VIEW && builds.creates(name))
+            .filter(name ->
+                (drop.kind() == Relation.Kind.MATERIALIZED_VIEW
+                        || drop.kind() == Relation.Kind.INDEX)
+                    && builds.creates(name))
             .toList();
     building.forEach(
         new Permissions(catalog.access().user(author).orElseThrow(), catalog)::checkOwns);

@@ -60,7 +60,8 @@ final class DraftNumbers {
             real(text.inputs()),
             text.plainViews().stream().map(this::real).toList(),
             text.zoneRules(),
-            text.unmasked()),
+            text.unmasked(),
+            text.index()),
         Rels.mapRelations(view.query(), this::real),
         view.planVersion(),
         view.order());

@@ -30,11 +30,15 @@ public final class Drops {
           continue;
         }
         throw new SqlException(
-            SqlState.UNDEFINED_TABLE, "%s \"%s\" does not exist".formatted(kind, name));
+            drop.kind() == Relation.Kind.INDEX
+                ? SqlState.UNDEFINED_OBJECT
+                : SqlState.UNDEFINED_TABLE,
+            "%s \"%s\" does not exist".formatted(kind, name));
       }
       if (relation.kind() != drop.kind()) {
         throw new SqlException(
-            SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a %s".formatted(name, kind));
+            SqlState.WRONG_OBJECT_TYPE,
+            "\"%s\" is not %s".formatted(name, drop.kind().withArticle()));
       }
       doomed.put(relation.id(), relation);
     }
@@ -45,7 +49,7 @@ public final class Drops {
         Optional<RelationId> needed =
             inputs(relation, catalog).stream().filter(doomed::containsKey).findFirst();
         if (needed.isPresent() && !doomed.containsKey(relation.id())) {
-          if (!drop.cascade()) {
+          if (!drop.cascade() && relation.kind() != Relation.Kind.INDEX) {
             throw inUse(
                 kind,
                 catalog.find(needed.get()).orElseThrow(),

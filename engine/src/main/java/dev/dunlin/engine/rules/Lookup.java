@@ -134,7 +134,7 @@ public record Lookup(LongColumn homes, LongColumn hashes) {
   /**
    * A filter that also keeps the rows in which its condition fails pins what that condition does.
    */
-  private static Expr whereItHolds(Expr filter) {
+  public static Expr whereItHolds(Expr filter) {
     return Ops.and(
         Ops.conjuncts(filter).stream()
             .map(part ->
@@ -144,7 +144,7 @@ public record Lookup(LongColumn homes, LongColumn hashes) {
                         && sides
                             .getLast()
                             .equals(new Expr.Call(Ops.IS_ERROR, sides.subList(0, 1), Type.BOOLEAN))
-                    ? sides.getFirst()
+                    ? whereItHolds(sides.getFirst())
                     : part)
             .toList());
   }

@@ -21,6 +21,7 @@ import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.Lookup;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.store.Probe;
@@ -145,7 +146,12 @@ final class Answers {
     if (keys.isPresent() && flow.isLive(scan.relation())) {
       requireKept(scan.relation(), version, epochCatalog.catalog());
       Optional<SlicedScan> partitions =
-          flow.lookUpInSlices(scan.relation(), scan.types().size(), version, keys.get());
+          flow.lookUpInSlices(
+              scan.relation(),
+              scan.types().size(),
+              version,
+              keys.get(),
+              epochCatalog.catalog().require(scan.relation()).kind() == Relation.Kind.INDEX);
       if (partitions.isPresent()) {
         return slicesOf(partitions.get());
       }

@@ -30,7 +30,11 @@ final class AlterBinder {
     Relation.Kind kind =
         node.TABLE() != null
             ? Relation.Kind.TABLE
-            : node.MATERIALIZED() != null ? Relation.Kind.MATERIALIZED_VIEW : Relation.Kind.VIEW;
+            : node.INDEX() != null
+                ? Relation.Kind.INDEX
+                : node.MATERIALIZED() != null
+                    ? Relation.Kind.MATERIALIZED_VIEW
+                    : Relation.Kind.VIEW;
     if (node.alteration().stream().anyMatch(MigrationBinder::takes)) {
       return new Definition.Migrate(MigrationBinder.bind(node, kind, binding));
     }

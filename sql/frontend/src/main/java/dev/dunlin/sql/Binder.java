@@ -155,7 +155,7 @@ public final class Binder {
     }
     if (node.query() != null) {
       Query query = Sources.select(node.query(), binding).query();
-      return new Statement.ExplainPlan(PlanText.of(query, binding.catalog()));
+      return new Statement.ExplainPlan(PlanText.of(query, binding.catalog()), Optional.of(query));
     }
     if (node.name() != null) {
       if (binding.relation(node.name()) instanceof Relation.View view) {
@@ -168,7 +168,7 @@ public final class Binder {
     }
     if (node.definition() instanceof CreateViewContext view) {
       Rel plan = Definitions.view(view, binding).query();
-      return new Statement.ExplainPlan(PlanText.of(plan, binding.catalog()));
+      return new Statement.ExplainPlan(PlanText.of(plan, binding.catalog()), Optional.empty());
     }
     throw Errors.unsupported(node, "EXPLAIN of this statement");
   }

@@ -9,6 +9,7 @@ import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.TextGrowth;
 import dev.dunlin.sql.grammar.SqlParser.AlterTableContext;
+import dev.dunlin.sql.grammar.SqlParser.CreateIndexContext;
 import dev.dunlin.sql.grammar.SqlParser.CreatePlainViewContext;
 import dev.dunlin.sql.grammar.SqlParser.CreateTableContext;
 import dev.dunlin.sql.grammar.SqlParser.CreateViewContext;
@@ -62,6 +63,7 @@ final class Definitions {
           view.REPLACE() != null
               ? new Definition.ReplacePlain(plainView(view, binding))
               : new Definition.Create(plainView(view, binding), false);
+      case CreateIndexContext index -> IndexBinder.bind(index, binding);
       case AlterTableContext alter -> AlterBinder.bind(alter, binding);
       case DropContext drop ->
           new Definition.Drop(
@@ -109,6 +111,9 @@ final class Definitions {
       DerivedTable bound,
       Relation.View.Text text,
       Binding binding) {
+    if (text.index().isPresent()) {
+      return IndexBinder.view(name, bound.shown(), text.index().get().isOrdered(), text);
+    }
     DerivedTable table = bound.withWrittenOrder();
     Rel rows = table.shown();
     Rel limited =
@@ -175,6 +180,8 @@ final class Definitions {
   private static Relation.Kind kind(DropContext node) {
     if (node.TABLE() != null) {
       return Relation.Kind.TABLE;
+    } else if (node.INDEX() != null) {
+      return Relation.Kind.INDEX;
     }
     return node.MATERIALIZED() != null ? Relation.Kind.MATERIALIZED_VIEW : Relation.Kind.VIEW;
   }

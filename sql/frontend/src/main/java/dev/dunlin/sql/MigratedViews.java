@@ -5,6 +5,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Index;
 import dev.dunlin.plan.Migration;
 import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Relation;
@@ -86,6 +87,11 @@ final class MigratedViews {
   }
 
   private boolean usesChangedColumn(Relation view) {
+    if (Index.of(view).isPresent()) {
+      // An index has a copy of every column, and is dropped with one that it is on.
+      return !Index.of(view).get().needsDroppedColumn(table)
+          && !before.find(table.id()).orElseThrow().types().equals(table.types());
+    }
     try {
       var _ = withoutChanged.rowsOf(view);
       return false;

@@ -100,7 +100,7 @@ final class MigrationBinder {
 
   private static SqlException isNot(String name, Relation.Kind kind) {
     return new SqlException(
-        SqlState.WRONG_OBJECT_TYPE, Errors.quote(name) + " is not a " + kind.words());
+        SqlState.WRONG_OBJECT_TYPE, Errors.quote(name) + " is not " + kind.withArticle());
   }
 
   private void add(AlterationContext node) {

@@ -196,7 +196,8 @@ final class Replacement implements Catalog {
     for (int c = 0; c < Math.min(fields.size(), last.fields().size()); c++) {
       Type was = last.types().get(c);
       Field field = fields.get(c);
-      if (was.kind() == Type.Kind.NUMERIC
+      if (view.kind() != Relation.Kind.INDEX
+          && was.kind() == Type.Kind.NUMERIC
           && field.type().kind() == Type.Kind.NUMERIC
           && !was.heldAsLong()
           && field.type().heldAsLong()) {

@@ -2,6 +2,8 @@ package dev.dunlin.sql;
 
 import dev.dunlin.core.SqlState;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
+import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.sql.grammar.SqlParser.CursorOptionContext;
@@ -11,10 +13,14 @@ import dev.dunlin.sql.grammar.SqlParser.SourceContext;
 import dev.dunlin.sql.grammar.SqlParser.SubscribeContext;
 import dev.dunlin.sql.query.Binding;
 import dev.dunlin.sql.query.ExpressionBinder;
+import dev.dunlin.sql.query.Named;
 import dev.dunlin.sql.query.QueryBinder;
+import dev.dunlin.sql.query.Range;
 import dev.dunlin.sql.query.Scope;
+import dev.dunlin.sql.relational.Flow;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Names;
+import java.util.List;
 import java.util.OptionalLong;
 
 /** Binds the statements that give rows, and cursors over them. */
@@ -26,6 +32,32 @@ final class Sources {
     return new Statement.Select(QueryBinder.bind(node, Scope.EMPTY, binding).query(binding));
   }
 
+  private static Expr where(SubscribeContext node, Relation shown, Binding binding) {
+    if (node.where() == null) {
+      return Ops.TRUE;
+    }
+    Range range =
+        Range.of(shown, Names.of(node.name().getStop()), new Expr.ReadVersion(), binding.symbols())
+            .withoutHidden();
+    List<Expr> written =
+        binding.lasting(
+            "the WHERE of a SUBSCRIBE",
+            () ->
+                new ExpressionBinder(binding, Scope.EMPTY.with(List.of(range)), "WHERE")
+                    .conjuncts(node.where()));
+    Expr where =
+        Flow.of(binding.symbols(), shown.scan(), Named.values(range.columns()))
+            .lower(Ops.and(written));
+    if ((node.AFTER() != null || node.WITHOUT() != null)
+        && !Statement.Subscribe.isResumable(shown, where)) {
+      throw Errors.unsupported(
+              node.where(), "a WHERE on other columns than the key, with no snapshot,")
+          .withDetail(
+              "Start from a snapshot, or subscribe to a materialized view with this WHERE.");
+    }
+    return where;
+  }
+
   static Statement.Subscribe subscribe(SubscribeContext node, Binding binding) {
     Relation relation = binding.relation(node.name());
     Violations.checkStored(relation);
@@ -35,9 +67,10 @@ final class Sources {
           node.label(),
           "SUBSCRIBE has no option %s, only cause".formatted(Errors.quote(Names.of(node.label()))));
     }
+    Expr where = where(node, DroppedColumns.hiddenIn(relation), binding);
     if (node.AFTER() == null) {
       return new Statement.Subscribe(
-          relation, OptionalLong.empty(), node.WITHOUT() == null, showsCause);
+          relation, OptionalLong.empty(), node.WITHOUT() == null, showsCause, where);
     }
     Expr written = new ExpressionBinder(binding, Scope.EMPTY, "AFTER").bind(node.operand());
     if (written instanceof Expr.Literal literal && literal.cell() == null) {
@@ -46,7 +79,7 @@ final class Sources {
     long version =
         QueryBinder.count(written, node.operand(), "AFTER", SqlState.INVALID_PARAMETER, binding)
             .orElse(0L);
-    return new Statement.Subscribe(relation, OptionalLong.of(version), false, showsCause);
+    return new Statement.Subscribe(relation, OptionalLong.of(version), false, showsCause, where);
   }
 
   static Statement declare(DeclareContext node, Binding binding) {

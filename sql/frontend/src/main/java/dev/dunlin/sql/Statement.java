@@ -4,6 +4,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.Mutation;
@@ -60,10 +61,23 @@ public sealed interface Statement {
    * @param showsCause whether the column {@link #CAUSE} follows {@code _op}. It is off by default
    *     because programs read the columns by position. Turn it on to tell expiry from corrections:
    *     see journal/cause-of-changes.md
+   * @param where over the columns that have not been dropped
    */
-  record Subscribe(Relation relation, OptionalLong after, boolean snapshot, boolean showsCause)
+  record Subscribe(
+      Relation relation, OptionalLong after, boolean snapshot, boolean showsCause, Expr where)
       implements Source {
     public static final String CAUSE = "_cause";
+
+    public Subscribe(Relation relation, OptionalLong after, boolean snapshot, boolean showsCause) {
+      this(relation, after, snapshot, showsCause, Ops.TRUE);
+    }
+
+    /**
+     * Whether a change alone tells if its row met a condition before. A replace keeps only the key.
+     */
+    public static boolean isResumable(Relation shown, Expr where) {
+      return shown.key().stream().allMatch(key -> where.inputs().stream().allMatch(key::contains));
+    }
 
     @Override
     public Optional<List<Field>> fields() {
@@ -204,7 +218,7 @@ public sealed interface Statement {
   }
 
   /** EXPLAIN of a SELECT, or of a view that is not created yet. The lines are the whole answer. */
-  record ExplainPlan(List<String> lines) implements Statement {
+  record ExplainPlan(List<String> lines, Optional<Query> query) implements Statement {
     @Override
     public Optional<List<Field>> fields() {
       return planFields();

@@ -42,6 +42,7 @@ public final class DefinitionCodec {
   private static final int HAS_ZONE_RULES = 4;
   private static final int HAS_ORDER = 8;
   private static final int HAS_UNMASKED = 16;
+  private static final int IS_INDEX = 32;
 
   private DefinitionCodec() {}
 
@@ -211,7 +212,8 @@ public final class DefinitionCodec {
                 | HAS_ZONE_RULES
                 | (view.key().isPresent() ? HAS_KEY : 0)
                 | (view.order().isEmpty() ? 0 : HAS_ORDER)
-                | (view.text().unmasked().isEmpty() ? 0 : HAS_UNMASKED))
+                | (view.text().unmasked().isEmpty() ? 0 : HAS_UNMASKED)
+                | (view.text().index().isEmpty() ? 0 : IS_INDEX))
         .writeInt(view.planVersion());
     view.key().ifPresent(out::writeInts);
     out.writeString(view.sql())
@@ -222,6 +224,7 @@ public final class DefinitionCodec {
     if (!view.text().unmasked().isEmpty()) {
       out.writeList(view.text().unmasked(), UnmaskedRead::write);
     }
+    view.text().index().ifPresent(index -> index.write(out));
     RelCodec.write(view.query(), out);
     if (!view.order().isEmpty()) {
       out.writeList(view.order(), RelCodec::writeSortKey);
@@ -249,7 +252,8 @@ public final class DefinitionCodec {
                 in.readList(DefinitionCodec::readInput),
                 in.readList(from -> new RelationId(from.readInt())),
                 (flags & HAS_ZONE_RULES) == 0 ? ZoneRuleDigest.NONE : in.readLong(),
-                (flags & HAS_UNMASKED) == 0 ? List.of() : in.readList(UnmaskedRead::read)),
+                (flags & HAS_UNMASKED) == 0 ? List.of() : in.readList(UnmaskedRead::read),
+                (flags & IS_INDEX) == 0 ? Optional.empty() : Optional.of(Index.read(in))),
             RelCodec.read(in))
         .withPlanVersion(planVersion)
         .sortedBy((flags & HAS_ORDER) == 0 ? List.of() : in.readList(RelCodec::readSortKey));

@@ -38,7 +38,7 @@ public sealed interface Relation {
   default Kind kind() {
     return switch (this) {
       case Table _ -> Kind.TABLE;
-      case View _ -> Kind.MATERIALIZED_VIEW;
+      case View view -> view.text().index().isPresent() ? Kind.INDEX : Kind.MATERIALIZED_VIEW;
       case PlainView _ -> Kind.VIEW;
     };
   }
@@ -55,7 +55,12 @@ public sealed interface Relation {
   enum Kind {
     TABLE,
     MATERIALIZED_VIEW,
-    VIEW;
+    VIEW,
+    INDEX;
+
+    public String withArticle() {
+      return (this == INDEX ? "an " : "a ") + words();
+    }
 
     /** In lower case, as messages have it. */
     public String words() {
@@ -145,6 +150,7 @@ public sealed interface Relation {
      * @param inputs the relations that the SELECT names
      * @param plainViews those whose queries were put into this one, at any depth
      * @param zoneRules the query's {@link ZoneRuleDigest} when it was defined. Format 4 kept none
+     * @param index present for an index. Its SELECT then only lists its terms
      */
     public record Text(
         String sql,
@@ -152,24 +158,29 @@ public sealed interface Relation {
         List<PlainView.Input> inputs,
         List<RelationId> plainViews,
         long zoneRules,
-        List<UnmaskedRead> unmasked) {
+        List<UnmaskedRead> unmasked,
+        Optional<Index> index) {
       public static final Text NONE = new Text("", ZoneOffset.UTC, List.of(), List.of());
 
       public Text(
           String sql, ZoneId zone, List<PlainView.Input> inputs, List<RelationId> plainViews) {
-        this(sql, zone, inputs, plainViews, ZoneRuleDigest.NONE, List.of());
+        this(sql, zone, inputs, plainViews, ZoneRuleDigest.NONE, List.of(), Optional.empty());
       }
 
       public Text withZoneRulesOf(Rel query) {
-        return new Text(sql, zone, inputs, plainViews, ZoneRuleDigest.of(query), unmasked);
+        return new Text(sql, zone, inputs, plainViews, ZoneRuleDigest.of(query), unmasked, index);
       }
 
       public Text withInputs(List<PlainView.Input> others) {
-        return new Text(sql, zone, others, plainViews, zoneRules, unmasked);
+        return new Text(sql, zone, others, plainViews, zoneRules, unmasked, index);
       }
 
       public Text with(List<UnmaskedRead> reads) {
-        return new Text(sql, zone, inputs, plainViews, zoneRules, reads);
+        return new Text(sql, zone, inputs, plainViews, zoneRules, reads, index);
+      }
+
+      public Text with(Index other) {
+        return new Text(sql, zone, inputs, plainViews, zoneRules, unmasked, Optional.of(other));
       }
     }
 

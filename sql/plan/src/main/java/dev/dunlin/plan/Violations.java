@@ -202,6 +202,9 @@ public final class Violations {
 
   /** Only what the shards hold can be followed. */
   public static void checkStored(Relation relation) {
+    if (relation.kind() == Relation.Kind.INDEX) {
+      throw Index.notReadable(relation);
+    }
     if (relation.kind() == Relation.Kind.VIEW) {
       throw new SqlException(
               SqlState.WRONG_OBJECT_TYPE,

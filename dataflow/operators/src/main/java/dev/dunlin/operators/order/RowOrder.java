@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Ordering;
+import dev.dunlin.expr.function.OrderKeys;
 import dev.dunlin.store.Cells;
 import dev.dunlin.store.SortedRows;
 import java.math.BigDecimal;
@@ -87,22 +88,16 @@ public final class RowOrder implements SortedRows.Order {
   private static long ascendingPrefix(Term term, Cells rows, int row) {
     int cell = term.cell();
     return switch (term.type().kind()) {
-      case REAL, DOUBLE -> ascendingBits(Double.longBitsToDouble(rows.longCell(row, cell)));
+      case REAL, DOUBLE -> OrderKeys.of(Double.longBitsToDouble(rows.longCell(row, cell)));
       default -> {
         if (term.type().heldAsLong()) {
           yield rows.longCell(row, cell);
         }
         yield rows.objectCell(row, cell) instanceof BigDecimal number
-            ? ascendingBits(number.doubleValue())
+            ? OrderKeys.of(number.doubleValue())
             : 0;
       }
     };
-  }
-
-  /** Rises with the value. Both zeros give 0, and NaN the most. */
-  private static long ascendingBits(double value) {
-    long magnitude = Double.doubleToLongBits(Math.abs(value));
-    return value < 0 ? -magnitude : magnitude;
   }
 
   private static int compareBy(Term[] terms, boolean exact, Cells rows, int first, int second) {

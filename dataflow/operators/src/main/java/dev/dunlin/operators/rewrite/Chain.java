@@ -12,8 +12,8 @@ import java.util.List;
  * A run of filters and projections as one of each, over the step below them. A {@link RowMask} ends
  * a run, since it must stay a step of its own.
  */
-record Chain(Rel source, List<Expr> conditions, List<Expr> columns) {
-  static Chain of(Rel rel) {
+public record Chain(Rel source, List<Expr> conditions, List<Expr> columns) {
+  public static Chain of(Rel rel) {
     return switch (rel) {
       case Rel.Filter filter -> {
         Chain below = of(filter.input());
@@ -30,7 +30,7 @@ record Chain(Rel source, List<Expr> conditions, List<Expr> columns) {
   }
 
   /** The step below a run, without the cost of composing it. */
-  static Rel sourceOf(Rel rel) {
+  public static Rel sourceOf(Rel rel) {
     return switch (rel) {
       case Rel.Filter filter -> sourceOf(filter.input());
       case Rel.Project project when !RowMask.is(project) -> sourceOf(project.input());
@@ -39,7 +39,7 @@ record Chain(Rel source, List<Expr> conditions, List<Expr> columns) {
   }
 
   /** Expressions over the run's result, made to read its source. */
-  List<Expr> through(List<Expr> expressions) {
+  public List<Expr> through(List<Expr> expressions) {
     return expressions.stream().map(expression -> expression.through(columns)).toList();
   }
 

@@ -84,9 +84,7 @@ public final class FaultCarrier {
       case Rel.Scan scan -> {
         // A view cannot say which of its errors put their row in doubt, so all of them do.
         int width = scan.types().size();
-        BitSet errors =
-            ColumnPruning.range(
-                relations.apply(scan.relation()) instanceof Relation.Table ? 0 : width);
+        BitSet errors = ColumnPruning.range(hasTableRows(scan.relation()) ? 0 : width);
         yield new Carried(scan, width, errors, errors, new BitSet());
       }
       case Rel.Values values -> values(values);
@@ -103,6 +101,13 @@ public final class FaultCarrier {
       case Rel.Timed timed -> timed(carry(timed.input()), timed);
       case Rel.Union union -> union(union.inputs().stream().map(this::carry).toList());
     };
+  }
+
+  private boolean hasTableRows(RelationId id) {
+    Relation relation = relations.apply(id);
+    return relation.kind() == Relation.Kind.INDEX
+        ? hasTableRows(Rels.relations(((Relation.View) relation).query()).getFirst())
+        : relation instanceof Relation.Table;
   }
 
   private static Carried values(Rel.Values values) {

@@ -35,6 +35,10 @@ public final class FailedRows {
     unjudgedThrough = resumes ? from.orElse(0) : 0;
   }
 
+  public boolean areHidden() {
+    return areHidden;
+  }
+
   public Subscription applyTo(Subscription opened, Database database, boolean hasSnapshot) {
     if (areHidden && relation instanceof Relation.View view) {
       opened.hideFailedRows();

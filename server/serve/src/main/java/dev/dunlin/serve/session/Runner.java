@@ -5,12 +5,16 @@ import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.engine.rules.DraftCatalog;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.access.Power;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.sql.Statement;
 import dev.dunlin.sql.relational.PlanText;
 import java.io.IOException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 
@@ -102,7 +106,8 @@ final class Runner {
       case Statement.Unlisten _ -> Result.done("UNLISTEN");
       case Statement.Discard discard -> discard(discard.what());
       case Statement.ExplainView explain -> lines(explain(explain.view()));
-      case Statement.ExplainPlan explain -> lines(explain.lines());
+      case Statement.ExplainPlan explain ->
+          lines(explain.query().flatMap(this::explain).orElse(explain.lines()));
       case Statement.Show show -> settings.show(show);
       case Statement.SetSetting set -> {
         settings.set(set.name(), set.value(), set.local());
@@ -163,6 +168,16 @@ final class Runner {
     return session.principal().user().has(Power.READ_ALL) && !DraftCatalog.isDraft(view.id())
         ? session.database().explain(view.id())
         : PlanText.of(view.query(), session.deferred().visible(session.database().catalog()));
+  }
+
+  /** Empty if it reads a relation that only this session knows. */
+  private Optional<List<String>> explain(Query query) {
+    Catalog saved = session.database().catalog();
+    if (!Rels.relations(query.rows()).stream().allMatch(id -> saved.find(id).isPresent())) {
+      return Optional.empty();
+    }
+    Iterator<String> paths = session.database().accessPaths(query).iterator();
+    return Optional.of(PlanText.of(query, _ -> paths.next()));
   }
 
   private static Result lines(List<String> lines) {

@@ -2,16 +2,24 @@ package dev.dunlin.serve.session;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.ChangeCause;
+import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.Marks;
 import dev.dunlin.core.ObjectColumn;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
+import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.LiveColumns;
 import dev.dunlin.engine.api.Subscription;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.DroppedColumns;
+import dev.dunlin.plan.Query;
+import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.serve.login.FailedRows;
 import dev.dunlin.serve.login.SoundVersions;
@@ -27,6 +35,8 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A subscription as rows: the changes of each version, and then a progress row. */
@@ -36,6 +46,7 @@ final class SubscriptionRows implements Rows {
   private final Session session;
   private final Relation relation;
   private final Subscription subscription;
+  private final UnaryOperator<Changes> filter;
   private final FailedRows failedRows;
   private final Batch noRows;
   private final boolean showsCause;
@@ -46,6 +57,9 @@ final class SubscriptionRows implements Rows {
   private @Nullable Changes unreported;
 
   private int sentOfFirst;
+
+  /** The version of a snapshot that was read apart. It has all changes up to that. */
+  private long lookedUpAt = -1;
 
   /**
    * Whether a progress row is due whatever the time: at the start, and after any change of rows or
@@ -69,33 +83,68 @@ final class SubscriptionRows implements Rows {
     resumeAfter = statement.after();
     resumeAfter.ifPresent(version -> session.principal().checkMayResume(relation, version));
     failedRows = new FailedRows(session.principal(), relation, resumeAfter.isPresent());
+    filter =
+        statement.where().equals(Ops.TRUE)
+            ? UnaryOperator.identity()
+            : new ChangeFilter(DroppedColumns.hiddenIn(relation), statement.where())::apply;
+    boolean looksUp =
+        statement.snapshot() && !statement.where().equals(Ops.TRUE) && !failedRows.areHidden();
+    boolean snapshot = statement.snapshot() && !looksUp;
     subscription =
         LiveColumns.of(
             relation,
             failedRows.applyTo(
                 session
                     .database()
-                    .subscribe(
-                        relation,
-                        statement.after(),
-                        statement.snapshot(),
-                        session.versions().floor()),
+                    .subscribe(relation, statement.after(), snapshot, session.versions().floor()),
                 session.database(),
-                statement.snapshot()));
+                snapshot));
     subscription.reportProgressEvery(TimeUnit.NANOSECONDS.toMillis(IDLE_PROGRESS_NANOS) / 4);
-    if (statement.after().isEmpty() && !statement.snapshot()) {
-      awaitStart();
+    if (statement.after().isEmpty() && !snapshot) {
+      // It starts some epochs after it is asked for, and must miss nothing once it is open.
+      try {
+        Changes start = awaitNext();
+        if (looksUp) {
+          lookUpSnapshot(statement.where(), start);
+        } else {
+          accept(start);
+        }
+      } catch (IOException | RuntimeException failure) {
+        subscription.close();
+        throw failure;
+      }
     }
   }
 
-  /** It starts some epochs after it is asked for, and must miss nothing once it is open. */
-  private void awaitStart() throws IOException {
-    try {
-      accept(awaitNext());
-    } catch (IOException | RuntimeException failure) {
-      subscription.close();
-      throw failure;
-    }
+  /** Reads the few rows that meet a condition as a query does, which can use keys and indexes. */
+  private void lookUpSnapshot(Expr where, Changes start) throws IOException {
+    Relation live = session.database().catalog().findByOrigin(relation.origin()).orElse(relation);
+    Relation shown = DroppedColumns.hiddenIn(relation);
+    List<Expr> all = Ops.identity(live.types());
+    Rel columns =
+        new Rel.Project(
+            live.scan(),
+            DroppedColumns.livePlaces(relation.fields()).stream().map(all::get).toList());
+    Query query =
+        new Query(
+            new Rel.Filter(columns, Ops.trueOrError(where)),
+            shown.fields(),
+            List.of(),
+            0,
+            Long.MAX_VALUE);
+    Database.Answer answer =
+        session
+            .waiter()
+            .await(session.database().read(query.keepingErrors(), start.version(), false));
+    List<ChangeOp> ops =
+        IntStream.range(0, answer.rows().size())
+            .mapToObj(row ->
+                Marks.isError(answer.rows().worstMark(row)) ? ChangeOp.ERROR : ChangeOp.INSERT)
+            .toList();
+    accept(
+        new Changes(
+            answer.version(), live.queryVersion(), ops, ChangeCause.SNAPSHOT, answer.rows(), true));
+    lookedUpAt = answer.version();
   }
 
   @Override
@@ -158,8 +207,12 @@ final class SubscriptionRows implements Rows {
   }
 
   /** Queues the changes, if any, and then changes with no rows to stand for the progress row. */
-  private void accept(Changes changes) {
+  private void accept(Changes all) {
     coming = null;
+    if (all.version() <= lookedUpAt) {
+      return;
+    }
+    Changes changes = filter.apply(all);
     if (!changes.rows().isEmpty()) {
       unsent.add(changes);
       progressOwed = true;

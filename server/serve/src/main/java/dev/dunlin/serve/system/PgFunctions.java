@@ -118,6 +118,11 @@ record PgFunctions(PostgresCatalog of) {
                     .findFirst()
                     .map(Names::quoteIfNeeded)
                     .orElse(""))
+        .or(() ->
+            arguments.stream()
+                .findFirst()
+                .flatMap(of::index)
+                .map(index -> index.definition(column)))
         .orElse(null);
   }
 

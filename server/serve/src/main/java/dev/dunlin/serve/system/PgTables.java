@@ -17,7 +17,7 @@ import java.util.List;
 
 /** The rows of {@code pg_catalog}. Its other relations list things that we have none of. */
 record PgTables(PostgresCatalog of, CatalogRows rows) {
-  private static final int HASH_METHOD_OID = 405;
+
   private static final int DATABASE_OID = 5;
   private static final int TABLESPACE_OID = 1663;
   private static final int UTF8_ENCODING = 6;
@@ -34,7 +34,10 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
       case "pg_stat_activity" -> of.backends().fill(rows);
       case "pg_attribute" -> attributes();
       case "pg_attrdef" -> of.relations(Relation.Kind.TABLE).forEach(this::defaults);
-      case "pg_index" -> of.keyed().forEach(this::index);
+      case "pg_index" -> {
+        of.keyed().forEach(this::index);
+        of.indexes().forEach(index -> index.addTo(rows));
+      }
       case "pg_constraint" -> {
         of.keyed()
             .forEach(table ->
@@ -44,8 +47,16 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
         of.checks().forEach((oid, check) -> constraint(oid, check.name(), "c", check.table()));
       }
       case "pg_type" -> Arrays.stream(PgType.values()).forEach(this::type);
-      case "pg_am" ->
-          rows.add().set("oid", HASH_METHOD_OID).set("amname", "hash").set("amtype", "i");
+      case "pg_am" -> {
+        rows.add()
+            .set("oid", IndexListing.BTREE_METHOD_OID)
+            .set("amname", "btree")
+            .set("amtype", "i");
+        rows.add()
+            .set("oid", IndexListing.HASH_METHOD_OID)
+            .set("amname", "hash")
+            .set("amtype", "i");
+      }
       case "pg_database" ->
           rows.add()
               .set("oid", DATABASE_OID)
@@ -97,16 +108,23 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
                   listed("matview", view)
                       .set("definition", Describing.definition(view))
                       .flag("ispopulated"));
-      case "pg_indexes" ->
-          of.keyed()
-              .forEach(table ->
-                  rows.add()
-                      .set("schemaname", SCHEMA)
-                      .set("tablename", table.name())
-                      .set("indexname", Describing.keyName(table))
-                      .set("indexdef", Describing.indexDefinition(table)));
+      case "pg_indexes" -> {
+        of.keyed()
+            .forEach(table ->
+                listIndex(table, Describing.keyName(table), Describing.indexDefinition(table)));
+        of.indexes()
+            .forEach(index -> listIndex(index.on(), index.relation().name(), index.definition(0)));
+      }
       default -> {}
     }
+  }
+
+  private void listIndex(Relation on, String name, String definition) {
+    rows.add()
+        .set("schemaname", SCHEMA)
+        .set("tablename", on.name())
+        .set("indexname", name)
+        .set("indexdef", definition);
   }
 
   private CatalogRows listed(String kind, Relation relation) {
@@ -117,6 +135,7 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
   }
 
   private void classes() {
+    List<IndexListing> indexes = of.indexes();
     for (Relation relation : of.catalog().relations()) {
       List<String> options = Describing.options(relation);
       String kind =
@@ -124,15 +143,24 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
             case TABLE -> "r";
             case MATERIALIZED_VIEW -> "m";
             case VIEW -> "v";
+            case INDEX -> "i";
           };
       addClass(Describing.oid(relation), relation.name(), kind, relation.fields().size())
-          .set("relhasindex", Describing.hasPrimaryKey(relation))
+          .set(
+              "relhasindex",
+              Describing.hasPrimaryKey(relation)
+                  || indexes.stream().anyMatch(index -> index.on().id().equals(relation.id())))
           .set("relchecks", Describing.checks(relation).size())
           .set("reloptions", options.isEmpty() ? null : options);
     }
     for (Relation table : of.keyed()) {
       addClass(Describing.indexOid(table), Describing.keyName(table), "i", keyNumbers(table).size())
-          .set("relam", HASH_METHOD_OID);
+          .set("relam", IndexListing.HASH_METHOD_OID);
+    }
+    for (IndexListing index : indexes) {
+      addClass(
+              Describing.oid(index.relation()), index.relation().name(), "i", index.fields().size())
+          .set("relam", index.methodOid());
     }
   }
 
@@ -152,6 +180,11 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
   }
 
   private void attributes() {
+    for (IndexListing index : of.indexes()) {
+      for (int c = 0; c < index.fields().size(); c++) {
+        attribute(Describing.oid(index.relation()), c, index.fields().get(c));
+      }
+    }
     for (Relation relation : of.catalog().relations()) {
       for (int c : DroppedColumns.livePlaces(relation.fields())) {
         Field field = relation.fields().get(c);

@@ -6,6 +6,7 @@ import dev.dunlin.expr.TextFormat;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.TableOptions;
+import dev.dunlin.serve.transaction.MappedCatalog;
 import dev.dunlin.sql.BindContext;
 import dev.dunlin.sql.inspect.CatalogCells;
 import dev.dunlin.sql.inspect.SystemCatalog;
@@ -95,10 +96,26 @@ public final class PostgresCatalog implements SystemCatalog {
   }
 
   Catalog catalog() {
+    return new MappedCatalog(
+        withIndexes(),
+        relation -> Optional.of(relation).filter(_ -> relation.kind() != Relation.Kind.INDEX));
+  }
+
+  private Catalog withIndexes() {
     if (catalog == null) {
       catalog = source.get();
     }
     return catalog;
+  }
+
+  List<IndexListing> indexes() {
+    return IndexListing.allOf(withIndexes());
+  }
+
+  Optional<IndexListing> index(Object oid) {
+    return Describing.id(CatalogCells.number(oid))
+        .flatMap(withIndexes()::find)
+        .flatMap(relation -> IndexListing.of(relation, withIndexes()));
   }
 
   List<Relation> relations(Relation.Kind kind) {

@@ -340,6 +340,11 @@ class TroubledClusterTest {
     }
 
     @Override
+    public List<String> accessPaths(Query query) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public List<String> explain(RelationId view) {
       throw new UnsupportedOperationException();
     }

@@ -78,6 +78,7 @@ public final class PlanFunctions {
   private PlanFunctions() {}
 
   static void addTo(FunctionTable table) {
+    OrderKeys.addTo(table);
     table.define(EXACT_VALUE, Type.DOUBLE).returns(NUMERIC, row -> Floats.exact(row.real(0)));
     table.define(EXACT_SQUARE, NUMERIC).returns(NUMERIC, row -> square(row.decimal(0)));
     table

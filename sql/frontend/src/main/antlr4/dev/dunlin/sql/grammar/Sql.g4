@@ -19,7 +19,7 @@ prepare : PREPARE identifier ('(' type (',' type)* ')')? AS statement ;
 
 execute : EXECUTE identifier row? ;
 
-subscribe : SUBSCRIBE name (AFTER operand)? (WITHOUT SNAPSHOT)? (WITH '(' label ')')? ;
+subscribe : SUBSCRIBE name where? (AFTER operand)? (WITHOUT SNAPSHOT)? (WITH '(' label ')')? ;
 
 source : query | subscribe ;
 
@@ -41,14 +41,20 @@ definition
     ( '(' (tableElement (',' tableElement)*)? ')' (WITH tableOptions)? unsupportedTableOption?
     | names? AS query (WITH NO? DATA)?
     )                                                                               # createTable
-  | ALTER (TABLE | MATERIALIZED? VIEW) (IF EXISTS)? ONLY? name
+  | ALTER (TABLE | INDEX | MATERIALIZED? VIEW) (IF EXISTS)? ONLY? name
     alteration (',' alteration)*                                                    # alterTable
   | CREATE (OR REPLACE)? MATERIALIZED VIEW ifNotExists? name names? (WITH tableOptions)?
     AS query (WITH NO? DATA)?                                                       # createView
   | CREATE (OR REPLACE)? VIEW name names? (WITH tableOptions)?
     AS query (WITH identifier? CHECK identifier)?                                   # createPlainView
-  | DROP (TABLE | MATERIALIZED? VIEW) (IF EXISTS)? name (',' name)* (CASCADE | RESTRICT)? # drop
+  | CREATE UNIQUE? INDEX CONCURRENTLY? (ifNotExists? index=identifier)? ON ONLY? name
+      (USING method=identifier)? '(' indexTerm (',' indexTerm)* ')' (include=IDENTIFIER names)?
+      (WITH tableOptions)? where?                                                 # createIndex
+    | DROP (TABLE | INDEX CONCURRENTLY? | MATERIALIZED? VIEW)
+      (IF EXISTS)? name (',' name)* (CASCADE | RESTRICT)? # drop
   ;
+
+indexTerm : operand operatorClass=IDENTIFIER? (ASC | DESC)? (NULLS (FIRST | LAST))? ;
 
 ifNotExists : IF NOT EXISTS ;
 
@@ -402,7 +408,7 @@ identifier
   | UNKNOWN | UNLISTEN | UPDATE | VARYING | VERBOSE | VIEW | WITHIN | WITHOUT | WORK | WRITE | YEAR | ZONE
   | DATABASE | GRANT | OWNED | PASSWORD | PRIVILEGES | REASSIGN | REVOKE | ROLE
   | ALWAYS | IDENTITY | OVERRIDING | RESTART
-  | CURRENT | FOLLOWING | OTHERS | PRECEDING | UNBOUNDED
+  | CURRENT | FOLLOWING | OTHERS | PRECEDING | UNBOUNDED | CONCURRENTLY | INDEX
   ;
 
 reserved
@@ -426,6 +432,7 @@ BEGIN : 'begin' ;  BETWEEN : 'between' ;  BINARY : 'binary' ;  BOTH : 'both' ;  
 CASCADE : 'cascade' ;  CASE : 'case' ;  CAST : 'cast' ;  CHAIN : 'chain' ;  CHAR : 'char' ;
 CHARACTER : 'character' ;  CHARACTERISTICS : 'characteristics' ;  CHECK : 'check' ;
 CLOSE : 'close' ;  COLLATE : 'collate' ;  COLUMN : 'column' ;  COMMIT : 'commit' ;  COMMITTED : 'committed' ;
+CONCURRENTLY : 'concurrently' ;
 CONFLICT : 'conflict' ;  CONSTRAINT : 'constraint' ;  COPY : 'copy' ;  CREATE : 'create' ;
 CROSS : 'cross' ;  CSV : 'csv' ;  CURRENT_CATALOG : 'current_catalog' ;
 CURRENT_DATE : 'current_date' ;  CURRENT_ROLE : 'current_role' ;
@@ -444,7 +451,8 @@ FOLLOWING : 'following' ;
 GENERATED : 'generated' ;  GROUP : 'group' ;  GROUPING : 'grouping' ;  GROUPS : 'groups' ;
 GRANT : 'grant' ;
 HAVING : 'having' ;  HEADER : 'header' ;  HOLD : 'hold' ;  HOUR : 'hour' ;
-IDENTITY : 'identity' ;  IF : 'if' ;  ILIKE : 'ilike' ;  IN : 'in' ;  INHERITS : 'inherits' ;  INITIALLY : 'initially' ;
+IDENTITY : 'identity' ;  IF : 'if' ;  ILIKE : 'ilike' ;  IN : 'in' ;  INDEX : 'index' ;
+INHERITS : 'inherits' ;  INITIALLY : 'initially' ;
 INNER : 'inner' ;  INSERT : 'insert' ;  INTERSECT : 'intersect' ;  INTERVAL : 'interval' ;
 INTO : 'into' ;  IS : 'is' ;  ISNULL : 'isnull' ;  ISOLATION : 'isolation' ;
 JOIN : 'join' ;

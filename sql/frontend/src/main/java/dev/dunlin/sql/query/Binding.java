@@ -11,6 +11,7 @@ import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Index;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.BindContext;
 import dev.dunlin.sql.grammar.SqlParser.NameContext;
@@ -86,6 +87,15 @@ public final class Binding {
   public void storeIn(String definition) {
     storedIn = Optional.of(definition);
     refuseParameters(definition);
+  }
+
+  /** Binds what may have parameters, but must mean the same for as long as a statement runs. */
+  public <T> T lasting(String place, Supplier<T> step) {
+    Optional<String> before = storedIn;
+    storedIn = Optional.of(place);
+    T bound = step.get();
+    storedIn = before;
+    return bound;
   }
 
   /** What is bound from now on is a materialized view, whose time is that of each version. */
@@ -224,6 +234,9 @@ public final class Binding {
 
   Optional<Relation> find(NameContext name) {
     Optional<Relation> found = lookUp(name);
+    if (found.flatMap(Index::of).isPresent()) {
+      throw Index.notReadable(found.get()).at(Errors.position(name));
+    }
     if (plainViews.isInside()) {
       // A view reads with its owner's rights, which are judged by the inputs that it was defined
       // with.

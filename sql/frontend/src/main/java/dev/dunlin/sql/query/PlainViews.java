@@ -197,7 +197,7 @@ public final class PlainViews {
 
   /** Whether a stored SELECT still gives the columns that its view has. */
   public static boolean fits(DerivedTable rows, Relation view) {
-    return kinds(rows.types()).equals(kinds(view.types()));
+    return view.kind() == Relation.Kind.INDEX || kinds(rows.types()).equals(kinds(view.types()));
   }
 
   DerivedTable rows(Relation.PlainView view, NameContext name) {

@@ -27,6 +27,9 @@ public final class FailingConstants {
 
   private final Set<Expr> checked = new HashSet<>();
 
+  /** On the right of a left join, which may be a subquery that stands behind a condition. */
+  private boolean mayBeGuarded;
+
   private FailingConstants() {}
 
   public static void refuseIn(Rel plan) {
@@ -39,7 +42,15 @@ public final class FailingConstants {
 
   /** Checks a plan. Gives its columns, as literals where they are constant, if it can have rows. */
   private Optional<List<Expr>> columns(Rel plan) {
-    List<Optional<List<Expr>>> inputs = Rels.inputs(plan).stream().map(this::columns).toList();
+    List<Optional<List<Expr>>> inputs = new ArrayList<>();
+    boolean wasGuarded = mayBeGuarded;
+    for (Rel input : Rels.inputs(plan)) {
+      inputs.add(columns(input));
+      mayBeGuarded |=
+          plan instanceof Rel.AsOf
+              || (plan instanceof Rel.Join join && join.kind() == Rel.JoinKind.LEFT);
+    }
+    mayBeGuarded = wasGuarded;
     List<Expr> unknown = Ops.identity(plan.types());
     if (plan instanceof Rel.Union) {
       return Optional.of(unknown);
@@ -75,7 +86,7 @@ public final class FailingConstants {
 
   private Expr visit(Expr expression, List<Expr> columns) {
     Expr folded = folded(expression, columns);
-    check(folded, false);
+    check(folded, mayBeGuarded);
     return folded;
   }
 

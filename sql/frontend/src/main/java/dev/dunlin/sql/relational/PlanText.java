@@ -14,12 +14,22 @@ import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.StepText;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** A plan as indented lines, for EXPLAIN. */
 public final class PlanText {
   private PlanText() {}
 
   public static List<String> of(Query query, Catalog catalog) {
+    return of(query, scansIn(catalog));
+  }
+
+  private static Function<Rel.Scan, String> scansIn(Catalog catalog) {
+    return scan -> "Scan " + catalog.find(scan.relation()).orElseThrow().name();
+  }
+
+  /** {@code scans} describes each scan, in the order of the lines. */
+  public static List<String> of(Query query, Function<Rel.Scan, String> scans) {
     List<String> lines = new ArrayList<>();
     if (query.limit() != Long.MAX_VALUE || query.offset() > 0) {
       String count = query.limit() == Long.MAX_VALUE ? "all" : Long.toString(query.limit());
@@ -29,24 +39,25 @@ public final class PlanText {
       lines.add(
           "  ".repeat(lines.size()) + "Sort" + list(" by ", query.order(), StepText::sortKey));
     }
-    describe(query.rows(), lines.size(), catalog, lines);
+    describe(query.rows(), lines.size(), scans, lines);
     return lines;
   }
 
   public static List<String> of(Rel plan, Catalog catalog) {
     List<String> lines = new ArrayList<>();
-    describe(plan, 0, catalog, lines);
+    describe(plan, 0, scansIn(catalog), lines);
     return lines;
   }
 
-  private static void describe(Rel plan, int depth, Catalog catalog, List<String> lines) {
-    lines.add("  ".repeat(depth) + step(plan, catalog));
-    Rels.inputs(plan).forEach(input -> describe(input, depth + 1, catalog, lines));
+  private static void describe(
+      Rel plan, int depth, Function<Rel.Scan, String> scans, List<String> lines) {
+    lines.add("  ".repeat(depth) + step(plan, scans));
+    Rels.inputs(plan).forEach(input -> describe(input, depth + 1, scans, lines));
   }
 
-  private static String step(Rel plan, Catalog catalog) {
+  private static String step(Rel plan, Function<Rel.Scan, String> scans) {
     return switch (plan) {
-      case Rel.Scan scan -> "Scan " + catalog.find(scan.relation()).orElseThrow().name();
+      case Rel.Scan scan -> scans.apply(scan);
       case Rel.Values values -> "Values, rows: " + values.rows().size();
       case Rel.Filter filter -> "Filter " + ExprText.describe(filter.condition());
       case Rel.Project project -> "Project" + list(" ", project.columns(), ExprText::describe);

@@ -10,7 +10,7 @@ public final class Limits {
   public static final int TOKENS_MAX = 1_000_000;
   static final int PARENTHESES_DEPTH_MAX = 64;
   static final int RULE_DEPTH_MAX = 500;
-  static final int NAME_BYTES_MAX = 63;
+  public static final int NAME_BYTES_MAX = 63;
   static final int PARAMETERS_MAX = 65_535;
 
   /** Of an expression, also once the expressions of the columns that it reads are put in place. */

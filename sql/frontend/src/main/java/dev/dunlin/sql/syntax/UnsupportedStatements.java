@@ -58,6 +58,10 @@ public final class UnsupportedStatements {
           "ALTER ROLE",
           "DROP ROLE",
           "DROP TABLE",
+          "CREATE INDEX",
+          "CREATE UNIQUE INDEX",
+          "ALTER INDEX",
+          "DROP INDEX",
           "DROP MATERIALIZED VIEW");
 
   private UnsupportedStatements() {}

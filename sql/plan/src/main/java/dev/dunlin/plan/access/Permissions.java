@@ -4,6 +4,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Index;
 import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
@@ -43,6 +44,9 @@ public final class Permissions {
 
   /** Whether it is told of a relation's columns and definition. */
   public boolean sees(Relation relation) {
+    if (relation.kind() == Relation.Kind.INDEX) {
+      return catalog.find(Index.indexedName(relation)).filter(this::sees).isPresent();
+    }
     return owns(relation.name())
         || Stream.of(Privilege.values()).anyMatch(privilege -> holds(user, privilege, relation));
   }
@@ -203,13 +207,23 @@ public final class Permissions {
   }
 
   private boolean owns(String relation) {
-    return user.has(Power.SUPERUSER) || catalog.access().rights(relation).owner() == user.id();
+    // An index belongs to the owner of what it is on.
+    String owned =
+        catalog
+            .find(relation)
+            .filter(found -> found.kind() == Relation.Kind.INDEX)
+            .map(Index::indexedName)
+            .orElse(relation);
+    return user.has(Power.SUPERUSER) || catalog.access().rights(owned).owner() == user.id();
   }
 
   /**
    * A view goes on computing after its owner has lost an input, so that is checked on each read.
    */
   private void checkRead(Relation relation) {
+    if (relation.kind() == Relation.Kind.INDEX) {
+      throw Index.notReadable(relation);
+    }
     if (!holds(user, Privilege.SELECT, relation)) {
       throw deniedFor(relation).withDetail("It takes the privilege SELECT.");
     }

@@ -62,6 +62,7 @@ final class WindowDesk {
     for (int count = 0; count < 4; count++) {
       definitions.add(anyView().definition());
     }
+    definitions.add(users.pick(ExpiringView.INDEXES));
     define(users.begin("the founding of events"));
   }
 
@@ -74,6 +75,7 @@ final class WindowDesk {
       } else {
         definitions.add(
             users.oneIn(4) ? RETAIN.formatted(users.random.nextInt(4, 8)) : anyView().definition());
+        definitions.add(users.pick(ExpiringView.INDEXES));
       }
       define(users.begin(definitions.getFirst()));
     }

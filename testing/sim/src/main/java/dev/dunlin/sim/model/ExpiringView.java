@@ -1,5 +1,6 @@
 package dev.dunlin.sim.model;
 
+import java.util.List;
 import java.util.Locale;
 
 /**
@@ -45,7 +46,17 @@ public enum ExpiringView {
       "SELECT e.shop, count(*), sum(n.amount) FROM events e,"
           + " LATERAL (SELECT amount FROM events n WHERE n.at >= e.at ORDER BY at LIMIT 2) n GROUP BY 1"),
   NEAREST_SHOP("SELECT k, at, region FROM events e ASOF JOIN shops s ON s.shop <= e.amount"),
+  LATEST("SELECT * FROM events WHERE shop = 0 ORDER BY at DESC, k LIMIT 3"),
+  OLDEST_LARGE("SELECT * FROM events WHERE amount > 5 ORDER BY at, k LIMIT 2"),
+  OF_ONE_SHOP("SELECT k, region FROM shops JOIN events USING (shop) WHERE shops.shop = 1"),
   RUNNING("SELECT k, sum(amount) OVER (PARTITION BY %1$s ORDER BY k) FROM events");
+
+  /** Once one of these is built, some recomputations read it in place of the table. */
+  public static final List<String> INDEXES =
+      List.of(
+          "CREATE INDEX IF NOT EXISTS by_shop ON events (shop, at)",
+          "CREATE INDEX IF NOT EXISTS by_time ON events (at)",
+          "CREATE INDEX IF NOT EXISTS by_amount ON events (amount)");
 
   private final String text;
 
