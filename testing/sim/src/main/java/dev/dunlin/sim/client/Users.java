@@ -89,7 +89,9 @@ final class Users {
 
   /** A build needs disk as a write does. No other definition may be refused for that. */
   boolean isPassingFor(String definition, SqlException error) {
-    boolean mayBuild = definition.contains("MATERIALIZED VIEW") && !definition.startsWith("DROP");
+    boolean mayBuild =
+        (definition.contains("MATERIALIZED VIEW") || definition.startsWith("CREATE INDEX"))
+            && !definition.startsWith("DROP");
     return mayBuild ? isPassingForWrites(error) : isPassing(error);
   }
 
