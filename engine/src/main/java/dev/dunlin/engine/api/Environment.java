@@ -52,6 +52,13 @@ public record Environment(
     DoubleSupplier machineLoad,
     LongSupplier collectorMillis,
     Observer observer) {
+  /**
+   * A node usually has a shard for each core, and keeps as many warm. Those, and what it gets
+   * beyond that, have threads of their own too, so that no write waits while another shard fills a
+   * cache.
+   */
+  public static final int WORKERS_FOR_EACH_CORE = 3;
+
   /** The membership thread's thread, and the links of the control lane, which are used on it. */
   public record Control(Loop loop, Network network) {}
 

@@ -7,6 +7,7 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.resident.LocalShards;
+import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
 import java.util.List;
@@ -46,6 +47,12 @@ public final class MigrationReplicas {
   /** A cluster that is late for longer is overloaded, and moves are what may relieve it. */
   private static final long RECOVERY_MILLIS_MAX = 30_000;
 
+  /**
+   * A move for balance takes work off a node that has too much, so it waits only for the replay
+   * that follows a failure. See journal/returns-and-overload.md.
+   */
+  private static final long REPLAY_MILLIS_MAX = 5_000;
+
   private record Running(
       MigrationReplica migrationReplica, Ring ring, NodeId owner, Urgency urgency) {}
 
@@ -56,6 +63,8 @@ public final class MigrationReplicas {
   private Map<ShardId, Running> running = new TreeMap<>();
   private long routing;
   private long switchedAtMillis;
+  private long upCount;
+  private long replayEndsAtMillis = Long.MIN_VALUE;
   private boolean advanceQueued;
   private volatile Optional<NodeId> self = Optional.empty();
 
@@ -84,6 +93,11 @@ public final class MigrationReplicas {
     if (routing != ring.roster().routing()) {
       routing = ring.roster().routing();
       switchedAtMillis = environment.eventLoop().nowMillis();
+    }
+    long upBefore = upCount;
+    upCount = ring.roster().members().stream().filter(Member::isUp).count();
+    if (upCount < upBefore) {
+      replayEndsAtMillis = environment.eventLoop().nowMillis() + REPLAY_MILLIS_MAX;
     }
     Map<ShardId, Running> before = running;
     running = new TreeMap<>();
@@ -121,7 +135,9 @@ public final class MigrationReplicas {
   private boolean givesWay(Running one) {
     return !one.urgency().isPressing()
         && one.migrationReplica().isOwnerLate()
-        && sinceSwitchMillis() < RECOVERY_MILLIS_MAX;
+        && (one.urgency() == Urgency.BALANCE
+            ? environment.eventLoop().nowMillis() < replayEndsAtMillis
+            : sinceSwitchMillis() < RECOVERY_MILLIS_MAX);
   }
 
   private long sinceSwitchMillis() {
@@ -173,7 +189,7 @@ public final class MigrationReplicas {
   private void advance() {
     advanceQueued = false;
     long openingsLeft =
-        Math.max(1, environment.workers().size() / WORKERS_FOR_EACH_CATCH_UP)
+        catchUpsMax()
             - running.values().stream()
                 .filter(one -> one.migrationReplica().isCatchingUp())
                 .count();
@@ -186,6 +202,13 @@ public final class MigrationReplicas {
       one.migrationReplica().advance(one.ring(), openingsLeft > 0 || one.urgency().isPressing());
       openingsLeft -= !wasCatchingUp && one.migrationReplica().isCatchingUp() ? 1 : 0;
     }
+  }
+
+  /** A node with few shards of its own also uses its idle cores, but for one. */
+  private int catchUpsMax() {
+    int workerCount = environment.workers().size();
+    int idleCores = workerCount / Environment.WORKERS_FOR_EACH_CORE - localShards.owned().size();
+    return Math.max(1, Math.max(workerCount / WORKERS_FOR_EACH_CATCH_UP, idleCores - 1));
   }
 
   private Runnable prepare(NodeId to, MigrationMessage message) {

@@ -3,6 +3,7 @@ package dev.dunlin.node;
 import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.core.meter.RequestMemory;
 import dev.dunlin.core.meter.StatementMemory;
+import dev.dunlin.engine.api.Environment;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -34,13 +35,6 @@ final class Workers implements AutoCloseable {
 
   private static final double CROWDED_SHARE = 0.5;
   private static final Duration PAUSE = Duration.ofMillis(50);
-
-  /**
-   * A node usually has a shard for each core, and keeps as many warm. Those, and what it gets
-   * beyond that, have threads of their own too, so that no write waits while another shard fills a
-   * cache.
-   */
-  private static final int THREADS_FOR_EACH_CORE = 3;
 
   private final Guard guard;
   private final Background background;
@@ -79,7 +73,7 @@ final class Workers implements AutoCloseable {
             });
     forShards =
         Stream.generate(() -> Executors.newSingleThreadExecutor(threads))
-            .limit((long) THREADS_FOR_EACH_CORE * cores)
+            .limit((long) Environment.WORKERS_FOR_EACH_CORE * cores)
             .toList();
     forChores = Executors.newFixedThreadPool(cores, Priority.CHECKPOINTS.threads("helper-"));
     chores =

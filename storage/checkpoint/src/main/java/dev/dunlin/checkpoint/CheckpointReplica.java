@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -26,6 +27,11 @@ import org.jspecify.annotations.Nullable;
  * known, and one step then does whatever follows from that.
  */
 final class CheckpointReplica {
+  /**
+   * For so long a successor's copy goes first. After that, the other shards' safety counts more.
+   */
+  private static final long SUCCESSOR_FIRST_MILLIS = 30_000;
+
   private record Saved(long after, long through, List<EncodedRun> runs) {}
 
   final Chain chain;
@@ -56,6 +62,10 @@ final class CheckpointReplica {
   private @Nullable HolderTerm term;
   private long safeCut;
   private boolean isOwner;
+
+  /** While this node is the shard's successor, since when. */
+  private OptionalLong successorSinceMillis = OptionalLong.empty();
+
   private boolean isKept = true;
   private boolean isMigrating;
   private boolean stepQueued;
@@ -106,6 +116,10 @@ final class CheckpointReplica {
     placed = shard;
     isKept = shard.group().contains(self);
     isOwner = isKept && shard.owner().equals(self);
+    successorSinceMillis =
+        shard.successor().equals(Optional.of(self))
+            ? OptionalLong.of(successorSinceMillis.orElse(host.loop.nowMillis()))
+            : OptionalLong.empty();
     if (!isOwner) {
       writeSaved();
       unsafe.clear();
@@ -271,10 +285,17 @@ final class CheckpointReplica {
           peers, isAwaited ? host.fullSpeed : host.recentCopies, () -> peers.recent(own, cut));
       history.advance(
           peers,
-          isAwaited ? host.fullSpeed : host.historyCopies,
+          isAwaited ? host.fullSpeed : historyPacer(),
           () -> peers.history(own, cut, copiesMerges));
       current.reportIfLost(own, Math.max(safeCut, awaitedCut));
     }
+  }
+
+  private Pacer historyPacer() {
+    return successorSinceMillis.isPresent()
+            && host.loop.nowMillis() - successorSinceMillis.getAsLong() < SUCCESSOR_FIRST_MILLIS
+        ? host.successorCopies
+        : host.historyCopies;
   }
 
   private void writeSaved() {

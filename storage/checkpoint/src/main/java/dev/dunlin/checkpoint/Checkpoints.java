@@ -137,6 +137,7 @@ public final class Checkpoints {
   /** Holds up merges, and the copies of history that no shard waits for, for this long. */
   public void pause(long millis) {
     host.historyCopies.pause(millis);
+    host.successorCopies.pause(millis);
     host.mergeSteps.pause(millis);
   }
 

@@ -16,6 +16,8 @@ import java.util.function.Supplier;
 
 /** What all the shards of a node share. */
 final class Host {
+  /** Longer than the wait between two turns of one copy. */
+  private static final long PRECEDENCE_MILLIS = 100;
 
   final Disk disk;
   final Room room;
@@ -33,6 +35,9 @@ final class Host {
   final Pacer saves;
   final Pacer recentCopies;
   final Pacer historyCopies;
+
+  /** Copies of history that a change of owner waits for. Each turn holds up the other copies. */
+  final Pacer successorCopies;
 
   final Pacer fullSpeed;
 
@@ -66,6 +71,14 @@ final class Host {
     saves = ofNewDeltas(spread::saveMillis);
     recentCopies = ofNewDeltas(spread::copyMillis);
     historyCopies = new Pacer(loop, (bytes, _) -> copyRate.millis(bytes, loop.nowMillis()));
+    successorCopies =
+        new Pacer(
+            loop,
+            (bytes, _) -> {
+              double millis = copyRate.millis(bytes, loop.nowMillis());
+              historyCopies.pause((long) millis + PRECEDENCE_MILLIS);
+              return millis;
+            });
     fullSpeed = new Pacer(loop, (_, _) -> 0);
     mergeSteps = new Pacer(loop, (_, _) -> 0);
   }

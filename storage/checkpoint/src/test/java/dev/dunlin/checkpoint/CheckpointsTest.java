@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -129,6 +130,35 @@ class CheckpointsTest {
         .isBetween(dueMillis * 8 / 10, dueMillis * 3 / 2);
     assertThat(node(0).sentBytes - ownerSentBytes).isLessThan(bytes / 5);
     assertReadsBack(3);
+  }
+
+  @Test
+  void aNewReplicaFirstCopiesTheShardThatItIsToOwn() {
+    place(List.of(0, 1, 2));
+    advance(60);
+    long aloneMillis = 1000 * node(1).diskBytes() / HISTORY_BYTES_PER_SECOND;
+    cluster.publish(TestCluster.shard(SHARD, cluster.nodes.subList(0, 3), List.of()).halves());
+    cluster.clock.run(100);
+    List<Shard> halves =
+        TestCluster.shard(SHARD, List.of(node(0), node(1), node(3)), List.of()).halves();
+    Shard last = halves.getLast();
+
+    cluster.publish(
+        List.of(
+            halves.getFirst(),
+            new Shard(
+                last.id(),
+                last.first(),
+                last.last(),
+                last.group(),
+                List.of(),
+                List.of(),
+                Optional.of(last.group().getLast()),
+                true)));
+    cluster.clock.run(aloneMillis * 3 / 2);
+
+    assertThat(node(3).held).containsOnlyKeys(last.id());
+    cluster.clock.runUntil("it has both", () -> node(3).held.size() == 2);
   }
 
   @Test

@@ -140,6 +140,32 @@ class LocalFailureTest {
   }
 
   @Test
+  void aReturnedNodeRelievesOwnersThatAreBehind() {
+    cluster.stop(troubled, Cluster.Ending.KILL);
+    List<NodeProcess> others = cluster.processes();
+    writeFor(8);
+    long finished = Collections.max(progress().values());
+    cluster.start(troubled);
+    NodeProcess returned = troubled.process().orElseThrow();
+    boolean[] areBehind = {false};
+    writeFor(
+        5,
+        () -> {
+          if (!areBehind[0]
+              && returned.progress().values().stream().filter(epoch -> epoch > finished).count()
+                  == 2) {
+            areBehind[0] = true;
+            assertThat(ownedCount()).isZero();
+            others.forEach(process -> process.stallWorkers(6 * SECOND));
+          }
+        });
+
+    assertThat(areBehind[0]).isTrue();
+    assertThat(ownedCount()).isEqualTo(2);
+    requireAllSaved();
+  }
+
+  @Test
   void aSlowNodeShedsItsShardsAndGetsThemBackWhenItIsQuick() {
     NodeProcess process = troubled.process().orElseThrow();
     console.scheduler.runFor(60 * SECOND);
