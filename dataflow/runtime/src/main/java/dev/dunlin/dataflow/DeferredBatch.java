@@ -14,11 +14,13 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
- * The rows that came for one stage in some epochs, for its operators that nobody reads. Once it is
- * closed they are split, and each operator stores its share as the input of the last epoch. The
- * rows stay for as long as a version inside the stretch can be read.
+ * The rows that came for one stage in some epochs, for its operators that wait or write behind.
+ * Once it is closed they are split, and each operator stores its share as the input of the last
+ * epoch. The rows stay for as long as a version inside the stretch can be read.
  */
 final class DeferredBatch {
   /** The most rows that are split in one step, unless one epoch brought more. */
@@ -31,6 +33,7 @@ final class DeferredBatch {
   final SharedPlan plan;
 
   final BitSet waiting;
+  final BitSet writingBehind;
   final long firstEpoch;
 
   /** Lets the next checkpoint go ahead. */
@@ -45,6 +48,12 @@ final class DeferredBatch {
 
   /** The shares that have been split off, and are not stored yet. */
   private final Map<Integer, List<InputPart>> shares = new LinkedHashMap<>();
+
+  /** Of those that write behind, the ones that have stored their rows epoch by epoch after all. */
+  private final BitSet withdrawn = new BitSet();
+
+  /** And the ones whose shares have been stored. */
+  private final BitSet written = new BitSet();
 
   private boolean isSplitting;
 
@@ -78,9 +87,14 @@ final class DeferredBatch {
   private record Share(int operator, InputPart input) {}
 
   DeferredBatch(
-      BitSet waiting, Epoch first, Runnable release, IntObjectHashMap<Running> operators) {
+      BitSet waiting,
+      BitSet writingBehind,
+      Epoch first,
+      Runnable release,
+      IntObjectHashMap<Running> operators) {
     this.release = release;
     this.waiting = waiting;
+    this.writingBehind = writingBehind;
     plan = first.plan;
     firstEpoch = first.number;
     this.operators = operators;
@@ -142,19 +156,44 @@ final class DeferredBatch {
     }
   }
 
-  /** One operator's input in the epochs up to a version. */
-  List<InputPart> inputOf(Operator operator, long version) {
-    List<InputPart> input = new ArrayList<>();
+  /** Whether an operator's rows of these epochs are, or will be, stored as those of the last. */
+  boolean holds(int operator) {
+    return waiting.get(operator) || writesBehind(operator);
+  }
+
+  boolean writesBehind(int operator) {
+    return writingBehind.get(operator) && !withdrawn.get(operator);
+  }
+
+  /**
+   * Stores, under its own epochs, what an operator that writes behind has applied. The operator
+   * stores the rest by itself. Nothing happens once its share has been stored.
+   */
+  void withdraw(Running operator) {
+    if (!writesBehind(operator.number) || written.get(operator.number)) {
+      return;
+    }
+    withdrawn.set(operator.number);
+    if (operator.unstoredThrough >= firstEpoch) {
+      StatefulInstance holder = (StatefulInstance) operator.operatorInstance;
+      inputOf(operator.node.operator(), operator.unstoredThrough).forEach(holder::store);
+    }
+  }
+
+  /** One operator's input in each epoch up to a version. */
+  SortedMap<Long, List<InputPart>> inputOf(Operator operator, long version) {
+    SortedMap<Long, List<InputPart>> input = new TreeMap<>();
     for (Lane lane : lanes.values()) {
       if (!lane.splitter.serves(operator)) {
         continue;
       }
       Splitter own = lane.splitter.narrowedTo(operator.number());
       for (int at = 0; at < lane.epochs.size() && lane.epochs.get(at) <= version; at++) {
+        List<InputPart> parts = input.computeIfAbsent(lane.epochs.get(at), _ -> new ArrayList<>());
         own.split(
             lane.batches.get(at),
             number -> number == operator.number(),
-            (_, part, rows) -> input.add(new InputPart(part, rows)));
+            (_, part, rows) -> parts.add(new InputPart(part, rows)));
       }
     }
     return input;
@@ -166,7 +205,7 @@ final class DeferredBatch {
     List<Share> found = new ArrayList<>();
     lane.splitter.split(
         Batch.concat(lane.batches.subList(portion.from(), portion.to())),
-        waiting::get,
+        number -> waiting.get(number) || writingBehind.get(number),
         (operator, part, rows) -> found.add(new Share(operator, new InputPart(part, rows))));
     return () -> {
       if (lane.splitCount == portion.from()) {
@@ -187,6 +226,17 @@ final class DeferredBatch {
     }
     StatefulInstance holder = (StatefulInstance) operator.operatorInstance;
     long count = InputPart.rowCount(requireNonNull(share));
+    if (writingBehind.get(number)) {
+      shares.remove(number);
+      if (holder.hasInput() && operator.inputEpoch == lastEpoch) {
+        // The share may have that input, which it may never apply.
+        withdraw(operator);
+      } else if (!withdrawn.get(number)) {
+        written.set(number);
+        holder.store(lastEpoch, share);
+      }
+      return count;
+    }
     share.forEach(part -> holder.add(part.number(), part.rows()));
     // The holder has the rest now. An empty share marks that it is not done.
     share.clear();

@@ -23,6 +23,11 @@ import org.jspecify.annotations.Nullable;
  * DeferredBatch} for each stage, and is folded and stored many epochs at a time, while the shard is
  * idle. A read of a version inside a stretch adds the effect of the stretch's rows up to that
  * version.
+ *
+ * <p>An aggregate of sums whose changes are taken <em>writes behind</em>: it updates its cache in
+ * each epoch, and the stretch stores its rows. That is right while the cache has every key that the
+ * stores lack rows of. After an eviction, and before anything else reads its stores, the operator
+ * is withdrawn from the stretch.
  */
 final class DeferredInput {
   /**
@@ -49,8 +54,12 @@ final class DeferredInput {
   /** By stage, the operators that may wait unless an epoch says otherwise. */
   private final Map<Integer, BitSet> candidates = new HashMap<>();
 
+  /** By stage, the operators that may write behind. */
+  private final Map<Integer, BitSet> summing = new HashMap<>();
+
   private final BitSet oftenRead = new BitSet();
   private final BitSet waitingNow = new BitSet();
+  private final BitSet writingBehindNow = new BitSet();
 
   /** The operators that may have rows in a stretch that is not stored. */
   private final BitSet behind = new BitSet();
@@ -69,6 +78,12 @@ final class DeferredInput {
   void review(@Nullable Node before, @Nullable Node after) {
     if (before != null) {
       candidatesOf(before.operator().stage()).clear(before.operator().number());
+      summingOf(before.operator().stage()).clear(before.operator().number());
+    }
+    if (after != null
+        && StatefulInstance.mayWriteBehind(after.operator())
+        && !after.operator().lineage().amplified()) {
+      summingOf(after.operator().stage()).set(after.operator().number());
     }
     // What follows a join that multiplies is metered in each epoch.
     if (after != null
@@ -87,30 +102,43 @@ final class DeferredInput {
    */
   @Nullable DeferredBatch stretchFor(Epoch epoch, int stage, long rowCount, Set<Integer> halted) {
     waitingNow.clear();
+    writingBehindNow.clear();
     if (rowCount < EPOCH_ROWS_MAX) {
-      waitingNow.or(candidatesOf(stage));
-      waitingNow.andNot(oftenRead);
-      halted.forEach(waitingNow::clear);
-      epoch.removeUrgent(waitingNow);
+      choose(candidatesOf(stage), epoch, halted, waitingNow);
+      epoch.watchers.removeFrom(waitingNow);
+      choose(summingOf(stage), epoch, halted, writingBehindNow);
+      writingBehindNow.andNot(waitingNow);
     }
     DeferredBatch open = openByStage.get(stage);
     // A stage that a switch has overtaken comes to the new plan's epochs after that switch.
     if (open != null
         && epoch.plan.hasOperatorsOf(open.plan)
         && open.waiting.equals(waitingNow)
+        && open.writingBehind.equals(writingBehindNow)
         && open.bytes < STRETCH_MEMTABLES_MAX * state.get().memtableBytesMax()) {
       return open;
     }
     close(stage);
-    if (waitingNow.isEmpty()) {
+    if (waitingNow.isEmpty() && writingBehindNow.isEmpty()) {
       return null;
     }
     open =
         new DeferredBatch(
-            (BitSet) waitingNow.clone(), epoch, state.get().hold(epoch.number), operators);
+            (BitSet) waitingNow.clone(),
+            (BitSet) writingBehindNow.clone(),
+            epoch,
+            state.get().hold(epoch.number),
+            operators);
     openByStage.put(stage, open);
     behind.or(waitingNow);
     return open;
+  }
+
+  private void choose(BitSet able, Epoch epoch, Set<Integer> halted, BitSet chosen) {
+    chosen.or(able);
+    chosen.andNot(oftenRead);
+    halted.forEach(chosen::clear);
+    epoch.removeBuilding(chosen);
   }
 
   /** Ends a stage's stretch. No stretch may span a cut, or a change of the plan. */
@@ -127,12 +155,27 @@ final class DeferredInput {
     List.copyOf(openByStage.keySet()).forEach(this::close);
   }
 
-  /** Stores all that waits for an operator which is about to take input, or to give its rows. */
+  /** Stores all that an operator has been given, as it is about to use its stores. */
   void catchUp(Running operator) {
+    stopWaiting(operator);
+    withdraw(operator);
+  }
+
+  /** Stores all that waits for an operator which is about to take input. */
+  void stopWaiting(Running operator) {
     if (behind.get(operator.number)) {
       behind.clear(operator.number);
       closeIfEndsBy(operator, Long.MAX_VALUE);
       storeThrough(operator, Long.MAX_VALUE);
+    }
+  }
+
+  /** Until the next stretch, an operator stores its input as it applies it. */
+  void withdraw(Running operator) {
+    due.forEach(each -> each.withdraw(operator));
+    DeferredBatch open = openByStage.get(operator.node.operator().stage());
+    if (open != null) {
+      open.withdraw(operator);
     }
   }
 
@@ -151,13 +194,16 @@ final class DeferredInput {
       oftenRead.set(operator.number);
     }
     storeThrough(operator, version);
+    withdraw(operator);
     return Stream.concat(
             openByStage.values().stream(),
             Stream.concat(due.stream(), stored.stream())
                 .filter(deferredBatch -> deferredBatch.lastEpoch > version))
         .filter(deferredBatch ->
-            deferredBatch.firstEpoch <= version && deferredBatch.waiting.get(operator.number))
-        .flatMap(deferredBatch -> deferredBatch.inputOf(operator.node.operator(), version).stream())
+            deferredBatch.firstEpoch <= version && deferredBatch.holds(operator.number))
+        .flatMap(deferredBatch ->
+            deferredBatch.inputOf(operator.node.operator(), version).values().stream())
+        .flatMap(List::stream)
         .toList();
   }
 
@@ -216,6 +262,7 @@ final class DeferredInput {
 
   private void storeThrough(Running operator, long version) {
     for (DeferredBatch deferredBatch : due) {
+      deferredBatch.withdraw(operator);
       if (deferredBatch.lastEpoch <= version && deferredBatch.waiting.get(operator.number)) {
         deferredBatch.store(operator.node.operator());
       }
@@ -224,5 +271,9 @@ final class DeferredInput {
 
   private BitSet candidatesOf(int stage) {
     return candidates.computeIfAbsent(stage, _ -> new BitSet());
+  }
+
+  private BitSet summingOf(int stage) {
+    return summing.computeIfAbsent(stage, _ -> new BitSet());
   }
 }

@@ -81,11 +81,8 @@ final class Epoch {
     return handoutsByStage.getOrDefault(stage, List.of());
   }
 
-  /**
-   * Takes out the operators whose input cannot wait: those that are watched, new or being built.
-   */
-  void removeUrgent(BitSet operators) {
-    watchers.removeFrom(operators);
+  /** Takes out the operators that are new or being built. */
+  void removeBuilding(BitSet operators) {
     operators.clear(firstNewOperator, Math.max(firstNewOperator, operators.length()));
     operators.andNot(filled);
   }

@@ -18,6 +18,9 @@ final class Running {
   /** As {@link Blame#isOpenEnded}. */
   final boolean isOpenEnded;
 
+  /** As {@link StatefulInstance#mayWriteBehind}. */
+  final boolean mayWriteBehind;
+
   final Router router;
 
   /** See {@link ExpiringOperators#phaseNumber}. */
@@ -46,6 +49,12 @@ final class Running {
 
   /** Whether its stage has it in the queue of operators with input. */
   boolean queued;
+
+  /** The last epoch whose input it has applied while writing behind. See {@link DeferredInput}. */
+  long unstoredThrough;
+
+  /** The last epoch in which its stage gave it input. */
+  long inputEpoch;
 
   /** Whether it may have a cache from {@link Warming}. */
   boolean isWarm;
@@ -78,6 +87,7 @@ final class Running {
     operatorInstance = OperatorInstance.of(this, shard);
 
     router = new Router(shard.ringShare());
+    mayWriteBehind = StatefulInstance.mayWriteBehind(node.operator());
     scanned = node.operator().step().canBeScanned();
     isOpenEnded = Blame.isOpenEnded(node.operator().step());
   }

@@ -58,6 +58,9 @@ final class StagePass {
   /** The input of the other operators, while thresholds are at work. */
   private @Nullable List<Section> afterThresholds;
 
+  /** The stretch that has this epoch's input, if any has. */
+  private @Nullable DeferredBatch stretch;
+
   private long workRows;
 
   StagePass(
@@ -155,6 +158,7 @@ final class StagePass {
     }
     DeferredBatch deferredBatch =
         deferredInput.stretchFor(epoch, stage.number(), rowCount, halts.operators());
+    stretch = deferredBatch;
     IntPredicate isUrgent =
         number ->
             (deferredBatch == null || !deferredBatch.waiting.get(number)) && !halts.has(number);
@@ -175,6 +179,7 @@ final class StagePass {
   void add(Running operator, int part, Batch rows) {
     meter.countInput(operator, rows);
     operator.cursor = epoch.plan.fills().cursorOf(operator.number);
+    operator.inputEpoch = epoch.number;
     operator.operatorInstance.add(part, rows);
     operator.rowCount += rows.size();
     workRows += rows.size();
@@ -350,8 +355,23 @@ final class StagePass {
       }
       return true;
     }
-    if (operator.scanned && !hasReaders(operator) && !operator.isOpenEnded) {
-      return ((StatefulInstance) operator.operatorInstance).absorb(epoch.number);
+    if (operator.scanned) {
+      StatefulInstance holder = (StatefulInstance) operator.operatorInstance;
+      boolean isRead = operator.isOpenEnded || hasReaders(operator);
+      if (operator.mayWriteBehind && holder.hasInput()) {
+        if (isRead
+            && stretch != null
+            && stretch.writesBehind(operator.number)
+            && holder.canWriteBehind()) {
+          operator.unstoredThrough = epoch.number;
+          holder.advanceWritingBehind(epoch.number, changes -> pass(operator, changes));
+          return false;
+        }
+        deferredInput.withdraw(operator);
+      }
+      if (!isRead) {
+        return holder.absorb(epoch.number);
+      }
     }
     return operator.operatorInstance.advance(epoch.number, changes -> pass(operator, changes));
   }
@@ -394,6 +414,7 @@ final class StagePass {
     if (!halts.has(operator.number) && !operator.scanned) {
       operator.operatorInstance = OperatorInstance.of(operator, shard);
     }
+    deferredInput.withdraw(operator);
     halts.add(operator.number, epoch.number, kind);
   }
 
@@ -449,7 +470,7 @@ final class StagePass {
 
   private void addAtOnce(int number, int part, Batch rows) {
     Running operator = operators.get(number);
-    deferredInput.catchUp(operator);
+    deferredInput.stopWaiting(operator);
     add(operator, part, rows);
   }
 

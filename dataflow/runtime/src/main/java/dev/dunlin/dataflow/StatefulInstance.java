@@ -94,6 +94,32 @@ class StatefulInstance implements OperatorInstance {
     return applySlice(epoch, changes);
   }
 
+  /** Whether an operator stores nothing but its input, which only adds up. */
+  static boolean mayWriteBehind(Operator operator) {
+    return operator.step() instanceof Step.Aggregate
+        && aggregation(operator).storeCount() == aggregation(operator).partCount();
+  }
+
+  /** Whether it has input that it has not begun to apply. */
+  boolean hasInput() {
+    return !input.isEmpty();
+  }
+
+  /** As {@link OperatorState#canWriteBehind}, for that input. */
+  boolean canWriteBehind() {
+    return InputPart.rowCount(input) <= SLICE_ROWS && state.canWriteBehind(input);
+  }
+
+  /** Gives all changes of that input, and leaves it to the caller to {@link #store} it. */
+  void advanceWritingBehind(long epoch, Consumer<Batch> changes) {
+    state.apply(takeInput(epoch), new Stores.WriteBehind(live(epoch)), changes);
+  }
+
+  /** Stores input that its cache already has. */
+  void store(long epoch, List<InputPart> applied) {
+    unexpired(applied, epoch).forEach(part -> store(part.number()).add(epoch, part.rows()));
+  }
+
   /** As {@link #advance}, if nobody wants the changes. The input may be that of several epochs. */
   boolean absorb(long epoch) {
     return applySlice(epoch, null);
@@ -264,9 +290,7 @@ class StatefulInstance implements OperatorInstance {
   private boolean applySlice(long epoch, @Nullable Consumer<Batch> changes) {
     List<InputPart> slice = slices.pollFirst();
     if (slice == null) {
-      expireCache(epoch);
-      slice = unexpired(InputPart.merge(input), epoch);
-      input = new ArrayList<>(0);
+      slice = takeInput(epoch);
       int count = (int) Math.ceilDiv(InputPart.rowCount(slice), SLICE_ROWS);
       if (count > 1) {
         slices.addAll(InputPart.slice(slice, keyCount, count));
@@ -275,6 +299,13 @@ class StatefulInstance implements OperatorInstance {
     }
     state.apply(slice, live(epoch), changes);
     return !slices.isEmpty();
+  }
+
+  private List<InputPart> takeInput(long epoch) {
+    expireCache(epoch);
+    List<InputPart> taken = unexpired(InputPart.merge(input), epoch);
+    input = new ArrayList<>(0);
+    return taken;
   }
 
   private Cutoff cutoffAt(long version) {

@@ -60,6 +60,7 @@ final class CheckedRun implements FakeCluster.Observer {
   private long retentionMicros;
   private TableHorizon horizon = new TableHorizon(Long.MIN_VALUE, Long.MIN_VALUE, 0);
   private boolean slow;
+  private boolean followsAll;
   private boolean finishing;
   private long oldest;
   private long rowsCompared;
@@ -95,6 +96,11 @@ final class CheckedRun implements FakeCluster.Observer {
   void buildSlowly(RelationId table) {
     slow = true;
     tell(each -> each.markLarge(table));
+  }
+
+  /** From now on every view is watched in every epoch, and seldom scanned. */
+  void followAll() {
+    followsAll = true;
   }
 
   void markUncopyable(RelationId table) {
@@ -253,7 +259,7 @@ final class CheckedRun implements FakeCluster.Observer {
       }
       if (built.contains(view.id())) {
         unchecked.add(new Check(view.id(), versions.size()));
-        if (canBeWatched && random.nextInt(1 + attention(view.id())) < 1) {
+        if (canBeWatched && (followsAll || random.nextInt(1 + attention(view.id())) < 1)) {
           watched.add(view.id());
         }
       }
@@ -317,8 +323,8 @@ final class CheckedRun implements FakeCluster.Observer {
   }
 
   /** About how many epochs pass between looks at a view. */
-  private static int attention(RelationId view) {
-    return view.number() % 3 == 1 ? 12 : 1;
+  private int attention(RelationId view) {
+    return followsAll || view.number() % 3 == 1 ? 12 : 1;
   }
 
   private void compareChanges(RelationId view, long epoch) {

@@ -10,6 +10,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.SegmentSettings;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -27,6 +28,8 @@ class DeferredInputTest implements FakeCluster.Observer {
   private final SharedPlanner planner = new SharedPlanner();
   private final FakeCluster cluster =
       new FakeCluster(1, new Random(1), this, SegmentSettings.DEFAULT);
+  private final List<Batch> changes = new ArrayList<>();
+  private Set<RelationId> watched = Set.of();
   private long nextId;
 
   DeferredInputTest() {
@@ -45,6 +48,27 @@ class DeferredInputTest implements FakeCluster.Observer {
     run(ROWS);
     assertThat(rowsOf(counts)).isPositive();
     assertThat(rowsOf(kept)).isEqualTo(nextId);
+  }
+
+  @Test
+  void aFollowedSumChangesInEachEpochAndIsStoredAtTheCut() {
+    RelationId counts = add("SELECT shop, count(*) FROM t GROUP BY 1");
+    int operator = ((SharedPlan) planner.plan()).tailOf(counts);
+    watched = Set.of(counts);
+    run(ROWS);
+    for (int epoch = 2; epoch < FakeCluster.CUT_EPOCHS; epoch++) {
+      changes.clear();
+      run(ROWS);
+      assertThat(Batch.concat(changes).row(1)).last().isEqualTo(nextId / 2);
+    }
+    assertThat(cluster.storedRows(planner.plan(), operator)).as("the first epoch's").isEqualTo(2);
+    run(ROWS);
+    cluster.forgetBefore(FakeCluster.CUT_EPOCHS);
+    assertThat(cluster.recentBytes()).isZero();
+    assertThat(
+            cluster.scan(counts, FakeCluster.CUT_EPOCHS).orElseThrow().getFirst().getFirst().row(0))
+        .last()
+        .isEqualTo(nextId / 2);
   }
 
   @Test
@@ -85,7 +109,9 @@ class DeferredInputTest implements FakeCluster.Observer {
   }
 
   @Override
-  public void changed(RelationId view, long epoch, Batch changes) {}
+  public void changed(RelationId view, long epoch, Batch rows) {
+    changes.add(rows);
+  }
 
   @Override
   public void stageFinished(int stage, long epoch) {}
@@ -101,7 +127,7 @@ class DeferredInputTest implements FakeCluster.Observer {
     for (int row = 0; row < rowCount; row++) {
       rows.add(1, nextId++, row % 2L);
     }
-    cluster.open(planner.plan(), Set.of(), Map.of(table, rows.build()));
+    cluster.open(planner.plan(), watched, Map.of(table, rows.build()));
     cluster.settle();
   }
 

@@ -137,6 +137,24 @@ final class FakeCluster {
     shards.forEach(shard -> shard.evicts = true);
   }
 
+  /** One shard evicts some of its caches, wherever it is in its work. */
+  void evictOnce() {
+    ShardFlow flow = shards.get(random.nextInt(shards.size())).flow;
+    var _ = flow.shrink(flow.bytes() / 2, flow.bytes() / 2);
+  }
+
+  void cutEvery(int epochs) {
+    cutEpochs = epochs;
+  }
+
+  /** The rows in the first store of an operator, on all shards, before any have been merged. */
+  long storedRows(Plan plan, int operator) {
+    long store = StoreNumbers.inTree(operator, 0);
+    return shards.stream()
+        .mapToLong(shard -> shard.state.open(store, plan.layoutOf(store)).latest().rowCount())
+        .sum();
+  }
+
   /** Loses all that is sent into a stage from now on. */
   void block(int stage) {
     blockedRoutes.add(Stage.routeInto(stage));

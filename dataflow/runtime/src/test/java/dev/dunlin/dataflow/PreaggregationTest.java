@@ -189,6 +189,36 @@ class PreaggregationTest {
     assertThat(rowsCompared).isGreaterThan(100L * SEEDS);
   }
 
+  /** The views stay as they are for long, so their aggregates write behind. */
+  @Test
+  void followedSumsStayRightThroughEvictionsReadsAndExpiry() {
+    long rowsCompared = 0;
+    for (int seed = 0; seed < SEEDS / 2; seed++) {
+      Mall mall = new Mall(seed, 1 + seed % 2);
+      mall.run.followAll();
+      mall.run.cluster().cutEvery(3 + seed % 9);
+      mall.retain(60);
+      for (int minutes : List.of(5, 10, 15)) {
+        mall.addWindowed(JOINS.get(seed % JOINS.size()), minutes);
+      }
+      mall.add("SELECT shop, kind, count(*), sum(100 / (price - 3)) FROM sales GROUP BY 1, 2");
+      mall.add(
+          "SELECT n, count(*) FROM (SELECT count(*) AS n FROM sales GROUP BY shop) s GROUP BY 1");
+      for (int epoch = 0; epoch < 60; epoch++) {
+        if (mall.random.nextInt(6) == 0) {
+          mall.expire(mall.random.nextLong(5 * MINUTE));
+        }
+        if (mall.random.nextInt(6) == 0) {
+          mall.run.cluster().evictOnce();
+        }
+        mall.revise();
+        mall.run.epoch();
+      }
+      rowsCompared += mall.run.finish();
+    }
+    assertThat(rowsCompared).isGreaterThan(100L * SEEDS);
+  }
+
   @Test
   void expiredSalesAreNotSentToTheJoin() {
     Mall mall = new Mall(1, 2);

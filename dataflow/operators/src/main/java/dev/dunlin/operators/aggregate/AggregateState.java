@@ -94,6 +94,17 @@ public final class AggregateState implements OperatorState, Warmable {
     isNew = false;
   }
 
+  /** Bags are read again when they lose a value, so they must be stored at once. */
+  @Override
+  public boolean canWriteBehind(List<InputPart> input) {
+    for (InputPart part : input) {
+      if (part.number() != 0) {
+        return false;
+      }
+    }
+    return summaries == null && cache.isIntact();
+  }
+
   @Override
   public void warm(List<InputPart> stored, Stores stores) {
     List<InputPart> input = new ArrayList<>(stored.size());

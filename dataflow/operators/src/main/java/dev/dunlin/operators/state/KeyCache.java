@@ -175,6 +175,11 @@ public final class KeyCache {
     return stores.unchangedAfter(intactAfter);
   }
 
+  /** Whether it has kept every key that its calls have used, since the last one began. */
+  public boolean isIntact() {
+    return intactAfter != UNKNOWN;
+  }
+
   public boolean isMiss(int id) {
     return id >= firstNewId && timeOf(id) <= completeAfter;
   }

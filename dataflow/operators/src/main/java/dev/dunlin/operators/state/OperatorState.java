@@ -24,6 +24,14 @@ public interface OperatorState {
    */
   void apply(List<InputPart> input, Stores stores, @Nullable Consumer<Batch> changes);
 
+  /**
+   * Whether it can give the changes of this input from stores that lack it, and that lack the input
+   * of all its calls since this was last false. Its cache then has every key that those changed.
+   */
+  default boolean canWriteBehind(List<InputPart> input) {
+    return false;
+  }
+
   /** Gives the operator's rows whose keys hash onto an arc. It leaves the cache alone. */
   void snapshot(Stores stores, Arc arc, Consumer<Batch> rows);
 

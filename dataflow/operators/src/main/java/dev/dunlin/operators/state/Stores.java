@@ -116,6 +116,27 @@ public interface Stores {
     }
   }
 
+  /** Stores that ignore what is added, since their owner will store those rows later. */
+  record WriteBehind(Stores stored) implements Stores {
+    @Override
+    public Snapshot saved(int part) {
+      return stored.saved(part);
+    }
+
+    @Override
+    public void add(int part, Batch rows) {}
+
+    @Override
+    public long epoch() {
+      return stored.epoch();
+    }
+
+    @Override
+    public Stores unchangedAfter(long epoch) {
+      return new WriteBehind(stored.unchangedAfter(epoch));
+    }
+  }
+
   /** The stores before an epoch, but part 0 has only the keys that expire in it. */
   record Expiring(IntFunction<RowSet> parts, long epoch) implements Stores {
     @Override
