@@ -144,23 +144,16 @@ class LocalFailureTest {
     cluster.stop(troubled, Cluster.Ending.KILL);
     List<NodeProcess> others = cluster.processes();
     writeFor(8);
-    long finished = Collections.max(progress().values());
     cluster.start(troubled);
     NodeProcess returned = troubled.process().orElseThrow();
-    boolean[] areBehind = {false};
-    writeFor(
-        5,
-        () -> {
-          if (!areBehind[0]
-              && returned.progress().values().stream().filter(epoch -> epoch > finished).count()
-                  == 2) {
-            areBehind[0] = true;
-            assertThat(ownedCount()).isZero();
-            others.forEach(process -> process.stallWorkers(6 * SECOND));
-          }
-        });
+    returned.setWorkerTaskMicros(20_000);
+    writeFor(3);
+    assertThat(ownedCount()).isZero();
 
-    assertThat(areBehind[0]).isTrue();
+    others.forEach(process -> process.stallWorkers(6 * SECOND));
+    returned.setWorkerTaskMicros(0);
+    writeFor(5);
+
     assertThat(ownedCount()).isEqualTo(2);
     requireAllSaved();
   }
