@@ -9,3 +9,28 @@
 **Why one machine cannot tell.** 800 idle processes need more than its 125 GB, and it holds a third of that rate.
 
 **Smallest cluster.** 15 machines of 8 cores and 32 GB hold 1,000 small heaps, and one more runs the generator. They lack the CPU for 800 nodes' true load, so the second run has a lighter one.
+
+## The first runs
+
+Each is one run of `3dc71868`, with a shard on every node, TLS and a code cache.
+
+**1,005 founders** with heaps of 224 MB took writes 179 s after their launch. Launching 67 JVMs on each machine took about 70 s, the first founder's round of questions 46 s more, and the founding 62 s.
+Two nodes of one machine were voted out and came back. One of them had stood still for 7.6 and then 10.2 s. Before the grace, about 180 were.
+
+**810 founders** with heaps of 340 MB were ready 45 s after their first roster, with none voted out. Idle, a node used 0.03 cores besides its compiler. Then two things broke:
+
+1. The first 300 views kept every cold event loop busy for seconds, on a seventh of a core. 85 nodes were voted out, and a `CREATE` failed. A second try made them in 28 s.
+2. At 40,000 events/s from 810 writers, results were already 10 s late. Then 42 nodes were killed and started again. Their starts and the recovery starved others, **78 live nodes were voted out**, and each of 21 rosters began the recovery anew.
+   No version was finished for over 60 s, so the benchmark gave up, and checked no answer. The cluster was whole again 70 s after the kill.
+
+## A grace after false alarms
+
+The nodes that were voted out had stood still for 0.7 to 8.4 s, where such a cluster allows 2.7.
+
+| way | verdict |
+|---|---|
+| Longer waits at all times | Every power cut would cost that much more |
+| The start's grace after any return of several nodes | A cluster that restarts in batches would always have it, though its machines have CPU to spare |
+| **6 or 9 s more, once three members have come back as the same process** | Built. Those were alive when they were voted out, every node can see that in the rosters, and a healthy cluster never pays. It ends as the start's grace does |
+
+A partition that heals looks the same, so a hang just after that is noticed later. The first few false alarms still happen. `LargeStartTest` has both cases.

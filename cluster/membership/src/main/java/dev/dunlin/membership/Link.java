@@ -30,7 +30,7 @@ final class Link {
   private static final long DEBT_MILLIS_MAX = 16_000;
 
   final Member peer;
-  private final StartupGrace grace;
+  private final Grace grace;
 
   /** How often to ping, or {@link Self#NEVER} if the link is only watched until it is mended. */
   long everyMillis = Self.NEVER;
@@ -45,7 +45,7 @@ final class Link {
   private boolean isProbeOut;
   private boolean hasAnswered;
 
-  Link(Member peer, StartupGrace grace) {
+  Link(Member peer, Grace grace) {
     this.peer = peer;
     this.grace = grace;
   }

@@ -77,7 +77,7 @@ public final class Membership {
   private final Rival rival;
   private final Absences absences;
   private final Drafter drafter;
-  private final StartupGrace grace;
+  private final Grace grace;
   private final Watch watch;
   private final Petitioner petitioner;
 
@@ -123,7 +123,7 @@ public final class Membership {
     rival = new Rival(disk, out::log);
     absences = new Absences(self, restMillis);
     drafter = new Drafter(placement, absences);
-    grace = new StartupGrace(self.now());
+    grace = new Grace(self.now());
     watch = new Watch(self, grace);
     petitioner = new Petitioner(self, watch);
   }
@@ -527,6 +527,7 @@ public final class Membership {
       sitting.end();
     }
     absences.adopt(view);
+    grace.adopt(view);
     watch.adopt(view);
     petitioner.adopt(view);
 

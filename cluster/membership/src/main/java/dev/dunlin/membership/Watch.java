@@ -33,14 +33,14 @@ final class Watch {
   private final Map<NodeId, Long> lossy = new TreeMap<>();
 
   private final Stalls stalls = new Stalls();
-  private final StartupGrace grace;
+  private final Grace grace;
   private boolean hadLastingStalls;
   private long awake;
   private long tickedMillis;
   private long epochClosedMillis = Self.LONG_AGO;
   private boolean isSeated;
 
-  Watch(Self self, StartupGrace grace) {
+  Watch(Self self, Grace grace) {
     this.self = self;
     tickedMillis = self.now();
     this.grace = grace;

@@ -1,5 +1,6 @@
 package dev.dunlin.membership;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,5 +46,36 @@ class LargeStartTest {
     world.await(10_000, world::isWhole);
     restarted.cutPower();
     world.await(3_500, () -> !world.isUp(restarted));
+  }
+
+  @Test
+  void afterSeveralFalseAlarmsNoMoreAreVotedOutUntilItIsCalm() {
+    World world = World.running(4, HOSTS);
+    world.assertStill(11_000);
+    world.pick(4).forEach(host -> host.pause(5_000));
+    world.await(5_000, () -> !world.isWhole());
+    world.await(30_000, world::isWhole);
+    for (int wave = 0; wave < 3; wave++) {
+      world.pick(HOSTS / 5).forEach(host -> host.pause(world.random.nextInt(2_500, 5_000)));
+      world.assertStill(6_000);
+    }
+    world.assertStill(40_000);
+    Host silent = world.hosts.get(20);
+    silent.cutPower();
+    world.await(3_500, () -> !world.isUp(silent));
+  }
+
+  @Test
+  void nodesThatHaveRestartedWereNoFalseAlarms() {
+    World world = World.running(5, HOSTS);
+    world.assertStill(11_000);
+    List<Host> restarted = world.pick(4);
+    restarted.forEach(Host::kill);
+    world.run(5_000);
+    restarted.forEach(Host::start);
+    world.await(30_000, world::isWhole);
+    Host silent = world.hosts.get(20);
+    silent.cutPower();
+    world.await(3_500, () -> !world.isUp(silent));
   }
 }
