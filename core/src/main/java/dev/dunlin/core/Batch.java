@@ -119,6 +119,11 @@ public final class Batch {
     return new Batch(Arrays.copyOfRange(columns, from, to), weights);
   }
 
+  /** The same rows with other weights. */
+  public Batch withWeights(long[] others) {
+    return new Batch(columns, others);
+  }
+
   /** The same rows and weights with other columns. */
   public Batch withColumns(List<Column> others) {
     return new Batch(others, weights);

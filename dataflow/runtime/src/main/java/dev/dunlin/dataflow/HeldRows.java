@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow;
 
+import com.carrotsearch.hppc.IntLongHashMap;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.RowBytes;
@@ -37,8 +38,11 @@ final class HeldRows {
 
   private final Epoch epoch;
   private final Consumer<BiFunction<Integer, Batch, Batch>> waiting;
-  private final Map<RelationId, Long> shownByView = new HashMap<>(0);
-  private final Map<RelationId, Long> unpackedByView = new HashMap<>(0);
+  private final IntLongHashMap shownByView = new IntLongHashMap();
+
+  /** The part of those bytes that has been packed. */
+  private final Map<RelationId, Long> packedByView = new HashMap<>(0);
+
   private final Map<Integer, Long> partitionBytesByOperator = new HashMap<>(0);
   private final long diskBytesMax;
   private long bytesMax;
@@ -90,8 +94,7 @@ final class HeldRows {
   /** Counts changes for a view's subscribers, unless they are too many. */
   boolean tryShow(RelationId view, Batch changes) {
     long bytes = bytesOf(changes);
-    long own = shownByView.merge(view, bytes, Long::sum);
-    unpackedByView.merge(view, bytes, Long::sum);
+    long own = shownByView.addTo(view.number(), bytes);
     shownBytes += bytes;
     long shownBytesMax =
         Math.max(bytesMax, Math.min(diskBytesMax, bytesMax + partitionBytes / PARTITIONS_PART));
@@ -101,11 +104,10 @@ final class HeldRows {
 
   /** Has the shard pack a view's changes if they are many, and counts what is left of them. */
   void packShown(RelationId view, ShardFlow.Shard shard) {
-    long unpacked = unpackedByView.getOrDefault(view, 0L);
+    long unpacked = shownByView.get(view.number()) - packedByView.getOrDefault(view, 0L);
     if (unpacked > bytesMax / UNPACKED_PART / shownByView.size()) {
       long savedBytes = unpacked - shard.pack(view, epoch.number).orElse(unpacked);
-      unpackedByView.remove(view);
-      shownByView.merge(view, -savedBytes, Long::sum);
+      packedByView.put(view, shownByView.addTo(view.number(), -savedBytes));
       shownBytes -= savedBytes;
     }
   }

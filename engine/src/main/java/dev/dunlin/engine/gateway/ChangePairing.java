@@ -30,7 +30,7 @@ final class ChangePairing {
   private final ChangeCause cause;
   private final boolean endsVersion;
   private final Batch rows;
-  private final List<ChangeOp> ops = new ArrayList<>();
+  private final List<ChangeOp> ops;
   private final int[] picked;
 
   /** How many of the picked rows have been given in full. */
@@ -55,6 +55,7 @@ final class ChangePairing {
     this.version = version;
     this.cause = cause;
     Batch all = parts.isEmpty() ? Batch.empty(relation.types()) : Batch.concat(parts);
+    ops = new ArrayList<>(all.size());
     if (!all.hasDeletes() && !all.hasErrors()) {
       // The usual case: the shards have found every replace, so nothing is left to cancel or pair.
       picked = new int[all.size()];
@@ -126,7 +127,7 @@ final class ChangePairing {
       }
       isInOrder &= copies[row] == 1;
     }
-    return new Batch(all.columns(), copies);
+    return all.withWeights(copies);
   }
 
   /** Every cell of a row in error becomes that error. */

@@ -165,11 +165,12 @@ final class Feed {
   private void give(List<Tagged> changes) {
     version++;
     boolean areTooMany = FeedExchangeMessages.areTooMany(changes);
+    EncodedChanges shared = new EncodedChanges(changes);
     for (Subscriber subscriber : subscribers) {
       if (areTooMany) {
         subscriber.missLarge(version);
       } else {
-        subscriber.version(version, changes);
+        subscriber.version(version, shared);
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.gateway;
 
+import com.carrotsearch.hppc.IntObjectHashMap;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.dataflow.Suspension;
@@ -148,10 +149,10 @@ final class Feeds {
   }
 
   void arrive(int route, long epoch, List<Section> sections) {
-    Map<RelationId, List<Tagged>> changes = FeedExchangeMessages.open(epoch, sections);
+    IntObjectHashMap<List<Tagged>> changes = FeedExchangeMessages.open(epoch, sections);
     for (Feed feed : feedsByRoute().getOrDefault(route, List.of())) {
       if (feed.comesBy(route, epoch)) {
-        feed.arrive(epoch, changes.getOrDefault(feed.origin, List.of()), unsureThrough);
+        feed.arrive(epoch, changes.getOrDefault(feed.origin.number(), List.of()), unsureThrough);
       }
     }
   }
@@ -179,10 +180,12 @@ final class Feeds {
     }
     Cluster cluster = gatewayContext.cluster();
     if (cluster != null) {
+      // No later version may come to show the gap, as when the relation has ended.
+      boolean isResendOver =
+          cluster.finished() > unsureThrough
+              && gatewayContext.nowMillis() - resumedAtMillis > RESEND_WAIT_MILLIS;
       for (Feed feed : feeds.values()) {
-        // No later version may come to show the gap, as when the relation has ended.
-        if (cluster.finished() > unsureThrough
-            && gatewayContext.nowMillis() - resumedAtMillis > RESEND_WAIT_MILLIS) {
+        if (isResendOver) {
           feed.giveUpThrough(unsureThrough);
         }
         feed.attachAll();

@@ -45,7 +45,7 @@ final class Subscriber {
   /** Stands for the base while it takes nothing from the feed. */
   private static final long UNJOINED = Long.MAX_VALUE;
 
-  private record Held(long version, List<Tagged> changes) {}
+  private record Held(long version, EncodedChanges changes) {}
 
   final SubscriberBuffer subscriberBuffer;
 
@@ -300,7 +300,9 @@ final class Subscriber {
           if (number == fetchCount) {
             pageVersions =
                 Math.clamp(
-                    count * (subscriberBuffer.bytesMax() / 2) / (1 + heapBytes(rows)),
+                    count
+                        * (subscriberBuffer.bytesMax() / 2)
+                        / (1 + new EncodedChanges(rows).heapBytes()),
                     1,
                     PAGE_GROWTH_MAX * Math.max(count, FIRST_PAGE_VERSIONS));
             caughtUpByTag(through, rows);
@@ -342,13 +344,14 @@ final class Subscriber {
           if (number != fetchCount || endsAtNewColumns()) {
             return;
           }
-          if (large.took(heapBytes(rows), wantedBytes)) {
+          EncodedChanges slice = new EncodedChanges(rows);
+          if (large.took(slice.heapBytes(), wantedBytes)) {
             caughtUp(version, Map.of(version, rows));
           } else {
             fetch = null;
-            subscriberBuffer.fetched(version, heapBytes(rows));
+            subscriberBuffer.fetched(version, slice.heapBytes());
             subscriberBuffer.addSlice(
-                version, queryVersions.at(version).number(), causeOf(version), rows);
+                version, queryVersions.at(version).number(), causeOf(version), slice);
             attach(feedVersion, queryVersions);
           }
         },
@@ -389,7 +392,7 @@ final class Subscriber {
   }
 
   /** The feed's next version. */
-  void version(long version, List<Tagged> changes) {
+  void version(long version, EncodedChanges changes) {
     feedVersion = version;
     if (version <= base) {
       return;
@@ -398,23 +401,15 @@ final class Subscriber {
       leaveFeed();
     } else if (isFetching()) {
       held.add(new Held(version, changes));
-      heldBytes += heapBytes(changes);
+      heldBytes += changes.heapBytes();
       cutOffIfBehind();
     } else if (changes.isEmpty()) {
       give(version, queryVersions.switchesAt(version) ? changes : null, 0);
     } else {
       // One large version is no sign of a slow reader, so only what waits already counts.
       cutOffIfBehind();
-      give(version, changes, heapBytes(changes));
+      give(version, changes, changes.heapBytes());
     }
-  }
-
-  private static long heapBytes(List<Tagged> parts) {
-    long bytes = 0;
-    for (Tagged part : parts) {
-      bytes += part.heapBytes();
-    }
-    return bytes;
   }
 
   long behindBytes() {
@@ -502,7 +497,7 @@ final class Subscriber {
         through,
         versions.values().stream().flatMap(List::stream).mapToLong(Tagged::heapBytes).sum());
     fetch = null;
-    versions.forEach((version, parts) -> give(version, parts, 0));
+    versions.forEach((version, parts) -> give(version, new EncodedChanges(parts), 0));
     if (given < through) {
       give(through, null, 0);
     }
@@ -530,7 +525,7 @@ final class Subscriber {
   }
 
   /** {@code rows} is null for mere progress. */
-  private void give(long version, @Nullable List<Tagged> rows, long bytes) {
+  private void give(long version, @Nullable EncodedChanges rows, long bytes) {
     check(version > given, "a subscription went from version %d to %d", given, version);
     if (endsAtNewColumns()) {
       return;

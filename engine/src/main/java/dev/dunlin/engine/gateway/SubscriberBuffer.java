@@ -10,7 +10,6 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.api.Spool;
-import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.PartialVersions;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Relation;
@@ -32,7 +31,7 @@ final class SubscriberBuffer implements EpochChanges {
       long number,
       int queryVersion,
       ChangeCause cause,
-      @Nullable List<Tagged> rows,
+      @Nullable EncodedChanges rows,
       long bytes,
       boolean isWhole) {}
 
@@ -152,13 +151,14 @@ final class SubscriberBuffer implements EpochChanges {
       long version,
       int queryVersion,
       ChangeCause cause,
-      @Nullable List<Tagged> rows,
+      @Nullable EncodedChanges rows,
       long rowBytes) {
     add(version, queryVersion, cause, rows, rowBytes, true);
   }
 
   /** Adds all changes of some keys in a version, whose last ones come by {@link #add}. */
-  synchronized void addSlice(long version, int queryVersion, ChangeCause cause, List<Tagged> rows) {
+  synchronized void addSlice(
+      long version, int queryVersion, ChangeCause cause, EncodedChanges rows) {
     add(version, queryVersion, cause, rows, 0, false);
   }
 
@@ -166,7 +166,7 @@ final class SubscriberBuffer implements EpochChanges {
       long version,
       int queryVersion,
       ChangeCause cause,
-      @Nullable List<Tagged> rows,
+      @Nullable EncodedChanges rows,
       long rowBytes,
       boolean isWhole) {
     if (end != null || haltedAt != 0) {
@@ -238,14 +238,14 @@ final class SubscriberBuffer implements EpochChanges {
       closeSpool();
       Version version = versions.removeFirst();
       bytes -= version.bytes();
-      List<Tagged> rows = version.rows();
+      EncodedChanges rows = version.rows();
       if (rows == null) {
         waiting.complete(progress(version));
       } else {
         Runnable pairing =
             GatewayContext.completing(
                 unlessHalted(waiting, version),
-                () -> pair(version, rows.stream().map(Tagged::rows).toList(), version.isWhole()));
+                () -> pair(version, rows.decode(relation), version.isWhole()));
         tasks.accept(pairing);
       }
     }

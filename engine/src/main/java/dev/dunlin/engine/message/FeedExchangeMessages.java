@@ -2,6 +2,7 @@ package dev.dunlin.engine.message;
 
 import static java.util.Objects.requireNonNull;
 
+import com.carrotsearch.hppc.IntObjectHashMap;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.LongColumn;
@@ -10,11 +11,8 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.Type;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 
 /**
  * How watched relations' changes travel to their subscribers' nodes. A shard encodes each
@@ -24,17 +22,27 @@ import java.util.TreeMap;
 public final class FeedExchangeMessages {
   private static final List<Type> TYPES = List.of(Type.BIGINT, Type.UNKNOWN);
 
-  private final Map<NodeId, BatchBuilder> byNode = new TreeMap<>();
+  private final IntObjectHashMap<BatchBuilder> byNode = new IntObjectHashMap<>();
+  private final List<NodeId> nodes = new ArrayList<>();
 
-  public void add(NodeId to, RelationId relation, Tagged changes) {
-    byNode
-        .computeIfAbsent(to, _ -> new BatchBuilder(TYPES, 16))
-        .add(1, (long) relation.number(), changes.encodedRows());
+  /** Takes a relation's encoded changes. */
+  public void add(NodeId to, RelationId relation, List<Bytes> parts) {
+    BatchBuilder rows = byNode.get(to.number());
+    if (rows == null) {
+      rows = new BatchBuilder(TYPES, 16);
+      byNode.put(to.number(), rows);
+      nodes.add(to);
+    }
+    for (Bytes part : parts) {
+      rows.column(0).addLong(relation.number());
+      rows.column(1).add(part);
+      rows.endRow(1);
+    }
   }
 
   /** Says that a relation's changes are too many to send, and have to be fetched. */
   public void addTooMany(NodeId to, RelationId relation) {
-    add(to, relation, new Tagged(0, new Bytes(new byte[0]), Optional.empty()));
+    add(to, relation, List.of(new Bytes(new byte[0])));
   }
 
   /** Whether some shard has said that of a version. */
@@ -49,21 +57,30 @@ public final class FeedExchangeMessages {
 
   public List<Section> sections() {
     List<Section> sections = new ArrayList<>(byNode.size());
-    byNode.forEach((node, rows) ->
-        sections.add(new Section(0, new Section.ToNode(node), Section.NO_FOLD, rows.build())));
+    for (NodeId node : nodes) {
+      sections.add(
+          new Section(
+              0, new Section.ToNode(node), Section.NO_FOLD, byNode.get(node.number()).build()));
+    }
     return sections;
   }
 
-  /** What all shards have sent to one node in an epoch, for each relation that has changed. */
-  public static Map<RelationId, List<Tagged>> open(long epoch, List<Section> sections) {
-    Map<RelationId, List<Tagged>> changes = new HashMap<>();
+  /**
+   * What all shards have sent to one node in an epoch, by the number of each relation that has
+   * changed.
+   */
+  public static IntObjectHashMap<List<Tagged>> open(long epoch, List<Section> sections) {
+    IntObjectHashMap<List<Tagged>> changes = new IntObjectHashMap<>();
     for (Section section : sections) {
       long[] relations = ((LongColumn) section.rows().column(0)).values();
       for (int row = 0; row < relations.length; row++) {
         Bytes rows = (Bytes) requireNonNull(section.rows().column(1).cell(row));
-        changes
-            .computeIfAbsent(new RelationId((int) relations[row]), _ -> new ArrayList<>())
-            .add(new Tagged(epoch, rows, Optional.empty()));
+        List<Tagged> parts = changes.get((int) relations[row]);
+        if (parts == null) {
+          parts = new ArrayList<>();
+          changes.put((int) relations[row], parts);
+        }
+        parts.add(new Tagged(epoch, rows, Optional.empty()));
       }
     }
     return changes;

@@ -46,7 +46,13 @@ public final class Replaces {
         weights[other] = WEIGHT;
       }
     }
-    return new Batch(changes.columns(), weights).where(row -> !isGone[row]);
+    // The kept rows take the place of the first rows, which are no longer needed.
+    int count = 0;
+    for (int row = 0; row < weights.length; row++) {
+      first[count] = row;
+      count += isGone[row] ? 0 : 1;
+    }
+    return changes.withWeights(weights).gather(first, 0, count);
   }
 
   /** What a subscriber is told of an error depends on both rows. */

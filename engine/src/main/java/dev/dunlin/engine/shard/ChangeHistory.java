@@ -30,6 +30,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The changes of one shard's watched relations, kept in its LSM tree for subscribers who resume.
@@ -70,6 +71,11 @@ final class ChangeHistory {
   /** Stages finish their epochs out of order, and the tree takes rows best in order. */
   private final NavigableMap<Long, BatchBuilder> unfinished = new TreeMap<>();
 
+  /** The one of those that was last added to. */
+  private @Nullable BatchBuilder newest;
+
+  private long newestEpoch;
+
   /** The version up to which changes are to go when the next epoch finishes, or -1. */
   private long toForget;
 
@@ -86,9 +92,15 @@ final class ChangeHistory {
   }
 
   /** Adds one part of a relation's changes in an epoch, as a row of the store. */
-  private static BatchBuilder add(
+  private static void add(
       BatchBuilder rows, long relation, long epoch, long maker, long part, Bytes changes) {
-    return rows.add(1, relation, epoch / SPAN_EPOCHS, epoch, maker, part, changes);
+    rows.column(0).addLong(relation);
+    rows.column(1).addLong(epoch / SPAN_EPOCHS);
+    rows.column(EPOCH).addLong(epoch);
+    rows.column(MAKER).addLong(maker);
+    rows.column(PART).addLong(part);
+    rows.column(ROWS).add(changes);
+    rows.endRow(1);
   }
 
   /**
@@ -134,33 +146,32 @@ final class ChangeHistory {
     }
   }
 
-  /** Some changes in the parts that it keeps. */
-  static List<Bytes> encode(Batch changes) {
-    List<Bytes> parts = new ArrayList<>(1);
+  /** Adds some changes to a list, in the parts that it keeps. */
+  static void encode(Batch changes, List<Bytes> parts) {
     for (int from = 0, to; from < changes.size(); from = to) {
       to = RowBytes.endOfRun(changes, from, PART_BYTES_MAX);
       parts.add(BatchCodec.encode(changes.slice(from, to)));
     }
-    return parts;
   }
 
   /**
-   * Takes {@linkplain #encode encoded} changes, and returns them as it would give them. To be
-   * called at most once for a relation and an epoch, before that is {@link #finished}.
+   * Takes {@linkplain #encode encoded} changes. To be called at most once for a relation and an
+   * epoch, before that is {@link #finished}.
    */
-  List<Tagged> keep(RelationId relation, long epoch, List<Bytes> changes) {
-    List<Tagged> parts = new ArrayList<>(changes.size());
-    for (Bytes part : changes) {
-      BatchBuilder rows = unfinished.computeIfAbsent(epoch, _ -> new BatchBuilder(TYPES, 0));
-      add(rows, relation.number(), epoch, shard.number(), parts.size(), part);
-      parts.add(new Tagged(epoch, part, Optional.of(shard)));
+  void keep(RelationId relation, long epoch, List<Bytes> changes) {
+    for (int part = 0; part < changes.size(); part++) {
+      if (newest == null || newestEpoch != epoch) {
+        newest = unfinished.computeIfAbsent(epoch, _ -> new BatchBuilder(TYPES, 0));
+        newestEpoch = epoch;
+      }
+      add(newest, relation.number(), epoch, shard.number(), part, changes.get(part));
     }
-    return parts;
   }
 
   /** To be called before the epoch is sealed in the tree. Says whether it had changes. */
   boolean finished(long epoch) {
     BatchBuilder rows = unfinished.remove(epoch);
+    newest = null;
     if (rows != null) {
       stored.add(epoch, rows.build());
     }

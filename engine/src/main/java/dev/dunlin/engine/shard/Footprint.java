@@ -37,12 +37,29 @@ public final class Footprint {
     private final NavigableMap<Long, Long> byEpoch = new TreeMap<>();
     private long bytes;
 
+    /** Each view adds in each epoch, so those bytes enter the map together. */
+    private long lastEpochBytes;
+
+    private long lastEpoch;
+
     void add(long epoch, long more) {
-      byEpoch.merge(epoch, more, Long::sum);
+      if (epoch != lastEpoch) {
+        settle();
+        lastEpoch = epoch;
+      }
+      lastEpochBytes += more;
       bytes += more;
     }
 
+    private void settle() {
+      if (lastEpochBytes != 0) {
+        byEpoch.merge(lastEpoch, lastEpochBytes, Long::sum);
+        lastEpochBytes = 0;
+      }
+    }
+
     void forgetThrough(long epoch) {
+      settle();
       while (!byEpoch.isEmpty() && byEpoch.firstKey() <= epoch) {
         bytes -= byEpoch.pollFirstEntry().getValue();
       }

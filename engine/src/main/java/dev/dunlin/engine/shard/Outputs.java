@@ -2,56 +2,116 @@ package dev.dunlin.engine.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import com.carrotsearch.hppc.IntObjectHashMap;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.engine.message.FeedExchangeMessages;
 import dev.dunlin.engine.message.Replaces;
-import dev.dunlin.engine.message.Tagged;
+import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.LastRows;
 import dev.dunlin.engine.rules.Watches;
 import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers the changes of one shard's watched relations, for their subscribers' nodes. */
 final class Outputs {
   /** A small view may have all its changes on one shard. */
   private static final long PUSH_BYTES_MIN = 1 << 20;
 
-  private record StageEpoch(int stage, long epoch) {}
+  /** So few changes are encoded as they come, while they are in the processor's cache. */
+  private static final int EAGER_ROWS_MAX = 256;
 
-  /** One relation's changes in one epoch. */
-  private static final class Gathered {
-    final List<Batch> unpacked = new ArrayList<>(1);
-    final List<Bytes> packed = new ArrayList<>(1);
-    long packedBytes;
+  private static final long EAGER_BYTES_MAX = 16 << 10;
 
-    /** Says how many bytes that has added to the packed ones. */
-    long pack(RelationId origin, long epoch, EpochCatalog epochCatalog) {
-      if (unpacked.isEmpty()) {
-        return 0;
-      }
-      List<Bytes> parts =
-          ChangeHistory.encode(shortened(Batch.concat(unpacked), origin, epoch, epochCatalog));
-      unpacked.clear();
-      long before = packedBytes;
-      for (Bytes part : parts) {
-        packed.add(part);
-        packedBytes += part.array().length;
-      }
-      return packedBytes - before;
+  /**
+   * What the catalog says about a watched relation.
+   *
+   * @param key that by which its replaces may be shortened, or null
+   */
+  private record Audience(
+      RelationId origin, Watches.Watched watched, @Nullable List<Integer> key) {}
+
+  /** The changes that one stage gives in one epoch. */
+  private static final class StageChanges {
+    final int stage;
+    final long epoch;
+    final IntObjectHashMap<Gathered> byOrigin = new IntObjectHashMap<>();
+    final List<Gathered> inOrder = new ArrayList<>();
+
+    StageChanges(int stage, long epoch) {
+      this.stage = stage;
+      this.epoch = epoch;
     }
   }
 
-  private final Map<StageEpoch, Map<RelationId, Gathered>> gathering = new HashMap<>();
+  /** One relation's changes in one epoch. */
+  private static final class Gathered {
+    final Audience audience;
+    final @Nullable List<Integer> key;
+    final List<Batch> unpacked = new ArrayList<>(1);
+
+    /** The encoded changes. If {@link #isDraft}, they are those of the one unpacked batch. */
+    final List<Bytes> packed = new ArrayList<>(1);
+
+    boolean isDraft;
+    long packedBytes;
+
+    Gathered(Audience audience, @Nullable List<Integer> key) {
+      this.audience = audience;
+      this.key = key;
+    }
+
+    void add(Batch changes) {
+      if (isDraft) {
+        packed.clear();
+      }
+      isDraft = unpacked.isEmpty() && packed.isEmpty() && isSmall(changes);
+      if (isDraft) {
+        encode(changes);
+      }
+      unpacked.add(changes);
+    }
+
+    /** Says how many bytes that has added to the packed ones. */
+    long pack() {
+      int first = isDraft ? 0 : packed.size();
+      if (!isDraft && !unpacked.isEmpty()) {
+        encode(Batch.concat(unpacked));
+      }
+      isDraft = false;
+      unpacked.clear();
+      long before = packedBytes;
+      for (int part = first; part < packed.size(); part++) {
+        packedBytes += packed.get(part).array().length;
+      }
+      return packedBytes - before;
+    }
+
+    private void encode(Batch changes) {
+      ChangeHistory.encode(key == null ? changes : Replaces.mark(changes, key), packed);
+    }
+
+    private static boolean isSmall(Batch changes) {
+      return changes.size() <= EAGER_ROWS_MAX && RowBytes.of(changes) <= EAGER_BYTES_MAX;
+    }
+  }
+
+  /** There are few: one for each stage that is at work. */
+  private final List<StageChanges> gathering = new ArrayList<>();
+
+  /** By the relation's number. A cache of the catalog and watches below. */
+  private IntObjectHashMap<Audience> audiences = new IntObjectHashMap<>();
+
+  private @Nullable CatalogVersion audiencesCatalog;
+  private @Nullable Watches audiencesWatches;
 
   private final ChangeHistory history;
   private volatile long pushBytesMax = PUSH_BYTES_MIN;
@@ -69,16 +129,16 @@ final class Outputs {
   }
 
   void add(RelationId relation, long epoch, Batch changes, EpochCatalog epochCatalog) {
-    RelationId origin = originOf(relation, epochCatalog);
-    Watches.Watched watched = epochCatalog.watches().byRelation().get(origin);
-    if (watched != null) {
-      add(watched.stage(), origin, epoch, changes);
+    Audience audience = audienceOf(relation, epochCatalog);
+    if (audience != null) {
+      gathered(audience.watched().stage(), audience, epoch, epochCatalog).add(changes);
     }
   }
 
   /** The relation of that origin is watched. */
-  void add(int stage, RelationId origin, long epoch, Batch changes) {
-    gathered(stage, origin, epoch).unpacked.add(changes);
+  void add(int stage, RelationId origin, long epoch, Batch changes, EpochCatalog epochCatalog) {
+    gathered(stage, requireNonNull(audienceOf(origin, epochCatalog)), epoch, epochCatalog)
+        .add(changes);
   }
 
   /**
@@ -87,41 +147,95 @@ final class Outputs {
    * the whole epoch.
    */
   long pack(RelationId view, long epoch, EpochCatalog epochCatalog) {
-    RelationId origin = originOf(view, epochCatalog);
-    Watches.Watched watched = epochCatalog.watches().byRelation().get(origin);
-    return watched == null
+    Audience audience = audienceOf(view, epochCatalog);
+    return audience == null
         ? 0
-        : gathered(watched.stage(), origin, epoch).pack(origin, epoch, epochCatalog);
+        : gathered(audience.watched().stage(), audience, epoch, epochCatalog).pack();
   }
 
   /** Keeps what a stage gave in an epoch, and returns it addressed to the nodes that want it. */
   List<Section> finish(int stage, long epoch, EpochCatalog epochCatalog) {
-    Map<RelationId, Gathered> gathered = gathering.remove(new StageEpoch(stage, epoch));
-    if (gathered == null) {
+    // Otherwise a shard with no changes would keep an old catalog in memory.
+    follow(epochCatalog);
+    StageChanges finished = find(stage, epoch);
+    if (finished == null) {
       return List.of();
     }
+    gathering.remove(finished);
     FeedExchangeMessages exchangeMessages = new FeedExchangeMessages();
     long bytesMax = MeterHost.current().pushBytesMax(pushBytesMax);
-    gathered.forEach((relation, changes) -> {
-      changes.pack(relation, epoch, epochCatalog);
-      List<Tagged> kept = history.keep(relation, epoch, changes.packed);
-      boolean areTooMany = changes.packedBytes > bytesMax;
-      for (NodeId node :
-          requireNonNull(epochCatalog.watches().byRelation().get(relation)).pushTo()) {
-        if (areTooMany) {
-          exchangeMessages.addTooMany(node, relation);
+    for (Gathered changes : finished.inOrder) {
+      RelationId origin = changes.audience.origin();
+      changes.pack();
+      history.keep(origin, epoch, changes.packed);
+      for (NodeId node : changes.audience.watched().pushTo()) {
+        if (changes.packedBytes > bytesMax) {
+          exchangeMessages.addTooMany(node, origin);
         } else {
-          kept.forEach(part -> exchangeMessages.add(node, relation, part));
+          exchangeMessages.add(node, origin, changes.packed);
         }
       }
-    });
+    }
     return exchangeMessages.sections();
   }
 
-  private Gathered gathered(int stage, RelationId origin, long epoch) {
-    return gathering
-        .computeIfAbsent(new StageEpoch(stage, epoch), _ -> new LinkedHashMap<>())
-        .computeIfAbsent(origin, _ -> new Gathered());
+  private Gathered gathered(int stage, Audience audience, long epoch, EpochCatalog epochCatalog) {
+    StageChanges all = find(stage, epoch);
+    if (all == null) {
+      all = new StageChanges(stage, epoch);
+      gathering.add(all);
+    }
+    Gathered own = all.byOrigin.get(audience.origin().number());
+    if (own == null) {
+      // Changes that may be summed with those of other epochs must keep their old rows.
+      boolean mayBeNetted = epochCatalog.partialVersions().mayBeNetted(audience.origin(), epoch);
+      own = new Gathered(audience, mayBeNetted ? null : audience.key());
+      all.byOrigin.put(audience.origin().number(), own);
+      all.inOrder.add(own);
+    }
+    return own;
+  }
+
+  private @Nullable StageChanges find(int stage, long epoch) {
+    for (StageChanges changes : gathering) {
+      if (changes.stage == stage && changes.epoch == epoch) {
+        return changes;
+      }
+    }
+    return null;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Each is the same object until it changes.
+  private void follow(EpochCatalog epochCatalog) {
+    if (epochCatalog.catalog() != audiencesCatalog || epochCatalog.watches() != audiencesWatches) {
+      audiences = new IntObjectHashMap<>();
+      audiencesCatalog = epochCatalog.catalog();
+      audiencesWatches = epochCatalog.watches();
+    }
+  }
+
+  /** Null if the relation is not watched. */
+  private @Nullable Audience audienceOf(RelationId relation, EpochCatalog epochCatalog) {
+    follow(epochCatalog);
+    Audience known = audiences.get(relation.number());
+    if (known != null) {
+      return known;
+    }
+    RelationId origin = originOf(relation, epochCatalog);
+    Watches.Watched watched = epochCatalog.watches().byRelation().get(origin);
+    if (watched == null) {
+      return null;
+    }
+    Audience audience = new Audience(origin, watched, keyOfReplaces(origin, epochCatalog));
+    // Whether a later query version has last rows depends on more than the catalog.
+    if (epochCatalog
+        .catalog()
+        .findByOrigin(origin)
+        .filter(live -> live.queryVersion() > 1)
+        .isEmpty()) {
+      audiences.put(relation.number(), audience);
+    }
+    return audience;
   }
 
   /** Most views have never been replaced, and are their own origins. */
@@ -133,19 +247,16 @@ final class Outputs {
 
   /**
    * A table keeps its old rows, since a subscriber may lack the only columns in which they differ.
-   * So does a view with {@link LastRows}, since its later changes may have to be taken back, and
-   * one whose changes may be summed with those of other epochs.
+   * So does a view with {@link LastRows}, since its later changes may have to be taken back.
    */
-  private static Batch shortened(
-      Batch changes, RelationId origin, long epoch, EpochCatalog epochCatalog) {
+  private static @Nullable List<Integer> keyOfReplaces(
+      RelationId origin, EpochCatalog epochCatalog) {
     return epochCatalog
         .catalog()
         .findByOrigin(origin)
         .filter(Relation.View.class::isInstance)
         .filter(view -> view.queryVersion() == 1 || LastRows.of(view, epochCatalog).isEmpty())
-        .filter(_ -> !epochCatalog.partialVersions().mayBeNetted(origin, epoch))
         .flatMap(Relation::key)
-        .map(key -> Replaces.mark(changes, key))
-        .orElse(changes);
+        .orElse(null);
   }
 }

@@ -445,8 +445,9 @@ public final class ShardWorker {
 
   private void endSwitches(long epoch, List<Switch> ended) {
     if (!ended.isEmpty()) {
-      ended.forEach(
-          one -> outputs.add(Routes.SWITCH_STAGE, one.live.origin(), epoch, one.difference()));
+      ended.forEach(one ->
+          outputs.add(
+              Routes.SWITCH_STAGE, one.live.origin(), epoch, one.difference(), rulesOf(epoch)));
       feed(Routes.SWITCH_STAGE, epoch);
       finishFlowed();
     }

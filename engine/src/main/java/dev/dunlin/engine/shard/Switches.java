@@ -90,13 +90,15 @@ final class Switches {
 
   /** Whether a view takes over in an epoch, so that its own changes there are not wanted. */
   boolean include(RelationId view, long epoch) {
-    return in(epoch).stream().anyMatch(one -> one.live.id().equals(view));
+    return !byEpoch.isEmpty() && in(epoch).stream().anyMatch(one -> one.live.id().equals(view));
   }
 
   void stageFinished(int stage, long epoch) {
-    in(epoch).stream()
-        .filter(one -> one.stage == stage)
-        .forEach(one -> one.stageFinished(epoch, flow));
+    for (Switch one : in(epoch)) {
+      if (one.stage == stage) {
+        one.stageFinished(epoch, flow);
+      }
+    }
   }
 
   /** Reads one slice or sends one round, and says whether there was any to do. */

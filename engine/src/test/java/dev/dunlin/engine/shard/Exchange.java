@@ -135,15 +135,12 @@ final class Exchange implements ShardWorker.ExchangeSender {
   /** A feed's changes are encoded, and a replay may have their rows in another order. */
   private static List<Section> opened(List<Section> exchangeMessages) {
     List<Section> sections = new ArrayList<>();
-    FeedExchangeMessages.open(0, exchangeMessages)
-        .forEach((relation, parts) ->
-            parts.forEach(part ->
-                sections.add(
-                    new Section(
-                        relation.number(),
-                        new Section.EveryNode(),
-                        Section.NO_FOLD,
-                        part.rows()))));
+    for (var relation : FeedExchangeMessages.open(0, exchangeMessages)) {
+      for (var part : relation.value) {
+        sections.add(
+            new Section(relation.key, new Section.EveryNode(), Section.NO_FOLD, part.rows()));
+      }
+    }
     return sections;
   }
 }
