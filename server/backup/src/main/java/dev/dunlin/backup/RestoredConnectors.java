@@ -73,7 +73,7 @@ final class RestoredConnectors {
           .formatted(connector.name().replace("\"", "\"\""));
     }
     if (connector.kind() == Connector.Kind.SINK) {
-      return "is paused. Once no other cluster writes to its topic, run: ALTER SINK \"%s\" SET (paused = 'false')"
+      return "is paused. Once no other cluster writes to its destination, run: ALTER SINK \"%s\" SET (paused = 'false')"
           .formatted(connector.name().replace("\"", "\"\""));
     }
     return reports.stream()

@@ -7,6 +7,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorChange;
+import dev.dunlin.plan.connect.Destination;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.sql.grammar.SqlParser.ConnectorContext;
 import dev.dunlin.sql.grammar.SqlParser.ConnectorOptionsContext;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.TerminalNode;
 
@@ -44,19 +46,41 @@ final class ConnectorBinder {
     if (kind == Connector.Kind.SUBSCRIPTION) {
       return SubscriptionBinder.bind(node, name, catalog);
     }
+    List<ParseTree> tokens = children(node.connectorOptions());
+    boolean creates = node.CREATE() != null;
+    Destination destination =
+        kind != Connector.Kind.SINK
+            ? Destination.KAFKA
+            : creates
+                ? destinationOf(tokens)
+                : Destination.of(catalog.connectors().require(kind, name).options());
     Map<Option, String> options =
-        options(children(node.connectorOptions()), Option.offered(kind, node.CREATE() != null));
+        options(
+            tokens,
+            kind == Connector.Kind.SINK
+                ? destination.offered(creates)
+                : Option.offered(kind, creates));
     if (node.ALTER() != null) {
       return new ConnectorChange.Alter(
           kind, name, catalog.connectors().require(kind, name).id(), options);
     }
     Connector connector = new Connector(0, kind, name, Names.inPublicSchema(node.name(1)), options);
-    for (Option needed : List.of(Option.BROKERS, Option.TOPIC)) {
+    for (Option needed : destination.required()) {
       if (connector.option(needed).isEmpty()) {
         throw needed.invalid("It is required.");
       }
     }
     return new ConnectorChange.Create(connector, node.ifNotExists() != null);
+  }
+
+  private static Destination destinationOf(List<ParseTree> tokens) {
+    return Destination.of(
+        options(
+            tokens,
+            Stream.of(Destination.values())
+                .flatMap(any -> any.offered(true).stream())
+                .distinct()
+                .toList()));
   }
 
   static List<ParseTree> children(ConnectorOptionsContext node) {

@@ -3,10 +3,12 @@ package dev.dunlin.brokers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.dunlin.core.Lists;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -20,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
 
 /** What a sink writes to a real topic. */
 @ExtendWith(SharedRig.class)
@@ -83,6 +86,48 @@ class SinkTest {
       rig.sql("INSERT INTO entries SELECT i, 1 - 2 * (i % 2) FROM generate_series(1, 270000) i");
       Rig.await(reader::rows, List.of("270001|0"));
       assertThat(reader.changes).extracting("op").containsExactly("insert", "replace");
+    }
+  }
+
+  @Test
+  void underItsOwnKeyAUnionGivesEventsAndMaySkipTheSnapshot(Rig rig) throws Exception {
+    rig.createTopic("flags", 2);
+    rig.sql("CREATE TABLE swipes (id INT PRIMARY KEY, card INT); INSERT INTO swipes VALUES (1, 7)");
+    rig.sql(
+        "CREATE MATERIALIZED VIEW flags AS SELECT 'a' AS rule, card FROM swipes UNION ALL SELECT 'b', card FROM swipes WHERE id = 2");
+    rig.sql(
+        "CREATE SINK flags FROM flags WITH (key = 'card', snapshot = 'false', "
+            + rig.options("flags")
+            + ")");
+    rig.sql("INSERT INTO swipes VALUES (2, 8); DELETE FROM swipes WHERE id = 1");
+    try (SinkReader reader = new SinkReader(rig, "flags", "read_committed")) {
+      Callable<Object> events =
+          () -> {
+            var _ = reader.rows();
+            return reader.changes.stream()
+                .map(change ->
+                    change.op()
+                        + " "
+                        + change.key()
+                        + (change.value() == null
+                            ? ""
+                            : JsonMapper.shared().readTree(change.value()).get("rule").asString()))
+                .sorted()
+                .toList();
+          };
+      List<String> first =
+          List.of("delete {\"card\":7}a", "insert {\"card\":8}a", "insert {\"card\":8}b");
+      Rig.await(events, first);
+      rig.sql("ALTER SINK flags SET (key = 'rule')");
+      Rig.await(
+          events,
+          Lists.concat(
+              first,
+              List.of(
+                  "insert {\"rule\":\"a\"}a",
+                  "insert {\"rule\":\"b\"}b",
+                  "reset \"reset\"",
+                  "reset \"reset\"")));
     }
   }
 

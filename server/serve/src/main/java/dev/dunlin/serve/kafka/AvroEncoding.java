@@ -12,6 +12,7 @@ import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.serve.registry.AvroRows;
 import dev.dunlin.serve.registry.RegistryException;
 import dev.dunlin.serve.registry.SchemaRegistry;
+import dev.dunlin.serve.sink.SinkKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -36,8 +37,8 @@ final class AvroEncoding implements SinkEncoding {
   private final AvroRows values;
 
   AvroEncoding(Connector sink, Relation relation) throws RegistryException {
-    key = relation.key().orElseThrow();
-    json = new JsonEncoding(relation);
+    key = SinkKeys.of(sink, relation);
+    json = new JsonEncoding(sink, relation);
     List<Field> keyFields =
         Lists.concat(key.stream().map(relation.fields()::get).toList(), AFTER_KEY);
     List<Field> valueFields = Lists.concat(BEFORE_VALUE, relation.fields());

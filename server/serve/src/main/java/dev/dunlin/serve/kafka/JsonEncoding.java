@@ -6,8 +6,10 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.Field;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.serve.json.JsonCells;
 import dev.dunlin.serve.json.JsonRow;
+import dev.dunlin.serve.sink.SinkKeys;
 import java.io.ByteArrayOutputStream;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -21,9 +23,9 @@ final class JsonEncoding implements SinkEncoding {
   private final List<Integer> key;
   private final List<Integer> all;
 
-  JsonEncoding(Relation relation) {
+  JsonEncoding(Connector sink, Relation relation) {
     fields = relation.fields();
-    key = relation.key().orElseThrow();
+    key = SinkKeys.of(sink, relation);
     all = IntStream.range(0, fields.size()).boxed().toList();
   }
 

@@ -7,10 +7,13 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorChange;
 import dev.dunlin.plan.connect.Connectors;
+import dev.dunlin.plan.connect.Destination;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.json.JsonCells;
 import dev.dunlin.serve.registry.RegistryException;
 import dev.dunlin.serve.registry.SchemaRegistry;
+import dev.dunlin.serve.sink.SinkKeys;
+import dev.dunlin.serve.sink.SinkStatements;
 import dev.dunlin.serve.upstream.Finding;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -30,11 +33,26 @@ public final class Preflight {
   /** Blocks. The caller has checked that the user may make this node connect out. */
   public static ConnectorChange check(ConnectorChange change, Catalog catalog) {
     Connectors after = catalog.connectors().after(change, catalog);
-    if (change instanceof ConnectorChange.Create(Connector sink, boolean _)
-        && sink.kind() == Connector.Kind.SINK) {
+    boolean isNew = catalog.connectors().find(change.name()).isEmpty();
+    Connector sink =
+        change instanceof ConnectorChange.Create create
+            ? create.connector()
+            : after.find(change.name()).orElse(null);
+    if (sink != null && sink.kind() == Connector.Kind.SINK) {
+      if (Destination.of(sink.options()) != Destination.KAFKA) {
+        SinkStatements.checkDestination(sink, isNew, catalog);
+        return change;
+      }
       catalog
           .find(sink.relation())
-          .ifPresent(relation -> JsonCells.checkNoOpColumn(relation.fields()));
+          .ifPresent(relation -> {
+            if (change instanceof ConnectorChange.Create) {
+              JsonCells.checkNoOpColumn(relation.fields());
+            }
+            if (sink.option(Option.KEY).isPresent()) {
+              var _ = SinkKeys.of(sink, relation);
+            }
+          });
     }
     return switch (change) {
       case ConnectorChange.Create(Connector given, boolean ifNotExists) -> {

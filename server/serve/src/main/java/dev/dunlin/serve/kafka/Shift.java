@@ -11,8 +11,12 @@ import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorChange;
+import dev.dunlin.plan.connect.Destination;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.room.ClientMemory;
+import dev.dunlin.serve.sink.PostgresSink;
+import dev.dunlin.serve.sink.SinkHost;
+import dev.dunlin.serve.sink.WebhookSink;
 import dev.dunlin.serve.subscription.ReaderHost;
 import dev.dunlin.serve.subscription.SubscriptionDatabase;
 import dev.dunlin.serve.subscription.SubscriptionReader;
@@ -32,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * One thread's work on some parts of a connector. After any failure it says why, waits, and starts
  * again from what is saved.
  */
-final class Shift implements ReaderHost {
+final class Shift implements ReaderHost, SinkHost {
   private static final System.Logger LOG = System.getLogger(Shift.class.getName());
 
   private static final long PAUSE_MILLIS_MIN = 250;
@@ -123,6 +127,17 @@ final class Shift implements ReaderHost {
   @Override
   public void reportRunning(long lagBytes) {
     reached(0, Position.of(0), lagBytes);
+    report();
+  }
+
+  @Override
+  public long reportedVersion() {
+    return position(0);
+  }
+
+  @Override
+  public void reportDelivered(long version) {
+    reached(0, Position.of(version), versionsSince(version));
     report();
   }
 
@@ -347,7 +362,13 @@ final class Shift implements ReaderHost {
     pause(ConnectorHost.LOOK_MILLIS);
     switch (connector.kind()) {
       case SOURCE -> SourceReader.run(this);
-      case SINK -> SinkWriter.run(this);
+      case SINK -> {
+        switch (Destination.of(connector.options())) {
+          case KAFKA -> SinkWriter.run(this);
+          case POSTGRESQL -> PostgresSink.run(this);
+          case WEBHOOK -> WebhookSink.run(this);
+        }
+      }
       case SUBSCRIPTION -> SubscriptionReader.run(this);
     }
   }

@@ -30,7 +30,9 @@ interface SinkEncoding {
   static SinkEncoding of(Connector sink, Relation relation) {
     Relation shown = DroppedColumns.hiddenIn(relation);
     try {
-      return sink.format().equals("avro") ? new AvroEncoding(sink, shown) : new JsonEncoding(shown);
+      return sink.format().equals("avro")
+          ? new AvroEncoding(sink, shown)
+          : new JsonEncoding(sink, shown);
     } catch (RegistryException failure) {
       throw failure.forClient();
     }

@@ -10,9 +10,10 @@ import dev.dunlin.core.ChangeCause;
 import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.Marks;
-import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.Option;
+import dev.dunlin.serve.sink.SinkKeys;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -61,16 +62,26 @@ final class SinkRecords {
     this.sink = sink;
     this.partitionCount = partitionCount;
     topic = sink.topic();
-    key = DroppedColumns.hiddenIn(relation).key().orElseThrow();
+    key = SinkKeys.of(sink, relation);
+  }
+
+  /** A key that the sink names may have several rows, so no record under it stands for them all. */
+  static boolean areEvents(Connector sink) {
+    return sink.option(Option.KEY).isPresent();
   }
 
   /** A name for all that decides the form of a relation's records. */
-  static String layout(Relation relation, SinkEncoding encoding) {
+  static String layout(Connector sink, Relation relation, SinkEncoding encoding) {
     List<String> columns =
         relation.fields().stream().map(field -> field.name() + "\0" + field.type().kind()).toList();
     return Long.toHexString(
         digest(
-            (columns + "\0" + relation.key().orElseThrow() + encoding.layout()).getBytes(UTF_8)));
+            (columns
+                    + "\0"
+                    + (areEvents(sink) ? "events " : "")
+                    + (areEvents(sink) ? SinkKeys.of(sink, relation) : relation.key().orElseThrow())
+                    + encoding.layout())
+                .getBytes(UTF_8)));
   }
 
   static long digest(byte[] bytes) {
@@ -130,6 +141,7 @@ final class SinkRecords {
     List<Made> records = new ArrayList<>();
     Map<String, List<Header>> headersByOp = new HashMap<>();
     Batch rows = changes.rows();
+    boolean areEvents = areEvents(sink);
     try (SinkEncoding.Encoder encoder = encoding.newEncoder()) {
       for (int row = from; row < Math.min(rows.size(), from + SLICE_ROWS); row++) {
         ChangeOp op = changes.ops().get(row);
@@ -137,9 +149,9 @@ final class SinkRecords {
         ChangeCause cause = changes.causes().get(row);
         String word = op.name().toLowerCase(Locale.ROOT);
         boolean standsAlone =
-            op == ChangeOp.CLEAR || (op == ChangeOp.ERROR && hasNullKey(rows, row));
+            !areEvents && (op == ChangeOp.CLEAR || (op == ChangeOp.ERROR && hasNullKey(rows, row)));
         byte[] keyBytes = standsAlone ? encoder.errorKey(rows, row) : encoder.key(rows, row);
-        byte[] value = op.removes() ? null : encoder.value(changes, row, word);
+        byte[] value = op.removes() && !areEvents ? null : encoder.value(changes, row, word);
         int partition = partitionHash(keyBytes) % partitionCount;
         records.add(
             new Made(

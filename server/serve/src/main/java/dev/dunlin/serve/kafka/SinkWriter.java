@@ -11,6 +11,7 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.serve.json.JsonCells;
+import dev.dunlin.serve.sink.SinkStatements;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -160,19 +161,36 @@ final class SinkWriter {
     Optional<StandingErrors> errors = StandingErrors.parse(bookmark.errors());
     if (lost.isEmpty()
         && errors.isPresent()
-        && bookmark.layout().equals(SinkRecords.layout(relation, encoding))
+        && bookmark.layout().equals(SinkRecords.layout(shift.connector, relation, encoding))
         && followAfter(
             bookmark.version(),
             new SinkRecords(
                 shift.connector, relation, encoding, bookmark.partitionCount(), errors.get()))) {
       return;
     }
+    long start = SinkStatements.startVersion(shift.connector);
+    if (start > 0
+        && bookmark.version() == 0
+        && followAfter(
+            start,
+            new SinkRecords(
+                shift.connector,
+                relation,
+                encoding,
+                Math.min(shift.connector.partitions(), shape.partitions()),
+                new StandingErrors()))) {
+      return;
+    }
     // A suspended view fails here, before the whole topic is read in vain.
     var _ =
         shift.read(new Query(relation.scan(), relation.fields(), List.of(), 0, 1).keepingErrors());
     try (TopicKeys old = new TopicKeys(shift)) {
-      old.read(topic, shape.partitions());
-      old.checkAllBeginWith(encoding.keyPrefix());
+      if (SinkRecords.areEvents(shift.connector)) {
+        IntStream.range(0, shape.partitions()).forEach(old.incomplete()::add);
+      } else {
+        old.read(topic, shape.partitions());
+        old.checkAllBeginWith(encoding.keyPrefix());
+      }
       old.incomplete().addAll(lost);
       int preferred =
           bookmark.partitionCount() > 0 ? bookmark.partitionCount() : shift.connector.partitions();
@@ -223,9 +241,7 @@ final class SinkWriter {
         }
         changes = shift.await(subscription.next());
       } catch (SqlException error) {
-        // The changes may hold a suspension that is over, or a version too large to fetch.
-        if (isGap(error)
-            || List.of(SqlState.SUSPENDED, SqlState.LIMIT_EXCEEDED).contains(error.state())) {
+        if (SinkStatements.needsSnapshot(error)) {
           return false;
         }
         throw error;
@@ -336,7 +352,7 @@ final class SinkWriter {
     Bookmark bookmark =
         new Bookmark(
             version,
-            SinkRecords.layout(relation, encoding),
+            SinkRecords.layout(shift.connector, relation, encoding),
             records.partitionCount,
             records.errors.text(),
             tail.check());

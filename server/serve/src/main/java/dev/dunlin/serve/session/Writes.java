@@ -28,6 +28,7 @@ import dev.dunlin.plan.connect.ConnectorChange;
 import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.serve.kafka.Preflight;
 import dev.dunlin.serve.login.Principal;
+import dev.dunlin.serve.sink.SinkStatements;
 import dev.dunlin.serve.subscription.SubscriptionStatements;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
@@ -114,7 +115,9 @@ record Writes(Session session, Reads reads) {
                   session.database(), catalog, session.principal().id(), Waiter::outcome)
               .prepare(change));
     }
-    return new Definition.ChangeConnector(Preflight.check(change, catalog));
+    return new Definition.ChangeConnector(
+        SinkStatements.withStart(
+            Preflight.check(change, catalog), session.database(), catalog, Waiter::outcome));
   }
 
   private static String tag(Definition definition) {

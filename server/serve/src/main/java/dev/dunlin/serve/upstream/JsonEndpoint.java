@@ -61,14 +61,18 @@ public final class JsonEndpoint implements AutoCloseable {
             .option(options.username())
             .map(user -> user + ":" + connector.option(options.password()).orElse(""))
             .map(text -> "Basic " + Base64.getEncoder().encodeToString(text.getBytes(UTF_8)));
-    client =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .proxy(HttpClient.Builder.NO_PROXY)
-            .followRedirects(HttpClient.Redirect.NEVER)
-            .sslContext(
-                TrustedCertificates.context(connector.option(options.authorities()).orElse("")))
-            .build();
+    client = clientTrusting(connector.option(options.authorities()).orElse(""));
+  }
+
+  /** With no authorities, it trusts those of the JDK. */
+  public static HttpClient clientTrusting(String authorities)
+      throws IOException, GeneralSecurityException {
+    return HttpClient.newBuilder()
+        .version(HttpClient.Version.HTTP_1_1)
+        .proxy(HttpClient.Builder.NO_PROXY)
+        .followRedirects(HttpClient.Redirect.NEVER)
+        .sslContext(TrustedCertificates.context(authorities))
+        .build();
   }
 
   /** Empty unless the text is a URL for HTTP or HTTPS, with no login, query or fragment. */

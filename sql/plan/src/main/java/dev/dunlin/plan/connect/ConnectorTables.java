@@ -127,10 +127,13 @@ public final class ConnectorTables {
                     SqlState.UNDEFINED_TABLE,
                     "relation \"%s\" does not exist".formatted(connector.relation())));
     Violations.checkStored(relation);
-    if (relation.key().isEmpty() && connector.kind() == Connector.Kind.SINK) {
+    if (relation.key().isEmpty()
+        && connector.kind() == Connector.Kind.SINK
+        && connector.option(Option.KEY).isEmpty()
+        && Destination.of(connector.options()) != Destination.WEBHOOK) {
       throw SqlException.notSupported("a sink of a relation with no key")
           .withDetail(
-              "Give \"%s\" a key, or use a view that groups by all its columns and counts."
+              "Give \"%s\" a key, or name one with the sink's option key."
                   .formatted(relation.name()));
     }
     if (connector.kind() == Connector.Kind.SOURCE) {

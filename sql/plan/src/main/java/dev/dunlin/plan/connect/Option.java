@@ -56,6 +56,11 @@ public enum Option {
   EARLIER_CHANGES(Use.LEARNED),
   REWIND(Use.ALTERED_SOURCE),
   PAUSED(Use.SINK, "true", "false"),
+  KEY(Use.STATEMENT),
+  SNAPSHOT(Use.STATEMENT, "true", "false"),
+  URL(Use.STATEMENT),
+  AUTHORIZATION(Use.STATEMENT),
+  START_VERSION(Use.LEARNED),
   KEEP_SLOT(Use.STATEMENT, "true", "false"),
   /** It is logged empty, and its parts as the options of a database. */
   CONNECTION_STRING(Use.STATEMENT),
@@ -78,7 +83,10 @@ public enum Option {
     FIXED_SOURCE,
     ALTERED_SOURCE,
     SINK,
-    /** A clause of a statement on a subscription gives it. */
+    /**
+     * A clause of a statement on a subscription gives it, or a sink's {@link Destination} offers
+     * it.
+     */
     STATEMENT,
     /** The nodes find it out, and no user gives it. */
     LEARNED

@@ -1,0 +1,130 @@
+package dev.dunlin.serve.sink;
+
+import dev.dunlin.core.Changes;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.engine.api.LiveColumns;
+import dev.dunlin.engine.api.Subscription;
+import dev.dunlin.plan.DroppedColumns;
+import dev.dunlin.plan.Relation;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A relation's changes for one try of a sink, cut into <em>deliveries</em> of whole versions. One
+ * takes the versions that there were as it began, so a slow destination gets fewer and larger ones.
+ */
+final class SinkFeed implements AutoCloseable {
+  /**
+   * With no changes the saved version still moves, so that it stays among those that shards keep.
+   */
+  private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** No delivery waits longer for a version, which may have to wait for a large write. */
+  private static final long GAP_MILLIS = 200;
+
+  /** Without its dropped columns. */
+  final Relation relation;
+
+  private final SinkHost host;
+  private final Relation stored;
+  private final Subscription subscription;
+  private CompletableFuture<Changes> next;
+  private boolean isAtSnapshot;
+  private long version;
+  private boolean isComplete = true;
+  private long lastVersionToTake;
+  private long deliveredAtNanos = System.nanoTime() - IDLE_NANOS;
+
+  private SinkFeed(SinkHost host, Relation stored, OptionalLong after) {
+    this.host = host;
+    this.stored = stored;
+    relation = DroppedColumns.hiddenIn(stored);
+    isAtSnapshot = after.isEmpty();
+    // A snapshot must be later than any version that the destination may have.
+    long versionMin = isAtSnapshot ? host.database().status().version() + 1 : 0;
+    subscription =
+        LiveColumns.of(stored, host.database().subscribe(stored, after, isAtSnapshot, versionMin));
+    next = subscription.next();
+  }
+
+  /**
+   * It begins with a snapshot if {@code version} is 0, or the changes after it are not to be had.
+   */
+  static SinkFeed after(long version, Relation relation, SinkHost host) {
+    if (version > 0) {
+      SinkFeed resumed = new SinkFeed(host, relation, OptionalLong.of(version));
+      try {
+        var _ = host.await(resumed.next);
+        return resumed;
+      } catch (RuntimeException failure) {
+        resumed.close();
+        if (!(failure instanceof SqlException error && SinkStatements.needsSnapshot(error))) {
+          throw failure;
+        }
+      }
+    }
+    return new SinkFeed(host, relation, OptionalLong.empty());
+  }
+
+  /** Whether this delivery begins with all the relation's rows. */
+  boolean isAtSnapshot() {
+    return isAtSnapshot;
+  }
+
+  /** That of the last changes which were given. */
+  long version() {
+    return version;
+  }
+
+  /** Waits for the first changes of a delivery. They have no rows if it only moves the version. */
+  Changes begin() {
+    Changes changes = take();
+    while (!isAtSnapshot
+        && changes.rows().isEmpty()
+        && changes.complete()
+        && System.nanoTime() - deliveredAtNanos < IDLE_NANOS) {
+      changes = take();
+    }
+    lastVersionToTake = isAtSnapshot ? version : host.database().status().version();
+    return changes;
+  }
+
+  /** The delivery's next changes. A full one ends with the version that it is in. */
+  Optional<Changes> more(boolean isFull) {
+    return !isComplete || (!isFull && version < lastVersionToTake && comesSoon())
+        ? Optional.of(take())
+        : Optional.empty();
+  }
+
+  /** Says false if the table has other columns now, so that the sink must start again. */
+  boolean noteDelivered() {
+    isAtSnapshot = false;
+    deliveredAtNanos = System.nanoTime();
+    host.reportDelivered(version);
+    return !(host.database().catalog().find(stored.id()).orElse(stored)
+            instanceof Relation.Table table)
+        || table.fields().equals(stored.fields());
+  }
+
+  private boolean comesSoon() {
+    return host.await(
+        next.handle((_, failure) -> failure == null)
+            .completeOnTimeout(false, GAP_MILLIS, TimeUnit.MILLISECONDS));
+  }
+
+  private Changes take() {
+    host.checkRunning();
+    Changes changes = host.await(next);
+    next = subscription.next();
+    version = changes.version();
+    isComplete = changes.complete();
+    return changes;
+  }
+
+  @Override
+  public void close() {
+    subscription.close();
+  }
+}

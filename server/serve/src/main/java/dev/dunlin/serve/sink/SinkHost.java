@@ -1,0 +1,25 @@
+package dev.dunlin.serve.sink;
+
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.plan.connect.Connector;
+import java.util.concurrent.Future;
+
+/** What the node that runs a sink does for its writer. */
+public interface SinkHost {
+  Database database();
+
+  Connector connector();
+
+  /** Throws once the writer is to stop. So does {@link #await}. */
+  void checkRunning();
+
+  <T> T await(Future<T> future);
+
+  /**
+   * The last version that any writer has reported, or 0. Later ones may have been delivered too.
+   */
+  long reportedVersion();
+
+  /** Says that the sink works, and that its destination has everything up to a version. */
+  void reportDelivered(long version);
+}

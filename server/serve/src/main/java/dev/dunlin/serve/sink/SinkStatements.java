@@ -1,0 +1,76 @@
+package dev.dunlin.serve.sink;
+
+import dev.dunlin.core.Changes;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Subscription;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Violations;
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.ConnectorChange;
+import dev.dunlin.plan.connect.Destination;
+import dev.dunlin.plan.connect.Option;
+import dev.dunlin.serve.transaction.Commit;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/** Does what a statement on a sink needs at its destination and here, before it is logged. */
+public final class SinkStatements {
+  private SinkStatements() {}
+
+  /** For a destination other than Kafka. It blocks, and throws an error for the client. */
+  public static void checkDestination(Connector sink, boolean isNew, Catalog catalog) {
+    Relation relation = catalog.find(sink.relation()).orElseThrow(Violations::dropped);
+    if (Destination.of(sink.options()) == Destination.WEBHOOK) {
+      WebhookSink.check(sink, relation);
+    } else if (isNew || !sink.isPaused()) {
+      PostgresSink.prepare(sink, relation, isNew);
+    }
+  }
+
+  /**
+   * Gives a new sink that skips its snapshot the version after which it starts. To have subscribed
+   * makes the shards keep the changes from there on, so none is missed while its writer starts.
+   */
+  public static ConnectorChange withStart(
+      ConnectorChange change, Database database, Catalog catalog, Commit.Waiting waiting) {
+    if (!(change instanceof ConnectorChange.Create(Connector sink, boolean ifNotExists))
+        || !sink.option(Option.SNAPSHOT).equals(Optional.of("false"))) {
+      return change;
+    }
+    Relation relation = catalog.find(sink.relation()).orElseThrow(Violations::dropped);
+    if (database.catalog().committed().find(relation.id()).isEmpty()) {
+      throw Option.SNAPSHOT.invalid("Commit the relation first.");
+    }
+    try (Subscription probe = database.subscribe(relation, OptionalLong.empty(), false, 0)) {
+      Changes first = waiting.outcome(probe.next());
+      while (!first.complete()) {
+        first = waiting.outcome(probe.next());
+      }
+      return new ConnectorChange.Create(
+          sink.with(Map.of(Option.START_VERSION, Long.toString(first.version()))), ifNotExists);
+    }
+  }
+
+  /** It is 0 for a sink that starts with a snapshot. */
+  public static long startVersion(Connector sink) {
+    return sink.option(Option.START_VERSION).map(Long::parseLong).orElse(0L);
+  }
+
+  /**
+   * Whether a resume has failed for good. Besides a gap or other columns, the changes may hold a
+   * suspension that is over, or a version too large to fetch.
+   */
+  public static boolean needsSnapshot(SqlException error) {
+    return List.of(
+            SqlState.VERSION_TOO_OLD,
+            SqlState.DATATYPE_MISMATCH,
+            SqlState.SUSPENDED,
+            SqlState.LIMIT_EXCEEDED)
+        .contains(error.state());
+  }
+}

@@ -1,0 +1,230 @@
+package dev.dunlin.serve.sink;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchCodec;
+import dev.dunlin.core.Buckets;
+import dev.dunlin.core.Bytes;
+import dev.dunlin.core.Changes;
+import dev.dunlin.core.Field;
+import dev.dunlin.core.Hashing;
+import dev.dunlin.core.WireWriter;
+import dev.dunlin.engine.api.Spool;
+import dev.dunlin.expr.TextFormat;
+import dev.dunlin.plan.DroppedColumns;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.Option;
+import dev.dunlin.serve.wire.PgType;
+import dev.dunlin.sql.syntax.Literals;
+import java.sql.BatchUpdateException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.postgresql.PGConnection;
+
+/**
+ * Turns a relation's changes into statements on a table in PostgreSQL. Values go as quoted text,
+ * which takes the type of its column there. Unlike prepared statements, those of all three kinds
+ * can then share one batch, in their order.
+ */
+final class TargetTable {
+  private static final int BATCH_CHARACTERS = 256 << 10;
+
+  /** The changes hold an error, the table refuses their values, or it lacks a row of theirs. */
+  static final class CannotApply extends SQLException {
+    private static final long serialVersionUID = 1;
+
+    CannotApply(String reason) {
+      super(reason);
+    }
+  }
+
+  final String name;
+  final String quotedName;
+
+  private final Connection connection;
+  private final PGConnection quoting;
+  private final String schema;
+  private final List<Field> fields;
+  private final List<String> columns = new ArrayList<>();
+  private final List<Integer> indexed;
+  private final Optional<List<Integer>> key;
+  private final List<String> batch = new ArrayList<>();
+  private long batchCharacters;
+
+  TargetTable(Connector sink, Relation relation, Connection connection) throws SQLException {
+    this.connection = connection;
+    quoting = connection.unwrap(PGConnection.class);
+    String given = sink.option(Option.DATABASE_TABLE).orElseThrow();
+    schema = given.contains(".") ? given.substring(0, given.indexOf('.')) : "public";
+    name = given.substring(given.indexOf('.') + 1);
+    quotedName = beside(name);
+    Relation shown = DroppedColumns.hiddenIn(relation);
+    fields = shown.fields();
+    key = shown.key();
+    indexed = SinkKeys.of(sink, relation);
+    for (Field field : fields) {
+      columns.add(quoting.escapeIdentifier(field.name()));
+    }
+  }
+
+  /** The quoted name of a table in the same schema. */
+  String beside(String table) throws SQLException {
+    return quoting.escapeIdentifier(schema) + "." + quoting.escapeIdentifier(table);
+  }
+
+  /** A name for the columns that are written. */
+  String layout() {
+    return Long.toHexString(Hashing.word(columns.toString()));
+  }
+
+  /**
+   * Types have no lengths, and a view's key may be NULL, so that a replace of the view still fits.
+   */
+  void create() throws SQLException {
+    String definitions =
+        list(
+            all(), c -> columns.get(c) + " " + PgType.of(fields.get(c).type()).catalogName(), ", ");
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("CREATE TABLE %s (%s)".formatted(quotedName, definitions));
+      for (List<Integer> places :
+          Stream.concat(key.stream(), Stream.of(indexed)).distinct().toList()) {
+        if (!places.isEmpty()) {
+          statement.execute(
+              "CREATE %s INDEX ON %s (%s)"
+                  .formatted(
+                      key.equals(Optional.of(places)) ? "UNIQUE" : "",
+                      quotedName,
+                      list(places, columns::get, ", ")));
+        }
+      }
+    }
+  }
+
+  /**
+   * A version's inserts come last, since the table may have a unique constraint which a new row
+   * shares with one that goes. Those of a version in several parts wait in {@code inserts}.
+   */
+  void apply(Changes changes, Spool inserts) throws SQLException {
+    Batch rows = changes.rows();
+    int[] isInsert = new int[rows.size()];
+    for (int row = 0; row < rows.size(); row++) {
+      int at = row;
+      switch (changes.ops().get(row)) {
+        case INSERT -> isInsert[row] = 1;
+        case REPLACE ->
+            add(
+                "UPDATE %s SET %s WHERE %s"
+                    .formatted(
+                        quotedName,
+                        list(all(), c -> columns.get(c) + " = " + literal(rows, at, c), ", "),
+                        finding(rows, row)));
+        case DELETE, EXPIRE ->
+            add("DELETE FROM %s WHERE %s".formatted(quotedName, finding(rows, row)));
+        case ERROR, CLEAR ->
+            throw new CannotApply(
+                "A row of the view is in error. A SELECT from the view gives the cause.");
+      }
+    }
+    Batch added = new Buckets(isInsert, 2).take(rows, 1);
+    if (!changes.complete()) {
+      WireWriter out = new WireWriter();
+      BatchCodec.write(added, out);
+      inserts.add(new Bytes(out.toBytes()));
+      return;
+    }
+    while (inserts.hasNext()) {
+      insert(inserts.next());
+    }
+    insert(added);
+  }
+
+  void flush() throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      for (String sql : batch) {
+        statement.addBatch(sql);
+      }
+      if (Arrays.stream(statement.executeBatch()).anyMatch(count -> count == 0)) {
+        throw new CannotApply(
+            "The table lacks a row that the sink has written, and is filled again.");
+      }
+    } catch (BatchUpdateException failure) {
+      // Its own message has the whole statement.
+      SQLException cause = Objects.requireNonNullElse(failure.getNextException(), failure);
+      throw String.valueOf(cause.getSQLState()).matches("(22|23|54)...")
+          ? new CannotApply(String.valueOf(cause.getMessage()))
+          : cause;
+    }
+    batch.clear();
+    batchCharacters = 0;
+  }
+
+  private void insert(Batch rows) throws SQLException {
+    String start = "INSERT INTO %s (%s) VALUES ".formatted(quotedName, String.join(", ", columns));
+    StringJoiner values = new StringJoiner(", ");
+    for (int row = 0; row < rows.size(); row++) {
+      int at = row;
+      values.add("(" + list(all(), c -> literal(rows, at, c), ", ") + ")");
+      if (values.length() > BATCH_CHARACTERS || row == rows.size() - 1) {
+        add(start + values);
+        values = new StringJoiner(", ");
+      }
+    }
+  }
+
+  private void add(String sql) throws SQLException {
+    batch.add(sql);
+    batchCharacters += sql.length();
+    if (batchCharacters > BATCH_CHARACTERS) {
+      flush();
+    }
+  }
+
+  /**
+   * The condition for one row. With no key, it picks one of those that are equal in every column.
+   */
+  private String finding(Batch rows, int row) {
+    String equal =
+        "true" + list(key.orElseGet(this::all), c -> " AND " + equality(rows, row, c), "");
+    return key.isPresent()
+        ? equal
+        : "%s AND (tableoid, ctid) = (SELECT tableoid, ctid FROM %s WHERE %1$s LIMIT 1)"
+            .formatted(equal, quotedName);
+  }
+
+  private String equality(Batch rows, int row, int column) {
+    if (rows.column(column).cell(row) == null) {
+      return columns.get(column) + " IS NULL";
+    }
+    return columns.get(column)
+        + (fields.get(column).type().isJson() ? "::jsonb = " : " = ")
+        + literal(rows, row, column);
+  }
+
+  private String literal(Batch rows, int row, int column) {
+    Object cell = rows.column(column).cell(row);
+    return cell == null
+        ? "NULL"
+        : Literals.quote(TextFormat.format(fields.get(column).type(), cell));
+  }
+
+  private List<Integer> all() {
+    return IntStream.range(0, fields.size()).boxed().toList();
+  }
+
+  private static String list(
+      List<Integer> places, Function<Integer, String> item, String separator) {
+    return places.stream().map(item).collect(Collectors.joining(separator));
+  }
+}

@@ -1,0 +1,195 @@
+package dev.dunlin.serve.sink;
+
+import dev.dunlin.core.Bytes;
+import dev.dunlin.core.Changes;
+import dev.dunlin.core.Field;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.api.Spool;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.ConnectorTables;
+import dev.dunlin.plan.connect.Option;
+import dev.dunlin.serve.json.JsonCells;
+import dev.dunlin.serve.json.JsonRow;
+import dev.dunlin.serve.upstream.JsonEndpoint;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.ObjectWriteContext;
+
+/**
+ * Posts a relation's changes to a URL, each delivery in one request. A new writer starts at or
+ * before the first version that has had no good answer. So whatever the order in which old and new
+ * requests arrive, a receiver that skips the versions which it has seen gets each once.
+ */
+public final class WebhookSink {
+  private static final int BODY_BYTES_WANTED = 256 << 10;
+  private static final Duration ANSWER_WAIT = Duration.ofSeconds(30);
+  private static final int BYTES_PER_SECOND_MIN = 100_000;
+
+  private final SinkHost host;
+  private final SinkFeed feed;
+  private final HttpClient client;
+
+  private WebhookSink(SinkHost host, SinkFeed feed, HttpClient client) {
+    this.host = host;
+    this.feed = feed;
+    this.client = client;
+  }
+
+  static void check(Connector sink, Relation relation) {
+    var _ = request(sink);
+    clientOf(sink).close();
+    JsonCells.checkNoOpColumn(relation.fields());
+    JsonCells.checkNoColumn("_cause", "the cause", relation.fields());
+  }
+
+  /** Ends by throwing, or if the relation has other columns now. */
+  public static void run(SinkHost host) {
+    Connector sink = host.connector();
+    Relation relation = ConnectorTables.relationOf(sink, host.database().catalog());
+    check(sink, relation);
+    long after = Math.max(host.reportedVersion(), SinkStatements.startVersion(sink));
+    HttpClient client = clientOf(sink);
+    try (SinkFeed feed = SinkFeed.after(after, relation, host)) {
+      WebhookSink writer = new WebhookSink(host, feed, client);
+      do {
+        writer.deliver(feed.begin());
+      } while (feed.noteDelivered());
+    } finally {
+      client.shutdownNow();
+    }
+  }
+
+  /** All but the end of a large body waits on the disk. */
+  private void deliver(Changes first) {
+    if (first.rows().isEmpty() && first.complete() && !feed.isAtSnapshot()) {
+      return;
+    }
+    ByteArrayOutputStream end = new ByteArrayOutputStream();
+    long spooledBytes = 0;
+    try (Spool start = host.database().newSpool();
+        JsonGenerator json = JsonRow.JSON.createGenerator(ObjectWriteContext.empty(), end)) {
+      json.writeStartObject().writeStringProperty("sink", host.connector().name());
+      json.writeBooleanProperty("snapshot", feed.isAtSnapshot()).writeArrayPropertyStart("changes");
+      for (Optional<Changes> part = Optional.of(first);
+          part.isPresent();
+          part = feed.more(spooledBytes > 0)) {
+        for (int row = 0; row < part.get().rows().size(); row++) {
+          write(part.get(), row, json);
+          if (end.size() > BODY_BYTES_WANTED) {
+            spooledBytes += end.size();
+            start.add(new Bytes(end.toByteArray()));
+            end.reset();
+          }
+        }
+      }
+      json.writeEndArray().writeNumberProperty("version", feed.version()).writeEndObject().flush();
+      post(start, end.toByteArray(), spooledBytes + end.size());
+    }
+  }
+
+  private void write(Changes changes, int row, JsonGenerator json) {
+    json.writeStartObject()
+        .writeNumberProperty("_version", changes.version())
+        .writeNumberProperty("_query_version", changes.queryVersion())
+        .writeStringProperty("_op", changes.ops().get(row).name().toLowerCase(Locale.ROOT))
+        .writeStringProperty("_cause", changes.causes().get(row).text());
+    List<Field> fields = feed.relation.fields();
+    for (int c = 0; c < fields.size(); c++) {
+      JsonCells.write(
+          fields.get(c).type(),
+          changes.rows().column(c).cell(row),
+          ZoneOffset.UTC,
+          json.writeName(fields.get(c).name()));
+    }
+    json.writeEndObject();
+  }
+
+  private void post(Spool start, byte[] end, long bytes) {
+    Iterable<byte[]> chunks =
+        () -> {
+          start.seek(0);
+          return Stream.generate(() -> start)
+              .takeWhile(Spool::hasNext)
+              .map(more -> more.nextEncoded().array())
+              .iterator();
+        };
+    HttpRequest request =
+        request(host.connector())
+            .timeout(ANSWER_WAIT.plusSeconds(bytes / BYTES_PER_SECOND_MIN))
+            .POST(
+                BodyPublishers.fromPublisher(
+                    BodyPublishers.concat(
+                        BodyPublishers.ofByteArrays(chunks), BodyPublishers.ofByteArray(end)),
+                    bytes))
+            .build();
+    // Only the status counts, so an answer whose body never ends holds nothing up.
+    CompletableFuture<Integer> status = new CompletableFuture<>();
+    CompletableFuture<?> exchange =
+        client.sendAsync(
+            request,
+            head -> {
+              status.complete(head.statusCode());
+              return BodyHandlers.discarding().apply(head);
+            });
+    var _ =
+        exchange.exceptionally(failure -> {
+          status.completeExceptionally(failed("did not answer: " + failure.getCause()));
+          return null;
+        });
+    int code = host.await(status);
+    CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(() -> exchange.cancel(true));
+    if (code / 100 != 2) {
+      throw failed("answered %d bytes with the status %d".formatted(bytes, code));
+    }
+  }
+
+  /** It has neither the URL nor the answer's body, which may hold secrets. */
+  private static SqlException failed(String how) {
+    return new SqlException(SqlState.CONNECTION_FAILURE, "the webhook " + how);
+  }
+
+  private static HttpRequest.Builder request(Connector sink) {
+    String url = sink.option(Option.URL).orElse("");
+    Option judged = Option.URL;
+    try {
+      var _ =
+          JsonEndpoint.pathOf(url.replaceFirst("\\?[^#]*", ""))
+              .orElseThrow(IllegalArgumentException::new);
+      HttpRequest.Builder request =
+          HttpRequest.newBuilder(URI.create(url)).header("Content-Type", "application/json");
+      judged = Option.AUTHORIZATION;
+      sink.option(judged).ifPresent(value -> request.header("Authorization", value));
+      return request;
+    } catch (IllegalArgumentException _) {
+      throw judged.invalid(
+          judged == Option.URL
+              ? "Give an http or https URL, with no login in it."
+              : "It must be fit for an HTTP header.");
+    }
+  }
+
+  private static HttpClient clientOf(Connector sink) {
+    try {
+      return JsonEndpoint.clientTrusting(sink.option(Option.SSL_CA).orElse(""));
+    } catch (IOException | GeneralSecurityException _) {
+      throw Option.SSL_CA.invalid("Give certificates in PEM form.");
+    }
+  }
+}

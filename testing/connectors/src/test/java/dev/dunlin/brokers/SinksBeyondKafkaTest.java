@@ -1,0 +1,278 @@
+package dev.dunlin.brokers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.dunlin.cli.LocalCluster;
+import dev.dunlin.cli.NodeProcess;
+import dev.dunlin.testkit.PostgresServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Sinks to a real PostgreSQL and to a webhook, from node processes. One test kills those. */
+@Execution(ExecutionMode.SAME_THREAD)
+class SinksBeyondKafkaTest {
+  private static final AtomicInteger NAMES = new AtomicInteger();
+  private static final String ALERTS =
+      """
+      CREATE TABLE @ (id INT PRIMARY KEY, card INT, amount INT);
+      INSERT INTO @ VALUES (1, 7, 500), (2, NULL, 500);
+      CREATE MATERIALIZED VIEW @_v AS SELECT 'large' AS rule, card, amount::bigint AS n FROM @ WHERE amount > 100
+        UNION ALL SELECT 'many', card, count(*) FROM @ GROUP BY card HAVING count(*) > 1\
+      """;
+  private static final String ALL_ALERTS = "SELECT * FROM @_v ORDER BY 1, 2, 3";
+
+  @TempDir private static Path folder;
+  private static LocalCluster cluster;
+  private Subscribed pair;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = Subscribed.startCluster(folder.resolve("cluster"), 4, 512);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.nodes().forEach(NodeProcess::kill);
+  }
+
+  @BeforeEach
+  void connect() throws Exception {
+    pair = new Subscribed(PostgresServer.shared(), cluster, "t" + NAMES.incrementAndGet());
+  }
+
+  @AfterEach
+  void drop() throws Exception {
+    pair.here("DROP TABLE @ CASCADE");
+  }
+
+  @Test
+  void aTableGetsEveryTypeAndFollowsNewColumns() throws Exception {
+    pair.here(
+        "CREATE TABLE @ (id CHAR(3) PRIMARY KEY, \"it's \"\"{a}?\" TEXT, n NUMERIC(6, 2), f FLOAT8, at TIMESTAMPTZ, t TIME, i INTERVAL, j JSON, b BYTEA, ok BOOL)");
+    String insert =
+        "INSERT INTO @ VALUES ('%s', E'a''\\\\''; {fn x} ? \\n é', 1.5, 'NaN', '2027-01-01Z', '01:02', '1 mon', '{\"a\":  1}', '\\x005c27', true)";
+    pair.here(insert.formatted("a"));
+    sinkToTable("@", "");
+    pair.here(insert.formatted("b") + "; INSERT INTO @ (id) VALUES ('c'), ('d')");
+    awaitSameThere("SELECT * FROM @ ORDER BY id");
+    pair.here("UPDATE @ SET n = 2 WHERE id < 'd'; DELETE FROM @ WHERE id = 'd'");
+    awaitSameThere("SELECT * FROM @ ORDER BY id");
+
+    pair.here("ALTER TABLE @ ADD tier INT DEFAULT 3");
+    awaitStall("tier");
+    pair.there("ALTER TABLE @ ADD tier INT");
+    awaitSameThere("SELECT * FROM @ ORDER BY id");
+  }
+
+  @Test
+  void aBadRowStallsItAndNoOtherRowsAreDestroyed() throws Exception {
+    pair.here(
+        "CREATE TABLE @ (id INT PRIMARY KEY, n INT); INSERT INTO @ VALUES (1, 10), (2, 20); CREATE MATERIALIZED VIEW @_v AS SELECT id, 100 / n AS q FROM @");
+    pair.there(
+        "CREATE TABLE @_v (id INT PRIMARY KEY, q INT CHECK (q < 100)); INSERT INTO @_v VALUES (9, 9)");
+    assertThatThrownBy(() -> sinkToTable("@_v", "")).hasMessageContaining("Empty it first");
+    assertThat(pair.there("DELETE FROM @_v RETURNING id")).containsExactly("9");
+    sinkToTable("@_v", "");
+    String all = "SELECT * FROM @_v ORDER BY id";
+    awaitSameThere(all);
+
+    pair.here("UPDATE @ SET n = id");
+    awaitStall("check constraint");
+    pair.here("UPDATE @ SET n = id - 1");
+    awaitStall("is in error");
+    assertThat(pair.there(all)).containsExactly("1|10", "2|5");
+    pair.here("UPDATE @ SET n = 50");
+    awaitSameThere(all);
+
+    pair.there("DELETE FROM @_v");
+    pair.here("UPDATE @ SET n = 25 WHERE id = 1");
+    awaitSameThere(all);
+  }
+
+  @Test
+  void aUnionOfRulesKeepsItsDuplicatesAndNulls() throws Exception {
+    pair.here(ALERTS);
+    assertThatThrownBy(() -> sinkToTable("@_v", "")).hasMessageContaining("no key");
+    assertThatThrownBy(() -> sinkToTable("@_v", ", key = 'rule, nothing'"))
+        .hasMessageContaining("must name columns");
+    sinkToTable("@_v", ", key = 'rule, card'");
+    pair.here("INSERT INTO @ VALUES (3, 7, 500), (4, NULL, 500), (5, 7, 500)");
+    awaitSameThere(ALL_ALERTS);
+    pair.here("DELETE FROM @ WHERE id < 3");
+    awaitSameThere(ALL_ALERTS);
+  }
+
+  @Test
+  void aWebhookWithNoSnapshotGetsEachLaterChangeThroughRefusals() throws Exception {
+    pair.here(ALERTS);
+    try (Receiver receiver = new Receiver()) {
+      assertThatThrownBy(() -> pair.here("CREATE SINK @_s FROM @_v WITH (url = 'file:///x')"))
+          .hasMessageContaining("http or https");
+      assertThatThrownBy(() -> sinkTo(receiver, "@_v", ", topic = 'x'"))
+          .hasMessageContaining("\"topic\"");
+      receiver.status = 503;
+      sinkTo(receiver, "@_v", ", snapshot = 'false'");
+      pair.here("INSERT INTO @ VALUES (3, 8, 200)");
+      awaitStall("status 503");
+      assertThat(pair.here("TABLE dunlin.sinks").toString()).doesNotContain("secret");
+      pair.here("INSERT INTO @ VALUES (4, 8, 1)");
+      receiver.status = 204;
+      Rig.await(receiver::rows, List.of("large|8|200", "many|8|2"));
+      pair.here("DELETE FROM @ WHERE id = 3");
+      Rig.await(receiver::rows, List.of());
+    }
+  }
+
+  @Test
+  void bothGetWholeVersionsOnceWhileTheirNodesAreKilled() throws Exception {
+    pair.here(
+        "CREATE TABLE @ (id INT PRIMARY KEY, amount INT); INSERT INTO @ SELECT i, 0 FROM generate_series(0, 19999) i; CREATE MATERIALIZED VIEW @_v AS SELECT id % 5000 AS part, amount AS n FROM @");
+    try (Receiver receiver = new Receiver()) {
+      sinkToTable("@_v", ", key = 'part'");
+      sinkTo(receiver, "@_v", "");
+      for (String sink : List.of("@_s", "@_w")) {
+        transfer();
+        String running =
+            "SELECT n.address FROM dunlin.sinks s JOIN dunlin.nodes n USING (node_id) WHERE s.name = '%s' AND s.state = 'running'"
+                .formatted(sink);
+        Rig.await(() -> pair.here(running).size(), 1);
+        int node = cluster.addresses().indexOf(pair.here(running).getFirst());
+        transfer();
+        cluster.nodes().get(node).kill();
+        cluster.restart();
+      }
+      transfer();
+      awaitSameThere("SELECT * FROM @_v ORDER BY 1, 2");
+      Rig.await(receiver::rows, pair.here("TABLE @_v").stream().sorted().toList());
+      assertThat(receiver.totals).containsOnly(0L);
+      assertThat(receiver.resumes.get()).isPositive();
+    }
+  }
+
+  private void transfer() throws Exception {
+    for (int round = 0; round < 10; round++) {
+      pair.here("UPDATE @ SET amount = amount + 1 - 2 * (id % 2) WHERE id < " + 100 * (round + 1));
+      assertThat(pair.there("SELECT coalesce(sum(n), 0), count(*) % 20000 FROM @_v"))
+          .containsExactly("0|0");
+    }
+  }
+
+  private void sinkToTable(String relation, String more) throws Exception {
+    pair.here(
+        "CREATE SINK @_s FROM %s WITH (database = '%s:%s/%s', database_username = '%s', database_password = '%s', database_table = '%1$s'%s)"
+            .formatted(
+                relation,
+                pair.login("PGHOST"),
+                pair.login("PGPORT"),
+                pair.login("PGDATABASE"),
+                pair.login("PGUSER"),
+                pair.login("PGPASSWORD"),
+                more));
+  }
+
+  private void sinkTo(Receiver receiver, String relation, String more) throws Exception {
+    pair.here(
+        "CREATE SINK @_w FROM %s WITH (url = 'http://127.0.0.1:%d/hook?key=secret', authorization = 'Bearer secret'%s)"
+            .formatted(relation, receiver.server.getAddress().getPort(), more));
+  }
+
+  private void awaitSameThere(String query) throws Exception {
+    Rig.await(() -> pair.there(query), pair.here(query));
+  }
+
+  private void awaitStall(String cause) throws Exception {
+    String query =
+        "SELECT CASE WHEN last_error LIKE '%%%s%%' THEN state ELSE last_error END FROM dunlin.sinks"
+            .formatted(cause);
+    Rig.await(() -> pair.here(query), List.of("stalled"));
+  }
+
+  /** Does what the manual says. It applies a request even if it then refuses it. */
+  private static final class Receiver implements AutoCloseable {
+    final HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    final Set<Long> totals = ConcurrentHashMap.newKeySet();
+    final AtomicInteger resumes = new AtomicInteger();
+    volatile int status = 204;
+    private final Map<String, Integer> counts = new HashMap<>();
+    private long version;
+    private long total;
+
+    Receiver() throws IOException {
+      server.createContext("/hook", this::answer);
+      server.start();
+    }
+
+    private void answer(HttpExchange exchange) throws IOException {
+      try (exchange) {
+        JsonNode body = JsonMapper.shared().readTree(exchange.getRequestBody().readAllBytes());
+        if ("Bearer secret".equals(exchange.getRequestHeaders().getFirst("Authorization"))) {
+          apply(body);
+        }
+        exchange.sendResponseHeaders(status, -1);
+      }
+    }
+
+    private synchronized void apply(JsonNode body) {
+      if (body.get("version").asLong() <= version) {
+        return;
+      }
+      if (body.get("snapshot").asBoolean()) {
+        counts.clear();
+        total = 0;
+      } else {
+        resumes.incrementAndGet();
+      }
+      for (JsonNode change : body.get("changes")) {
+        if (change.get("_version").asLong() > version) {
+          int sign = change.get("_op").asString().equals("insert") ? 1 : -1;
+          String row =
+              change
+                  .propertyStream()
+                  .filter(field -> !field.getKey().startsWith("_"))
+                  .map(field -> field.getValue().asString())
+                  .collect(Collectors.joining("|"));
+          counts.merge(row, sign, Integer::sum);
+          total += sign * change.get("n").asLong();
+        }
+      }
+      totals.add(total);
+      version = body.get("version").asLong();
+    }
+
+    synchronized List<String> rows() {
+      return counts.entrySet().stream()
+          .flatMap(row -> Collections.nCopies(row.getValue(), row.getKey()).stream())
+          .sorted()
+          .toList();
+    }
+
+    @Override
+    public void close() {
+      server.stop(0);
+    }
+  }
+}
