@@ -19,6 +19,9 @@ final class Lookup {
   /** A block that is only held counts as this part of its rows. */
   private static final int HELD_BLOCK_PART = 8;
 
+  /** Asking this many runs' filters costs about as much as reading a block. */
+  private static final int RUNS_FOR_EACH_BLOCK = 8;
+
   private final Sources sources;
   private final Targets targets;
   private final SegmentSettings settings;
@@ -42,6 +45,15 @@ final class Lookup {
         inRecents.put(recent, hits);
       }
     }
+  }
+
+  /** About what it takes, counted in blocks that are read. */
+  long cost() {
+    long cost = sources.runs().size() / RUNS_FOR_EACH_BLOCK;
+    for (Hits hits : inRuns.values()) {
+      cost += hits.ranks.size();
+    }
+    return cost;
   }
 
   /** About how many targets no source has. */

@@ -66,6 +66,7 @@ public final class LsmTree {
 
   private final SegmentSettings settings;
   private final PageCache cache = new PageCache(Long.MAX_VALUE);
+  private final LookupCosts lookupCosts = new LookupCosts();
   private final OpenSegments files;
   private final Deque<SegmentManifest> offered = new ArrayDeque<>();
   private final List<Generation> generations = new ArrayList<>(List.of(new Generation(0)));
@@ -334,6 +335,10 @@ public final class LsmTree {
   /** The size at which one memtable is full. */
   public long memtableBytesMax() {
     return settings.memtableBytes();
+  }
+
+  public LookupCosts lookupCosts() {
+    return lookupCosts;
   }
 
   public long cacheBytes() {

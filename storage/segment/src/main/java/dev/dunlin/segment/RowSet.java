@@ -95,6 +95,10 @@ public final class RowSet {
     return then.at(epoch - 1).within(new TimeRange(from, now.time() - 1)).expiring();
   }
 
+  void noteLookupCost(long cost) {
+    tree.lookupCosts().add(store, cost);
+  }
+
   KeyFilter keyFilter() {
     return tree.keyFilter(store);
   }

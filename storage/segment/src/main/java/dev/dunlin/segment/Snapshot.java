@@ -201,6 +201,7 @@ public final class Snapshot {
   private Lookup lookup(Targets targets) {
     Sources sources = sources();
     Lookup lookup = new Lookup(sources, targets, rows.settings());
+    rows.noteLookupCost(lookup.cost());
     // A row that is absent may have a key that is not.
     rows.keyFilter().noteLookup(sources, targets.areRows() ? 0 : lookup.absentCount());
     return lookup;
