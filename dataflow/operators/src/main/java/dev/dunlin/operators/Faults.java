@@ -1,5 +1,7 @@
 package dev.dunlin.operators;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.RelationId;
 import dev.dunlin.operators.rewrite.FaultCarrier;
 import dev.dunlin.operators.rewrite.TimeShortcuts;
@@ -7,7 +9,10 @@ import dev.dunlin.plan.FilterPushdown;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -35,17 +40,16 @@ public final class Faults {
 
   /** The same, which moves conditions that can fail too unless the plan {@code hidesRows}. */
   public static Rel carry(Rel rel, Function<RelationId, Relation> relations, boolean hidesRows) {
-    return carry(rel, relations, Optional.empty(), 0, Relation.View.PLAN_VERSION, hidesRows);
+    return carry(rel, relations, Optional.empty(), hidesRows);
   }
 
   /** A view's query, by the rules of its plan version. */
   public static Rel carry(Relation.View view, Function<RelationId, Relation> relations) {
-    if (view.kind() == Relation.Kind.INDEX) {
-      return view.query();
-    }
-    boolean hidesRows = view.planVersion() >= HIDES_ROWS_SINCE && !view.plainViews().isEmpty();
-    return carry(
-        view.query(), relations, view.key(), view.sortColumnCount(), view.planVersion(), hidesRows);
+    Rel rewritten =
+        new SafeColumns(relations)
+            .carrierFor(view)
+            .rewrite(prepared(view, relations), view.key(), view.sortColumnCount());
+    return rewritten.equals(view.query()) ? view.query() : rewritten;
   }
 
   /**
@@ -54,33 +58,79 @@ public final class Faults {
    */
   public static Rel carry(
       Rel rel, Function<RelationId, Relation> relations, Optional<List<Integer>> key) {
-    return carry(rel, relations, key, 0, Relation.View.PLAN_VERSION, true);
+    return carry(rel, relations, key, true);
   }
 
   /** Whether any row of a view can hold an error. When unsure, this says yes. */
   public static boolean mayFail(Relation.View view, Function<RelationId, Relation> relations) {
     return view.kind() != Relation.Kind.INDEX
-        && new FaultCarrier(relations, view.planVersion()).mayFail(view.query());
+        && new FaultCarrier(relations, _ -> new BitSet(), view.planVersion()).mayFail(view.query());
   }
 
   private static Rel carry(
       Rel rel,
       Function<RelationId, Relation> relations,
       Optional<List<Integer>> key,
-      int sortColumnCount,
-      int planVersion,
       boolean hidesRows) {
+    int version = Relation.View.PLAN_VERSION;
+    Rel rewritten =
+        new FaultCarrier(relations, _ -> new BitSet(), version)
+            .rewrite(prepared(rel, relations, version, hidesRows), key, 0);
+    return rewritten.equals(rel) ? rel : rewritten;
+  }
+
+  private static Rel prepared(Relation.View view, Function<RelationId, Relation> relations) {
+    boolean hidesRows = view.planVersion() >= HIDES_ROWS_SINCE && !view.plainViews().isEmpty();
+    return prepared(view.query(), relations, view.planVersion(), hidesRows);
+  }
+
+  private static Rel prepared(
+      Rel rel, Function<RelationId, Relation> relations, int planVersion, boolean hidesRows) {
     // A join on a view's columns becomes an outer join, below which few filters could move later.
     // A shortcut's projections would keep filters above it too.
     Rel shorter = new TimeShortcuts(planVersion).apply(rel);
-    Rel ready =
-        shorter.equals(rel)
-                && Rels.relations(rel).stream()
-                    .map(relations)
-                    .allMatch(Relation.Table.class::isInstance)
-            ? rel
-            : hidesRows ? FilterPushdown.holdingFailures(shorter) : FilterPushdown.apply(shorter);
-    Rel rewritten = new FaultCarrier(relations, planVersion).rewrite(ready, key, sortColumnCount);
-    return rewritten.equals(rel) ? rel : rewritten;
+    return shorter.equals(rel)
+            && Rels.relations(rel).stream()
+                .map(relations)
+                .allMatch(Relation.Table.class::isInstance)
+        ? rel
+        : hidesRows ? FilterPushdown.holdingFailures(shorter) : FilterPushdown.apply(shorter);
+  }
+
+  /** Works out which columns never hold an error, in the views beneath one view. */
+  private static final class SafeColumns {
+    /** This bounds the cost of a definition. Any column of a further view may fail. */
+    private static final int VIEWS_MAX = 16;
+
+    private final Function<RelationId, Relation> relations;
+    private final Map<RelationId, BitSet> known = new HashMap<>();
+
+    SafeColumns(Function<RelationId, Relation> relations) {
+      this.relations = relations;
+    }
+
+    FaultCarrier carrierFor(Relation.View view) {
+      return new FaultCarrier(
+          relations, isExact(view) ? this::of : _ -> new BitSet(), view.planVersion());
+    }
+
+    private BitSet of(Relation.View view) {
+      if (known.putIfAbsent(view.id(), new BitSet()) == null
+          && known.size() <= VIEWS_MAX
+          && isExact(view)) {
+        known.put(
+            view.id(),
+            carrierFor(view)
+                .safeColumns(
+                    prepared(view, relations),
+                    view.key().orElse(List.of()),
+                    view.sortColumnCount()));
+      }
+      return requireNonNull(known.get(view.id()));
+    }
+
+    private static boolean isExact(Relation.View view) {
+      return view.planVersion() >= FaultCarrier.EXACT_SINCE;
+    }
   }
 }

@@ -12,6 +12,7 @@ import dev.dunlin.sql.Binder;
 import dev.dunlin.sql.Sql;
 import dev.dunlin.sql.Statement;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -43,9 +44,10 @@ final class SqlViews implements Catalog {
     Function<RelationId, Relation> lookUp = id -> find(id).orElseThrow();
     Rel query =
         shortcuts
-            ? Faults.carry(view.query(), lookUp, view.key())
-            : new FaultCarrier(lookUp, view.planVersion()).rewrite(view.query(), view.key(), 0);
-    return register(view.withId(nextId()).withQuery(query));
+            ? Faults.carry(view, lookUp)
+            : new FaultCarrier(lookUp, _ -> new BitSet(), view.planVersion())
+                .rewrite(view.query(), view.key(), 0);
+    return register(view.withId(nextId())).withQuery(query);
   }
 
   @Override

@@ -6,6 +6,8 @@ import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.ExprText;
+import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Relation;
 import java.util.List;
 import java.util.Random;
 import java.util.function.LongConsumer;
@@ -64,6 +66,32 @@ class UnlikeJoinsTest {
     assertThat(run.finish()).isGreaterThan(1_000);
     assertThat(run.operators(Step.Join.class)).isEmpty();
     assertThat(run.operators(Step.Materialize.class)).isEmpty();
+  }
+
+  @Test
+  void anEqualityThatMayFailAddsNoOperatorUnlessTheKeyRestsOnIt() {
+    CheckedRun run = new CheckedRun(1, 1);
+    run.add(sql.view("SELECT s, count(*) FROM t WHERE (a + b) % 7 = 1 GROUP BY s"));
+    run.add(sql.view("SELECT id, s FROM t WHERE 6 / a = 1"));
+    assertThat(run.operators(Step.Partitioned.class)).isEmpty();
+
+    run.add(sql.view("SELECT s, count(*) FROM t WHERE b = 6 / length(s) GROUP BY s, b"));
+    assertThat(run.operators(Step.Partitioned.class)).hasSize(1);
+  }
+
+  @Test
+  void viewsAreJoinedAsWrittenOnKeysThatCannotFail() {
+    CheckedRun run = new CheckedRun(1, 1);
+    for (String key : List.of("a % 5", "5 / a")) {
+      Relation.View totals =
+          sql.view(
+              "SELECT %s AS k, sum(6 / b) AS x FROM t WHERE a + b > 0 GROUP BY 1".formatted(key));
+      run.add(totals);
+      run.add(sql.view("SELECT id, x FROM u LEFT JOIN %s ON k = a".formatted(totals.name())));
+    }
+    assertThat(run.operators(Step.Join.class))
+        .map(number -> ((Step.Join) run.plan().nodes().get(number).operator().step()).kind())
+        .containsExactly(Rel.JoinKind.LEFT, Rel.JoinKind.FULL);
   }
 
   @Test

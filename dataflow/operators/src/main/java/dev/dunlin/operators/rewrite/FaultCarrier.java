@@ -24,14 +24,25 @@ import java.util.stream.IntStream;
  * The rewrite that {@code Faults.carry} describes, but for joins, which are in {@link JoinFaults}.
  */
 public final class FaultCarrier {
+  /**
+   * The first plan version that knows which keys cannot repeat, and which columns of views cannot
+   * fail.
+   */
+  public static final int EXACT_SINCE = 7;
+
   private final Function<RelationId, Relation> relations;
+  private final Function<Relation.View, BitSet> safeColumns;
   private final int planVersion;
 
   /** Whether rows in doubt may break what the plan's key was proved from. */
   private boolean keyMayRepeat;
 
-  /** For one plan. */
-  public FaultCarrier(Function<RelationId, Relation> relations, int planVersion) {
+  /** For one plan. {@code safeColumns} gives some columns of a view that never hold an error. */
+  public FaultCarrier(
+      Function<RelationId, Relation> relations,
+      Function<Relation.View, BitSet> safeColumns,
+      int planVersion) {
+    this.safeColumns = safeColumns;
     this.planVersion = planVersion;
     this.relations = relations;
   }
@@ -44,7 +55,11 @@ public final class FaultCarrier {
   public Rel rewrite(Rel rel, Optional<List<Integer>> key, int sortColumnCount) {
     Carried carried = carry(rel);
     int width = carried.width();
-    boolean merges = keyMayRepeat && key.isPresent() && !carried.faults().isEmpty();
+    boolean merges =
+        keyMayRepeat
+            && key.isPresent()
+            && !carried.faults().isEmpty()
+            && !holdsInDoubt(rel, key.get());
     if (carried.rel().types().size() == width && !merges) {
       return carried.rel();
     }
@@ -74,6 +89,25 @@ public final class FaultCarrier {
     return new Rel.Project(rows, columns);
   }
 
+  private boolean holdsInDoubt(Rel rel, List<Integer> key) {
+    return planVersion >= EXACT_SINCE
+        && new SingleMatches(relations, true, planVersion)
+            .isKey(rel, key.stream().map(Ops.identity(rel.types())::get).toList());
+  }
+
+  /** The columns in which {@link #rewrite} never shows an error. */
+  public BitSet safeColumns(Rel rel, List<Integer> key, int sortColumnCount) {
+    Carried carried = carry(rel);
+    BitSet safe = new BitSet();
+    if (carried.faults().isEmpty() && carried.rel().types().size() == carried.width()) {
+      safe.set(0, carried.width());
+    } else if (key.size() < carried.width() - sortColumnCount) {
+      key.forEach(safe::set);
+    }
+    safe.andNot(carried.fallible());
+    return safe;
+  }
+
   /** Whether any row of the plan can hold an error. When unsure, this says yes. */
   public boolean mayFail(Rel rel) {
     return !carry(rel).fallible().isEmpty();
@@ -84,7 +118,11 @@ public final class FaultCarrier {
       case Rel.Scan scan -> {
         // A view cannot say which of its errors put their row in doubt, so all of them do.
         int width = scan.types().size();
-        BitSet errors = ColumnPruning.range(hasTableRows(scan.relation()) ? 0 : width);
+        Relation read = relations.apply(scan.relation());
+        BitSet errors = ColumnPruning.range(read instanceof Relation.Table ? 0 : width);
+        if (read instanceof Relation.View view) {
+          errors.andNot(safeColumns.apply(view));
+        }
         yield new Carried(scan, width, errors, errors, new BitSet());
       }
       case Rel.Values values -> values(values);
@@ -148,11 +186,11 @@ public final class FaultCarrier {
 
   private Carried join(Rel.Join join, Carried left, Carried right) {
     keyMayRepeat |= JoinFaults.equalityMayFail(join, left, right);
-    boolean single = new SingleMatches(relations, !right.faults().isEmpty()).of(join);
+    boolean single = new SingleMatches(relations, !right.faults().isEmpty(), planVersion).of(join);
     if (!single
         && join.kind() == Rel.JoinKind.LEFT
         && join.condition().equals(Ops.TRUE)
-        && new SingleMatches(relations, false).of(join)) {
+        && new SingleMatches(relations, false, planVersion).of(join)) {
       // Only rows in doubt can be more than one match, and one of them says as much as all.
       List<Expr> key = join.keys().stream().map(Rel.JoinKey::right).toList();
       Rel merged =

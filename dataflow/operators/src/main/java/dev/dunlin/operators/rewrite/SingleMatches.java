@@ -13,13 +13,15 @@ import java.util.function.Function;
  * left join, such a one gives each left row once, whatever fails.
  *
  * @param inDoubt whether the right side may have rows in doubt, which take no place in a ranking
+ * @param planVersion that of the plan which asks
  */
-record SingleMatches(Function<RelationId, Relation> relations, boolean inDoubt) {
+record SingleMatches(Function<RelationId, Relation> relations, boolean inDoubt, int planVersion) {
   boolean of(Rel.Join join) {
     return isKey(join.right(), join.keys().stream().map(Rel.JoinKey::right).toList());
   }
 
-  private boolean isKey(Rel rel, List<Expr> known) {
+  /** Whether some columns tell rows apart, whatever the conditions in the plan give. */
+  boolean isKey(Rel rel, List<Expr> known) {
     List<Expr> columns = Ops.identity(rel.types());
     return switch (rel) {
       case Rel.Scan scan ->
@@ -38,6 +40,9 @@ record SingleMatches(Function<RelationId, Relation> relations, boolean inDoubt) 
                   .toList());
       case Rel.Aggregate aggregate ->
           known.containsAll(columns.subList(0, aggregate.keys().size()));
+      case Rel.Rank rank
+          when planVersion >= FaultCarrier.EXACT_SINCE && isKey(rank.input(), known) ->
+          true;
       case Rel.Rank rank ->
           !inDoubt
               && rank.kind() == Rel.RankKind.ROW_NUMBER
