@@ -131,6 +131,10 @@ final class Draft {
     return large.appliesTo(members.size()) ? large.shardsPerNode() : before.shardsPerNode();
   }
 
+  boolean hasGuests() {
+    return before.large().hasGuests(members.size(), groups.size());
+  }
+
   int nodesPerShard() {
     return before.large().nodesPerShardAmong(members.size());
   }

@@ -28,6 +28,7 @@ final class Groups {
   private final int[] machines;
   private final int[] zones;
   private final int[][] sets;
+  private final int firstMovableSeat;
 
   /** How often each member has been called into a set that it is not in. */
   private final int[] borrowed;
@@ -36,7 +37,7 @@ final class Groups {
     this(members, 1);
   }
 
-  /** With more than one node for each set, the sets are neighbours in the circle. */
+  /** With more than one node for each set, each set begins with its owner, who is in no other. */
   Groups(List<Member> members, int nodesPerSet) {
     this.members = members;
     machines = numbered(Member::machine);
@@ -47,13 +48,11 @@ final class Groups {
             .boxed()
             .sorted(Comparator.comparingLong(index -> Founding.point(members.get(index))))
             .toList();
-    sets = new int[members.size() / nodesPerSet][STEPS.length];
-    for (int set = 0; set < sets.length; set++) {
-      for (int seat = 0; seat < STEPS.length; seat++) {
-        int step = nodesPerSet == 1 ? STEPS[seat] : seat;
-        sets[set][seat] = circle.get((set * nodesPerSet + step) % circle.size());
-      }
-    }
+    firstMovableSeat = nodesPerSet == 1 ? 0 : 1;
+    sets =
+        nodesPerSet == 1
+            ? overlappingSets(circle)
+            : ownedSets(circle, members.size() / nodesPerSet);
     boolean improved = true;
     while (improved) {
       improved = false;
@@ -61,6 +60,35 @@ final class Groups {
         improved |= improve(set);
       }
     }
+  }
+
+  private static int[][] overlappingSets(List<Integer> circle) {
+    return IntStream.range(0, circle.size())
+        .mapToObj(set ->
+            Arrays.stream(STEPS).map(step -> circle.get((set + step) % circle.size())).toArray())
+        .toArray(int[][]::new);
+  }
+
+  /**
+   * An owner has far more work than a follower, so each machine gets its share of them. Those of
+   * one machine come together, and so are neighbours in the {@link Grid}.
+   */
+  private int[][] ownedSets(List<Integer> circle, int count) {
+    List<Integer> byMachine =
+        circle.stream().sorted(Comparator.comparingInt(member -> machines[member])).toList();
+    List<Integer> owners =
+        IntStream.range(0, count)
+            .mapToObj(set -> byMachine.get(set * circle.size() / count))
+            .toList();
+    List<Integer> others = circle.stream().filter(member -> !owners.contains(member)).toList();
+    return IntStream.range(0, count)
+        .mapToObj(set ->
+            new int[] {
+              owners.get(set),
+              others.get(2 * set % others.size()),
+              others.get((2 * set + 1) % others.size())
+            })
+        .toArray(int[][]::new);
   }
 
   /** For each member, the groups that it may own shards in, with itself first. */
@@ -77,22 +105,10 @@ final class Groups {
     return groups;
   }
 
-  /** Each set as one group. The owners differ, and are spread evenly over the machines. */
+  /** Each set as one group. */
   List<List<NodeId>> onePerSet() {
-    int[] owned = new int[members.size()];
-    int[] ownedOnMachine = new int[members.size()];
     List<List<NodeId>> groups = new ArrayList<>();
-    for (int[] set : sets) {
-      int[] group =
-          Arrays.stream(set)
-              .boxed()
-              .sorted(
-                  Comparator.<Integer>comparingInt(member -> owned[member])
-                      .thenComparingInt(member -> ownedOnMachine[machines[member]]))
-              .mapToInt(member -> member)
-              .toArray();
-      owned[group[0]]++;
-      ownedOnMachine[machines[group[0]]]++;
+    for (int[] group : sets) {
       separateMachines(group);
       groups.add(Arrays.stream(group).mapToObj(member -> members.get(member).id()).toList());
     }
@@ -105,8 +121,8 @@ final class Groups {
     for (int distance = 1; distance < sets.length && clashes(mine) > 0; distance++) {
       int[] theirs = sets[(set + distance) % sets.length];
       int before = clashes(mine) + clashes(theirs);
-      for (int seat = 0; seat < mine.length; seat++) {
-        for (int otherSeat = 0; otherSeat < theirs.length; otherSeat++) {
+      for (int seat = firstMovableSeat; seat < mine.length; seat++) {
+        for (int otherSeat = firstMovableSeat; otherSeat < theirs.length; otherSeat++) {
           swap(mine, seat, theirs, otherSeat);
           if (clashes(mine) + clashes(theirs) < before) {
             return true;

@@ -14,10 +14,21 @@ public record LargeLayout(int membersMin, int shardsPerNode, int nodesPerShard) 
   /** In a large cluster the shards' workers take only about a quarter of a node's CPU. */
   private static final int SHARD_DIVISOR = 4;
 
-  /** For a cluster that is founded small, with so many shards for each node, and may grow. */
+  /**
+   * For a cluster that is founded small, with so many shards for each node, and may grow. Nodes of
+   * up to three cores are founded with three. An epoch's messages cost such a node more than its
+   * share of the work, so they then share a shard. See journal/fewer-owners.md.
+   */
   public static LargeLayout grownFrom(int shardsPerNode) {
     return new LargeLayout(
-        SMALL_CLUSTER_MEMBERS_MAX + 1, Math.max(1, Math.ceilDiv(shardsPerNode, SHARD_DIVISOR)), 1);
+        SMALL_CLUSTER_MEMBERS_MAX + 1,
+        Math.max(1, Math.ceilDiv(shardsPerNode, SHARD_DIVISOR)),
+        shardsPerNode == Founding.GROUP_SIZE ? Founding.GROUP_SIZE : 1);
+  }
+
+  /** Shards never merge, so a cluster that has grown may still have one for every member. */
+  boolean hasGuests(int memberCount, int shardCount) {
+    return nodesPerShardAmong(memberCount) > 1 && shardCount < memberCount;
   }
 
   boolean appliesTo(int memberCount) {

@@ -140,7 +140,7 @@ public record Roster(
 
   /** Whether members that own no shard serve clients too, through their {@link Hosts}. */
   public boolean hasGuests() {
-    return large.nodesPerShardAmong(members.size()) > 1;
+    return large.hasGuests(members.size(), shards.size());
   }
 
   /**

@@ -91,7 +91,7 @@ final class Standbys {
    * since it would have no other shard to run.
    */
   private List<NodeId> fitFollowers(Draft.Group group) {
-    boolean hasGuests = draft.nodesPerShard() > 1;
+    boolean hasGuests = draft.hasGuests();
     return group.followers().stream()
         .filter(node -> group.complete.contains(node) && owners.contains(node) != hasGuests)
         .filter(node -> !draft.isLeaving(node) && !draft.isSlow(node))

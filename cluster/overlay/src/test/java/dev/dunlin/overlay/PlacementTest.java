@@ -306,7 +306,8 @@ class PlacementTest {
                         shard -> first.member(shard.owner()).orElseThrow().machine(),
                         Collectors.counting()))
                 .values())
-        .allMatch(owners -> owners <= Math.ceilDiv(nodes / 3, machines) + 1);
+        .allMatch(
+            owners -> Math.abs((double) owners - (double) first.shards().size() / machines) < 1);
 
     // The standby takes the owner's place in the grid, and keeps it when that one returns.
     Shard shard = roster.shards().getFirst();
@@ -319,12 +320,26 @@ class PlacementTest {
     assertEachNodeKeepsOneAtMost(roster);
 
     for (int node = nodes; node < nodes + 9; node++) {
-      roster = settle(next(roster, Set.of(), List.of(start(node, machines))));
+      roster = settle(next(roster, Set.of(), List.of(start(node, 1000))));
       assertThat(roster.shards()).hasSize((node + 1) / 3);
       assertEachNodeKeepsOneAtMost(roster);
     }
     roster = drained(roster, Set.of(standby));
     assertThat(roster.shards().stream().map(Shard::owner)).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void smallNodesThatGrowLargeEndWithAsManyShardsAsIfFoundedSo() {
+    Roster roster = founded(5, 3, 5, false);
+    for (int nodes : new int[] {70, 150}) {
+      List<Facts.Started> joiners =
+          IntStream.range(roster.members().size(), nodes)
+              .mapToObj(node -> start(node, 1000))
+              .toList();
+      roster = settle(next(roster, Set.of(), joiners));
+      assertThat(roster.shards()).hasSize(nodes / 3);
+      assertEachNodeKeepsOneAtMost(roster);
+    }
   }
 
   private static void assertEachNodeKeepsOneAtMost(Roster roster) {

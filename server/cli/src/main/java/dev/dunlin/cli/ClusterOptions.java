@@ -60,7 +60,7 @@ public final class ClusterOptions {
       names = "--nodes-per-shard",
       paramLabel = "N",
       description =
-          "2 or 3: only one node in so many owns a shard, and the others keep replicas. All serve clients. Fixed too. Default: 1.")
+          "2 or 3: only one node in so many owns a shard, and the others keep replicas. All serve clients. Fixed too. Default: 3 past 64 nodes of up to 3 cores, and otherwise 1.")
   @Nullable Integer nodesPerShard;
 
   @Option(
@@ -135,7 +135,6 @@ public final class ClusterOptions {
     int cores =
         Objects.requireNonNullElse(coresPerNode, Math.clamp(share, 1, CORES_PER_NODE_DEFAULT_MAX));
     int firstPort = Objects.requireNonNullElse(port, PORT_DEFAULT);
-    int sharers = Objects.requireNonNullElse(nodesPerShard, Layout.NODES_PER_SHARD_DEFAULT);
     return over(
         new ClusterSettings(
             count,
@@ -144,9 +143,11 @@ public final class ClusterOptions {
                 : firstPort,
             cores,
             MEMORY_DEFAULT,
-            new Layout(
-                Layout.defaultShardsPerNode(cores, count, sharers),
-                sharers,
+            Layout.of(
+                cores,
+                count,
+                Optional.ofNullable(shardsPerNode),
+                Optional.ofNullable(nodesPerShard),
                 Layout.GRID_WIDTH_DEFAULT,
                 false),
             Math.toIntExact(Settings.DEFAULT.epochMillis()),

@@ -88,7 +88,7 @@ final class NodeCommand implements Callable<Integer> {
       names = "--nodes-per-shard",
       paramLabel = "N",
       description =
-          "2 or 3: only one node in so many owns a shard, and the others keep replicas. All serve clients. Founders must agree. Default: 1.")
+          "2 or 3: only one node in so many owns a shard, and the others keep replicas. All serve clients. Founders must agree. Default: 3 past 64 nodes of up to 3 cores, and otherwise 1.")
   private @Nullable Integer nodesPerShard;
 
   @Option(

@@ -9,7 +9,6 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.node.Address;
 import dev.dunlin.node.DataFolder;
-import dev.dunlin.node.Layout;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -210,7 +209,7 @@ public final class NodeProcess {
     settings.credentials().ifPresent(folder -> command.add("--credentials=" + folder));
     command.add("--cores=" + settings.coresPerNode());
     command.add("--shards-per-node=" + settings.layout().shardsPerNode());
-    if (settings.layout().nodesPerShard() != Layout.NODES_PER_SHARD_DEFAULT) {
+    if (settings.layout().nodesPerShard() > 1) {
       // The nodes of an earlier release, which a benchmark may start, lack the option.
       command.add("--nodes-per-shard=" + settings.layout().nodesPerShard());
     }

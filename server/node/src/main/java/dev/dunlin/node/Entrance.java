@@ -217,8 +217,6 @@ final class Entrance {
     checkSame("--machine", options.machine(), identity.machine());
     checkSame("--zone", options.zone(), identity.zone());
     checkSame("--grid-width", options.gridWidth(), identity.first().gridWidth());
-    checkSame(
-        "--nodes-per-shard", options.nodesPerShard(), identity.first().large().nodesPerShard());
     checkSame("--standby", options.standby(), identity.first().standby());
   }
 

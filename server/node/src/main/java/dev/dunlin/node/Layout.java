@@ -2,18 +2,11 @@ package dev.dunlin.node;
 
 import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.LargeLayout;
+import java.util.Optional;
 
 /** What a cluster's founders must agree on, besides who they are. */
 public record Layout(int shardsPerNode, int nodesPerShard, int gridWidth, boolean standby) {
   public static final int GRID_WIDTH_DEFAULT = 32;
-
-  /**
-   * With 3, a third of the nodes own a shard, and an epoch takes far fewer messages. It is off
-   * since each owner then has three times the work on one thread, and a standby has yet to compile
-   * its code. Turn it on for a hundred small nodes or more. See journal/fewer-owners.md.
-   */
-  public static final int NODES_PER_SHARD_DEFAULT = 1;
-
   private static final int SHARDS_PER_NODE_MAX = 1024;
 
   public Layout {
@@ -37,17 +30,25 @@ public record Layout(int shardsPerNode, int nodesPerShard, int gridWidth, boolea
   }
 
   /**
-   * A shard for each core, since every shard pays for every epoch. And at least one for each of a
-   * node's three groups. A large cluster has as few as one that has grown to its size.
+   * Fills in what the founders were not told. A small cluster gets a shard for each core, since
+   * every shard pays for every epoch, and at least one for each of a node's three groups. A large
+   * one gets as few as one that has grown to its size.
    */
-  public static int defaultShardsPerNode(int cores, int founderCount, int nodesPerShard) {
-    if (nodesPerShard > 1) {
-      return 1;
-    }
+  public static Layout of(
+      int cores,
+      int founderCount,
+      Optional<Integer> shardsPerNode,
+      Optional<Integer> nodesPerShard,
+      int gridWidth,
+      boolean standby) {
     int ifSmall = Math.clamp(cores, Founding.GROUP_SIZE, SHARDS_PER_NODE_MAX);
-    return founderCount > LargeLayout.SMALL_CLUSTER_MEMBERS_MAX
-        ? LargeLayout.grownFrom(ifSmall).shardsPerNode()
-        : ifSmall;
+    LargeLayout large = LargeLayout.grownFrom(ifSmall);
+    boolean isLarge = founderCount >= large.membersMin();
+    int sharers =
+        nodesPerShard.orElse(isLarge && shardsPerNode.isEmpty() ? large.nodesPerShard() : 1);
+    int ifAllOwn = isLarge ? large.shardsPerNode() : ifSmall;
+    return new Layout(
+        shardsPerNode.orElse(sharers > 1 ? 1 : ifAllOwn), sharers, gridWidth, standby);
   }
 
   @Override

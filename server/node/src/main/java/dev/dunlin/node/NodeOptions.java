@@ -67,10 +67,11 @@ public record NodeOptions(
 
   /** The layout of a cluster that this node founds. */
   Layout layout() {
-    int sharers = nodesPerShard.orElse(Layout.NODES_PER_SHARD_DEFAULT);
-    return new Layout(
-        shardsPerNode.orElse(Layout.defaultShardsPerNode(cores, Set.copyOf(join).size(), sharers)),
-        sharers,
+    return Layout.of(
+        cores,
+        Set.copyOf(join).size(),
+        shardsPerNode,
+        nodesPerShard,
         gridWidth.orElse(Layout.GRID_WIDTH_DEFAULT),
         standby.orElse(false));
   }
