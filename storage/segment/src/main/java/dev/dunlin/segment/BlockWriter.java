@@ -36,7 +36,8 @@ final class BlockWriter {
     long[] cells = rows.cells();
     int count = to - from;
     out.writeInt(count).writeInt(rows.width());
-    lanes.write(cells, rows.weightsAt() + from, count, 0, out);
+    lanes.write(cells, rows.weightsAt() + from, count, 0, 0, out);
+int[] plainBits = rows.plainBits();
     // One bit for each earlier column that may be copied, the nearest lowest.
     int originals = 0;
     for (int column = 0; column < rows.width(); column++) {
@@ -47,7 +48,7 @@ final class BlockWriter {
       boolean isOriginal = false;
       if (rows.hasCodes(column)) {
         entryCount = recode(rows, at, count);
-        lanes.write(codes, 0, count, flags | Lane.OBJECTS, out);
+        plainBits[column] = lanes.write(codes, 0, count, flags | Lane.OBJECTS, plainBits[column], out);
       } else {
         isOriginal = true;
         for (int back = 1; back <= COPY_REACH && isOriginal; back++) {
@@ -63,12 +64,12 @@ final class BlockWriter {
                       out);
         }
         if (isOriginal) {
-          lanes.write(cells, at, count, flags, out);
+          plainBits[column] = lanes.write(cells, at, count, flags, plainBits[column], out);
         }
       }
       originals = originals << 1 | (isOriginal ? 1 : 0);
       if (marksAt >= 0) {
-        lanes.write(cells, marksAt, count, 0, out);
+        lanes.write(cells, marksAt, count, 0, 0, out);
       }
       if (entryCount > 0) {
         writeEntries(rows.dictionary(), entryCount, out);

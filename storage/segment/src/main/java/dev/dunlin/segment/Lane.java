@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One number for each row of a {@link Block}: the weights, a column's marks, or its values or
- * dictionary codes. They are packed, or else a copy of an earlier column's. A few <em>patches</em>
+ * dictionary codes. They are packed, {@link Repeats run-length encoded}, or a copy of an earlier column's. A few <em>patches</em>
  * may then replace some, so that outliers do not widen all the others.
  */
 final class Lane {
@@ -15,6 +15,7 @@ final class Lane {
   static final int MARKED = 2;
   static final int PATCHED = 4;
   static final int COPIED = 8;
+static final int REPEATED = 16;
 
   final boolean hasCodes;
 
@@ -22,7 +23,8 @@ final class Lane {
   final @Nullable Lane marks;
 
   private final @Nullable PackedLongs packed;
-  private final @Nullable Lane original;
+  private final @Nullable Repeats repeats;
+private final @Nullable Lane original;
   private final @Nullable Patches patches;
 
   private record Patches(int count, PackedLongs rows, PackedLongs values) {
@@ -46,7 +48,8 @@ final class Lane {
     int flags = in.readByte();
     hasCodes = (flags & OBJECTS) != 0;
     original = (flags & COPIED) == 0 ? null : earlier[in.readInt()];
-    packed = original == null ? in.viewPacked(rowCount) : null;
+    repeats = (flags & REPEATED) == 0 ? null : new Repeats(in, rowCount);
+packed = original == null && repeats == null ? in.viewPacked(rowCount) : null;
     int patchCount = (flags & PATCHED) == 0 ? 0 : in.readInt();
     patches =
         patchCount == 0
@@ -65,7 +68,10 @@ final class Lane {
     if (packed != null) {
       return packed.get(row);
     }
-    return original == null || mark(row) != 0 ? 0 : original.get(row);
+    if (repeats != null) {
+return repeats.get(row);
+}
+return original == null || mark(row) != 0 ? 0 : original.get(row);
   }
 
   byte mark(int row) {
@@ -76,7 +82,9 @@ final class Lane {
   void copyTo(int from, int to, long[] into, int at) {
     if (packed != null) {
       packed.copyTo(from, to, into, at);
-    } else if (original != null) {
+    } else if (repeats != null) {
+repeats.copyTo(from, to, into, at);
+} else if (original != null) {
       original.copyTo(from, to, into, at);
     }
     for (int place = patches == null ? 0 : patches.from(from);

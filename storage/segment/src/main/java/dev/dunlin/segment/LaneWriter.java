@@ -16,6 +16,9 @@ final class LaneWriter {
   private static final int PATCHES_HEADER_BITS = 80;
   private static final int ROW_BITS = 8;
 
+  /** {@link Repeats} take a bit for each row, and must save as much again for their time. */
+  private static final int REPEAT_COST_BITS = 2;
+
   /** A narrower column is not worth comparing with others. */
   private static final long COPIED_VALUE_MIN = 256;
 
@@ -33,15 +36,58 @@ final class LaneWriter {
     patchValues = new long[rowsMax + 1];
   }
 
-  /** Writes the {@code count} numbers from {@code at} on. */
-  void write(long[] cells, int at, int count, int flags, WireWriter out) {
-    int patchCount = count < PATCHED_ROWS_MIN ? 0 : findOutliers(cells, at, count);
-    if (patchCount == 0) {
+  /**
+   * Writes the {@code count} numbers from {@code at} on.
+   *
+   * @param plainBits the width at which the lane's block before had no outliers worth a patch, or 0
+   * @return the same for the next block
+   */
+  int write(long[] cells, int at, int count, int flags, int plainBits, WireWriter out) {
+    if (count < PATCHED_ROWS_MIN) {
       out.writeByte(flags).writePacked(cells, at, count);
-    } else {
+      return 0;
+    }
+    long least = cells[at];
+    long most = least;
+    for (int row = at; row < at + count; row++) {
+      least = Math.min(least, cells[row]);
+      most = Math.max(most, cells[row]);
+    }
+    int bits = bitsOf(most - least);
+    if (bits == 0) {
+      // Equal numbers take no bits, so one is written like any count of them.
+      out.writeByte(flags).writePacked(cells, at, 1);
+      return 0;
+    }
+
+    int patchCount = bits == plainBits ? 0 : findOutliers(cells, at, count, least, most);
+    if (patchCount > 0) {
       out.writeByte(flags | Lane.PATCHED).writePacked(inliers, 0, count);
       writePatches(patchCount, out);
+      return 0;
     }
+    if (paysToSkipRepeats(cells, at, count, most - least)) {
+      Repeats.write(cells, at, count, inliers, out.writeByte(flags | Lane.REPEATED));
+    } else {
+      out.writeByte(flags).writePacked(cells, at, count);
+    }
+    return bits;
+  }
+
+  private static boolean paysToSkipRepeats(long[] cells, int at, int count, long range) {
+    if (bitsOf(range) <= REPEAT_COST_BITS) {
+      return false;
+    }
+    int repeatCount = count - Repeats.valueCount(cells, at, count);
+    if (repeatCount * bitsOf(range) <= REPEAT_COST_BITS * count) {
+      return false;
+    }
+    // Numbers with a common step, such as the starts of windows, are packed in fewer bits.
+    long gap = Long.MAX_VALUE;
+    for (int row = at + 1; row < at + count; row++) {
+      gap = Math.min(gap, (Math.abs(cells[row] - cells[row - 1]) - 1) & Long.MAX_VALUE);
+    }
+    return repeatCount * bitsOf(Long.divideUnsigned(range, gap + 1)) > REPEAT_COST_BITS * count;
   }
 
   /**
@@ -84,15 +130,9 @@ final class LaneWriter {
   }
 
   /** Parts the numbers into inliers and patches, and counts the patches. 0 if that does not pay. */
-  private int findOutliers(long[] cells, int at, int count) {
-    long least = cells[at];
-    long most = least;
-    for (int row = 0; row < count; row++) {
-      least = Math.min(least, cells[at + row]);
-      most = Math.max(most, cells[at + row]);
-    }
+  private int findOutliers(long[] cells, int at, int count, long least, long most) {
     int fullBits = bitsOf(most - least);
-    if (fullBits == 0 || fullBits >= Long.SIZE - 1) {
+    if (fullBits >= Long.SIZE - 1) {
       return 0;
     }
     takeSample(cells, at, count);
@@ -118,17 +158,19 @@ final class LaneWriter {
     }
     int patchCount = 0;
     for (int row = 0; row < count; row++) {
-      long value = cells[at + row];
-      inliers[row] = value;
-      if ((value - low) >>> bits != 0) {
-        inliers[row] = sample[SAMPLE / 2];
-        patchRows[patchCount] = row;
-        patchValues[patchCount++] = value;
-      }
+      long excess = (cells[at + row] - low) >>> bits;
+      patchRows[patchCount] = row;
+      patchCount += (int) ((excess | -excess) >>> (Long.SIZE - 1));
     }
-    boolean pays =
-        patchCount * (ROW_BITS + fullBits) + PATCHES_HEADER_BITS < count * (fullBits - bits);
-    return pays ? patchCount : 0;
+    if (patchCount * (ROW_BITS + fullBits) + PATCHES_HEADER_BITS >= count * (fullBits - bits)) {
+      return 0;
+    }
+    System.arraycopy(cells, at, inliers, 0, count);
+    for (int patch = 0; patch < patchCount; patch++) {
+      patchValues[patch] = inliers[(int) patchRows[patch]];
+      inliers[(int) patchRows[patch]] = sample[SAMPLE / 2];
+    }
+    return patchCount;
   }
 
   /** Sorts evenly spaced numbers, with no branch that depends on them. */

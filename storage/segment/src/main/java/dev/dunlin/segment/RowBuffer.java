@@ -43,6 +43,7 @@ final class RowBuffer implements AutoCloseable {
   private int size;
   private @Nullable CellDictionary dictionary;
   private int[] blockCodes = {};
+private int[] plainBits = {};
 
   /** The arrays say of each column whether it has objects, and whether it may have marks. */
   RowBuffer(int capacity, boolean[] hasCodes, boolean[] hasMarks) {
@@ -248,6 +249,14 @@ final class RowBuffer implements AutoCloseable {
       }
     }
     return end;
+  }
+
+  /** What {@link LaneWriter#write} has learned of each column from the blocks so far. */
+  int[] plainBits() {
+    if (plainBits.length < width()) {
+      plainBits = new int[width()];
+    }
+    return plainBits;
   }
 
   void writeBlock(int from, int to, WireWriter out) {

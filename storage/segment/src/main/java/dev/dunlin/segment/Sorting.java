@@ -92,18 +92,39 @@ final class Sorting {
       end--;
     }
     int count = 0;
+    long last = -1;
     for (int next = start; next < end; next++) {
       long position = cells[at + next];
       int row = order[next];
-      int same = count - 1;
-      while (same >= 0 && cells[at + same] == position && !isSame(order[same], row)) {
-        same--;
-      }
-      if (same < 0 || cells[at + same] != position || !tryAdd(row, order[same])) {
+      if (position != last || !tryFold(row, order, at, count)) {
         cells[at + count] = position;
         order[count++] = row;
       }
+      last = position;
     }
+    return hasZeroWeight() ? dropZeros(order, at, count) : count;
+  }
+
+  /** Adds a row to its like among the last of those kept so far, which have its position. */
+  private boolean tryFold(int row, int[] order, int at, int count) {
+    long position = cells[at + count - 1];
+    for (int same = count - 1; same >= 0 && cells[at + same] == position; same--) {
+      if (isSame(order[same], row)) {
+        return tryAdd(row, order[same]);
+      }
+    }
+    return false;
+  }
+
+  private boolean hasZeroWeight() {
+    long allSigns = -1;
+    for (int at = rows.weightsAt(), end = at + rows.size(); at < end; at++) {
+      allSigns &= cells[at] | -cells[at];
+    }
+    return allSigns >= 0;
+  }
+
+  private int dropZeros(int[] order, int at, int count) {
     int kept = 0;
     for (int next = 0, weightsAt = rows.weightsAt(); next < count; next++) {
       int row = order[next];

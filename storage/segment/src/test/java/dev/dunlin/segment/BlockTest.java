@@ -63,6 +63,22 @@ class BlockTest {
         .isLessThan(200);
   }
 
+  @Test
+  void aKeyIsStoredOnceForItsNeighbouringRows() {
+    BatchBuilder rows = new BatchBuilder(TYPES.subList(0, 2), 0);
+    new SplittableRandom(3)
+        .longs(50)
+        .forEach(key -> IntStream.range(0, 20).forEach(row -> rows.add(1, key, (long) row)));
+    Batch written = rows.build();
+    EncodedRun run = EncodedRun.of(1, Layout.keyed(List.of(0)), written, SegmentSettings.DEFAULT);
+    assertThat(run.info().length()).isLessThan(2000);
+
+    List<String> scanned = new ArrayList<>();
+    new SegmentManifest(1, List.of(Segment.inMemory(List.of(run))), () -> {})
+        .scan(1, SegmentSettings.TINY, some -> scanned.addAll(texts(some)));
+    assertThat(scanned.stream().sorted().toList()).isEqualTo(texts(written));
+  }
+
   private static long bytesOfAThousandRows(LongUnaryOperator secondOfKey) {
     BatchBuilder rows = new BatchBuilder(TYPES.subList(0, 2), 0);
     new SplittableRandom(2)
