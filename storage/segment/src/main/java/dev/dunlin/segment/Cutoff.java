@@ -38,9 +38,19 @@ public record Cutoff(int column, long time) {
     return rows.where(row -> hasExpired(times, row));
   }
 
-  /** A run that starts at the least long may have a NULL. */
+  /** About how much is left of the weight of some rows with these bounds. */
+  long estimateLeft(long weight, TimeRange times) {
+    return times.earliest() == Long.MIN_VALUE
+        ? weight
+        : weight - (long) ((double) weight * times.shareBefore(time));
+  }
+
   boolean takesAllOf(RunInfo run) {
-    TimeRange times = run.timesIn(column);
+    return takesAllOf(run.timesIn(column));
+  }
+
+  /** Rows whose bounds start at the least long may have a NULL. */
+  boolean takesAllOf(TimeRange times) {
     return times.latest() < time && times.earliest() > Long.MIN_VALUE;
   }
 

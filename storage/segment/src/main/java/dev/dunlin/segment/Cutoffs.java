@@ -32,6 +32,11 @@ final class Cutoffs {
     sources.forEach(source -> all.put(source, Lists.concat(of(source), List.of(cutoff))));
   }
 
+  /** Whether one cutoff serves for all sources. */
+  boolean areUniform() {
+    return bySource == null;
+  }
+
   List<Cutoff> of(Object source) {
     return bySource == null ? onlyCommon : bySource.getOrDefault(source, onlyCommon);
   }

@@ -80,7 +80,7 @@ final class ExpiringRows {
             Long.MAX_VALUE,
             wanted,
             new Cutoffs(Cutoff.NONE),
-            List.of(run),
+            RunList.of(List.of(run)),
             List.of());
     RowCursor cursor =
         new RowCursor(

@@ -80,7 +80,10 @@ public record Layout(
     if (timeColumn == NO_TIME) {
       return TimeRange.ALL;
     }
-    LongColumn times = (LongColumn) rows.column(timeColumn);
+    return boundsOf((LongColumn) rows.column(timeColumn));
+  }
+
+  static TimeRange boundsOf(LongColumn times) {
     long earliest = Long.MAX_VALUE;
     long latest = Long.MIN_VALUE;
     for (int row = 0; row < times.size(); row++) {

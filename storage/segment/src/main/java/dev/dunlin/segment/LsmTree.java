@@ -316,7 +316,7 @@ public final class LsmTree {
 
   private boolean loadIndex(long store) {
     int pagesLeft = STEP_PAGES;
-    for (Run run : files.runsOf(store)) {
+    for (Run run : new RunList(files.runsOf(store), List.of())) {
       pagesLeft -= run.loadPages(pagesLeft);
     }
     return pagesLeft == 0;
@@ -442,18 +442,24 @@ public final class LsmTree {
       throw new AssertionError("version %d was read after %d".formatted(version, readableFrom));
     }
     int column = layout.timeColumn();
-    List<Run> runs = new ArrayList<>(files.runsOf(store));
+List<Run> runs = new ArrayList<>();
     List<RecentRows> recents = new ArrayList<>();
     for (Memtable memtable : memtablesByStore.getOrDefault(store, List.of())) {
       memtable.addSources(version, cache, runs, recents);
     }
-    Cutoffs cutoffs = new Cutoffs(horizon == null ? Cutoff.NONE : horizon.cutoffAt(version));
+    Cutoff common = horizon == null ? Cutoff.NONE : horizon.cutoffAt(version);
+Cutoffs cutoffs = new Cutoffs(common);
     files.addCutoffs(store, cutoffs);
     if (horizon != null) {
       horizon.forEachEnded(
           files.manifest().cut(),
           version,
           (cutoff, epoch) -> cutoffs.add(cutoff, sourcesBefore(store, epoch, version)));
+    }
+    SavedRuns saved = files.runsOf(store).unexpired(common);
+    if (!cutoffs.areUniform()) {
+      runs.addAll(0, new RunList(saved, List.of()));
+      saved = SavedRuns.NONE;
     }
     runs.removeIf(run -> {
       boolean hasExpired = cutoffs.takeAllOf(run);
@@ -463,15 +469,16 @@ public final class LsmTree {
       return hasExpired;
     });
     if (!times.equals(TimeRange.ALL)) {
-      runs.removeIf(run -> !run.info.timesIn(column).overlaps(times));
+      saved = saved.overlapping(column, times);
+runs.removeIf(run -> !run.info.timesIn(column).overlaps(times));
       recents.removeIf(recent -> !recent.times(version, column).overlaps(times));
     }
-    return new Sources(layout, version, times, cutoffs, runs, recents);
+    return new Sources(layout, version, times, cutoffs, new RunList(saved, runs), recents);
   }
 
   /** A version's runs and recent rows from before an epoch that is later than the files. */
   private List<Object> sourcesBefore(long store, long epoch, long version) {
-    List<Run> runs = new ArrayList<>(files.runsOf(store));
+    List<Run> runs = new ArrayList<>(new RunList(files.runsOf(store), List.of()));
     List<RecentRows> recents = new ArrayList<>();
     for (Memtable memtable : memtablesByStore.getOrDefault(store, List.of())) {
       if (memtable.firstEpoch() < epoch) {

@@ -18,7 +18,7 @@ final class OpenSegments {
    */
   @SuppressWarnings("ArrayRecordComponent") // Nobody changes or compares the array.
   private record Stored(
-      int[] ends, List<Run> all, List<Run> withRows, List<StoredCutoff> cutoffs) {}
+      int[] ends, List<Run> all, SavedRuns withRows, List<StoredCutoff> cutoffs) {}
 
   private final LongPredicate shardHolds;
   private final PageCache cache;
@@ -59,7 +59,7 @@ final class OpenSegments {
   }
 
   /** Those that have rows. */
-  List<Run> runsOf(long store) {
+  SavedRuns runsOf(long store) {
     return stored(store).withRows();
   }
 
@@ -91,7 +91,7 @@ final class OpenSegments {
       }
       List<Run> withRows = new ArrayList<>(runs);
       withRows.removeIf(run -> run.info.rowCount() == 0);
-      known = new Stored(ends, runs, withRows, StoredCutoff.among(runs));
+      known = new Stored(ends, runs, SavedRuns.of(withRows), StoredCutoff.among(runs));
       byStore.put(store, known);
     }
     return known;

@@ -6,6 +6,7 @@ import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Grouping;
+import dev.dunlin.core.LongColumn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -61,7 +62,7 @@ public final class Snapshot {
    * such keys are common enough for a {@link KeyFilter}.
    */
   public void get(List<Column> keys, int size, Consumer<Batch> out) {
-    look(Targets.keys(rows.layout(), keys, size, this::screen), out);
+    withinTimesOf(keys).look(Targets.keys(rows.layout(), keys, size, this::screen), out);
   }
 
   /** The same for every key that has one of some distinct hashes. */
@@ -135,30 +136,31 @@ public final class Snapshot {
 
   /** What a scan would take, counted in rows. A wide row in a file counts as several. */
   public long scanCostRows() {
-    return sum(
-        run -> Math.max(run.rowCount(), run.length() / SegmentSettings.ROW_BYTES),
-        recent -> recent.rowCount(version));
+    Sources sources = sources();
+    long cost = sources.rowCount();
+    for (Run run : sources.runs()) {
+      cost += Math.max(0, run.info.length() / SegmentSettings.ROW_BYTES - run.info.rowCount());
+    }
+    return cost;
   }
 
   /** The mean length of the rows that are in files, or 0 if there are none. */
   public long meanRowBytes() {
-    return sum(RunInfo::length, _ -> 0) / Math.max(1, sum(RunInfo::rowCount, _ -> 0));
+    RunList runs = sources().runs();
+return runs.length() / Math.max(1, runs.rowCount());
   }
 
   /** About the sum of all weights. It counts a split's other half, until merges. */
   public long estimatedWeight() {
     Cutoff cutoff = rows.cutoffAt(version);
-    return sum(
-        run -> unexpired(run.weight(), run.timesIn(cutoff.column()), cutoff),
-        recent ->
-            unexpired(recent.weight(version), recent.times(version, cutoff.column()), cutoff));
+    Sources sources = sources();
+    long weight = sources.runs().estimatedWeight(cutoff);
+    for (RecentRows recent : sources.recents()) {
+      weight += cutoff.estimateLeft(recent.weight(version), recent.times(version, cutoff.column()));
+    }
+    return weight;
   }
 
-  private static long unexpired(long weight, TimeRange times, Cutoff cutoff) {
-    return times.earliest() == Long.MIN_VALUE
-        ? weight
-        : weight - (long) ((double) weight * times.shareBefore(cutoff.time()));
-  }
 
   /** Bounds of the rows' times, which may be loose. {@link TimeRange#NONE} if there are no rows. */
   public TimeRange times() {
@@ -174,16 +176,13 @@ public final class Snapshot {
     return all;
   }
 
-  private long sum(ToLongFunction<RunInfo> ofRun, ToLongFunction<RecentRows> ofRecent) {
-    Sources sources = sources();
-    long sum = 0;
-    for (Run run : sources.runs()) {
-      sum += ofRun.applyAsLong(run.info);
-    }
-    for (RecentRows recent : sources.recents()) {
-      sum += ofRecent.applyAsLong(recent);
-    }
-    return sum;
+
+  /** A key that has the time, such as a window's, rules out the runs of other times. */
+  private Snapshot withinTimesOf(List<Column> keys) {
+    int place = rows.layout().key().indexOf(rows.layout().timeColumn());
+    return place >= 0 && times.equals(TimeRange.ALL)
+        ? within(Layout.boundsOf((LongColumn) keys.get(place)))
+        : this;
   }
 
   private void look(Targets targets, Consumer<Batch> out) {
@@ -210,10 +209,7 @@ public final class Snapshot {
   private Sources sources() {
     Sources sources = rows.sources(version, times);
     sources.recents().removeIf(recent -> recent.firstEpoch() > lastChange);
-    if (isExpiring) {
-      sources.runs().removeIf(run -> addFromCache(run, sources));
-    }
-    return sources;
+    return isExpiring ? sources.only(run -> !addFromCache(run, sources)) : sources;
   }
 
   private boolean addFromCache(Run run, Sources sources) {

@@ -1,5 +1,6 @@
 package dev.dunlin.segment;
 
+import java.util.ArrayList;
 import dev.dunlin.core.Arc;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -11,14 +12,16 @@ record Sources(
     long version,
     TimeRange times,
     Cutoffs cutoffs,
-    List<Run> runs,
+    RunList runs,
     List<RecentRows> recents) {
   private static final int MANY_RUNS = 32;
 
   /** The same with only some of the runs. */
   Sources only(Predicate<Run> test) {
+List<Run> kept = new ArrayList<>(runs);
+kept.removeIf(test.negate());
     return new Sources(
-        layout, version, times, cutoffs, runs.stream().filter(test).toList(), recents);
+        layout, version, times, cutoffs, RunList.of(kept), recents);
   }
 
   /** The same for other times. */
@@ -29,12 +32,8 @@ record Sources(
 
   /** Where a step of a scan is to end, so that it takes about this many rows. */
   long stepEnd(long from, int stepRows) {
-    long rowCount = 0;
-    long length = 0;
-    for (Run run : runs) {
-      rowCount += run.info.rowCount();
-      length += run.info.length();
-    }
+    long rowCount = runs.rowCount();
+long length = runs.length();
     long recentRows = 0;
     for (RecentRows recent : recents) {
       recentRows += recent.rowCount(version);
@@ -65,10 +64,7 @@ record Sources(
 
   /** At least as many rows as they add up to. */
   long rowCount() {
-    long count = 0;
-    for (Run run : runs) {
-      count += run.info.rowCount();
-    }
+    long count = runs.rowCount();
     for (RecentRows recent : recents) {
       count += recent.rowCount(version);
     }
