@@ -149,6 +149,17 @@ final class Gathering {
     }
   }
 
+  /** The rows of one run in the order of their times, if it has taken any. */
+  @Nullable Batch toBatchByTime() {
+    if (rowCount == 0) {
+      return null;
+    }
+    try (RowBuffer rows = decode()) {
+      rows.sortByTime(layout.timeColumn());
+      return rows.toBatch();
+    }
+  }
+
   private int width() {
     if (!parts.isEmpty()) {
       return parts.getFirst().block().width();

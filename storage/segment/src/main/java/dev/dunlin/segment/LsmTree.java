@@ -310,6 +310,16 @@ public final class LsmTree {
     return loadIndex(store) || keyFilter(store).tend(() -> latestSources(store, layout));
   }
 
+  /** A store's horizon has come to a time, and its expiring rows are wanted. */
+  void readAheadOf(long store, Cutoff cutoff) {
+    SavedRuns runs = files.runsOf(store).unexpired(cutoff).withRowsOver(settings.memtableRows());
+    for (Run run : new RunList(runs, List.of())) {
+      if (run.info.layout().timeColumn() == cutoff.column()) {
+        run.expiring().readAhead(cutoff.time(), settings);
+      }
+    }
+  }
+
   Sources latestSources(long store, Layout layout) {
     return sources(store, layout, Long.MAX_VALUE, TimeRange.ALL, null);
   }

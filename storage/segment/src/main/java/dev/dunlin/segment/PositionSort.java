@@ -5,7 +5,7 @@ import java.util.Arrays;
 
 /**
  * Sorts positions, and notes where each came from. They are hashes, so one pass into buckets nearly
- * sorts them. Its arrays serve again for the next call.
+ * sorts them. Any other longs take a few more. Its arrays serve again for the next call.
  */
 final class PositionSort {
   private static final int INSERTION_SORT_MAX = 24;
@@ -42,8 +42,8 @@ final class PositionSort {
   }
 
   private void distribute(long[] cells, int at, int spareAt, int from, int to) {
-    long least = Positions.END;
-    long most = 0;
+    long least = Long.MAX_VALUE;
+long most = Long.MIN_VALUE;
     for (int place = from; place < to; place++) {
       least = Math.min(least, cells[at + place]);
       most = Math.max(most, cells[at + place]);

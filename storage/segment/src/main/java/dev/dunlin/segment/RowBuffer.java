@@ -27,6 +27,7 @@ final class RowBuffer implements AutoCloseable {
   static final int COLUMNS = 3;
 
   private static final int UNMARKED = -1;
+private static final int DECODED_FOR_EACH_PICKED_MAX = 8;
 
   /** What a cell counts for in the bound on a block's bytes, besides its text. */
   private static final int CELL_BYTES = 4;
@@ -183,15 +184,11 @@ private int[] plainBits = {};
 
   /** Adds some of a block's rows. */
   void add(Block block, int[] rows) {
-    for (int i = 0; i < rows.length; i++) {
-      cells[weightsAt() + size + i] = block.weights.get(rows[i]);
-    }
+    pick(block.weights, rows, weightsAt() + size);
     for (int column = 0; column < width(); column++) {
       Lane lane = block.column(column);
       int at = valuesAt(column) + size;
-      for (int i = 0; i < rows.length; i++) {
-        cells[at + i] = lane.get(rows[i]);
-      }
+      pick(lane, rows, at);
       if (lane.hasCodes) {
         recode(block.dictionary(column), at, rows.length);
       }
@@ -202,9 +199,34 @@ private int[] plainBits = {};
     size += rows.length;
   }
 
+  /** Unless the rows lie far apart, it is quicker to decode those between them too. */
+  private void pick(Lane lane, int[] rows, int at) {
+    int first = rows[0];
+    int span = rows[rows.length - 1] + 1 - first;
+    if (span > DECODED_FOR_EACH_PICKED_MAX * rows.length || (lane.isCopy() && lane.marks != null)) {
+      for (int i = 0; i < rows.length; i++) {
+        cells[at + i] = lane.get(rows[i]);
+      }
+      return;
+    }
+    long[] decoded = workspace.blockCells(span);
+    lane.copyTo(first, first + span, decoded, 0);
+    for (int i = 0; i < rows.length; i++) {
+      cells[at + i] = decoded[rows[i] - first];
+    }
+  }
+
   /** Sorts the lane of positions alone. Returns an array that starts with their rows. */
   int[] sortPositions() {
     return workspace.sort.sort(cells, starts[POSITIONS], spareAt, size);
+  }
+
+  /** Their positions are lost. */
+  void sortByTime(int column) {
+    for (int row = 0, at = starts[POSITIONS]; row < size; row++) {
+      cells[at + row] = time(column, row);
+    }
+    keep(sortPositions(), size);
   }
 
   /** Leaves only the first {@code count} of some rows, in that order, in all lanes but that one. */

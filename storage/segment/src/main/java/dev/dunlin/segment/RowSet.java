@@ -88,6 +88,10 @@ public final class RowSet {
   public Snapshot expiringIn(long epoch) {
     Cutoff before = cutoffAt(epoch - 1);
     Cutoff now = cutoffAt(epoch);
+    if (!before.isNone()) {
+tree.readAheadOf(store, before);
+}
+
     // Its time column may have changed since.
     RowSet then = new RowSet(tree, store, layout.withTime(now.column()), keepsVersions, horizon);
     // The least long stands for NULL.

@@ -17,6 +17,7 @@ final class Workspace {
 
   final PositionSort sort = new PositionSort();
   private long[] cells = {};
+private long[] blockCells = {};
   private BlockWriter blocks = new BlockWriter(0);
 
   private Workspace() {}
@@ -39,6 +40,14 @@ final class Workspace {
           new long[Math.toIntExact(Math.max(count, Math.min(count + count / 4, KEPT_CELLS_MAX)))];
     }
     return cells;
+  }
+
+  /** The same for one lane of a block. */
+  long[] blockCells(int count) {
+    if (blockCells.length < count) {
+      blockCells = new long[count];
+    }
+    return blockCells;
   }
 
   BlockWriter blockWriter(int rowsMax) {

@@ -76,6 +76,31 @@ class StoreHorizonTest {
     assertThat(collect(out -> manifest(4 * CUT_EPOCHS).scan(1, SETTINGS, out))).isEmpty();
   }
 
+  @Test
+  void noStepOfTheHorizonReadsALongRunWhole() {
+    BatchBuilder rows = new BatchBuilder(TYPES, 0);
+    for (long time = 1000; time < 3000; time++) {
+      rows.add(1, time, time, 0L);
+    }
+    Layout layout = open(1).layout();
+    Segment saved = Segment.inMemory(List.of(EncodedRun.of(1, layout, rows.build(), SETTINGS)));
+    long[] readBytes = {0};
+    segments.add(
+        saved.withBytes((offset, length) -> {
+          readBytes[0] += length;
+          return saved.bytes().read(offset, length);
+        }));
+    tree.startFrom(manifest(800));
+    horizon.moveTo(800, new Cutoff(1, 800));
+    for (long epoch = 801; epoch <= 3000; epoch++) {
+      readBytes[0] = 0;
+      horizon.moveTo(epoch, new Cutoff(1, epoch));
+      assertThat(rowsOf(open(1).expiringIn(epoch)))
+          .isEqualTo(epoch > 1000 ? Set.of(List.of(epoch - 1, epoch - 1, 0L)) : Set.of());
+      assertThat(readBytes[0]).isLessThan(saved.length() / 8);
+    }
+  }
+
   private void compareWithLists(int seed) {
     Random random = new Random(seed);
     List<List<Long>> live = new ArrayList<>();
