@@ -98,12 +98,12 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
 
   /** Estimates by a {@link StoreSample}, which may be off by a tenth of a segment. */
   public Weights weigh(SegmentManifest manifest, LongPredicate isLive) {
-    return weightsOf(UsageSurvey.of(manifest, isLive, Directory::sample));
+    return weightsOf(UsageSurvey.of(manifest, isLive, false));
   }
 
   /** Looks at every run, for a disk on which even a little garbage counts. */
   public Weights weighAll(SegmentManifest manifest, LongPredicate isLive) {
-    return weightsOf(UsageSurvey.of(manifest, isLive, StoreSample::all));
+    return weightsOf(UsageSurvey.of(manifest, isLive, true));
   }
 
   /** With more segments than this, merges are behind. */

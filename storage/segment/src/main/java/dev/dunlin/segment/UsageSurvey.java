@@ -17,6 +17,8 @@ final class UsageSurvey {
   /** The same for a store that expires, whose {@link TimeSlices} a merge would keep apart. */
   private static final int FEW_SLICED_RUNS = 6;
 
+  private static final int CROSSED_PART_MIN = 16;
+
   private static final class StoreState {
     final boolean isLive;
 
@@ -31,28 +33,35 @@ final class UsageSurvey {
 
   private final SegmentManifest manifest;
   private final LongPredicate isLive;
+private final boolean isThorough;
   private final LongObjectHashMap<StoreState> states = new LongObjectHashMap<>();
 
-  private UsageSurvey(SegmentManifest manifest, LongPredicate isLive) {
+  private UsageSurvey(SegmentManifest manifest, LongPredicate isLive, boolean isThorough) {
+this.isThorough = isThorough;
     this.manifest = manifest;
     this.isLive = isLive;
   }
 
-  /** In the order of the manifest. */
+  /**
+   * In the order of the manifest.
+   *
+   * @param isThorough whether to look at every run, and to count all that a merge could drop by now
+   */
   static List<SegmentUsage> of(
-      SegmentManifest manifest, LongPredicate isLive, Function<Directory, StoreSample> sampleOf) {
-    UsageSurvey survey = new UsageSurvey(manifest, isLive);
+      SegmentManifest manifest, LongPredicate isLive, boolean isThorough) {
+    UsageSurvey survey = new UsageSurvey(manifest, isLive, isThorough);
     List<SegmentUsage> usages = new ArrayList<>();
     for (int place = manifest.segments().size() - 1; place >= 0; place--) {
-      usages.add(survey.usageOf(place, sampleOf.apply(manifest.segments().get(place).directory())));
+      usages.add(survey.usageOf(place));
     }
     return usages.reversed();
   }
 
-  private SegmentUsage usageOf(int segmentPlace, StoreSample sample) {
+  private SegmentUsage usageOf(int segmentPlace) {
     Segment segment = manifest.segments().get(segmentPlace);
     Directory runs = segment.directory();
-    double deadBytes = 0;
+    StoreSample sample = isThorough ? StoreSample.all(runs) : runs.sample();
+double deadBytes = 0;
     double expiringBytes = 0;
     double expiredBytes = 0;
     double retractionBytes = runs.retractionBytes();
@@ -60,7 +69,9 @@ final class UsageSurvey {
     for (StoreSample.Member member : sample.members()) {
       long store = runs.store(member.from());
       StoreState state = stateOf(store, segmentPlace);
-      for (int place = member.to() - 1; place >= member.from(); place--) {
+      double storeDeadBytes = 0;
+long crossedBytes = 0;
+for (int place = member.to() - 1; place >= member.from(); place--) {
         Cutoff cutoff = state.cutoff;
         if (runs.discardedBefore(place) > cutoff.time()
             && (cutoff.isNone() || cutoff.column() == runs.timeColumn(place))) {
@@ -72,10 +83,11 @@ final class UsageSurvey {
         boolean hasBounds = !cutoff.isNone() && cutoff.column() == runs.timeColumn(place);
         double expiredShare = hasBounds ? runs.times(place).shareBefore(cutoff.time()) : 0;
         if (!state.isLive || expiredShare == 1) {
-          deadBytes += length;
+          storeDeadBytes += length;
           retractionBytes -= member.scale() * runs.retractionBytes(place);
         } else if (!cutoff.isNone()) {
           expiringBytes += length;
+crossedBytes += expiredShare > 0 ? ownLength : 0;
           expiredBytes += runs.hidesExpiry(ownLength) ? 0 : expiredShare * length;
           // It is from before the retention. Only a merge can tell which of its rows have expired.
           lacksBounds |=
@@ -83,6 +95,14 @@ final class UsageSurvey {
                   && length > 0
                   && manifest.layoutOf(store).orElseThrow().timeColumn() == cutoff.column();
         }
+      }
+
+      // While the horizon crosses a store's runs, the rest of them will follow soon.
+      if (!isThorough && crossedBytes * CROSSED_PART_MIN > runs.offset(member.to()) - runs.offset(member.from())) {
+        expiringBytes += storeDeadBytes;
+        expiredBytes += storeDeadBytes;
+      } else {
+        deadBytes += storeDeadBytes;
       }
     }
     return new SegmentUsage(
