@@ -22,7 +22,7 @@ final class PackedRows {
   private static final int ROWS_MAX = 2048;
 
   /** Room is made for at least so many batches like the first. */
-  private static final int BATCHES_MIN = 4;
+  private static final int BATCHES_MIN = 8;
 
   private static final Object[] NO_OBJECTS = {};
 
@@ -43,8 +43,8 @@ final class PackedRows {
   private int size;
 
   /**
-   * For rows with the columns of these, which {@link #suits}. It never grows, but has room for half
-   * as many rows as came before it.
+   * For rows with the columns of these, which {@link #suits}. It never grows, but has the more room
+   * the more rows came before it.
    */
   PackedRows(Batch like, int earlierRows) {
     long columns = 0;
@@ -55,7 +55,8 @@ final class PackedRows {
     objectColumns = columns;
     objectWidth = Long.bitCount(columns);
     longWidth = 1 + width - objectWidth;
-    capacity = Math.clamp(earlierRows / 2, BATCHES_MIN * like.size(), ROWS_MAX);
+    int expectedRows = Math.min(3 * earlierRows, BATCH_ROWS_MAX + earlierRows / 2);
+capacity = Math.clamp(expectedRows, BATCHES_MIN * like.size(), ROWS_MAX);
     longs = new long[capacity * longWidth];
     objects = objectWidth == 0 ? NO_OBJECTS : new Object[capacity * objectWidth];
   }
@@ -145,30 +146,47 @@ final class PackedRows {
   }
 
   Batch slice(int from, int to) {
-    int[] rows = new int[to - from];
-    Arrays.setAll(rows, at -> from + at);
-    return gather(rows, rows.length);
+    return gather(range(from, to), to - from);
+  }
+
+  /** Some columns of the rows from one up to another. */
+  List<Column> columns(List<Integer> wanted, int from, int to) {
+    int[] rows = range(from, to);
+    List<Column> columns = new ArrayList<>(wanted.size());
+    for (int column : wanted) {
+      columns.add(gather(rows, rows.length, column));
+    }
+    return columns;
   }
 
   /** The first {@code count} of some rows. */
   Batch gather(int[] rows, int count) {
     List<Column> columns = new ArrayList<>(width);
-    int longPlace = 1;
-    int objectPlace = 0;
     for (int column = 0; column < width; column++) {
-      byte[] own = marksOf(rows, count, column);
-      if (!hasObjects(column)) {
-        columns.add(new LongColumn(longsOf(rows, count, longPlace++), own));
-      } else {
-        @Nullable Object[] values = new Object[count];
-        for (int at = 0; at < count; at++) {
-          values[at] = objects[rows[at] * objectWidth + objectPlace];
-        }
-        objectPlace++;
-        columns.add(new ObjectColumn(values, own));
-      }
+      columns.add(gather(rows, count, column));
     }
     return new Batch(columns, longsOf(rows, count, 0));
+  }
+
+  private Column gather(int[] rows, int count, int column) {
+    byte[] own = hasMarks(column) ? marksOf(rows, count, column) : null;
+    int objectPlace = objectsBefore(column);
+    if (!hasObjects(column)) {
+      return new LongColumn(longsOf(rows, count, 1 + column - objectPlace), own);
+    }
+    @Nullable Object[] values = new Object[count];
+    for (int at = 0; at < count; at++) {
+      values[at] = objects[rows[at] * objectWidth + objectPlace];
+    }
+    return new ObjectColumn(values, own);
+  }
+
+  private static int[] range(int from, int to) {
+    int[] rows = new int[to - from];
+    for (int at = 0; at < rows.length; at++) {
+      rows[at] = from + at;
+    }
+    return rows;
   }
 
   private long[] longsOf(int[] rows, int count, int place) {

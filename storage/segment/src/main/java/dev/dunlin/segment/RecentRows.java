@@ -1,5 +1,6 @@
 package dev.dunlin.segment;
 
+import java.util.function.BiFunction;
 import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.IntArrayList;
@@ -48,6 +49,13 @@ final class RecentRows {
       return packed == null
           ? requireNonNull(batch).slice(from - start, to - start)
           : packed.slice(from - start, to - start);
+    }
+
+    /** Of its rows from a number on. */
+    long[] keyHashes(Layout layout, int from) {
+      return packed == null
+          ? layout.keyHashes(slice(from, end))
+          : Hashing.hash(packed.columns(layout.key(), from - start, end - start), end - from);
     }
 
     /** Takes places in the chunk, not numbers. */
@@ -230,7 +238,7 @@ final class RecentRows {
     if (byKey == null) {
       byKey = new HashChains();
     }
-    return extend(byKey, layout::keyHashes);
+    return extend(byKey, (chunk, from) -> chunk.keyHashes(layout, from));
   }
 
   private HashChains byRow() {
@@ -239,17 +247,18 @@ final class RecentRows {
     }
     return extend(
         byRow,
-        rows -> {
-          long[] hashes = layout.positions(rows, layout.keyHashes(rows));
+        (chunk, from) -> {
+Batch rows = chunk.slice(from, chunk.end);
+long[] hashes = layout.positions(rows, layout.keyHashes(rows));
           Arrays.setAll(hashes, row -> Hashing.combine(hashes[row], 0));
           return hashes;
         });
   }
 
-  private HashChains extend(HashChains index, Function<Batch, long[]> hash) {
+  private HashChains extend(HashChains index, BiFunction<Chunk, Integer, long[]> hash) {
     while (index.size() < chunks.getLast().end) {
       Chunk chunk = chunkOf(index.size());
-      index.add(hash.apply(chunk.slice(index.size(), chunk.end)));
+      index.add(hash.apply(chunk, index.size()));
     }
     return index;
   }

@@ -1,5 +1,6 @@
 package dev.dunlin.segment;
 
+import java.util.Objects;
 import com.carrotsearch.hppc.LongArrayList;
 import dev.dunlin.core.Hashing;
 import java.util.function.Consumer;
@@ -30,6 +31,7 @@ final class Run {
   private final long offset;
   private final @Nullable LongPredicate shardHolds;
   private final PageCache cache;
+private final boolean filtersRows;
 
   /** Where the cost of turning to it is noted, unless it is in no segment. */
   private final @Nullable Directory directory;
@@ -44,6 +46,12 @@ final class Run {
 
   /** In place of all those, if it is one block. */
   private long @Nullable [] filterOfOnlyBlock;
+
+  /** That one or the only page's, while it has it. Most lookups need nothing else of a short run. */
+  private long @Nullable [] onlyFilter;
+
+  /** Visits are passed on to the directory only once they add up to a read. */
+  private long unnotedCostRows;
 
   /**
    * What the last read of a range has shown: no row lies from the one position up to the other, and
@@ -60,6 +68,7 @@ final class Run {
   Run(EncodedRun run, PageCache cache) {
     this.cache = cache;
     info = run.info();
+filtersRows = info.layout().lookups() == Layout.Lookups.ROWS;
     source = ByteSource.of(run.bytes().array());
     offset = 0;
     shardHolds = null;
@@ -71,6 +80,7 @@ final class Run {
   Run(Segment segment, int place, RunInfo info, LongPredicate shardHolds, PageCache cache) {
     this.place = place;
     this.info = info;
+filtersRows = info.layout().lookups() == Layout.Lookups.ROWS;
     this.cache = cache;
     this.shardHolds = segment.isMixed() ? shardHolds : null;
     source = segment.bytes();
@@ -115,9 +125,9 @@ final class Run {
   /** Lists the targets that the filters do not rule out, in order, and says how many those are. */
   int filter(Targets targets, int[] passed) {
     noteVisit(1L + targets.size());
-    long[] probes = targets.probes(info.layout());
-    if (blockCount() == 1) {
-      long[] words = filterOfOnlyBlock == null ? loadFilterOfOnlyBlock() : filterOfOnlyBlock;
+    long[] probes = targets.probes(filtersRows);
+    if (onlyFilter != null || pageCount() == 1) {
+      long[] words = onlyFilter == null ? loadOnlyFilter() : onlyFilter;
       int count = 0;
       for (int rank = 0; rank < probes.length; rank++) {
         passed[count] = rank;
@@ -317,6 +327,7 @@ final class Run {
 
   /** Lets go of a page, if it still has it. */
   void evict(int number) {
+onlyFilter = null;
     if (filterOfOnlyBlock != null) {
       cache.evicted(this, bytesOfOnlyBlock(filterOfOnlyBlock));
       filterOfOnlyBlock = null;
@@ -342,9 +353,20 @@ final class Run {
   }
 
   private void noteVisit(long costRows) {
-    if (directory != null) {
-      directory.noteVisit(place, costRows);
+    unnotedCostRows += costRows;
+    if (unnotedCostRows >= READ_COST_ROWS && directory != null) {
+      directory.noteVisit(place, unnotedCostRows);
+      unnotedCostRows = 0;
     }
+  }
+
+  private long[] loadOnlyFilter() {
+    long[] words =
+        blockCount() > 1
+            ? page(0).filter()
+            : Objects.requireNonNullElseGet(filterOfOnlyBlock, this::loadFilterOfOnlyBlock);
+    onlyFilter = words;
+    return words;
   }
 
   private Block onlyBlock() {

@@ -119,9 +119,9 @@ final class Targets {
     return keyHashes[rank];
   }
 
-  /** What to ask the filters of a run that was written with some layout. */
-  long[] probes(Layout written) {
-    if (areRows && written.lookups() == Layout.Lookups.ROWS) {
+  /** What to ask the filters of a run that may or may not tell whole rows apart. */
+  long[] probes(boolean filtersRows) {
+if (areRows && filtersRows) {
       if (rowProbes == null) {
         rowProbes = probes(rank -> BloomFilter.probeOfRow(keyHashes[rank], starts[rank]));
       }
