@@ -37,7 +37,7 @@ final class BlockWriter {
     int count = to - from;
     out.writeInt(count).writeInt(rows.width());
     lanes.write(cells, rows.weightsAt() + from, count, 0, 0, out);
-int[] plainBits = rows.plainBits();
+    int[] plainBits = rows.plainBits();
     // One bit for each earlier column that may be copied, the nearest lowest.
     int originals = 0;
     for (int column = 0; column < rows.width(); column++) {
@@ -48,7 +48,8 @@ int[] plainBits = rows.plainBits();
       boolean isOriginal = false;
       if (rows.hasCodes(column)) {
         entryCount = recode(rows, at, count);
-        plainBits[column] = lanes.write(codes, 0, count, flags | Lane.OBJECTS, plainBits[column], out);
+        plainBits[column] =
+            lanes.write(codes, 0, count, flags | Lane.OBJECTS, plainBits[column], out);
       } else {
         isOriginal = true;
         for (int back = 1; back <= COPY_REACH && isOriginal; back++) {

@@ -47,7 +47,13 @@ final class ExpiringRows {
       Layout layout = run.info.layout();
       while (position < end) {
         Sources sources =
-            new Sources(layout, Long.MAX_VALUE, times, new Cutoffs(Cutoff.NONE), RunList.of(List.of(run)), List.of());
+            new Sources(
+                layout,
+                Long.MAX_VALUE,
+                times,
+                new Cutoffs(Cutoff.NONE),
+                RunList.of(List.of(run)),
+                List.of());
         long to = sources.stepEnd(position, settings.memtableRows());
         Batch rows = sources.gather(position, to).toBatchByTime();
         position = to;
@@ -93,8 +99,8 @@ final class ExpiringRows {
   }
 
   /**
-   * Does a part of the next pass as the horizon comes near it, so that no step of the horizon has to
-   * read a long run whole.
+   * Does a part of the next pass as the horizon comes near it, so that no step of the horizon has
+   * to read a long run whole.
    */
   void readAhead(long horizon, SegmentSettings settings) {
     TimeRange all = run.info.times();
@@ -116,7 +122,9 @@ final class ExpiringRows {
     if (!isBegun) {
       addPass(start, start, settings);
     }
-    if (!passes.getLast().readTo((long) (Math.min(1, dueShare) * (double) Positions.END), settings)) {
+    if (!passes
+        .getLast()
+        .readTo((long) (Math.min(1, dueShare) * (double) Positions.END), settings)) {
       drop(passes.removeLast());
     }
   }

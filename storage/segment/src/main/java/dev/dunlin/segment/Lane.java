@@ -6,8 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One number for each row of a {@link Block}: the weights, a column's marks, or its values or
- * dictionary codes. They are packed, {@link Repeats run-length encoded}, or a copy of an earlier column's. A few <em>patches</em>
- * may then replace some, so that outliers do not widen all the others.
+ * dictionary codes. They are packed, {@link Repeats run-length encoded}, or a copy of an earlier
+ * column's. A few <em>patches</em> may then replace some, so that outliers do not widen all the
+ * others.
  */
 final class Lane {
   // The flags in a lane's first byte, which are part of the stored format.
@@ -15,7 +16,7 @@ final class Lane {
   static final int MARKED = 2;
   static final int PATCHED = 4;
   static final int COPIED = 8;
-static final int REPEATED = 16;
+  static final int REPEATED = 16;
 
   final boolean hasCodes;
 
@@ -24,7 +25,7 @@ static final int REPEATED = 16;
 
   private final @Nullable PackedLongs packed;
   private final @Nullable Repeats repeats;
-private final @Nullable Lane original;
+  private final @Nullable Lane original;
   private final @Nullable Patches patches;
 
   private record Patches(int count, PackedLongs rows, PackedLongs values) {
@@ -49,7 +50,7 @@ private final @Nullable Lane original;
     hasCodes = (flags & OBJECTS) != 0;
     original = (flags & COPIED) == 0 ? null : earlier[in.readInt()];
     repeats = (flags & REPEATED) == 0 ? null : new Repeats(in, rowCount);
-packed = original == null && repeats == null ? in.viewPacked(rowCount) : null;
+    packed = original == null && repeats == null ? in.viewPacked(rowCount) : null;
     int patchCount = (flags & PATCHED) == 0 ? 0 : in.readInt();
     patches =
         patchCount == 0
@@ -69,9 +70,9 @@ packed = original == null && repeats == null ? in.viewPacked(rowCount) : null;
       return packed.get(row);
     }
     if (repeats != null) {
-return repeats.get(row);
-}
-return original == null || mark(row) != 0 ? 0 : original.get(row);
+      return repeats.get(row);
+    }
+    return original == null || mark(row) != 0 ? 0 : original.get(row);
   }
 
   byte mark(int row) {
@@ -83,8 +84,8 @@ return original == null || mark(row) != 0 ? 0 : original.get(row);
     if (packed != null) {
       packed.copyTo(from, to, into, at);
     } else if (repeats != null) {
-repeats.copyTo(from, to, into, at);
-} else if (original != null) {
+      repeats.copyTo(from, to, into, at);
+    } else if (original != null) {
       original.copyTo(from, to, into, at);
     }
     for (int place = patches == null ? 0 : patches.from(from);

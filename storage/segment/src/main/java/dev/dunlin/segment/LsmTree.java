@@ -452,13 +452,13 @@ public final class LsmTree {
       throw new AssertionError("version %d was read after %d".formatted(version, readableFrom));
     }
     int column = layout.timeColumn();
-List<Run> runs = new ArrayList<>();
+    List<Run> runs = new ArrayList<>();
     List<RecentRows> recents = new ArrayList<>();
     for (Memtable memtable : memtablesByStore.getOrDefault(store, List.of())) {
       memtable.addSources(version, cache, runs, recents);
     }
     Cutoff common = horizon == null ? Cutoff.NONE : horizon.cutoffAt(version);
-Cutoffs cutoffs = new Cutoffs(common);
+    Cutoffs cutoffs = new Cutoffs(common);
     files.addCutoffs(store, cutoffs);
     if (horizon != null) {
       horizon.forEachEnded(
@@ -480,7 +480,7 @@ Cutoffs cutoffs = new Cutoffs(common);
     });
     if (!times.equals(TimeRange.ALL)) {
       saved = saved.overlapping(column, times);
-runs.removeIf(run -> !run.info.timesIn(column).overlaps(times));
+      runs.removeIf(run -> !run.info.timesIn(column).overlaps(times));
       recents.removeIf(recent -> !recent.times(version, column).overlaps(times));
     }
     return new Sources(layout, version, times, cutoffs, new RunList(saved, runs), recents);

@@ -200,7 +200,8 @@ public final class Merge implements RunStream {
     }
     runs.removeIf(run -> run.info.rowCount() == 0 || cutoffs.takeAllOf(run));
 
-    Sources all = new Sources(layout, Long.MAX_VALUE, TimeRange.ALL, cutoffs, RunList.of(runs), List.of());
+    Sources all =
+        new Sources(layout, Long.MAX_VALUE, TimeRange.ALL, cutoffs, RunList.of(runs), List.of());
     Predicate<Run> isCopyable =
         run ->
             hasOwnRows(run, layout)

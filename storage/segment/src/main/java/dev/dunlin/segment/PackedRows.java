@@ -6,7 +6,6 @@ import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.ObjectColumn;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +55,7 @@ final class PackedRows {
     objectWidth = Long.bitCount(columns);
     longWidth = 1 + width - objectWidth;
     int expectedRows = Math.min(3 * earlierRows, BATCH_ROWS_MAX + earlierRows / 2);
-capacity = Math.clamp(expectedRows, BATCHES_MIN * like.size(), ROWS_MAX);
+    capacity = Math.clamp(expectedRows, BATCHES_MIN * like.size(), ROWS_MAX);
     longs = new long[capacity * longWidth];
     objects = objectWidth == 0 ? NO_OBJECTS : new Object[capacity * objectWidth];
   }

@@ -43,7 +43,7 @@ final class PositionSort {
 
   private void distribute(long[] cells, int at, int spareAt, int from, int to) {
     long least = Long.MAX_VALUE;
-long most = Long.MIN_VALUE;
+    long most = Long.MIN_VALUE;
     for (int place = from; place < to; place++) {
       least = Math.min(least, cells[at + place]);
       most = Math.max(most, cells[at + place]);

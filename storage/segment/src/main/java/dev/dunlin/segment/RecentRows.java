@@ -1,6 +1,5 @@
 package dev.dunlin.segment;
 
-import java.util.function.BiFunction;
 import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.IntArrayList;
@@ -10,8 +9,8 @@ import dev.dunlin.core.LongColumn;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -248,8 +247,8 @@ final class RecentRows {
     return extend(
         byRow,
         (chunk, from) -> {
-Batch rows = chunk.slice(from, chunk.end);
-long[] hashes = layout.positions(rows, layout.keyHashes(rows));
+          Batch rows = chunk.slice(from, chunk.end);
+          long[] hashes = layout.positions(rows, layout.keyHashes(rows));
           Arrays.setAll(hashes, row -> Hashing.combine(hashes[row], 0));
           return hashes;
         });

@@ -27,7 +27,7 @@ final class RowBuffer implements AutoCloseable {
   static final int COLUMNS = 3;
 
   private static final int UNMARKED = -1;
-private static final int DECODED_FOR_EACH_PICKED_MAX = 8;
+  private static final int DECODED_FOR_EACH_PICKED_MAX = 8;
 
   /** What a cell counts for in the bound on a block's bytes, besides its text. */
   private static final int CELL_BYTES = 4;
@@ -44,7 +44,7 @@ private static final int DECODED_FOR_EACH_PICKED_MAX = 8;
   private int size;
   private @Nullable CellDictionary dictionary;
   private int[] blockCodes = {};
-private int[] plainBits = {};
+  private int[] plainBits = {};
 
   /** The arrays say of each column whether it has objects, and whether it may have marks. */
   RowBuffer(int capacity, boolean[] hasCodes, boolean[] hasMarks) {

@@ -89,8 +89,8 @@ public final class RowSet {
     Cutoff before = cutoffAt(epoch - 1);
     Cutoff now = cutoffAt(epoch);
     if (!before.isNone()) {
-tree.readAheadOf(store, before);
-}
+      tree.readAheadOf(store, before);
+    }
 
     // Its time column may have changed since.
     RowSet then = new RowSet(tree, store, layout.withTime(now.column()), keepsVersions, horizon);

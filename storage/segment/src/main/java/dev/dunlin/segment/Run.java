@@ -1,8 +1,8 @@
 package dev.dunlin.segment;
 
-import java.util.Objects;
 import com.carrotsearch.hppc.LongArrayList;
 import dev.dunlin.core.Hashing;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +31,7 @@ final class Run {
   private final long offset;
   private final @Nullable LongPredicate shardHolds;
   private final PageCache cache;
-private final boolean filtersRows;
+  private final boolean filtersRows;
 
   /** Where the cost of turning to it is noted, unless it is in no segment. */
   private final @Nullable Directory directory;
@@ -47,7 +47,9 @@ private final boolean filtersRows;
   /** In place of all those, if it is one block. */
   private long @Nullable [] filterOfOnlyBlock;
 
-  /** That one or the only page's, while it has it. Most lookups need nothing else of a short run. */
+  /**
+   * That one or the only page's, while it has it. Most lookups need nothing else of a short run.
+   */
   private long @Nullable [] onlyFilter;
 
   /** Visits are passed on to the directory only once they add up to a read. */
@@ -68,7 +70,7 @@ private final boolean filtersRows;
   Run(EncodedRun run, PageCache cache) {
     this.cache = cache;
     info = run.info();
-filtersRows = info.layout().lookups() == Layout.Lookups.ROWS;
+    filtersRows = info.layout().lookups() == Layout.Lookups.ROWS;
     source = ByteSource.of(run.bytes().array());
     offset = 0;
     shardHolds = null;
@@ -80,7 +82,7 @@ filtersRows = info.layout().lookups() == Layout.Lookups.ROWS;
   Run(Segment segment, int place, RunInfo info, LongPredicate shardHolds, PageCache cache) {
     this.place = place;
     this.info = info;
-filtersRows = info.layout().lookups() == Layout.Lookups.ROWS;
+    filtersRows = info.layout().lookups() == Layout.Lookups.ROWS;
     this.cache = cache;
     this.shardHolds = segment.isMixed() ? shardHolds : null;
     source = segment.bytes();
@@ -327,7 +329,7 @@ filtersRows = info.layout().lookups() == Layout.Lookups.ROWS;
 
   /** Lets go of a page, if it still has it. */
   void evict(int number) {
-onlyFilter = null;
+    onlyFilter = null;
     if (filterOfOnlyBlock != null) {
       cache.evicted(this, bytesOfOnlyBlock(filterOfOnlyBlock));
       filterOfOnlyBlock = null;

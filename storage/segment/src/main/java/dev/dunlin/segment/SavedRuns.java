@@ -1,6 +1,5 @@
 package dev.dunlin.segment;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +86,8 @@ final class SavedRuns {
   long estimatedWeight(Cutoff cutoff) {
     long weight = 0;
     for (int place = 0; place < runs.length; place++) {
-      weight += cutoff.estimateLeft(numbers[NUMBERS * place + WEIGHT], timesIn(place, cutoff.column()));
+      weight +=
+          cutoff.estimateLeft(numbers[NUMBERS * place + WEIGHT], timesIn(place, cutoff.column()));
     }
     return weight;
   }

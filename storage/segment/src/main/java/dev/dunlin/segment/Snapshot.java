@@ -10,7 +10,6 @@ import dev.dunlin.core.LongColumn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 
 /**
@@ -147,7 +146,7 @@ public final class Snapshot {
   /** The mean length of the rows that are in files, or 0 if there are none. */
   public long meanRowBytes() {
     RunList runs = sources().runs();
-return runs.length() / Math.max(1, runs.rowCount());
+    return runs.length() / Math.max(1, runs.rowCount());
   }
 
   /** About the sum of all weights. It counts a split's other half, until merges. */
@@ -160,7 +159,6 @@ return runs.length() / Math.max(1, runs.rowCount());
     }
     return weight;
   }
-
 
   /** Bounds of the rows' times, which may be loose. {@link TimeRange#NONE} if there are no rows. */
   public TimeRange times() {
@@ -175,7 +173,6 @@ return runs.length() / Math.max(1, runs.rowCount());
     }
     return all;
   }
-
 
   /** A key that has the time, such as a window's, rules out the runs of other times. */
   private Snapshot withinTimesOf(List<Column> keys) {

@@ -1,7 +1,7 @@
 package dev.dunlin.segment;
 
-import java.util.ArrayList;
 import dev.dunlin.core.Arc;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -18,10 +18,9 @@ record Sources(
 
   /** The same with only some of the runs. */
   Sources only(Predicate<Run> test) {
-List<Run> kept = new ArrayList<>(runs);
-kept.removeIf(test.negate());
-    return new Sources(
-        layout, version, times, cutoffs, RunList.of(kept), recents);
+    List<Run> kept = new ArrayList<>(runs);
+    kept.removeIf(test.negate());
+    return new Sources(layout, version, times, cutoffs, RunList.of(kept), recents);
   }
 
   /** The same for other times. */
@@ -33,7 +32,7 @@ kept.removeIf(test.negate());
   /** Where a step of a scan is to end, so that it takes about this many rows. */
   long stepEnd(long from, int stepRows) {
     long rowCount = runs.rowCount();
-long length = runs.length();
+    long length = runs.length();
     long recentRows = 0;
     for (RecentRows recent : recents) {
       recentRows += recent.rowCount(version);

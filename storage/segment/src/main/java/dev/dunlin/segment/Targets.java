@@ -121,7 +121,7 @@ final class Targets {
 
   /** What to ask the filters of a run that may or may not tell whole rows apart. */
   long[] probes(boolean filtersRows) {
-if (areRows && filtersRows) {
+    if (areRows && filtersRows) {
       if (rowProbes == null) {
         rowProbes = probes(rank -> BloomFilter.probeOfRow(keyHashes[rank], starts[rank]));
       }

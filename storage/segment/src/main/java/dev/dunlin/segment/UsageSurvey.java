@@ -3,7 +3,6 @@ package dev.dunlin.segment;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.LongPredicate;
 
 /**
@@ -33,11 +32,11 @@ final class UsageSurvey {
 
   private final SegmentManifest manifest;
   private final LongPredicate isLive;
-private final boolean isThorough;
+  private final boolean isThorough;
   private final LongObjectHashMap<StoreState> states = new LongObjectHashMap<>();
 
   private UsageSurvey(SegmentManifest manifest, LongPredicate isLive, boolean isThorough) {
-this.isThorough = isThorough;
+    this.isThorough = isThorough;
     this.manifest = manifest;
     this.isLive = isLive;
   }
@@ -47,8 +46,7 @@ this.isThorough = isThorough;
    *
    * @param isThorough whether to look at every run, and to count all that a merge could drop by now
    */
-  static List<SegmentUsage> of(
-      SegmentManifest manifest, LongPredicate isLive, boolean isThorough) {
+  static List<SegmentUsage> of(SegmentManifest manifest, LongPredicate isLive, boolean isThorough) {
     UsageSurvey survey = new UsageSurvey(manifest, isLive, isThorough);
     List<SegmentUsage> usages = new ArrayList<>();
     for (int place = manifest.segments().size() - 1; place >= 0; place--) {
@@ -61,7 +59,7 @@ this.isThorough = isThorough;
     Segment segment = manifest.segments().get(segmentPlace);
     Directory runs = segment.directory();
     StoreSample sample = isThorough ? StoreSample.all(runs) : runs.sample();
-double deadBytes = 0;
+    double deadBytes = 0;
     double expiringBytes = 0;
     double expiredBytes = 0;
     double retractionBytes = runs.retractionBytes();
@@ -70,8 +68,8 @@ double deadBytes = 0;
       long store = runs.store(member.from());
       StoreState state = stateOf(store, segmentPlace);
       double storeDeadBytes = 0;
-long crossedBytes = 0;
-for (int place = member.to() - 1; place >= member.from(); place--) {
+      long crossedBytes = 0;
+      for (int place = member.to() - 1; place >= member.from(); place--) {
         Cutoff cutoff = state.cutoff;
         if (runs.discardedBefore(place) > cutoff.time()
             && (cutoff.isNone() || cutoff.column() == runs.timeColumn(place))) {
@@ -87,7 +85,7 @@ for (int place = member.to() - 1; place >= member.from(); place--) {
           retractionBytes -= member.scale() * runs.retractionBytes(place);
         } else if (!cutoff.isNone()) {
           expiringBytes += length;
-crossedBytes += expiredShare > 0 ? ownLength : 0;
+          crossedBytes += expiredShare > 0 ? ownLength : 0;
           expiredBytes += runs.hidesExpiry(ownLength) ? 0 : expiredShare * length;
           // It is from before the retention. Only a merge can tell which of its rows have expired.
           lacksBounds |=
@@ -98,7 +96,9 @@ crossedBytes += expiredShare > 0 ? ownLength : 0;
       }
 
       // While the horizon crosses a store's runs, the rest of them will follow soon.
-      if (!isThorough && crossedBytes * CROSSED_PART_MIN > runs.offset(member.to()) - runs.offset(member.from())) {
+      if (!isThorough
+          && crossedBytes * CROSSED_PART_MIN
+              > runs.offset(member.to()) - runs.offset(member.from())) {
         expiringBytes += storeDeadBytes;
         expiredBytes += storeDeadBytes;
       } else {

@@ -17,7 +17,7 @@ final class Workspace {
 
   final PositionSort sort = new PositionSort();
   private long[] cells = {};
-private long[] blockCells = {};
+  private long[] blockCells = {};
   private BlockWriter blocks = new BlockWriter(0);
 
   private Workspace() {}
