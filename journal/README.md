@@ -214,6 +214,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [hour-six-benchmark](hour-six-benchmark.md) | A benchmark of the steady state under retention | |
 | [a-writer-for-each-node](a-writer-for-each-node.md) | A benchmark in which every node takes input | |
 | [a-writer-for-each-node-on-real-machines](a-writer-for-each-node-on-real-machines.md) | That benchmark on separate machines | |
+| [fewer-owners](fewer-owners.md) | A third of the nodes own shards, and the others serve clients through them | |
 | [write-route](write-route.md) | Small writes share one round and one log record for each epoch | |
 
 ## Testing
