@@ -323,6 +323,9 @@ class UsersTest {
     }
     assertThat(count).isEqualTo(19_999);
 
+    // A version with no changes is passed on, but its progress row is still owed at the error.
+    Thread.sleep(300);
+    var _ = rows(admin, "SELECT id FROM revised WHERE id = 1");
     run(admin, "INSERT INTO revised VALUES (30000, 'six', 19000)");
     assertEndsWithNoRow(ann);
     run(ann, subscribe);

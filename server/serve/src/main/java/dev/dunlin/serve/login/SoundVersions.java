@@ -60,6 +60,9 @@ public final class SoundVersions implements Subscription {
   private @Nullable Changes last;
   private volatile boolean isClosed;
 
+  /** Why it has closed its source, which would give a later call only that it is closed. */
+  private volatile @Nullable RuntimeException ended;
+
   SoundVersions(Subscription source, Database database, Relation.View view, boolean hasSnapshot) {
     this.source = source;
     this.database = database;
@@ -75,6 +78,10 @@ public final class SoundVersions implements Subscription {
 
   @Override
   public CompletableFuture<Changes> next() {
+    RuntimeException why = ended;
+    if (why != null) {
+      return CompletableFuture.failedFuture(why);
+    }
     if (last != null) {
       return CompletableFuture.supplyAsync(this::takeHeld, Thread::startVirtualThread);
     }
@@ -124,6 +131,7 @@ public final class SoundVersions implements Subscription {
       last = part;
       return takeHeld();
     } catch (RuntimeException failure) {
+      ended = failure;
       close();
       throw failure;
     }
