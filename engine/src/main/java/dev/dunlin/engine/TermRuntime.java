@@ -137,6 +137,7 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
             gateway.writers(),
             localShards,
             eventLoop,
+            steps,
             this);
     epochs =
         new Epochs(
@@ -453,9 +454,9 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
     }
     long due = epochs.advance();
     if (epochs.hasCaughtUp()) {
-      // Once its writes are sent, its close waits only for other nodes.
-      steps.advance(
-          finished(), Math.max(epochs.versionWithAllSaved(), epochs.writeRoute().sentEpoch() + 1));
+      // Once its guests are asked or its writes sent, its close waits only for other nodes.
+      long closing = Math.max(host.askedEpoch(), epochs.writeRoute().sentEpoch());
+      steps.advance(finished(), Math.max(epochs.versionWithAllSaved(), closing + 1));
     }
     requests.advance();
     boolean isLive = false;

@@ -27,6 +27,13 @@ public record Holdings(int owned, int kept, int copying, int unsecured) {
     return all;
   }
 
+  public static Holdings of(Roster roster, NodeId node) {
+    return roster.shards().stream()
+        .filter(shard -> shard.group().contains(node) || shard.formers().contains(node))
+        .map(shard -> inOne(shard, node))
+        .reduce(NONE, Holdings::plus);
+  }
+
   private static Holdings inOne(Shard shard, NodeId node) {
     int place = shard.group().indexOf(node);
     return new Holdings(

@@ -19,6 +19,7 @@ import dev.dunlin.engine.message.Routes;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.resident.LocalShards;
 import dev.dunlin.engine.rules.CatalogHistory;
+import dev.dunlin.engine.waits.StepTimer;
 import dev.dunlin.plan.Catalog;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -44,6 +45,7 @@ public final class Host implements Gateways {
   private final CatalogHistory catalogHistory;
   private final Loop eventLoop;
   private final Cluster cluster;
+  private final StepTimer steps;
 
   private long dueEpoch;
   private long askedEpoch;
@@ -57,6 +59,7 @@ public final class Host implements Gateways {
       WriteRoute.Writers ownWriters,
       LocalShards localShards,
       Loop eventLoop,
+      StepTimer steps,
       Cluster cluster) {
     guests =
         guestNodes.stream()
@@ -67,6 +70,7 @@ public final class Host implements Gateways {
     this.localShards = localShards;
     this.eventLoop = eventLoop;
     this.cluster = cluster;
+    this.steps = steps;
     catalogHistory = localShards.catalogHistory();
   }
 
@@ -108,6 +112,7 @@ public final class Host implements Gateways {
       case ToHost.Ready ready -> {
         guest.ready = ready;
         guest.readyEpoch = guest.askedEpoch;
+        steps.guestAgreed(guest.node, guest.readyEpoch);
       }
       case ToHost.WantVersion(long version) -> cluster.want(version);
       case ToHost.WantSafeCut(long epochMin) -> cluster.wantSafeCut(epochMin);

@@ -37,6 +37,7 @@ public final class StepTimer {
   private static final class Epoch {
     long closingSinceMillis = NEVER;
     long heardAtAwakeMillis = NEVER;
+    long closedAtAwakeMillis = NEVER;
     long lastEventAwakeMillis = NEVER;
     long pauseMillis;
     long workMillis;
@@ -109,6 +110,14 @@ public final class StepTimer {
     }
   }
 
+  /** A guest has agreed to close an epoch, which this node counts as closed since it asked. */
+  public void guestAgreed(NodeId guest, long epoch) {
+    Epoch timed = unfinished.get(epoch);
+    if (timed != null && timed.closedAtAwakeMillis != NEVER) {
+      note(epoch, guest, Step.CLOSE, awakeMillis.getAsLong() - timed.closedAtAwakeMillis);
+    }
+  }
+
   /** A node's exchange message came this long after all others of its first hop. */
   public void cameLast(NodeId sender, int route, long epoch, long millis) {
     note(epoch, new Wait(sender, Step.EXCHANGE, WaitReport.route(route), millis));
@@ -174,6 +183,7 @@ public final class StepTimer {
       currentSinceAwakeMillis = now;
     }
     for (; open < nowOpen; open++) {
+      closing(open).closedAtAwakeMillis = now;
       long heardAt = closing(open).heardAtAwakeMillis;
       if (heardAt != NEVER) {
         note(open, self, Step.CLOSE, now - Math.max(heardAt, currentSinceAwakeMillis));

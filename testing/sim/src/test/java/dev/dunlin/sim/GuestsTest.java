@@ -110,6 +110,21 @@ class GuestsTest {
   }
 
   @Test
+  void aGuestThatHoldsAnEpochUpIsNamedAndItsHostIsNot() {
+    Machine writer = owners.getFirst();
+    var _ = putFor(writer, SECOND);
+    spare.process().orElseThrow().pause();
+    var _ = putFor(writer, SECOND / 3);
+    spare.process().orElseThrow().resume();
+    var _ = putFor(writer, 3 * SECOND);
+
+    assertThat(on(writer).versionWaits().recent())
+        .filteredOn(version -> version.longest().millis() > 200)
+        .extracting(version -> version.longest().node())
+        .containsOnly(on(spare).status().node());
+  }
+
+  @Test
   void theStandbyTakesOverAndTheOwnerReturnsAsAGuest() {
     Shard shard = roster.shards().getFirst();
     Machine victim = owners.getFirst();

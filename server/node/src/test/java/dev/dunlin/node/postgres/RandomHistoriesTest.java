@@ -29,6 +29,13 @@ class RandomHistoriesTest {
     }
   }
 
+  @Test
+  void onSixNodesOfWhichTwoOwnAShard() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder, 6, new Layout(1, 3, 3, false))) {
+      check(cluster, 100, 3);
+    }
+  }
+
   private static void check(TestCluster cluster, long firstSeed, int count) throws Exception {
     RandomCases cases = new RandomCases(List.of(cluster));
     cases.run(firstSeed, count, HISTORIES_AT_ONCE);

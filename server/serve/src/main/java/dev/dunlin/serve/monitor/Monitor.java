@@ -164,9 +164,7 @@ public final class Monitor {
         "The shards on this node",
         () -> {
           NodeStatus status = database.status();
-          return Optional.ofNullable(Holdings.of(status.roster()).get(status.node()))
-              .map(count)
-              .orElse(0);
+          return count.apply(Holdings.of(status.roster(), status.node()));
         },
         "role",
         role);
