@@ -60,12 +60,14 @@ public final class FaultCarrier {
             && key.isPresent()
             && !carried.faults().isEmpty()
             && !holdsInDoubt(rel, key.get());
-    if (carried.rel().types().size() == width && !merges) {
+    int shown = width - sortColumnCount;
+    List<Expr> unseen = carried.risky(carried.columns().subList(shown, width));
+    if (carried.rel().types().size() == width && !merges && unseen.isEmpty()) {
       return carried.rel();
     }
     BitSet spared = new BitSet();
     key.orElse(List.of()).forEach(spared::set);
-    int shown = width - sortColumnCount;
+
     BitSet groupKeys = carried.groupKeys().get(0, shown);
     if (spared.cardinality() == shown) {
       spared.clear();
@@ -84,7 +86,7 @@ public final class FaultCarrier {
     }
     List<Expr> columns = new ArrayList<>(all.subList(0, width));
     for (int at = spared.nextClearBit(0); at < width; at = spared.nextClearBit(at + 1)) {
-      columns.set(at, ErrorExprs.unless(all.get(at), doubts));
+      columns.set(at, ErrorExprs.unless(all.get(at), Lists.concat(doubts, unseen)));
     }
     return new Rel.Project(rows, columns);
   }

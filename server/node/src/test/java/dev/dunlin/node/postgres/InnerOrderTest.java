@@ -16,6 +16,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The order of a view, a WITH query or a subquery decides what it does in PostgreSQL. */
 class InnerOrderTest {
@@ -189,6 +191,24 @@ class InnerOrderTest {
         ours,
         "CREATE MATERIALIZED VIEW f AS SELECT id FROM p WHERE 1 / (id - 2) < 9 ORDER BY amount");
     assertThat(stateOf(ours, "SELECT count(*) FROM f")).isEqualTo("22012");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM s ORDER BY 6 / n",
+        "SELECT 1 AS one FROM (SELECT * FROM shares WHERE share > 0 ORDER BY share) t"
+      })
+  void anErrorInASortColumnShowsToSubscribers(String query) throws Exception {
+    run(ours, "DROP TABLE IF EXISTS s CASCADE");
+    run(ours, "CREATE TABLE s (id INT PRIMARY KEY, n INT)");
+    run(ours, "CREATE MATERIALIZED VIEW shares AS SELECT 6 / n AS share FROM s");
+    run(ours, "CREATE MATERIALIZED VIEW sorted AS " + query);
+    try (Follower follower = new Follower(CLUSTER.connect(1), "sorted")) {
+      long version = SqlCluster.number(ours, "INSERT INTO s VALUES (1, 0) RETURNING _version");
+      assertThat(stateOf(ours, "TABLE sorted")).isEqualTo("22012");
+      assertThat(follower.through(version).toString()).startsWith("[[error");
+    }
   }
 
   private static void both(String sql) throws SQLException {
