@@ -50,6 +50,22 @@
               <tarLongFileMode>posix</tarLongFileMode>
             </configuration>
           </execution>
+          <execution>
+            <id>node</id>
+            <phase>package</phase>
+            <goals>
+              <goal>single</goal>
+            </goals>
+            <configuration>
+              <descriptors>
+                <descriptor>src/assembly/node.xml</descriptor>
+              </descriptors>
+              <finalName>dunlin-node-${project.version}</finalName>
+              <appendAssemblyId>false</appendAssemblyId>
+              <attach>false</attach>
+              <tarLongFileMode>posix</tarLongFileMode>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
       <plugin>

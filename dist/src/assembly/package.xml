@@ -3,53 +3,17 @@
   <formats>
     <format>tar.gz</format>
   </formats>
-  <files>
-    <file>
-      <source>src/bin/dunlin</source>
-      <outputDirectory>bin</outputDirectory>
-      <fileMode>0755</fileMode>
-    </file>
-    <file>
-      <source>src/launch.sh</source>
-      <outputDirectory>lib</outputDirectory>
-    </file>
-    <file>
-      <source>../server/cli/src/main/resources/dev/dunlin/cli/node-jvm.options</source>
-      <outputDirectory>lib</outputDirectory>
-    </file>
-  </files>
-  <fileSets>
-    <fileSet>
-      <directory>..</directory>
-      <outputDirectory>.</outputDirectory>
-      <includes>
-        <include>README.md</include>
-        <include>CHANGELOG.md</include>
-        <include>docs/**</include>
-        <include>journal/**</include>
-        <include>examples/**</include>
-      </includes>
-      <excludes>
-        <exclude>examples/pom.xml</exclude>
-        <exclude>examples/target/**</exclude>
-      </excludes>
-    </fileSet>
-  </fileSets>
+  <baseDirectory>dunlin-${project.version}</baseDirectory>
+  <componentDescriptors>
+    <componentDescriptor>common.xml</componentDescriptor>
+  </componentDescriptors>
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
-      <outputFileNameMapping>dunlin.jar</outputFileNameMapping>
       <includes>
-        <include>dev.dunlin:dunlin-cli</include>
+        <include>org.duckdb:duckdb_jdbc</include>
       </includes>
-    </dependencySet>
-    <dependencySet>
-      <outputDirectory>lib</outputDirectory>
-      <useProjectArtifact>false</useProjectArtifact>
-      <excludes>
-        <exclude>dev.dunlin:dunlin-cli</exclude>
-      </excludes>
     </dependencySet>
   </dependencySets>
 </assembly>

@@ -118,6 +118,18 @@ public record Bench(
     }
   }
 
+  /** Only sends the load and the single statements. It checks nothing, so it needs no DuckDB. */
+  public static void rehearse(
+      Workload workload, Trial trial, List<String> contacts, Path scratch, Consumer<String> log)
+      throws IOException, InterruptedException {
+    try (Testbed testbed = new Testbed(contacts, workload, Rig.DEFAULT, scratch, log)) {
+      testbed.prepare();
+      Probes singles = testbed.startProbes(trial.warmUp());
+      var _ = testbed.run(trial);
+      var _ = singles.finish();
+    }
+  }
+
   /** New processes are slow until their code is compiled, and the full rate would bury them. */
   private void ramp(Testbed testbed, Duration length, Consumer<String> log)
       throws InterruptedException {

@@ -16,8 +16,12 @@ record Unpacked(Path home) {
   static final Path JDK = Path.of(System.getProperty("java.home"));
 
   static Unpacked in(Path parent) throws Exception {
+    return in(parent, "dunlin");
+  }
+
+  static Unpacked in(Path parent, String name) throws Exception {
     Path folder = Files.createDirectory(parent.resolve("a folder's name"));
-    Path archive = Path.of("target", "dunlin-" + VERSION + ".tar.gz").toAbsolutePath();
+    Path archive = Path.of("target", name + "-" + VERSION + ".tar.gz").toAbsolutePath();
     new Unpacked(folder).run("tar", "-xzf", archive);
     return new Unpacked(folder.resolve("dunlin-" + VERSION));
   }

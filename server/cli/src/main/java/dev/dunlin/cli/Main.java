@@ -72,6 +72,7 @@ public final class Main {
     return new CommandLine(new Main())
         .setExpandAtFiles(false)
         .registerConverter(Address.class, Main::address)
+        .setExecutionStrategy(new FullPackage())
         .setExecutionExceptionHandler(Main::report);
   }
 

@@ -1,8 +1,6 @@
 package dev.dunlin.cli;
 
 import dev.dunlin.bench.Bench;
-import dev.dunlin.bench.faults.FaultSource;
-import dev.dunlin.bench.load.Rig;
 import dev.dunlin.bench.load.Trial;
 import dev.dunlin.bench.support.BenchException;
 import dev.dunlin.bench.tollgate.QuerySet;
@@ -112,17 +110,8 @@ final class Rehearsal {
   private void runBenchmark() throws IOException, InterruptedException {
     Workload workload =
         new Workload(QuerySet.named("full").first(VIEWS), Scenario.STEADY, SCALE, 1);
-    var _ =
-        new Bench(workload, LOAD, false, true, Optional.empty())
-            .run(
-                addresses.stream().map(Address::toString).toList(),
-                Rig.DEFAULT,
-                Optional.empty(),
-                FaultSource.NONE,
-                Integer.MAX_VALUE,
-                () -> 0,
-                folder,
-                Rehearsal::log);
+    Bench.rehearse(
+        workload, LOAD, addresses.stream().map(Address::toString).toList(), folder, Rehearsal::log);
   }
 
   /** Founders wait for each other, so each starts on a thread of its own. */
