@@ -11,10 +11,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import dev.dunlin.segment.LookupCosts;
+import com.carrotsearch.hppc.IntLongHashMap;
 
 /**
  * Chooses what a shard's operators evict, and lets them grow again once there is room. Past windows
- * go first. Then the operators give way that have lately had the fewest rows for each byte.
+ * go first. The operators give way whose lookups have lately cost the least for each byte that they
+ * hold, so memory goes to where it spares reads. See journal/returns-and-overload.md.
  */
 final class CacheEvictor {
   /** A prefilter that has lost its cache reads the tree for every later row of its window. */
@@ -28,21 +32,18 @@ final class CacheEvictor {
   /** For each operator that has lost rows which it uses, the size of its caches before that. */
   private final Map<Integer, Long> formerBytes = new TreeMap<>();
 
-  CacheEvictor(IntObjectHashMap<Running> operators) {
+  private final Supplier<LookupCosts> lookupCosts;
+
+  private record Ranked(Running operator, double worthPerByte) {}
+
+  CacheEvictor(IntObjectHashMap<Running> operators, Supplier<LookupCosts> lookupCosts) {
+    this.lookupCosts = lookupCosts;
     this.operators = operators;
   }
 
   /** As {@link ShardFlow#shrink}. */
   Eviction free(long neededBytes, long wantedBytes) {
-    List<Running> holding = new ArrayList<>();
-    for (ObjectCursor<Running> each : operators.values()) {
-      if (each.value.bytes > 0) {
-        holding.add(each.value);
-      }
-    }
-    holding.sort(
-        Comparator.<Running>comparingDouble(CacheEvictor::worthPerByte)
-            .thenComparingInt(each -> each.number));
+    List<Running> holding = leastWorthFirst();
     holding.forEach(each -> each.rowCountBefore += (each.rowCount - each.rowCountBefore) / 2);
     long freed = freePast(holding, wantedBytes);
     if (freed >= neededBytes) {
@@ -77,6 +78,27 @@ final class CacheEvictor {
     }
   }
 
+  private List<Running> leastWorthFirst() {
+    IntLongHashMap costs = new IntLongHashMap();
+    lookupCosts
+        .get()
+        .forEach((store, cost) -> {
+          if (StoreNumbers.isOfOperator(store)) {
+            costs.addTo(StoreNumbers.operatorOf(store), cost);
+          }
+        });
+    List<Ranked> holding = new ArrayList<>();
+    for (ObjectCursor<Running> each : operators.values()) {
+      if (each.value.bytes > 0) {
+        holding.add(new Ranked(each.value, worthPerByte(each.value, costs.get(each.value.number))));
+      }
+    }
+    holding.sort(
+        Comparator.comparingDouble(Ranked::worthPerByte)
+            .thenComparingInt(each -> each.operator().number));
+    return holding.stream().map(Ranked::operator).toList();
+  }
+
   private static long freePast(List<Running> holding, long wantedBytes) {
     long freed = 0;
     long freedBefore = -1;
@@ -96,11 +118,11 @@ final class CacheEvictor {
     return before - operator.bytes;
   }
 
-  private static double worthPerByte(Running operator) {
+  private static double worthPerByte(Running operator, long lookupCost) {
     boolean isPrefilter =
         operator.operatorInstance instanceof StatefulInstance stateful
             && stateful.state instanceof PrefilterState;
     long rows = 1 + operator.rowCount - operator.rowCountBefore;
-    return (double) (rows * (isPrefilter ? PREFILTER_WORTH : 1)) / (double) operator.bytes;
+    return (double) (lookupCost + rows * (isPrefilter ? PREFILTER_WORTH : 1)) / (double) operator.bytes;
   }
 }

@@ -32,7 +32,7 @@ final class ShardOperators {
   ShardOperators(ShardFlow.Shard shard) {
     this.shard = shard;
     deferredInput = new DeferredInput(operators, shard::state);
-    evictor = new CacheEvictor(operators);
+    evictor = new CacheEvictor(operators, () -> shard.state().lookupCosts());
   }
 
   /** The plan that the shard has last switched to. */
