@@ -62,6 +62,7 @@ final class WriteAdmission {
   private final NavigableMap<Long, Saved> byPosition = new TreeMap<>();
   private final Map<PendingWrite, Held> held = new HashMap<>();
   private final Map<RelationId, Long> rowsByTable = new HashMap<>();
+  private final OverloadGrace overloadGrace = new OverloadGrace();
   private long rowsMax = ROWS_AT_START;
   private long rows;
   private @Nullable Catalog catalog;
@@ -86,8 +87,11 @@ final class WriteAdmission {
   }
 
   boolean hasRoom(double bytesCausedByRow) {
-    return rows < rowsMax + backlogRowsMax
-        && bytes < bytesMax
+    if (rows >= rowsMax + backlogRowsMax) {
+      overloadGrace.noteWaitingWrite();
+      return false;
+    }
+    return bytes < bytesMax
         && (rows < ROWS_MIN || (double) rows * bytesCausedByRow < (double) causedBytesMax);
   }
 
@@ -172,6 +176,7 @@ final class WriteAdmission {
     long total = rowsByTable.merge(table, (long) count, Long::sum);
     if (total >= ROWS_MIN && total - count < ROWS_MIN) {
       rowsMax = Math.min(rowsMax, Math.max(ROWS_AT_START, causedBytesMax / UNKNOWN_ROW_BYTES));
+      overloadGrace.forgetRate();
     }
   }
 
@@ -211,8 +216,9 @@ final class WriteAdmission {
     while (!byPosition.isEmpty() && byPosition.firstKey() <= version) {
       Saved done = byPosition.pollFirstEntry().getValue();
       if (done.admittedAtMillis() > disregardedUntilMillis) {
-        learn(done, nowMillis - done.admittedAtMillis() - graceMillis, nowMillis);
+        learn(done, nowMillis - done.admittedAtMillis() - graceMillis - overloadGrace.millis(), nowMillis);
       }
+      overloadGrace.finished(done.rows(), nowMillis);
       hasSeenResults = true;
       rows -= done.rows();
       bytes -= done.bytes();

@@ -59,6 +59,10 @@ public final class CacheBudget {
     private volatile long heldBytes;
     private long keptBytes;
     private long heldAfterEviction;
+
+    /** A search for past windows asks every operator, so one in vain is not soon repeated. */
+    private boolean hadFewPastWindows;
+
     private volatile Optional<Eviction.Pinned> pinned = Optional.empty();
 
     private Account(LsmTree state, ShardFlow flow) {
@@ -113,7 +117,8 @@ public final class CacheBudget {
       long stepBytes = shareBytes / SPARE_PART;
       long spareBytes = roomBytes() - bytesMax.getAsLong() / SPARE_PART;
       heldAfterEviction = Math.min(heldAfterEviction, heldBytes);
-      if (excessBytes <= 0 && (spareBytes >= 0 || heldBytes - heldAfterEviction < stepBytes / 4)) {
+      long growthBytesMin = hadFewPastWindows ? stepBytes : stepBytes / 4;
+      if (excessBytes <= 0 && (spareBytes >= 0 || heldBytes - heldAfterEviction < growthBytesMin)) {
         if (spareBytes > 0) {
           flow.regrow(spareBytes / partCount * RUNNING_PARTS);
         }
@@ -125,6 +130,7 @@ public final class CacheBudget {
               excessBytes > 0 ? excessBytes : Long.MIN_VALUE, Math.max(0, excessBytes) + stepBytes);
       hold(heldBytes - eviction.freedBytes());
       heldAfterEviction = heldBytes;
+      hadFewPastWindows = excessBytes > 0 || eviction.freedBytes() < stepBytes / 4;
       return eviction;
     }
 

@@ -38,6 +38,35 @@ class WriteAdmissionTest {
     assertThat(round(10, false)).isLessThan(40);
   }
 
+  /** Results take 50 ms for each piece, and 900 ms for the epochs' fixed cost. */
+  @Test
+  void slowEpochsDoNotKeepItBelowItsFormerRate() {
+    int formerPiecesPerSecond = 8;
+    for (int second = 0; second < 60; second++) {
+      version++;
+      for (int piece = 0; piece < formerPiecesPerSecond; piece++) {
+        writeAdmission.take(PIECE);
+        writeAdmission.saved(PIECE, version, nowMillis + 700);
+      }
+      nowMillis += 1_000;
+      writeAdmission.finished(version, nowMillis, 0);
+    }
+
+    double piecesPerSecond = 0;
+    for (int round = 0; round < 20; round++) {
+      int count = 0;
+      for (version++; writeAdmission.hasRoom(0); count++) {
+        writeAdmission.take(PIECE);
+        writeAdmission.saved(PIECE, version, nowMillis);
+      }
+      long waitMillis = 900 + 50L * count;
+      writeAdmission.finished(version, nowMillis + waitMillis, 0);
+      nowMillis += waitMillis + 1;
+      piecesPerSecond = 1000.0 * count / (double) waitMillis;
+    }
+    assertThat(piecesPerSecond).isGreaterThan(formerPiecesPerSecond);
+  }
+
   @Test
   void outagesTeachNothing() {
     int atFirst = round(LATE_MILLIS, true);
