@@ -1,8 +1,10 @@
 package dev.dunlin.dataflow;
 
+import com.carrotsearch.hppc.IntLongHashMap;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import com.carrotsearch.hppc.cursors.ObjectCursor;
 import dev.dunlin.dataflow.prefilter.PrefilterState;
+import dev.dunlin.segment.LookupCosts;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -12,8 +14,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import dev.dunlin.segment.LookupCosts;
-import com.carrotsearch.hppc.IntLongHashMap;
 
 /**
  * Chooses what a shard's operators evict, and lets them grow again once there is room. Past windows
@@ -123,6 +123,7 @@ final class CacheEvictor {
         operator.operatorInstance instanceof StatefulInstance stateful
             && stateful.state instanceof PrefilterState;
     long rows = 1 + operator.rowCount - operator.rowCountBefore;
-    return (double) (lookupCost + rows * (isPrefilter ? PREFILTER_WORTH : 1)) / (double) operator.bytes;
+    return (double) (lookupCost + rows * (isPrefilter ? PREFILTER_WORTH : 1))
+        / (double) operator.bytes;
   }
 }

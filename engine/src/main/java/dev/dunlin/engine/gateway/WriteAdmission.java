@@ -216,7 +216,10 @@ final class WriteAdmission {
     while (!byPosition.isEmpty() && byPosition.firstKey() <= version) {
       Saved done = byPosition.pollFirstEntry().getValue();
       if (done.admittedAtMillis() > disregardedUntilMillis) {
-        learn(done, nowMillis - done.admittedAtMillis() - graceMillis - overloadGrace.millis(), nowMillis);
+        learn(
+            done,
+            nowMillis - done.admittedAtMillis() - graceMillis - overloadGrace.millis(),
+            nowMillis);
       }
       overloadGrace.finished(done.rows(), nowMillis);
       hasSeenResults = true;

@@ -36,7 +36,9 @@ final class HeapWatch implements AutoCloseable {
   /** For each pause. From their least, the caches are back at their most in ten minutes. */
   private static final double CACHE_SHARE_REGAINED = 0.0001;
 
-  /** The same, in 12 s, while the heap is roomy even with its garbage. The shortage is over then. */
+  /**
+   * The same, in 12 s, while the heap is roomy even with its garbage. The shortage is over then.
+   */
   private static final double CACHE_SHARE_REGAINED_IF_ROOMY = 0.005;
 
   /** Those where objects end up, as opposed to the nurseries. */
@@ -71,7 +73,9 @@ final class HeapWatch implements AutoCloseable {
   }
 
   private Duration pause() {
-    setCacheShare(cacheShare + (usedShare() < ROOMY_SHARE ? CACHE_SHARE_REGAINED_IF_ROOMY : CACHE_SHARE_REGAINED));
+    setCacheShare(
+        cacheShare
+            + (usedShare() < ROOMY_SHARE ? CACHE_SHARE_REGAINED_IF_ROOMY : CACHE_SHARE_REGAINED));
     return PAUSE;
   }
 

@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.IntArrayList;
 import dev.dunlin.core.Batch;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -24,6 +25,7 @@ final class Lookup {
 
   private final Sources sources;
   private final Targets targets;
+  private final int runCount;
   private final SegmentSettings settings;
   private final Map<Run, Hits> inRuns = new LinkedHashMap<>();
   private final Map<RecentRows, Hits> inRecents = new LinkedHashMap<>();
@@ -37,7 +39,13 @@ final class Lookup {
     this.settings = settings;
     costs = new long[targets.size()];
     int[] passed = new int[targets.size()];
-    sources.runs().forEach(run -> locate(run, passed));
+    List<Run> runs = targets.mayBeIn(sources.runs());
+    runCount = runs.size();
+    // The first one is read at once.
+    for (int place = 1; place < runCount && runs.getFirst().isCold(); place++) {
+      runs.get(place).prefetchIndex(targets);
+    }
+    runs.forEach(run -> locate(run, passed));
     for (RecentRows recent : sources.recents()) {
       Hits hits = new Hits();
       recent.find(targets, sources.version(), hits);
@@ -49,7 +57,7 @@ final class Lookup {
 
   /** About what it takes, counted in blocks that are read. */
   long cost() {
-    long cost = sources.runs().size() / RUNS_FOR_EACH_BLOCK;
+    long cost = runCount / RUNS_FOR_EACH_BLOCK;
     for (Hits hits : inRuns.values()) {
       cost += hits.ranks.size();
     }

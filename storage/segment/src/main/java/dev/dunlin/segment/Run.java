@@ -254,6 +254,26 @@ final class Run {
     source.prefetch(offset + offsets[from], Math.toIntExact(offsets[to] - offsets[from]));
   }
 
+  /** Says that the filters for some targets will soon be asked, unless it has them. */
+  void prefetchIndex(Targets targets) {
+    if (onlyFilter != null || filterOfOnlyBlock != null) {
+      return;
+    }
+    if (footer == null) {
+      int length = info.footerLength() == 0 ? Math.toIntExact(info.length()) : info.footerLength();
+      source.prefetch(offset + info.length() - length, length);
+      return;
+    }
+    int last = -1;
+    for (long start : targets.starts()) {
+      int page = finder().pageOf(start);
+      if (page != last && pages[page] == null) {
+        source.prefetch(offset + footer.offsets()[page], (int) footer.lengths()[page]);
+      }
+      last = page;
+    }
+  }
+
   long lengthOf(int block) {
     if (blockCount() == 1) {
       return info.length();

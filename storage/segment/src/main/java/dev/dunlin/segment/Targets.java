@@ -5,6 +5,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -99,6 +100,28 @@ final class Targets {
 
   int size() {
     return starts.length;
+  }
+
+  /** Where keys have a time, as windows do, a run of other times need not be asked. */
+  List<Run> mayBeIn(List<Run> runs) {
+    int place = cells.isEmpty() ? -1 : columns.indexOf(layout.timeColumn());
+    if (place < 0) {
+      return runs;
+    }
+    LongColumn wanted = (LongColumn) cells.get(place);
+    long[] times = new long[order.length];
+    Arrays.setAll(times, rank -> Layout.timeAt(wanted, order[rank]));
+    Arrays.sort(times);
+    List<Run> found = new ArrayList<>();
+    for (Run run : runs) {
+      TimeRange stored = run.info.timesIn(layout.timeColumn());
+      int at = Arrays.binarySearch(times, stored.earliest());
+      int next = at < 0 ? -at - 1 : at;
+      if (next < times.length && times[next] <= stored.latest()) {
+        found.add(run);
+      }
+    }
+    return found;
   }
 
   boolean areRows() {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -226,24 +227,10 @@ class LsmTreeTest {
       Segment saved = longSegment(cut);
       String name = "segment " + cut;
       segments.add(
-          saved.withBytes(
-              new ByteSource() {
-                @Override
-                public byte[] read(long offset, int length) {
-                  read.add(name + " at " + offset);
-                  return saved.bytes().read(offset, length);
-                }
-
-                @Override
-                public boolean isCold() {
-                  return true;
-                }
-
-                @Override
-                public void prefetch(long offset, int length) {
-                  announced.add(name + " at " + offset);
-                }
-              }));
+          cold(
+              saved,
+              offset -> announced.add(name + " at " + offset),
+              offset -> read.add(name + " at " + offset)));
     }
     LsmTree tree = new LsmTree(_ -> true, SegmentSettings.DEFAULT);
     tree.startFrom(new SegmentManifest(1, segments, () -> {}));
@@ -256,6 +243,49 @@ class LsmTreeTest {
 
     assertThat(times(out -> rows.get(List.of(keys.column(1)), 4, out))).hasSize(4);
     assertThat(announced).hasSize(3).isEqualTo(read.subList(1, read.size()));
+  }
+
+  @Test
+  void aLookupAnnouncesTheFiltersThatItLacksAndSkipsRunsOfOtherTimes() {
+    Layout layout = Layout.keyed(List.of(1)).withTime(1);
+    List<String> calls = new ArrayList<>();
+    List<Segment> segments = new ArrayList<>();
+    for (long cut = 0; cut < 4; cut++) {
+      Batch rows = timed(10 * cut, 10 * (cut + 1), 1);
+      Segment saved =
+          Segment.inMemory(List.of(EncodedRun.of(1, layout, rows, SegmentSettings.DEFAULT)));
+      String name = " " + cut;
+      segments.add(cold(saved, _ -> calls.add("announce" + name), _ -> calls.add("read" + name)));
+    }
+    LsmTree tree = new LsmTree(_ -> true, SegmentSettings.DEFAULT);
+    tree.startFrom(new SegmentManifest(1, segments, () -> {}));
+    Batch keys = timed(0, 40, 1).where(row -> row == 15 || row == 35);
+
+    assertThat(times(out -> tree.open(1, layout).latest().get(List.of(keys.column(1)), 2, out)))
+        .containsExactlyInAnyOrder(15L, 35L);
+    assertThat(calls).startsWith("announce 3", "read 1").doesNotContain("read 0", "read 2");
+  }
+
+  /** A segment on a slow disk, which tells of the offsets that are announced and read. */
+  private static Segment cold(Segment saved, LongConsumer announced, LongConsumer read) {
+    return saved.withBytes(
+        new ByteSource() {
+          @Override
+          public byte[] read(long offset, int length) {
+            read.accept(offset);
+            return saved.bytes().read(offset, length);
+          }
+
+          @Override
+          public boolean isCold() {
+            return true;
+          }
+
+          @Override
+          public void prefetch(long offset, int length) {
+            announced.accept(offset);
+          }
+        });
   }
 
   private static Segment longSegment(long cut) {
