@@ -57,8 +57,7 @@ class Asyncpg(unittest.IsolatedAsyncioTestCase):
     async def test_a_type_is_looked_up_inside_a_transaction(self) -> None:
         async with self.pool.acquire() as db, db.transaction():
             self.assertTrue(await db.fetchval("SELECT 2 = ANY($1)", [1, 2]))
-        with self.assertRaises(asyncpg.FeatureNotSupportedError):
-            await self.pool.execute("SELECT set_config('application_name', 'other', false)")
+        self.assertEqual(await self.pool.fetchval("SELECT set_config('application_name', 'other', false)"), "other")
 
     async def test_a_catalog_query_takes_a_list_and_may_recurse(self) -> None:
         query = """

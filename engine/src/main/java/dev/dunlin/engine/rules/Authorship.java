@@ -10,6 +10,7 @@ import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.plan.access.Permissions;
 import dev.dunlin.plan.access.Power;
 import dev.dunlin.plan.access.Privilege;
+import dev.dunlin.plan.access.Schemas;
 import dev.dunlin.plan.access.User;
 import java.util.List;
 
@@ -36,12 +37,13 @@ public final class Authorship {
           throw Permissions.denied("to create a table");
       case Definition.Create(Relation index, boolean _)
           when index.kind() == Relation.Kind.INDEX -> {
-        checkMayCreateViews(permissions);
+        permissions.checkMayCreate(definition.definedName().orElseThrow());
         permissions.checkOwns(Index.indexedName(index));
       }
-      case Definition.Create _ -> checkMayCreateViews(permissions);
+      case Definition.Create _ ->
+          permissions.checkMayCreate(definition.definedName().orElseThrow());
       case Definition.Replace _, Definition.ReplacePlain _ -> {
-        checkMayCreateViews(permissions);
+        permissions.checkMayCreate(definition.definedName().orElseThrow());
         definition
             .definedName()
             .flatMap(catalog::find)
@@ -64,6 +66,11 @@ public final class Authorship {
           throw Permissions.denied("to alter a table");
         }
         catalog.find(migration.name()).ifPresent(view -> permissions.checkOwns(view.name()));
+        Schemas schemas = catalog.access().schemas();
+        migration
+            .newName()
+            .filter(name -> !schemas.schemaOf(name).equals(schemas.schemaOf(migration.name())))
+            .ifPresent(permissions::checkMayCreate);
       }
       case Definition.Restore _ -> throw Permissions.denied("to restore a backup");
       case Definition.ChangeConnector _ -> throw deniedConnectors();
@@ -71,6 +78,9 @@ public final class Authorship {
       // Each step is checked as it is applied, and only its own session knows a holder.
       case Definition.Batch _, Definition.Prepare _, Definition.Rollback _ -> {}
       case Definition.Drop drop -> checkDrop(drop, permissions, catalog);
+      case Definition.ChangeAccess(AccessChange.Comment comment)
+          when !comment.subject().isSchema() ->
+          permissions.checkOwns(comment.subject().name());
       case Definition.ChangeAccess(AccessChange change) -> {
         if (!(change instanceof AccessChange.SetUser set
             && !set.creates()
@@ -92,10 +102,6 @@ public final class Authorship {
         .filter(name -> before.find(name).isEmpty())
         .map(name -> after.with(after.access().owned(name, author)))
         .orElse(after);
-  }
-
-  private static void checkMayCreateViews(Permissions permissions) {
-    permissions.check(Power.CREATE_VIEWS, "for schema public");
   }
 
   /** A view that is being built is not in the catalog yet, so {@link CatalogEdit} checks that. */

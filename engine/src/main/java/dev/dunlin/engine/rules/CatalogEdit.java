@@ -16,6 +16,7 @@ import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.plan.access.AccessChanges;
 import dev.dunlin.plan.access.Permissions;
+import dev.dunlin.plan.access.Schemas;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorChange;
 import dev.dunlin.plan.connect.ConnectorTables;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Works out what definitions make of a catalog, as if their views were built. It changes nothing
@@ -36,6 +38,11 @@ final class CatalogEdit {
   /** The materialized views that are logged, and not live yet. */
   interface Builds {
     boolean creates(String name);
+
+    /** A draft leaves those to its commit. */
+    default List<ViewChange> waiting() {
+      return List.of();
+    }
 
     /** Throws if one is about to take this name, other than those that {@code own} has prepared. */
     void checkNameIsFree(String name, Optional<StagedName> own);
@@ -100,6 +107,10 @@ final class CatalogEdit {
     Authorship.check(definition, author, catalog);
     CatalogVersion before = catalog;
     boolean isChanged = change(definition, author);
+    Schemas schemas = catalog.access().schemas();
+    if (!schemas.dropped().isEmpty()) {
+      catalog.relations().forEach(relation -> schemas.checkIsNotInDropped(relation.name()));
+    }
     catalog = Authorship.withOwner(definition, author, before, catalog);
     return isChanged;
   }
@@ -121,8 +132,12 @@ final class CatalogEdit {
       case Definition.Alter alter -> {
         return alter(alter);
       }
-      case Definition.ChangeAccess(AccessChange change) ->
-          catalog = catalog.with(AccessChanges.apply(change, version, seenBy(change)));
+      case Definition.ChangeAccess(AccessChange change) -> {
+        if (change instanceof AccessChange.DropSchemas drop) {
+          empty(drop);
+        }
+        catalog = catalog.with(AccessChanges.apply(change, version, seenBy(change)));
+      }
       case Definition.ChangeTables change -> changeTables(change);
       case Definition.ReplacePlain replace -> replace(replace.view());
       case Definition.Replace replace -> {
@@ -367,6 +382,26 @@ final class CatalogEdit {
     catalog = catalog.without(gone).with(Drops.connectorsLeft(gone, drop.cascade(), catalog));
     dropped.addAll(gone);
     return !gone.isEmpty();
+  }
+
+  /** Waits for the views that are being built in some schemas, and with CASCADE drops all there. */
+  private void empty(AccessChange.DropSchemas drop) {
+    Schemas schemas = catalog.access().schemas();
+    Predicate<Relation> isInside =
+        relation ->
+            schemas
+                .holding(relation.name())
+                .filter(schema -> drop.names().contains(schema.name()))
+                .isPresent();
+    builds.waiting().stream()
+        .flatMap(change -> change.views().stream())
+        .filter(isInside)
+        .forEach(view -> builds.checkNameIsFree(view.name(), preparation));
+    for (Relation relation : catalog.relations()) {
+      if (drop.cascade() && isInside.test(relation)) {
+        drop(new Definition.Drop(List.of(relation.name()), relation.kind(), true, true));
+      }
+    }
   }
 
   private void keep(Set<StagedName> holders) {

@@ -415,6 +415,7 @@ public final class CatalogStateMachine {
 
   private void make(long ticket, Definition definition, long author, long version) {
     Optional<String> name = definition.definedName();
+    name.ifPresent(catalog.access().schemas()::checkIsNotInDropped);
     if (name.filter(catalog::isHeld).isPresent()) {
       // Its author tries again until the other transaction has ended.
       throw Violations.heldUp();

@@ -86,7 +86,8 @@ final class ViewChanges implements CatalogEdit.Builds {
             from -> new ViewChange(from.readList(view), from.readList(view))));
   }
 
-  List<ViewChange> waiting() {
+  @Override
+  public List<ViewChange> waiting() {
     return List.copyOf(byTicket.values());
   }
 

@@ -5,16 +5,21 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.plan.access.Power;
 import dev.dunlin.plan.access.Privilege;
+import dev.dunlin.plan.access.Schemas;
+import dev.dunlin.plan.access.User;
 import dev.dunlin.sql.grammar.SqlParser.AccessContext;
+import dev.dunlin.sql.grammar.SqlParser.CommentContext;
+import dev.dunlin.sql.grammar.SqlParser.CreateSchemaContext;
+import dev.dunlin.sql.grammar.SqlParser.DropSchemaContext;
 import dev.dunlin.sql.grammar.SqlParser.DropUserContext;
 import dev.dunlin.sql.grammar.SqlParser.GrantContext;
-import dev.dunlin.sql.grammar.SqlParser.NameContext;
 import dev.dunlin.sql.grammar.SqlParser.PrivilegeContext;
 import dev.dunlin.sql.grammar.SqlParser.ReassignContext;
 import dev.dunlin.sql.grammar.SqlParser.SetUserContext;
 import dev.dunlin.sql.grammar.SqlParser.UserContext;
 import dev.dunlin.sql.grammar.SqlParser.UserOptionContext;
 import dev.dunlin.sql.grammar.SqlParser.UsersContext;
+import dev.dunlin.sql.query.Binding;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Literals;
 import dev.dunlin.sql.syntax.Names;
@@ -26,8 +31,11 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.Token;
 
-/** Binds the statements on users and grants. Their names are looked up when they are applied. */
-record AccessBinder(BindContext context) {
+/**
+ * Binds the statements on users, schemas and grants. Their names are looked up when they are
+ * applied.
+ */
+record AccessBinder(Binding binding) {
   private static final String INVALID_GRANT = "0LP01";
 
   AccessChange bind(AccessContext node) {
@@ -35,6 +43,17 @@ record AccessBinder(BindContext context) {
       case SetUserContext set -> setUser(set);
       case DropUserContext drop ->
           new AccessChange.DropUsers(users(drop.users()), drop.EXISTS() != null);
+      case CreateSchemaContext create ->
+          new AccessChange.CreateSchema(
+              create.identifier() == null ? user(create.user()) : Names.of(create.identifier()),
+              create.user() == null ? User.ADMIN.name() : user(create.user()),
+              create.ifNotExists() != null);
+      case DropSchemaContext drop ->
+          new AccessChange.DropSchemas(
+              drop.identifier().stream().map(Names::of).distinct().toList(),
+              drop.EXISTS() != null,
+              drop.CASCADE() != null);
+      case CommentContext comment -> CommentBinder.bind(comment, binding);
       case GrantContext grant -> grant(grant);
       case ReassignContext reassign ->
           new AccessChange.Reassign(users(reassign.users()), user(reassign.user()));
@@ -53,7 +72,7 @@ record AccessBinder(BindContext context) {
     for (UserOptionContext option : node.userOption()) {
       if (option.getChildCount() > 1) {
         String password = option.string() == null ? "" : Literals.string(option.string());
-        verifier = Optional.of(password.isEmpty() ? "" : context.verifier(password));
+        verifier = Optional.of(password.isEmpty() ? "" : binding.context().verifier(password));
         continue;
       }
       Token word = option.getStart();
@@ -89,21 +108,29 @@ record AccessBinder(BindContext context) {
       throw Errors.unsupported(node.rest(), "the right to pass a grant on");
     }
     node.privilege().forEach(privilege -> Errors.refuse(privilege.names(), "a grant on columns"));
-    if (node.kind != null) {
-      checkPlace(node);
+    List<String> schemas =
+        node.SCHEMA() == null
+            ? List.of()
+            : node.name().stream().map(Names::dotted).distinct().toList();
+    if (schemas.size() > 1 && (node.objects != null || schemas.contains(Schemas.PUBLIC))) {
+      throw Errors.unsupported(node.name(1), "this grant for several schemas at once");
     }
     List<String> users = users(node.users());
     if (node.objects != null) {
       if (!Names.of(node.objects).equals("tables") || node.SCHEMA() == null) {
         throw Errors.unsupported(node.objects, "a grant on these objects");
       }
-      return new AccessChange.Grant(revokes, privileges(node), List.of(), users);
+      return new AccessChange.Grant(
+          revokes, privileges(node), List.of(), users, schemas.getFirst());
+    }
+    if (!schemas.isEmpty() && !schemas.contains(Schemas.PUBLIC)) {
+      return onSchemas(node, schemas, users);
     }
     if (node.ON() != null && node.kind == null) {
       return new AccessChange.Grant(
           revokes,
           privileges(node),
-          node.name().stream().map(Names::inPublicSchema).toList(),
+          node.name().stream().map(binding.searchPath()::ofExisting).toList(),
           users);
     }
     if (users.contains(AccessChange.PUBLIC)) {
@@ -114,15 +141,19 @@ record AccessBinder(BindContext context) {
     return new AccessChange.Empower(revokes, powers, users);
   }
 
-  private static void checkPlace(GrantContext node) {
-    for (NameContext name : node.name()) {
-      if (node.SCHEMA() != null && !Names.dotted(name).equals(Names.PUBLIC_SCHEMA)) {
-        throw Errors.at(
-            name,
-            Errors.UNDEFINED_SCHEMA,
-            "schema " + Errors.quote(Names.dotted(name)) + " does not exist");
+  private static AccessChange onSchemas(
+      GrantContext node, List<String> schemas, List<String> users) {
+    boolean usage = false;
+    boolean create = false;
+    for (PrivilegeContext given : node.privilege()) {
+      String word = Names.keyword(given.getStart());
+      if (!List.of("ALL", "USAGE", "CREATE").contains(word)) {
+        throw Errors.at(given, INVALID_GRANT, "invalid privilege type " + word + " for schema");
       }
+      usage |= !word.equals("CREATE");
+      create |= !word.equals("USAGE");
     }
+    return new AccessChange.GrantOnSchemas(node.REVOKE() != null, usage, create, schemas, users);
   }
 
   /** Empty for what every user has. */
@@ -162,6 +193,6 @@ record AccessBinder(BindContext context) {
   }
 
   private String user(UserContext node) {
-    return node.identifier() == null ? context.user() : Names.of(node.identifier());
+    return node.identifier() == null ? binding.context().user() : Names.of(node.identifier());
   }
 }

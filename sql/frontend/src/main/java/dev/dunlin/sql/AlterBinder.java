@@ -46,7 +46,7 @@ final class AlterBinder {
                   kind.words().toUpperCase(Locale.ROOT),
                   Names.keyword(node.alteration(0).getStart())));
     }
-    String table = Names.inPublicSchema(node.name());
+    String table = binding.searchPath().ofExisting(node.name());
     return new Definition.Alter(
         table,
         node.EXISTS() != null,

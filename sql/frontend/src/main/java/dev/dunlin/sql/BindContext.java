@@ -8,6 +8,7 @@ import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.User;
 import dev.dunlin.sql.inspect.SystemCatalog;
+import dev.dunlin.sql.query.SearchPath;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -24,6 +25,11 @@ public interface BindContext {
   }
 
   Catalog catalog();
+
+  /** The schemas in which a name with none is looked for. */
+  default List<String> searchPath() {
+    return SearchPath.DEFAULT;
+  }
 
   /** The session's time zone. */
   default ZoneId zone() {

@@ -19,8 +19,10 @@ import dev.dunlin.sql.grammar.SqlParser.DefinitionContext;
 import dev.dunlin.sql.grammar.SqlParser.ExecuteContext;
 import dev.dunlin.sql.grammar.SqlParser.ExplainContext;
 import dev.dunlin.sql.grammar.SqlParser.ExplainOptionContext;
+import dev.dunlin.sql.grammar.SqlParser.LockContext;
 import dev.dunlin.sql.grammar.SqlParser.PrepareContext;
 import dev.dunlin.sql.grammar.SqlParser.QueryContext;
+import dev.dunlin.sql.grammar.SqlParser.RefreshContext;
 import dev.dunlin.sql.grammar.SqlParser.StatementContext;
 import dev.dunlin.sql.grammar.SqlParser.SubscribeContext;
 import dev.dunlin.sql.grammar.SqlParser.WriteContext;
@@ -130,15 +132,17 @@ public final class Binder {
       case DefinitionContext definition ->
           new Statement.Define(Definitions.bind(definition, binding));
       case AccessContext access ->
-          new Statement.Define(
-              new Definition.ChangeAccess(new AccessBinder(binding.context()).bind(access)));
+          new Statement.Define(new Definition.ChangeAccess(new AccessBinder(binding).bind(access)));
       case ConnectorContext connector ->
           new Statement.Define(
-              new Definition.ChangeConnector(ConnectorBinder.bind(connector, binding.catalog())));
+              new Definition.ChangeConnector(
+                  ConnectorBinder.bind(connector, binding.searchPath())));
       case WriteContext write -> new WriteBinder(write, binding).bind();
       case CopyContext copy -> Copies.bind(copy, binding);
       case DeclareContext declare -> Sources.declare(declare, binding);
       case ExplainContext explain -> explain(explain, binding);
+      case RefreshContext refresh -> SessionStatements.refresh(refresh, binding);
+      case LockContext lock -> SessionStatements.lock(lock, binding);
       case PrepareContext prepare -> SessionStatements.prepare(prepare);
       case ExecuteContext execute -> SessionStatements.execute(execute, binding);
       default -> SessionStatements.bind(node.session());

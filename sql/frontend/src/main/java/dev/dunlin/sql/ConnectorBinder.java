@@ -12,6 +12,7 @@ import dev.dunlin.plan.connect.Option;
 import dev.dunlin.sql.grammar.SqlParser.ConnectorContext;
 import dev.dunlin.sql.grammar.SqlParser.ConnectorOptionsContext;
 import dev.dunlin.sql.grammar.SqlParser.StringContext;
+import dev.dunlin.sql.query.SearchPath;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Literals;
 import dev.dunlin.sql.syntax.Names;
@@ -29,7 +30,8 @@ final class ConnectorBinder {
 
   private ConnectorBinder() {}
 
-  static ConnectorChange bind(ConnectorContext node, Catalog catalog) {
+  static ConnectorChange bind(ConnectorContext node, SearchPath path) {
+    Catalog catalog = path.catalog();
     Connector.Kind kind =
         node.SUBSCRIPTION() != null
             ? Connector.Kind.SUBSCRIPTION
@@ -64,7 +66,7 @@ final class ConnectorBinder {
       return new ConnectorChange.Alter(
           kind, name, catalog.connectors().require(kind, name).id(), options);
     }
-    Connector connector = new Connector(0, kind, name, Names.inPublicSchema(node.name(1)), options);
+    Connector connector = new Connector(0, kind, name, path.ofExisting(node.name(1)), options);
     for (Option needed : destination.required()) {
       if (connector.option(needed).isEmpty()) {
         throw needed.invalid("It is required.");

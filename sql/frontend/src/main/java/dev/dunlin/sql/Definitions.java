@@ -67,7 +67,7 @@ final class Definitions {
       case AlterTableContext alter -> AlterBinder.bind(alter, binding);
       case DropContext drop ->
           new Definition.Drop(
-              drop.name().stream().map(Names::inPublicSchema).distinct().toList(),
+              drop.name().stream().map(binding.searchPath()::ofExisting).distinct().toList(),
               kind(drop),
               drop.EXISTS() != null,
               drop.CASCADE() != null);
@@ -77,14 +77,14 @@ final class Definitions {
 
   static Relation.View view(CreateViewContext node, Binding binding) {
     return SessionZone.within(
-        ViewZones.of(node.name(), node.REPLACE() != null, node.tableOptions(), binding.catalog())
+        ViewZones.of(node.name(), node.REPLACE() != null, node.tableOptions(), binding)
             .orElse(SessionZone.current()),
         () -> viewInZone(node, binding));
   }
 
   private static Relation.View viewInZone(CreateViewContext node, Binding binding) {
     Errors.refuse(node.NO(), "WITH NO DATA");
-    String name = Names.inPublicSchema(node.name());
+    String name = binding.searchPath().ofNew(node.name());
     binding.storeIn("a materialized view");
     binding.beginStandingQuery();
     binding.plainViews().define(name);
@@ -135,7 +135,7 @@ final class Definitions {
 
   private static Relation.PlainView plainView(CreatePlainViewContext node, Binding binding) {
     Optional<ZoneId> kept =
-        ViewZones.of(node.name(), node.REPLACE() != null, node.tableOptions(), binding.catalog());
+        ViewZones.of(node.name(), node.REPLACE() != null, node.tableOptions(), binding);
     return SessionZone.within(
         kept.orElse(SessionZone.current()), () -> plainViewInZone(node, kept.isPresent(), binding));
   }
@@ -143,7 +143,7 @@ final class Definitions {
   private static Relation.PlainView plainViewInZone(
       CreatePlainViewContext node, boolean keepsZone, Binding binding) {
     Errors.refuse(node.CHECK(), "WITH CHECK OPTION");
-    String name = Names.inPublicSchema(node.name());
+    String name = binding.searchPath().ofNew(node.name());
     binding.refuseParameters("a view");
     Block block = QueryBinder.bind(node.query(), Scope.EMPTY, binding);
     DerivedTable rows = block.table(binding);

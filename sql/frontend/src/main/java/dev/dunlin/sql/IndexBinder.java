@@ -6,7 +6,6 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.SessionZone;
-import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Index;
 import dev.dunlin.plan.Rel;
@@ -22,6 +21,7 @@ import dev.dunlin.sql.grammar.SqlParser.IndexTermContext;
 import dev.dunlin.sql.query.Binding;
 import dev.dunlin.sql.query.QueryBinder;
 import dev.dunlin.sql.query.Scope;
+import dev.dunlin.sql.query.SearchPath;
 import dev.dunlin.sql.relational.FailingConstants;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Limits;
@@ -68,7 +68,9 @@ final class IndexBinder {
       checkIncluded(node, target);
     }
     String name =
-        node.index == null ? freeName(node, target, binding.catalog()) : Names.of(node.index);
+        node.index == null
+            ? freeName(node, target, binding.searchPath())
+            : binding.searchPath().beside(target.name(), Names.of(node.index));
     String sql =
         "SELECT "
             + node.indexTerm().stream()
@@ -149,8 +151,8 @@ final class IndexBinder {
   }
 
   /** As PostgreSQL names it: after the relation and the columns, with a number if that is taken. */
-  private static String freeName(CreateIndexContext node, Relation target, Catalog catalog) {
-    StringJoiner words = new StringJoiner("_").add(target.name());
+  private static String freeName(CreateIndexContext node, Relation target, SearchPath path) {
+    StringJoiner words = new StringJoiner("_").add(path.bareName(target.name()));
     for (IndexTermContext term : node.indexTerm()) {
       words.add(
           switch (term.operand()) {
@@ -165,8 +167,9 @@ final class IndexBinder {
       while ((stem + end).getBytes(StandardCharsets.UTF_8).length > Limits.NAME_BYTES_MAX) {
         stem = stem.substring(0, stem.offsetByCodePoints(stem.length(), -1));
       }
-      if (catalog.find(stem + end).isEmpty()) {
-        return stem + end;
+      String name = path.beside(target.name(), stem + end);
+      if (path.catalog().find(name).isEmpty()) {
+        return name;
       }
     }
   }

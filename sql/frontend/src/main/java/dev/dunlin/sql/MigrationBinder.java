@@ -15,6 +15,7 @@ import dev.dunlin.sql.grammar.SqlParser.AlterTableContext;
 import dev.dunlin.sql.grammar.SqlParser.AlterationContext;
 import dev.dunlin.sql.grammar.SqlParser.DropFromTableContext;
 import dev.dunlin.sql.grammar.SqlParser.RenameContext;
+import dev.dunlin.sql.grammar.SqlParser.SetSchemaContext;
 import dev.dunlin.sql.query.Binding;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Names;
@@ -40,18 +41,23 @@ final class MigrationBinder {
     return (node instanceof RenameContext && Names.keyword(node.getStart()).equals("RENAME"))
         || (node instanceof AlterColumnContext alter
             && (alter.word == null || Names.keyword(alter.word).equals("TYPE")))
+        || node instanceof SetSchemaContext
         || node instanceof DropFromTableContext;
   }
 
   static Migration bind(AlterTableContext node, Relation.Kind kind, Binding binding) {
-    String name = Names.inPublicSchema(node.name());
+    String name = binding.searchPath().ofExisting(node.name());
     Relation target = binding.catalog().find(name).orElse(null);
     Optional<String> newName = Optional.empty();
     List<ColumnChange> changes = List.of();
     Migration.Dependents dependents = Migration.Dependents.NONE;
     for (AlterationContext action : node.alteration()) {
-      if (action instanceof RenameContext && node.alteration().size() > 1) {
-        throw Errors.syntax(action, "RENAME cannot go with other actions");
+      if ((action instanceof RenameContext || action instanceof SetSchemaContext)
+          && node.alteration().size() > 1) {
+        throw Errors.syntax(
+            action,
+            (action instanceof RenameContext ? "RENAME" : "SET SCHEMA")
+                + " cannot go with other actions");
       }
     }
     // The cluster says whether a relation that this node lacks is missing.
@@ -60,7 +66,13 @@ final class MigrationBinder {
         throw isNot(name, kind);
       }
       if (node.alteration(0) instanceof RenameContext rename && rename.column == null) {
-        newName = Optional.of(Names.of(rename.newName));
+        newName = Optional.of(binding.searchPath().beside(name, Names.of(rename.newName)));
+      } else if (node.alteration(0) instanceof SetSchemaContext move) {
+        newName =
+            Optional.of(
+                binding
+                    .searchPath()
+                    .ofNew(Names.of(move.identifier()), binding.searchPath().bareName(name)));
       } else if (target instanceof Relation.Table old) {
         checkMayAlter(binding);
         MigrationBinder binder = new MigrationBinder(old, binding);
@@ -161,7 +173,8 @@ final class MigrationBinder {
       return isSkipped ? Optional.empty() : Optional.of(new ColumnChange.Drop(name));
     }
     if (table.options().checks().stream().noneMatch(check -> check.name().equals(name))) {
-      if (table.key().isPresent() && name.equals(table.name() + "_pkey")) {
+      if (table.key().isPresent()
+          && name.equals(binding.searchPath().bareName(table.name()) + "_pkey")) {
         throw Errors.unsupported(node, "dropping a primary key");
       }
       if (node.EXISTS() == null) {

@@ -1,13 +1,21 @@
 package dev.dunlin.sql;
 
+import dev.dunlin.core.Interval;
+import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.TextFormat;
+import dev.dunlin.expr.value.Intervals;
+import dev.dunlin.expr.value.Timestamps;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.grammar.SqlLexer;
 import dev.dunlin.sql.grammar.SqlParser.BeginContext;
 import dev.dunlin.sql.grammar.SqlParser.EndContext;
 import dev.dunlin.sql.grammar.SqlParser.ExecuteContext;
 import dev.dunlin.sql.grammar.SqlParser.ExpressionContext;
 import dev.dunlin.sql.grammar.SqlParser.FetchContext;
+import dev.dunlin.sql.grammar.SqlParser.LockContext;
 import dev.dunlin.sql.grammar.SqlParser.PrepareContext;
+import dev.dunlin.sql.grammar.SqlParser.RefreshContext;
 import dev.dunlin.sql.grammar.SqlParser.ReleaseContext;
 import dev.dunlin.sql.grammar.SqlParser.SavepointContext;
 import dev.dunlin.sql.grammar.SqlParser.SessionContext;
@@ -48,7 +56,7 @@ final class SessionStatements {
               : new Statement.Reset(setting(named));
       case BeginContext begin ->
           new Statement.Begin(modes(begin.transactionModes()), begin.START() != null);
-      case UnlistenContext _ -> new Statement.Unlisten();
+      case UnlistenContext _ -> new Statement.NothingToDo("UNLISTEN");
       case EndContext end -> end(end);
       case SavepointContext point ->
           point.RELEASE() == null
@@ -68,6 +76,26 @@ final class SessionStatements {
             default -> throw Errors.unexpected(node.getStop());
           };
     };
+  }
+
+  /** A materialized view is always up to date. */
+  static Statement refresh(RefreshContext node, Binding binding) {
+    if (binding.relation(node.name()).kind() != Relation.Kind.MATERIALIZED_VIEW) {
+      throw Errors.unsupported(node.name(), "REFRESH of what is not a materialized view");
+    }
+    return new Statement.NothingToDo("REFRESH MATERIALIZED VIEW");
+  }
+
+  /** pg_dump asks for the weakest lock. It holds up nothing here, and a read fails after a DROP. */
+  static Statement lock(LockContext node, Binding binding) {
+    if (!node.how.stream()
+        .map(Names::of)
+        .collect(Collectors.joining(" "))
+        .matches("access share mode( nowait)?")) {
+      throw Errors.unsupported(node, "LOCK");
+    }
+    node.name().forEach(binding::relation);
+    return new Statement.NothingToDo("LOCK TABLE");
   }
 
   static Statement prepare(PrepareContext node) {
@@ -104,12 +132,22 @@ final class SessionStatements {
     } else {
       name = node.NAMES() != null ? "client_encoding" : "search_path";
     }
+    if (node.INTERVAL() != null) {
+      Interval east = (Interval) TextFormat.parse(Type.INTERVAL, Literals.string(node.string()));
+      return new Statement.SetSetting(
+          name,
+          Optional.of(Double.toString(Intervals.length(east).doubleValue() / Timestamps.HOUR)),
+          node.LOCAL() != null);
+    }
     int last = node.getStop().getType();
     boolean toDefault =
         node.optionValue().size() == 1
             && (last == SqlLexer.DEFAULT || (last == SqlLexer.LOCAL && node.ZONE() != null));
     String value =
-        node.optionValue().stream().map(Literals::option).collect(Collectors.joining(", "));
+        node.optionValue().stream()
+            .map(Literals::option)
+            .map(each -> name.equals("search_path") ? Names.quoteIfNeeded(each) : each)
+            .collect(Collectors.joining(", "));
     return new Statement.SetSetting(
         name, toDefault ? Optional.empty() : Optional.of(value), node.LOCAL() != null);
   }

@@ -204,7 +204,7 @@ public sealed interface Statement {
   record Deallocate(Optional<String> name) implements Statement {}
 
   /** Pools send it to clean a session. There is no LISTEN, so it has nothing to do. */
-  record Unlisten() implements Statement {}
+  record NothingToDo(String tag) implements Statement {}
 
   /** DISCARD. {@code what} is ALL, PLANS, SEQUENCES or TEMP. */
   record Discard(String what) implements Statement {}

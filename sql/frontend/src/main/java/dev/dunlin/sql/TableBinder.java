@@ -52,6 +52,7 @@ final class TableBinder {
   private final CreateTableContext node;
   private final Binding binding;
   private final String name;
+  private final String bareName;
   private final Set<String> names = new HashSet<>();
   private final List<Field> fields = new ArrayList<>();
   private final List<Expr> defaults = new ArrayList<>();
@@ -63,7 +64,8 @@ final class TableBinder {
     this.node = node;
     this.keyClause = node;
     this.binding = binding;
-    this.name = Names.inPublicSchema(node.name());
+    this.name = binding.searchPath().ofNew(node.name());
+    bareName = Names.of(node.name().getStop());
   }
 
   Relation.Table bind() {
@@ -141,7 +143,7 @@ final class TableBinder {
   private Relation.Table withChecks(Relation.Table table) {
     binding.storeIn("a check constraint");
     Symbols symbols = binding.symbols();
-    Range row = Range.of(table, name, Ops.TRUE, symbols).withoutHidden();
+    Range row = Range.of(table, bareName, Ops.TRUE, symbols).withoutHidden();
     Flow flow = Flow.of(symbols, table.scan(), Named.values(row.columns()));
     ExpressionBinder binder =
         new ExpressionBinder(binding, Scope.EMPTY.with(List.of(row)), "check constraints");
@@ -158,7 +160,7 @@ final class TableBinder {
           given
               .map(Names::of)
               .orElse(
-                  name
+                  bareName
                       + (read.cardinality() == 1 ? "_" + fields.get(read.length() - 1).name() : "")
                       + "_check");
       String free = stem;

@@ -2,11 +2,11 @@ package dev.dunlin.sql;
 
 import dev.dunlin.core.SqlState;
 import dev.dunlin.expr.value.Zones;
-import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.grammar.SqlParser.NameContext;
 import dev.dunlin.sql.grammar.SqlParser.TableOptionContext;
 import dev.dunlin.sql.grammar.SqlParser.TableOptionsContext;
+import dev.dunlin.sql.query.Binding;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Literals;
 import dev.dunlin.sql.syntax.Names;
@@ -25,11 +25,13 @@ final class ViewZones {
    * replace from another laptop does not move a view's days.
    */
   static Optional<ZoneId> of(
-      NameContext view, boolean replaces, @Nullable TableOptionsContext options, Catalog catalog) {
+      NameContext view, boolean replaces, @Nullable TableOptionsContext options, Binding binding) {
     if (options != null) {
       return Optional.of(named(options));
     }
-    return switch (replaces ? catalog.find(Names.inPublicSchema(view)).orElse(null) : null) {
+    return switch (replaces
+        ? binding.catalog().find(binding.searchPath().ofNew(view)).orElse(null)
+        : null) {
       case Relation.View last -> Optional.of(last.text().zone());
       case Relation.PlainView last when last.keepsZone() -> Optional.of(last.zone());
       case null, default -> Optional.empty();

@@ -55,7 +55,8 @@ final class WriteBinder {
     symbols = binding.symbols();
     table = TableColumns.target(node.name(), binding);
     version = symbols.fresh(Type.BIGINT);
-    String alias = node.identifier() == null ? table.name() : Names.of(node.identifier());
+    String alias =
+        node.identifier() == null ? Names.of(node.name().getStop()) : Names.of(node.identifier());
     stored = Range.of(table, alias, version, symbols);
   }
 
@@ -176,7 +177,7 @@ final class WriteBinder {
             "there is no unique or exclusion constraint matching the ON CONFLICT specification");
       }
     } else if (conflict.identifier() != null) {
-      String key = table.name() + "_pkey";
+      String key = binding.searchPath().bareName(table.name()) + "_pkey";
       if (table.key().isEmpty() || !Names.of(conflict.identifier()).equals(key)) {
         throw Errors.at(
                 conflict.identifier(),

@@ -10,7 +10,7 @@ ALTER TABLE a ADD PRIMARY KEY (x) -- adding a constraint
 ALTER TABLE a SET (revision = 'x') -- changing the revision column
 UPDATE a SET x = b.x FROM b RETURNING * -- RETURNING a column of FROM
 TRUNCATE a, b -- TRUNCATE of several tables
-REFRESH MATERIALIZED VIEW v -- REFRESH
+LOCK TABLE a -- LOCK
 COMMIT AND CHAIN -- AND CHAIN
 SET ROLE admin -- SET ROLE
 PREPARE TRANSACTION 'p' -- PREPARE TRANSACTION
@@ -101,8 +101,6 @@ TABLE ONLY a -- ONLY
 SELECT N'a', U&"a" -- quotes after N or U&
 SELECT U&'a' UESCAPE '!' -- UESCAPE
 SELECT concat(VARIADIC ARRAY['a']) -- VARIADIC
-SELECT OPERATOR(pg_catalog.-) 1 -- OPERATOR()
-SELECT x OPERATOR(pg_catalog.=) ANY ('{1}') FROM a -- OPERATOR()
 SELECT collation for ('a') -- COLLATION FOR
 SELECT 'a'::national character varying -- national character
 SELECT 1 FOR READ ONLY -- FOR READ ONLY
@@ -124,4 +122,3 @@ SELECT regexp_like(t, 'a', 'i') FROM a -- regexp_like
 SELECT regexp_replace(t, 'a', 'b', 2) FROM a -- regexp_replace
 REVOKE GRANT OPTION FOR SELECT ON a FROM ann -- GRANT OPTION
 TRUNCATE TABLE a RESTART IDENTITY -- RESTART IDENTITY
-SET TIME ZONE INTERVAL '+05:30' HOUR TO MINUTE -- an interval as the time zone

@@ -1,10 +1,12 @@
 package dev.dunlin.plan;
 
 import dev.dunlin.core.RelationId;
+import dev.dunlin.plan.access.Schemas;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -53,5 +55,17 @@ public final class Readers {
       }
     }
     return List.copyOf(found);
+  }
+
+  /** The input that a name in a view's text stands for, given that name's one or two parts. */
+  public static Optional<Relation.PlainView.Input> inputNamed(
+      List<String> parts, List<Relation.PlainView.Input> inputs) {
+    List<String> forms =
+        parts.size() == 1
+            ? List.of(Relation.PlainView.Input.SEARCHED + parts.getFirst(), parts.getFirst())
+            : List.of(Schemas.fullName(parts.getFirst(), parts.getLast()));
+    return forms.stream()
+        .flatMap(form -> inputs.stream().filter(input -> input.writtenName().equals(form)))
+        .findFirst();
   }
 }

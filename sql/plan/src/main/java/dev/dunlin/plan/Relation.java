@@ -299,6 +299,31 @@ public sealed interface Relation {
         this(name, id, columns, name, columns, boundAt);
       }
 
+      /**
+       * Starts a written name that had no schema, and that the search path found outside public.
+       */
+      static final String SEARCHED = "\0";
+
+      /** {@code parts} are those of the name in the view's text. */
+      public Input writtenAs(List<String> parts) {
+        return parts.size() > 1 || parts.getFirst().equals(name)
+            ? this
+            : new Input(name, id, columns, SEARCHED + parts.getFirst(), writtenColumns, boundAt);
+      }
+
+      /**
+       * The name in the view's text, which has a schema only if that was written and is not public.
+       */
+      public String written() {
+        return writtenName.replace(SEARCHED, "");
+      }
+
+      public boolean isRenamed() {
+        return writtenName.startsWith(SEARCHED)
+            ? !name.endsWith("." + written())
+            : !name.equals(writtenName);
+      }
+
       public Input withId(RelationId number) {
         return new Input(name, number, columns, writtenName, writtenColumns, boundAt);
       }

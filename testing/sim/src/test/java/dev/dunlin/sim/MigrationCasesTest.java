@@ -7,6 +7,7 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.rules.DraftCatalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Migrations;
+import dev.dunlin.plan.access.Schemas;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sql.Statement;
 import java.util.List;
@@ -95,6 +96,9 @@ class MigrationCasesTest {
     for (String sql :
         List.of(
             "DROP VIEW plain",
+            "CREATE SCHEMA s",
+            "GRANT USAGE ON SCHEMA s TO PUBLIC",
+            "COMMENT ON TABLE t IS 'kept'",
             "ALTER TABLE t DROP m",
             "ALTER TABLE t RENAME n TO m",
             "ALTER TABLE t RENAME TO u")) {
@@ -105,13 +109,31 @@ class MigrationCasesTest {
       console.define(database(1), "ALTER TABLE u ALTER m SET DEFAULT " + round);
     }
     Migrations before = database(1).catalog().migrations();
+    Schemas schemas = database(1).catalog().access().schemas();
     console.scheduler.runFor(70 * SECOND);
     restartAll();
     assertThat(database(1).catalog().migrations()).isEqualTo(before);
+    assertThat(database(1).catalog().access().schemas()).isEqualTo(schemas);
+    assertThat(database(1).catalog().access().comments().on("u", 0)).contains("kept");
     console.define(database(1), "CREATE OR REPLACE MATERIALIZED VIEW one AS SELECT 2 AS k");
     console.write(database(1), 1, "INSERT INTO u VALUES (3, 11)");
     assertThat(console.countRows(database(2), "SELECT FROM v WHERE id > 1")).isEqualTo(2);
     assertThat(console.countRows(database(2), "TABLE v")).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE s.x (n INT)",
+        "CREATE VIEW s.x AS SELECT 1",
+        "CREATE MATERIALIZED VIEW s.x AS TABLE t",
+        "ALTER TABLE t SET SCHEMA s"
+      })
+  void nothingEntersASchemaThatHasBeenDropped(String loser) {
+    console.define(database(1), "CREATE SCHEMA s");
+    Definition bound = bind(loser);
+    console.define(database(1), "DROP SCHEMA s");
+    assertThat(console.outcome(database(1).define(bound))).isEqualTo("3F000");
   }
 
   private void restartAll() {

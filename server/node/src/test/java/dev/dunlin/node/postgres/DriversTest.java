@@ -45,6 +45,16 @@ class DriversTest {
   }
 
   @Test
+  void pandas() throws Exception {
+    assertThat(run(python(), "pandas_cases.py")).contains("Ran 1 test");
+  }
+
+  @Test
+  void sequelize() throws Exception {
+    assertThat(run("node", "--test-reporter=tap", "sequelize-cases.js")).contains("# pass 1");
+  }
+
+  @Test
   void nodePg() throws Exception {
     assertThat(run("node", "--test-reporter=tap", "pg-cases.js")).containsPattern("# pass [1-9]");
   }

@@ -12,7 +12,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
-import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -65,20 +64,10 @@ class IdentityTest {
     try (Connection postgres = PostgresServer.shared().connect();
         Connection dunlin = CLUSTER.connect(0)) {
       for (String sql : SCRIPT.lines().toList()) {
-        assertThat(outcome(dunlin, sql)).as(sql).isEqualTo(outcome(postgres, sql));
+        assertThat(SqlCluster.outcome(dunlin, sql))
+            .as(sql)
+            .isEqualTo(SqlCluster.outcome(postgres, sql));
       }
-    }
-  }
-
-  private static List<String> outcome(Connection db, String sql) {
-    try {
-      if (sql.startsWith("SELECT") || sql.contains("RETURNING")) {
-        return rows(db, sql);
-      }
-      run(db, sql);
-      return List.of();
-    } catch (SQLException error) {
-      return List.of(error.getSQLState());
     }
   }
 

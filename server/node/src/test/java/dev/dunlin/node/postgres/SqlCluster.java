@@ -185,4 +185,13 @@ final class SqlCluster implements BeforeAllCallback, AfterAllCallback {
   static String stateOf(Connection connection, String sql) {
     return error(() -> run(connection, sql)).getSQLState();
   }
+
+  /** A statement's rows, if it has any, or else the SQLSTATE of its error. */
+  static List<String> outcome(Connection connection, String sql) {
+    try (Statement statement = connection.createStatement()) {
+      return statement.execute(sql) ? rows(statement.getResultSet()) : List.of();
+    } catch (SQLException error) {
+      return List.of(error.getSQLState());
+    }
+  }
 }

@@ -172,8 +172,9 @@ public sealed interface Command {
     private Function<Catalog, Definition> binderOfDefinition(
         Session session, List<Expr.Literal> values) {
       ZoneId zone = session.zone();
+      List<String> searchPath = SearchPathSetting.of(session);
       return catalog -> {
-        SessionContext context = new SessionContext(session, values, catalog, zone);
+        SessionContext context = new SessionContext(session, values, catalog, zone, searchPath);
         return ((Statement.Define)
                 SessionMeter.running(session, () -> Binder.bind(parsed, context)))
             .definition();

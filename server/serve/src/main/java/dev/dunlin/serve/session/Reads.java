@@ -69,6 +69,9 @@ record Reads(Session session) {
   }
 
   private Rows select(Query asked) throws IOException {
+    if (session.transaction().inBlock() && asksShards(asked)) {
+      session.transaction().noteReadOfRows();
+    }
     boolean latest = session.settings().get(Setting.READ_MODE).equals("latest");
     Query query = session.deferred().overlaid(asked);
     ClientMemory.Share share = session.memory().open("this result");

@@ -103,7 +103,7 @@ final class Runner {
       }
       case Statement.Execute execute ->
           session.statements().get(execute.name()).execute(session, execute);
-      case Statement.Unlisten _ -> Result.done("UNLISTEN");
+      case Statement.NothingToDo(String tag) -> Result.done(tag);
       case Statement.Discard discard -> discard(discard.what());
       case Statement.ExplainView explain -> lines(explain(explain.view()));
       case Statement.ExplainPlan explain ->

@@ -17,6 +17,7 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.Access;
 import dev.dunlin.plan.access.Permissions;
 import dev.dunlin.plan.access.Privilege;
+import dev.dunlin.plan.access.Schemas;
 import dev.dunlin.plan.connect.Connectors;
 import dev.dunlin.serve.kafka.Progress;
 import dev.dunlin.serve.login.Verifier;
@@ -24,12 +25,14 @@ import dev.dunlin.serve.monitor.Costs;
 import dev.dunlin.serve.system.Backends;
 import dev.dunlin.serve.system.ConnectorListings;
 import dev.dunlin.serve.system.PostgresCatalog;
+import dev.dunlin.serve.system.SequenceListing;
 import dev.dunlin.serve.system.SessionFacts;
 import dev.dunlin.serve.system.SystemTables;
 import dev.dunlin.serve.system.VisibleCatalog;
 import dev.dunlin.sql.BindContext;
 import dev.dunlin.sql.Statement;
 import dev.dunlin.sql.inspect.SystemCatalog;
+import dev.dunlin.sql.query.SearchPath;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -56,6 +59,7 @@ final class SessionContext implements BindContext, Catalog {
   private @Nullable Catalog confirmed;
   private @Nullable Instant statementStart;
   private @Nullable ZoneId zone;
+  private @Nullable List<String> searchPath;
 
   SessionContext(Session session, List<Expr.Literal> parameters) {
     this.session = session;
@@ -63,10 +67,16 @@ final class SessionContext implements BindContext, Catalog {
   }
 
   /** For a statement of the transaction that is bound again, by what it saw at the time. */
-  SessionContext(Session session, List<Expr.Literal> parameters, Catalog catalog, ZoneId zone) {
+  SessionContext(
+      Session session,
+      List<Expr.Literal> parameters,
+      Catalog catalog,
+      ZoneId zone,
+      List<String> searchPath) {
     this(session, parameters);
     this.catalog = catalog;
     this.zone = zone;
+    this.searchPath = searchPath;
   }
 
   /** A node that is starting has no catalog yet, but can run statements that need none. */
@@ -140,6 +150,14 @@ final class SessionContext implements BindContext, Catalog {
 
   /** Whether the statement's answer could rest on an old catalog, with no shard to notice. */
   boolean mustBeConfirmedFor(Statement statement) {
+    List<String> path = searchPath();
+    // An old catalog may lack the relation that hides this one.
+    if (path.size() > 1
+        && named.stream()
+            .anyMatch(relation ->
+                !access().schemas().schemaOf(relation.name()).equals(path.getFirst()))) {
+      return true;
+    }
     return !named.isEmpty()
         && Catalogs.mayAskNoShard(
             statement, named.stream().anyMatch(Relation.PlainView.class::isInstance));
@@ -195,7 +213,10 @@ final class SessionContext implements BindContext, Catalog {
   /** One for the whole statement, so that all its listings fit together. */
   private Catalog confirmed() {
     if (confirmed == null) {
-      confirmed = session.deferred().visible(Catalogs.confirmed(session.database()));
+      confirmed =
+          session
+              .transaction()
+              .listed(() -> session.deferred().visible(Catalogs.confirmed(session.database())));
     }
     return confirmed;
   }
@@ -211,6 +232,11 @@ final class SessionContext implements BindContext, Catalog {
   @Override
   public ZoneId zone() {
     return zone == null ? session.zone() : zone;
+  }
+
+  @Override
+  public List<String> searchPath() {
+    return searchPath == null ? SearchPathSetting.of(session) : searchPath;
   }
 
   @Override
@@ -243,7 +269,20 @@ final class SessionContext implements BindContext, Catalog {
             new ConnectorListings(
                     this::confirmed, () -> Waiter.outcome(Progress.readAll(session.database())))
                 .find(schema, name))
-        .or(() -> postgresCatalog().virtualRelation(schema, name));
+        .or(() -> postgresCatalog().virtualRelation(schema, name))
+        .or(() ->
+            name.endsWith("_seq") ? sequence(Schemas.fullName(schema, name)) : Optional.empty());
+  }
+
+  private Optional<VirtualRelation> sequence(String fullName) {
+    return SequenceListing.allOf(this).stream()
+        .filter(each -> each.fullName().equals(fullName))
+        .findFirst()
+        .map(found -> {
+          checkRead(found.table());
+          return found.state(
+              query -> Waiter.outcome(session.database().read(query, 0, false)).rows());
+        });
   }
 
   @Override
@@ -269,7 +308,9 @@ final class SessionContext implements BindContext, Catalog {
             new SessionFacts(
                 new SettingStatements(session).all(),
                 session.statements().names(),
-                session.portals().names()),
+                session.portals().names(),
+                searchPath(),
+                new SettingStatements(session)::set),
         new Backends(
             session.principal(),
             toCancel -> Waiter.outcome(session.database().sessions(toCancel))));
@@ -290,7 +331,8 @@ final class SessionContext implements BindContext, Catalog {
     return switch (name) {
       case "version" -> text("PostgreSQL " + Setting.SERVER_VERSION.initial() + " (Dunlin)");
       case "current_database", "current_catalog" -> text(session.login().database());
-      case "current_schema" -> text("public");
+      case "current_schema" ->
+          text(new SearchPath(searchPath(), this).existing().stream().findFirst().orElse(null));
       case "current_user", "current_role", "session_user", "user" -> text(session.login().user());
       case "pg_backend_pid" -> new Expr.Literal(Type.INTEGER, (long) session.processId());
       case "pg_is_in_recovery" -> Ops.FALSE;
@@ -308,7 +350,9 @@ final class SessionContext implements BindContext, Catalog {
     return TimeBounds.call(name, time(now)).orElse(null);
   }
 
-  /** A query has no effects, so it can only give a setting the value that it has. */
+  /**
+   * An ordinary query has no effects. One that reads no table is then tried as one of the catalog.
+   */
   private Expr keptSetting(List<Expr> arguments) {
     Expr present = currentSetting(arguments.subList(0, 1));
     Expr wanted = Casts.implicit(arguments.get(1), Type.TEXT);

@@ -51,7 +51,14 @@ enum Setting {
   /** Any positive number asks for the shortest exact form. */
   FLOAT_DIGITS("extra_float_digits", "1", oneOf("1", "2", "3")),
   STANDARD_STRINGS("standard_conforming_strings", "on", spellings("on", "on|true")),
-  SEARCH_PATH("search_path", "public", spellings("public", "(\"?\\$user\"?, *)?\"?public\"?")),
+  SEARCH_PATH("search_path", "public", text -> SearchPathSetting.parse(text).map(_ -> text)),
+  // pg_dump and its output set these. They concern what Dunlin does not have.
+  SYNCHRONIZE_SCANS("synchronize_seqscans", "off", onOrOff("synchronize_seqscans")),
+  ROW_SECURITY("row_security", "on", onOrOff("row_security")),
+  CHECK_FUNCTION_BODIES("check_function_bodies", "on", onOrOff("check_function_bodies")),
+  XML_OPTION("xmloption", "content", oneOf("content")),
+  TABLESPACE("default_tablespace", "", oneOf("")),
+  ACCESS_METHOD("default_table_access_method", "heap", oneOf("heap")),
   /**
    * Guards a session against its own writes, and gains no speed. It is off as in PostgreSQL. Turn
    * it on for a session that only reports. It has no journal entry.

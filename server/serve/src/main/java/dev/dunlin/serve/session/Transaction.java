@@ -1,6 +1,7 @@
 package dev.dunlin.serve.session;
 
 import dev.dunlin.core.SqlException;
+import dev.dunlin.plan.Catalog;
 import dev.dunlin.sql.Statement;
 import dev.dunlin.sql.syntax.Limits;
 import java.time.Instant;
@@ -8,6 +9,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The status and the savepoints of a transaction block. Its changes are {@link DeferredWrites}. */
@@ -34,6 +36,12 @@ final class Transaction {
   private State state = State.IDLE;
   private Optional<Boolean> readOnly = Optional.empty();
   private boolean hasQueried;
+
+  /** No version can be held open. So REPEATABLE READ, as pg_dump asks for it, reads rows once. */
+  private boolean isRepeatable;
+
+  private boolean hasReadRows;
+  private @Nullable Catalog listed;
   private long writes;
   private long cursorCount;
   private @Nullable Instant start;
@@ -73,10 +81,16 @@ final class Transaction {
   }
 
   void setModes(Statement.TransactionModes modes) {
+    if (!hasQueried
+        && modes.equals(
+            new Statement.TransactionModes(Optional.of("repeatable read"), Optional.of(true)))) {
+      isRepeatable = true;
+      return;
+    }
     checkIsolation(modes);
     if (modes.readOnly().equals(Optional.of(false))
         && isReadOnly()
-        && (hasQueried || !savepoints.isEmpty())) {
+        && (isRepeatable || hasQueried || !savepoints.isEmpty())) {
       throw new SqlException(
           "25001", "transaction read-write mode must be set before any query or savepoint");
     }
@@ -86,6 +100,23 @@ final class Transaction {
   /** From its first query on, a transaction that is read-only stays so. */
   void noteQuery() {
     hasQueried = true;
+  }
+
+  void noteReadOfRows() {
+    if (isRepeatable && hasReadRows) {
+      throw SqlException.notSupported("a second read of rows under REPEATABLE READ")
+          .withDetail(
+              "It could see a later version. Give pg_dump --schema-only or one --table, or use dunlin backup.");
+    }
+    hasReadRows = true;
+  }
+
+  /** The catalog that the system's relations show. */
+  Catalog listed(Supplier<Catalog> newest) {
+    if (isRepeatable && listed == null) {
+      listed = newest.get();
+    }
+    return listed == null ? newest.get() : listed;
   }
 
   static void checkIsolation(Statement.TransactionModes modes) {
@@ -99,7 +130,8 @@ final class Transaction {
   }
 
   boolean isReadOnly() {
-    return readOnly.orElse(settings.atTransactionStart(Setting.READ_ONLY).equals("on"));
+    return isRepeatable
+        || readOnly.orElse(settings.atTransactionStart(Setting.READ_ONLY).equals("on"));
   }
 
   void checkWritable(String command) {
@@ -184,6 +216,9 @@ final class Transaction {
     state = State.IDLE;
     readOnly = Optional.empty();
     hasQueried = false;
+    isRepeatable = false;
+    hasReadRows = false;
+    listed = null;
     writes = 0;
     savepoints.clear();
     start = null;

@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** How PostgreSQL's catalog would describe our relations. */
 final class Describing {
-  static final String SCHEMA = "public";
 
   /** Relations have no owner, but tools show one. */
   static final String OWNER = "dunlin";
@@ -40,6 +39,7 @@ final class Describing {
   private static final int FIRST_OID = 16384;
 
   private static final int OIDS_EACH = 3;
+  private static final int COLUMNS_MAX = 1600;
 
   private Describing() {}
 
@@ -49,6 +49,11 @@ final class Describing {
 
   static long indexOid(Relation table) {
     return oid(table) + 1;
+  }
+
+  /** It is unique among defaults only. */
+  static long defaultOid(Relation table, int column) {
+    return (oid(table) * COLUMNS_MAX + column) % Integer.MAX_VALUE;
   }
 
   static long constraintOid(Relation table) {
@@ -81,12 +86,11 @@ final class Describing {
         .collect(Collectors.joining(", ", "(", ")"));
   }
 
-  static String indexDefinition(Relation table) {
-    return "CREATE UNIQUE INDEX %s ON %s.%s USING hash %s"
+  static String indexDefinition(Relation table, Namespaces names) {
+    return "CREATE UNIQUE INDEX %s ON %s USING hash %s"
         .formatted(
-            Names.quoteIfNeeded(keyName(table)),
-            SCHEMA,
-            Names.quoteIfNeeded(table.name()),
+            Names.quoteIfNeeded(names.bare(keyName(table))),
+            names.qualified(table.name()),
             keyList(table));
   }
 
@@ -125,25 +129,15 @@ final class Describing {
         + ")";
   }
 
-  static @Nullable String definition(Relation relation) {
-    return switch (relation) {
-      case Relation.Table _ -> null;
-      case Relation.View view -> " " + noted(view.sql(), view) + ";";
-      case Relation.PlainView view -> " " + noted(view.sql(), view) + ";";
-    };
-  }
-
   /** A view's text as it was written, after a comment for each name that has changed since. */
   static String noted(String sql, Relation view) {
     StringBuilder notes = new StringBuilder();
     for (Relation.PlainView.Input input : Readers.inputsOf(view)) {
-      note("", input.writtenName(), input.name(), notes);
+      if (input.isRenamed()) {
+        note("", input.written(), input.name(), notes);
+      }
       for (int c = 0; c < input.columns().size(); c++) {
-        note(
-            input.writtenName() + ".",
-            input.writtenColumns().get(c),
-            input.columns().get(c),
-            notes);
+        note(input.written() + ".", input.writtenColumns().get(c), input.columns().get(c), notes);
       }
     }
     return notes.append(sql).toString();
@@ -157,14 +151,15 @@ final class Describing {
     }
   }
 
-  static @Nullable String defaultText(Relation relation, int column) {
+  static @Nullable String defaultText(Relation relation, int column, Namespaces names) {
     if (!(relation instanceof Relation.Table table)) {
       return null;
     }
     if (Identity.of(table, column).isPresent()) {
       return generation(table, column).isPresent()
           ? null
-          : "nextval(%s::regclass)".formatted(Literals.quote(sequenceName(table, column)));
+          : "nextval(%s::regclass)"
+              .formatted(Literals.quote(names.shown(sequenceName(table, column))));
     }
     Expr value = table.defaults().get(column);
     return value instanceof Expr.Literal literal && literal.cell() == null
@@ -182,6 +177,6 @@ final class Describing {
 
   /** There is no such relation, but tools know a serial column by this name. */
   static String sequenceName(Relation table, int column) {
-    return Names.quoteIfNeeded(table.name() + "_" + table.fields().get(column).name() + "_seq");
+    return table.name() + "_" + table.fields().get(column).name() + "_seq";
   }
 }

@@ -73,16 +73,15 @@ record IndexListing(Relation relation, Index index, Relation on) {
   }
 
   /** The statement that creates it, or with a number from 1 just that term. */
-  String definition(long term) {
+  String definition(long term, Namespaces names) {
     List<String> terms = index.terms().stream().map(this::text).toList();
     if (term > 0) {
       return terms.stream().skip(term - 1).findFirst().orElse("");
     }
-    return "CREATE INDEX %s ON %s.%s USING %s (%s)%s"
+    return "CREATE INDEX %s ON %s USING %s (%s)%s"
         .formatted(
-            Names.quoteIfNeeded(relation.name()),
-            Names.PUBLIC_SCHEMA,
-            Names.quoteIfNeeded(on.name()),
+            Names.quoteIfNeeded(names.bare(relation.name())),
+            names.qualified(on.name()),
             index.isOrdered() ? "btree" : "hash",
             String.join(", ", terms),
             predicate().map(" WHERE "::concat).orElse(""));

@@ -1,7 +1,6 @@
 package dev.dunlin.serve.system;
 
 import static dev.dunlin.serve.system.Describing.OWNER;
-import static dev.dunlin.serve.system.Describing.SCHEMA;
 
 import dev.dunlin.core.Field;
 import dev.dunlin.core.Type;
@@ -9,6 +8,10 @@ import dev.dunlin.expr.value.Timestamps;
 import dev.dunlin.expr.value.Types;
 import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.access.Access;
+import dev.dunlin.plan.access.Power;
+import dev.dunlin.plan.access.Privilege;
+import dev.dunlin.plan.access.User;
 import dev.dunlin.serve.wire.PgType;
 import dev.dunlin.sql.syntax.Names;
 import java.util.List;
@@ -23,10 +26,15 @@ record InformationSchema(PostgresCatalog of, CatalogRows rows) {
   void fill(String name) {
     switch (name) {
       case "schemata" ->
-          rows.add()
-              .set("catalog_name", of.login().database())
-              .set("schema_name", SCHEMA)
-              .set("schema_owner", OWNER);
+          of.names()
+              .ofUsers()
+              .forEach(schema ->
+                  rows.add()
+                      .set("catalog_name", of.login().database())
+                      .set("schema_name", schema.name())
+                      .set("schema_owner", OWNER));
+      case "role_table_grants", "table_privileges" ->
+          of.catalog().relations().forEach(this::grants);
       case "tables" -> of.catalog().relations().forEach(this::table);
       case "views" -> of.catalog().relations().forEach(this::view);
       case "columns" -> of.catalog().relations().forEach(this::columns);
@@ -47,15 +55,15 @@ record InformationSchema(PostgresCatalog of, CatalogRows rows) {
   private CatalogRows add(Relation relation) {
     return rows.add()
         .set("table_catalog", of.login().database())
-        .set("table_schema", SCHEMA)
-        .set("table_name", relation.name());
+        .set("table_schema", of.names().schemaOf(relation))
+        .set("table_name", of.names().bare(relation.name()));
   }
 
   private CatalogRows addOfKey(Relation table) {
     return add(table)
         .set("constraint_catalog", of.login().database())
-        .set("constraint_schema", SCHEMA)
-        .set("constraint_name", Describing.keyName(table));
+        .set("constraint_schema", of.names().schemaOf(table))
+        .set("constraint_name", of.names().bare(Describing.keyName(table)));
   }
 
   private void table(Relation relation) {
@@ -69,7 +77,7 @@ record InformationSchema(PostgresCatalog of, CatalogRows rows) {
   private void view(Relation relation) {
     if (relation.kind() != Relation.Kind.TABLE) {
       add(relation)
-          .set("view_definition", Describing.definition(relation))
+          .set("view_definition", of.names().definition(relation))
           .set("check_option", "NONE")
           .set("is_updatable", "NO")
           .set("is_insertable_into", "NO");
@@ -93,7 +101,7 @@ record InformationSchema(PostgresCatalog of, CatalogRows rows) {
       add(relation)
           .set("column_name", field.name())
           .set("ordinal_position", c + 1)
-          .set("column_default", Describing.defaultText(relation, c))
+          .set("column_default", Describing.defaultText(relation, c, of.names()))
           .set("is_nullable", yesOrNo(field.nullable()))
           .set("data_type", type.sqlName())
           .set(
@@ -145,5 +153,25 @@ record InformationSchema(PostgresCatalog of, CatalogRows rows) {
 
   private static String yesOrNo(boolean flag) {
     return flag ? "YES" : "NO";
+  }
+
+  /** Only an administrator grants, so each counts as the grantor. Others see their own grants. */
+  private void grants(Relation relation) {
+    Access access = of.catalog().access();
+    User self = access.user(of.login().user()).orElse(User.ADMIN);
+    access
+        .rights(relation.name())
+        .grants()
+        .forEach((id, privileges) -> {
+          for (Privilege privilege : privileges) {
+            if (self.has(Power.SUPERUSER) || id == self.id() || id == Access.PUBLIC) {
+              add(relation)
+                  .set("grantor", self.has(Power.SUPERUSER) ? of.login().user() : User.ADMIN.name())
+                  .set("grantee", access.user(id).map(User::name).orElse("PUBLIC"))
+                  .set("privilege_type", privilege.name())
+                  .set("is_grantable", "NO");
+            }
+          }
+        });
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Type;
 import dev.dunlin.sql.inspect.Sort;
+import dev.dunlin.sql.inspect.SystemCatalog;
 import dev.dunlin.sql.inspect.SystemCatalog.Column;
 import dev.dunlin.sql.syntax.Names;
 import java.io.IOException;
@@ -31,9 +32,19 @@ final class Layouts {
     return Optional.ofNullable(BY_NAME.get(qualifiedName));
   }
 
-  /** With their schemas, in a fixed order. */
-  static List<String> names() {
-    return List.copyOf(BY_NAME.keySet());
+  static long oid(String qualifiedName) {
+    return oid(qualifiedName, List.copyOf(BY_NAME.keySet()));
+  }
+
+  /** pg_dump has some of them built in. */
+  private static long oid(String qualifiedName, List<String> all) {
+    return switch (qualifiedName) {
+      case "pg_catalog.pg_type" -> 1247;
+      case "pg_catalog.pg_proc" -> 1255;
+      case "pg_catalog.pg_class" -> 1259;
+      case "pg_catalog.pg_namespace" -> 2615;
+      default -> 12_000L + all.indexOf(qualifiedName);
+    };
   }
 
   private static Map<String, Layout> read() {
@@ -50,6 +61,13 @@ final class Layouts {
                   layout(
                       words.subList(1, words.size()),
                       words.getFirst().startsWith(Names.CATALOG_SCHEMA))));
+      List<String> names = List.copyOf(layouts.keySet());
+      layouts.forEach((name, layout) -> {
+        if (layout.places().containsKey("oid")) {
+          layout.columns().add(SystemCatalog.TABLE_OID);
+          layout.blank().add(oid(name, names));
+        }
+      });
       return layouts;
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
@@ -80,6 +98,9 @@ final class Layouts {
   }
 
   private static Sort sort(String mark) {
+    if (mark.equals("v")) {
+      return new Sort(Type.INTEGER, Sort.Form.VECTOR, false);
+    }
     if (mark.charAt(0) == 'o') {
       return Sort.OID;
     }

@@ -2,6 +2,12 @@ package dev.dunlin.serve.system;
 
 import static dev.dunlin.sql.inspect.SystemCatalog.Routine.strict;
 
+import dev.dunlin.core.Lists;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.TextFormat;
+import dev.dunlin.expr.value.Texts;
 import dev.dunlin.expr.value.Types;
 import dev.dunlin.plan.Identity;
 import dev.dunlin.plan.Relation;
@@ -11,24 +17,38 @@ import dev.dunlin.sql.inspect.Sort;
 import dev.dunlin.sql.inspect.SystemCatalog.Routine;
 import dev.dunlin.sql.syntax.Literals;
 import dev.dunlin.sql.syntax.Names;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The functions with which tools read {@code pg_catalog}. */
 record PgFunctions(PostgresCatalog of) {
   Optional<Routine> find(String name) {
-    // There is one schema to search, and there are no privileges.
+    if (name.equals("pg_table_is_visible")) {
+      return Optional.of(
+          unary(
+              Sort.BOOLEAN,
+              oid ->
+                  Describing.id(CatalogCells.number(oid))
+                      .flatMap(of.withIndexes()::find)
+                      .map(relation -> of.names().isVisible(relation.name()))
+                      .orElse(true)));
+    }
+    // All else is in pg_catalog, and a user is told only of the relations that it has a right to.
     if (name.matches("pg_\\w+_is_visible|has_\\w+_privilege|pg_has_role")) {
       return Optional.of(strict(Sort.BOOLEAN, _ -> true));
     }
-    // Nothing has a comment, and no node knows the size of a whole relation.
-    if (name.matches("\\w+_description|pg_tablespace_location|pg_size_pretty")) {
+    // No shared object has a comment, and no node knows the size of a whole relation.
+    if (name.matches("shobj_description|pg_get_partkeydef|pg_tablespace_location|pg_size_pretty")) {
       return Optional.of(strict(Sort.TEXT, _ -> null));
     }
-    if (name.matches("pg_(table|relation|total_relation|indexes|database|tablespace)_size")) {
+    if (name.matches(
+        "pg_(table|relation|total_relation|indexes|database|tablespace)_size|pg_stat_get_numscans")) {
       return Optional.of(strict(Sort.BIGINT, _ -> null));
     }
     if (name.startsWith("to_reg")) {
@@ -42,6 +62,23 @@ record PgFunctions(PostgresCatalog of) {
           case "pg_cancel_backend" ->
               unary(Sort.BOOLEAN, id -> of.backends().cancel(CatalogCells.number(id)));
           case "pg_get_serial_sequence" -> strict(Sort.TEXT, this::sequenceName);
+          case "obj_description" ->
+              unary(Sort.TEXT, oid -> new PgDescriptions(of).comment(CatalogCells.number(oid), 0));
+          case "col_description" ->
+              strict(
+                  Sort.TEXT,
+                  cells ->
+                      cells.size() != 2
+                          ? null
+                          : new PgDescriptions(of)
+                              .comment(
+                                  CatalogCells.number(cells.getFirst()),
+                                  (int) CatalogCells.number(cells.getLast())));
+          case "acldefault" -> strict(Sort.TEXT.array(), _ -> null);
+          case "format" -> new Routine(Sort.TEXT, PgFunctions::format);
+          case "parse_ident" ->
+              unary(Sort.TEXT.array(), text -> Names.split(CatalogCells.text(text)));
+          case "set_config" -> strict(Sort.TEXT, this::setConfig);
           case "pg_get_expr" -> unary(Sort.TEXT, CatalogCells::text);
           case "pg_get_userbyid" -> unary(Sort.TEXT, _ -> Describing.OWNER);
           case "pg_encoding_to_char" -> unary(Sort.TEXT, _ -> "UTF8");
@@ -50,20 +87,21 @@ record PgFunctions(PostgresCatalog of) {
                   Sort.TEXT,
                   view ->
                       of.owner(new References(of).cast("regclass").orElseThrow().apply(view))
-                          .map(Describing::definition)
+                          .map(of.names()::definition)
                           .orElse(null));
           case "pg_get_constraintdef" -> unary(Sort.TEXT, this::constraintDefinition);
           case "pg_get_indexdef" -> strict(Sort.TEXT, this::indexDefinition);
-          case "pg_relation_is_publishable" -> unary(Sort.BOOLEAN, _ -> false);
+          case "pg_relation_is_publishable", "pg_is_other_temp_schema" ->
+              unary(Sort.BOOLEAN, _ -> false);
           // Pools call it to clean a session, which can hold no such lock.
           case "pg_advisory_unlock_all" -> strict(Sort.TEXT, _ -> "");
           case "current_schemas" ->
               unary(
                   Sort.TEXT.array(),
                   all ->
-                      all.equals(true)
-                          ? List.of(Names.CATALOG_SCHEMA, Describing.SCHEMA)
-                          : List.of(Describing.SCHEMA));
+                      Lists.concat(
+                          all.equals(true) ? List.of(Names.CATALOG_SCHEMA) : List.<String>of(),
+                          of.names().path().existing()));
           case "current_setting" ->
               unary(Sort.TEXT, setting -> of.session().settings().get(CatalogCells.text(setting)));
           case "quote_literal" ->
@@ -112,7 +150,7 @@ record PgFunctions(PostgresCatalog of) {
         .flatMap(of::owner)
         .map(table ->
             column <= 0
-                ? Describing.indexDefinition(table)
+                ? Describing.indexDefinition(table, of.names())
                 : Describing.keyColumns(table).stream()
                     .skip(column - 1)
                     .findFirst()
@@ -122,7 +160,7 @@ record PgFunctions(PostgresCatalog of) {
             arguments.stream()
                 .findFirst()
                 .flatMap(of::index)
-                .map(index -> index.definition(column)))
+                .map(index -> index.definition(column, of.names())))
         .orElse(null);
   }
 
@@ -136,9 +174,50 @@ record PgFunctions(PostgresCatalog of) {
     for (int c = 0; table != null && c < table.fields().size(); c++) {
       if (table.fields().get(c).name().equals(arguments.getLast())
           && Identity.of(table, c).isPresent()) {
-        return Describing.SCHEMA + "." + Describing.sequenceName(table, c);
+        return of.names().qualified(Describing.sequenceName(table, c));
       }
     }
     return null;
+  }
+
+  private @Nullable String setConfig(List<Object> arguments) {
+    if (arguments.size() != 3) {
+      throw new SqlException(SqlState.UNDEFINED_FUNCTION, "set_config takes three arguments");
+    }
+    String name = Texts.lower(CatalogCells.text(arguments.getFirst()));
+    of.session()
+        .setter()
+        .set(
+            name,
+            Optional.of(CatalogCells.text(arguments.get(1))),
+            TextFormat.parse(Type.BOOLEAN, CatalogCells.text(arguments.get(2))).equals(1L));
+    return of.session().settings().get(name);
+  }
+
+  /** Unlike the ordinary function, it knows which names need quotes. */
+  private static @Nullable String format(List<@Nullable Object> arguments) {
+    Iterator<@Nullable Object> values = arguments.iterator();
+    Object pattern = values.hasNext() ? values.next() : null;
+    return pattern == null
+        ? null
+        : Pattern.compile("%.?")
+            .matcher(CatalogCells.text(pattern))
+            .replaceAll(mark -> Matcher.quoteReplacement(formatted(mark.group(), values)));
+  }
+
+  private static String formatted(String mark, Iterator<@Nullable Object> values) {
+    if (mark.equals("%%")) {
+      return "%";
+    }
+    if (!values.hasNext()) {
+      throw new SqlException(SqlState.INVALID_PARAMETER, "too few arguments for format()");
+    }
+    Optional<String> text = Optional.ofNullable(values.next()).map(CatalogCells::text);
+    return switch (mark) {
+      case "%s" -> text.orElse("");
+      case "%I" -> Names.quoteIfNeeded(text.orElse(""));
+      case "%L" -> text.map(Literals::quote).orElse("NULL");
+      default -> throw SqlException.notSupported("the specifier " + mark + " of format");
+    };
   }
 }

@@ -3,11 +3,8 @@ package dev.dunlin.serve.system;
 import static dev.dunlin.serve.system.Describing.CATALOG_SCHEMA_OID;
 import static dev.dunlin.serve.system.Describing.OWNER;
 import static dev.dunlin.serve.system.Describing.OWNER_OID;
-import static dev.dunlin.serve.system.Describing.SCHEMA;
-import static dev.dunlin.serve.system.Describing.SCHEMA_OID;
 
 import dev.dunlin.core.Field;
-import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.serve.wire.PgType;
 import dev.dunlin.sql.syntax.Names;
@@ -25,12 +22,19 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
   void fill(String name) {
     switch (name) {
       case "pg_namespace" ->
-          References.SCHEMAS.forEach(schema ->
-              rows.add()
-                  .set("oid", schema.oid())
-                  .set("nspname", schema.name())
-                  .set("nspowner", OWNER_OID));
+          of.names()
+              .all()
+              .forEach(schema ->
+                  rows.add()
+                      .set("oid", schema.oid())
+                      .set("nspname", schema.name())
+                      .set("nspowner", OWNER_OID));
       case "pg_class" -> classes();
+      case "pg_sequence" ->
+          SequenceListing.allOf(of.catalog()).forEach(sequence -> sequence.addTo(rows));
+      case "pg_description" -> new PgDescriptions(of).fillComments(rows);
+      case "pg_rewrite" -> new PgDescriptions(of).fillRules(rows);
+      case "pg_depend" -> new PgDescriptions(of).fillDependencies(rows);
       case "pg_stat_activity" -> of.backends().fill(rows);
       case "pg_attribute" -> attributes();
       case "pg_attrdef" -> of.relations(Relation.Kind.TABLE).forEach(this::defaults);
@@ -41,7 +45,11 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
       case "pg_constraint" -> {
         of.keyed()
             .forEach(table ->
-                constraint(Describing.constraintOid(table), Describing.keyName(table), "p", table)
+                constraint(
+                        Describing.constraintOid(table),
+                        of.names().bare(Describing.keyName(table)),
+                        "p",
+                        table)
                     .set("conindid", Describing.indexOid(table))
                     .set("conkey", keyNumbers(table)));
         of.checks().forEach((oid, check) -> constraint(oid, check.name(), "c", check.table()));
@@ -101,19 +109,23 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
                   listed("table", table).set("hasindexes", Describing.hasPrimaryKey(table)));
       case "pg_views" ->
           of.relations(Relation.Kind.VIEW)
-              .forEach(view -> listed("view", view).set("definition", Describing.definition(view)));
+              .forEach(view -> listed("view", view).set("definition", of.names().definition(view)));
       case "pg_matviews" ->
           of.relations(Relation.Kind.MATERIALIZED_VIEW)
               .forEach(view ->
                   listed("matview", view)
-                      .set("definition", Describing.definition(view))
+                      .set("definition", of.names().definition(view))
                       .flag("ispopulated"));
       case "pg_indexes" -> {
         of.keyed()
             .forEach(table ->
-                listIndex(table, Describing.keyName(table), Describing.indexDefinition(table)));
+                listIndex(
+                    table,
+                    Describing.keyName(table),
+                    Describing.indexDefinition(table, of.names())));
         of.indexes()
-            .forEach(index -> listIndex(index.on(), index.relation().name(), index.definition(0)));
+            .forEach(index ->
+                listIndex(index.on(), index.relation().name(), index.definition(0, of.names())));
       }
       default -> {}
     }
@@ -121,16 +133,16 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
 
   private void listIndex(Relation on, String name, String definition) {
     rows.add()
-        .set("schemaname", SCHEMA)
-        .set("tablename", on.name())
-        .set("indexname", name)
+        .set("schemaname", of.names().schemaOf(on))
+        .set("tablename", of.names().bare(on.name()))
+        .set("indexname", of.names().bare(name))
         .set("indexdef", definition);
   }
 
   private CatalogRows listed(String kind, Relation relation) {
     return rows.add()
-        .set("schemaname", SCHEMA)
-        .set(kind + "name", relation.name())
+        .set("schemaname", of.names().schemaOf(relation))
+        .set(kind + "name", of.names().bare(relation.name()))
         .set(kind + "owner", OWNER);
   }
 
@@ -157,6 +169,8 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
       addClass(Describing.indexOid(table), Describing.keyName(table), "i", keyNumbers(table).size())
           .set("relam", IndexListing.HASH_METHOD_OID);
     }
+    SequenceListing.allOf(of.catalog())
+        .forEach(sequence -> addClass(sequence.oid(), sequence.fullName(), "S", 0));
     for (IndexListing index : indexes) {
       addClass(
               Describing.oid(index.relation()), index.relation().name(), "i", index.fields().size())
@@ -168,8 +182,8 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
   private CatalogRows addClass(long oid, String name, String kind, int width) {
     return rows.add()
         .set("oid", oid)
-        .set("relname", name)
-        .set("relnamespace", SCHEMA_OID)
+        .set("relname", of.names().bare(name))
+        .set("relnamespace", of.names().oidHolding(name))
         .set("relowner", OWNER_OID)
         .set("relkind", kind)
         .set("relnatts", width)
@@ -186,7 +200,7 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
       }
     }
     for (Relation relation : of.catalog().relations()) {
-      for (int c : DroppedColumns.livePlaces(relation.fields())) {
+      for (int c = 0; c < relation.fields().size(); c++) {
         Field field = relation.fields().get(c);
         attribute(Describing.oid(relation), c, field)
             .set("attnotnull", !field.nullable())
@@ -195,7 +209,7 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
                 Describing.generation(relation, c)
                     .map(how -> how.equals("ALWAYS") ? "a" : "d")
                     .orElse(""))
-            .set("atthasdef", Describing.defaultText(relation, c) != null);
+            .set("atthasdef", Describing.defaultText(relation, c, of.names()) != null);
       }
     }
     for (Relation table : of.keyed()) {
@@ -212,7 +226,8 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
         .set("attrelid", relation)
         .set("attname", field.name())
         .set("attnum", place + 1)
-        .set("atttypid", type.oid())
+        .set("attisdropped", field.isDropped())
+        .set("atttypid", field.isDropped() ? 0 : type.oid())
         .set("attlen", type.length())
         .set("atttypmod", PgType.modifier(field.type()))
         .set("attstorage", "p")
@@ -222,9 +237,13 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
 
   private void defaults(Relation table) {
     for (int c = 0; c < table.fields().size(); c++) {
-      String text = Describing.defaultText(table, c);
+      String text = Describing.defaultText(table, c, of.names());
       if (text != null) {
-        rows.add().set("adrelid", Describing.oid(table)).set("adnum", c + 1).set("adbin", text);
+        rows.add()
+            .set("oid", Describing.defaultOid(table, c))
+            .set("adrelid", Describing.oid(table))
+            .set("adnum", c + 1)
+            .set("adbin", text);
       }
     }
   }
@@ -245,7 +264,7 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
     return rows.add()
         .set("oid", oid)
         .set("conname", name)
-        .set("connamespace", SCHEMA_OID)
+        .set("connamespace", of.names().oidHolding(table.name()))
         .set("contype", kind)
         .set("conrelid", Describing.oid(table))
         .flag("convalidated", "conislocal");
@@ -268,6 +287,7 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
         .set("typowner", OWNER_OID)
         .set("typlen", length)
         .set("typtype", "b")
+        .set("typstorage", "p")
         .set("typcategory", category)
         .set("typdelim", ",")
         .set("typtypmod", -1)

@@ -10,6 +10,7 @@ import dev.dunlin.serve.transaction.MappedCatalog;
 import dev.dunlin.sql.BindContext;
 import dev.dunlin.sql.inspect.CatalogCells;
 import dev.dunlin.sql.inspect.SystemCatalog;
+import dev.dunlin.sql.query.SearchPath;
 import dev.dunlin.sql.syntax.Names;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +30,7 @@ public final class PostgresCatalog implements SystemCatalog {
   private final Login login;
   private final Supplier<SessionFacts> session;
   private @Nullable Catalog catalog;
+  private @Nullable Namespaces names;
   private @Nullable Map<Long, Check> checks;
 
   record Check(Relation table, String name, String text) {}
@@ -101,7 +103,14 @@ public final class PostgresCatalog implements SystemCatalog {
         relation -> Optional.of(relation).filter(_ -> relation.kind() != Relation.Kind.INDEX));
   }
 
-  private Catalog withIndexes() {
+  Namespaces names() {
+    if (names == null) {
+      names = new Namespaces(new SearchPath(session().searchPath(), withIndexes()));
+    }
+    return names;
+  }
+
+  Catalog withIndexes() {
     if (catalog == null) {
       catalog = source.get();
     }

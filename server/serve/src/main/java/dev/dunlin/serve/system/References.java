@@ -14,14 +14,10 @@ import java.util.function.Function;
 
 /** Finds relations, types and schemas by name or by OID, for {@code regclass} and its like. */
 record References(PostgresCatalog of) {
-  static final List<Reference> SCHEMAS =
-      List.of(
-          new Reference(Describing.CATALOG_SCHEMA_OID, Names.CATALOG_SCHEMA),
-          new Reference(Describing.SCHEMA_OID, Describing.SCHEMA),
-          new Reference(13_000, "information_schema"));
-
-  /** The catalog's own relations are numbered from here. */
-  private static final int FIRST_SYSTEM_OID = 12_000;
+  /** That of a relation of {@code pg_catalog}. */
+  static long systemOid(String name) {
+    return Layouts.oid(Names.CATALOG_SCHEMA + "." + name);
+  }
 
   Optional<Function<Object, Reference>> cast(String type) {
     return finder(type)
@@ -33,7 +29,13 @@ record References(PostgresCatalog of) {
         switch (type) {
           case "regclass" -> this::relation;
           case "regtype" -> References::type;
-          case "regnamespace" -> given -> among(SCHEMAS, given);
+          case "regnamespace" ->
+              given ->
+                  among(
+                      of.names().all(),
+                      isOid(given)
+                          ? given
+                          : String.join(".", Names.split(CatalogCells.text(given))));
           case "regrole" ->
               given -> among(List.of(new Reference(Describing.OWNER_OID, Describing.OWNER)), given);
           default -> null;
@@ -57,26 +59,27 @@ record References(PostgresCatalog of) {
   private Optional<Reference> relation(Object given) {
     if (isOid(given)) {
       long oid = CatalogCells.number(given);
-      return of.owner(oid)
+      return Describing.id(oid)
+          .flatMap(of.withIndexes()::find)
           .map(owner ->
               new Reference(
                   oid,
-                  Names.quoteIfNeeded(
-                      oid == Describing.oid(owner) ? owner.name() : Describing.keyName(owner))));
+                  of.names()
+                      .shown(
+                          oid == Describing.oid(owner)
+                              ? owner.name()
+                              : Describing.keyName(owner))));
     }
     List<String> parts = Names.split(CatalogCells.text(given));
     String name = parts.getLast();
-    int system =
-        Layouts.names()
-            .indexOf((parts.size() == 1 ? Names.CATALOG_SCHEMA : parts.getFirst()) + "." + name);
-    if (system >= 0) {
-      return Optional.of(new Reference(FIRST_SYSTEM_OID + system, name));
+    String system = (parts.size() == 1 ? Names.CATALOG_SCHEMA : parts.getFirst()) + "." + name;
+    if (Layouts.find(system).isPresent()) {
+      return Optional.of(new Reference(Layouts.oid(system), name));
     }
-    return parts.size() > 1 && !parts.getFirst().equals(Describing.SCHEMA)
-        ? Optional.empty()
-        : of.catalog()
-            .find(name)
-            .map(found -> new Reference(Describing.oid(found), Names.quoteIfNeeded(name)));
+    return of.names()
+        .path()
+        .find(parts)
+        .map(found -> new Reference(Describing.oid(found), of.names().shown(found.name())));
   }
 
   private static Optional<Reference> type(Object given) {

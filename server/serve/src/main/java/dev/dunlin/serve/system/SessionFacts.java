@@ -2,7 +2,17 @@ package dev.dunlin.serve.system;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** What the catalog shows of the session that asks. */
 public record SessionFacts(
-    Map<String, String> settings, List<String> preparedStatements, List<String> cursors) {}
+    Map<String, String> settings,
+    List<String> preparedStatements,
+    List<String> cursors,
+    List<String> searchPath,
+    Setter setter) {
+  /** What {@code set_config} does. */
+  public interface Setter {
+    void set(String name, Optional<String> value, boolean isLocal);
+  }
+}

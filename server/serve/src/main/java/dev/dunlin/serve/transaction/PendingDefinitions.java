@@ -125,6 +125,7 @@ public final class PendingDefinitions {
         && saved.find(name).isEmpty()
         && (saved.migrations().count() == visible.migrations().count()
             || inputsOf(definition).findAny().isEmpty())
+        && saved.access().schemas().holding(name).equals(visible.access().schemas().holding(name))
         && steps.stream().noneMatch(step -> step.givesName(name))
         && inputsOf(definition).allMatch(input -> saved.find(input).equals(visible.find(input)));
   }
@@ -232,6 +233,9 @@ public final class PendingDefinitions {
           switch (change) {
             case AccessChange.Grant grant -> grant.users();
             case AccessChange.Empower empower -> empower.users();
+            case AccessChange.GrantOnSchemas grant -> grant.users();
+            case AccessChange.CreateSchema create -> List.of(create.owner());
+            case AccessChange.DropSchemas _, AccessChange.Comment _ -> List.of();
             case AccessChange.DropUsers drop -> drop.users();
             case AccessChange.SetUser set -> List.of(set.name());
             case AccessChange.Reassign reassign ->
@@ -301,6 +305,7 @@ public final class PendingDefinitions {
           catalog.relations().stream()
               .filter(relation -> StagedName.of(relation).isEmpty())
               .map(Relation::name)
+              .filter(name -> catalog.access().schemas().schemaOf(name).equals(grant.schema()))
               .toList();
       return Optional.<Definition>of(
               new Definition.ChangeAccess(

@@ -65,6 +65,7 @@ tableOption : label ('=' optionValue)? ;
 alteration
   : ADD COLUMN? ifNotExists? tableElement                                 # addColumn
   | SET tableOptions                                                      # setOptions
+  | SET SCHEMA identifier                                                 # setSchema
   | RESET tableOptions                                                    # resetOptions
   | IDENTIFIER (COLUMN? column=identifier)? TO newName=identifier         # rename
   | ALTER COLUMN? identifier
@@ -112,6 +113,9 @@ access
   | (GRANT | REVOKE) privilege (',' privilege)*
     (ON (ALL objects=label IN)? (kind=SCHEMA | kind=DATABASE | TABLE)? name (',' name)*)?
     (TO | FROM) users (CASCADE | RESTRICT | option=WITH rest)?            # grant
+  | CREATE SCHEMA ifNotExists? (AUTHORIZATION user | identifier (AUTHORIZATION user)?) # createSchema
+  | DROP SCHEMA (IF EXISTS)? identifier (',' identifier)* (CASCADE | RESTRICT)? # dropSchema
+  | COMMENT ON MATERIALIZED? label name IS (string | NULL)                # comment
   | REASSIGN OWNED BY users TO user                                       # reassign
   ;
 
@@ -183,6 +187,7 @@ session
   | SET (SESSION | LOCAL)?
     ( name (TO | '=') optionValue (',' optionValue)*
     | (TIME ZONE | NAMES | SCHEMA) optionValue
+    | TIME ZONE INTERVAL string (HOUR TO MINUTE)?
     )                                                                             # set
   | (SHOW | RESET) (ALL | TIME ZONE | TRANSACTION ISOLATION LEVEL | name)         # showOrReset
   | (BEGIN (WORK | TRANSACTION)? | START TRANSACTION) transactionModes?           # begin
@@ -192,6 +197,8 @@ session
     (FROM | IN)? cursor=identifier                                                # fetch
   | (SAVEPOINT | RELEASE SAVEPOINT?) identifier                                   # savepoint
   | (CLOSE | DEALLOCATE PREPARE?) (ALL | identifier)                              # release
+  | REFRESH MATERIALIZED VIEW CONCURRENTLY? name (WITH DATA)?                     # refresh
+  | LOCK TABLE? name (',' name)* (IN how+=label+ )?                               # lock
   | UNLISTEN ('*' | identifier)                                                   # unlisten
   | DISCARD (ALL | identifier)                                                    # discard
   ;
@@ -301,7 +308,8 @@ expression
   | expression NOT? (LIKE | ILIKE | SIMILAR TO) operand (ESCAPE operand)?      # like
   | expression NOT? operator=(LIKE | ILIKE | SYMBOL)
     (ANY | SOME | ALL) (QUERY_OPEN query ')' | row)                            # quantifiedMatch
-  | expression comparator (ANY | SOME | ALL) (QUERY_OPEN query ')' | row)      # quantified
+  | expression (comparator | OPERATOR '(' identifier '.' comparator ')')
+    (ANY | SOME | ALL) (QUERY_OPEN query ')' | row)                            # quantified
   | expression comparator expression                                           # comparison
   | expression (IS NOT? (NULL | TRUE | FALSE | UNKNOWN) | ISNULL | NOTNULL)    # is
   | expression IS NOT? IDENTIFIER+                                             # unsupportedTest
@@ -407,7 +415,7 @@ identifier
   | SUBSCRIPTION | SUBSTRING | TABLESPACE | TIES | TIME | TIMESTAMP | TRANSACTION | TRIM | TRUNCATE | UNCOMMITTED
   | UNKNOWN | UNLISTEN | UPDATE | VARYING | VERBOSE | VIEW | WITHIN | WITHOUT | WORK | WRITE | YEAR | ZONE
   | DATABASE | GRANT | OWNED | PASSWORD | PRIVILEGES | REASSIGN | REVOKE | ROLE
-  | ALWAYS | IDENTITY | OVERRIDING | RESTART
+  | ALWAYS | AUTHORIZATION | COMMENT | IDENTITY | LOCK | OVERRIDING | REFRESH | RESTART
   | CURRENT | FOLLOWING | OTHERS | PRECEDING | UNBOUNDED | CONCURRENTLY | INDEX
   ;
 
@@ -427,12 +435,12 @@ reserved
 
 ABORT : 'abort' ;  ADD : 'add' ;  AFTER : 'after' ;  ALTER : 'alter' ;
    ALL : 'all' ;  ALWAYS : 'always' ;  ANALYZE : 'analyze' ;  AND : 'and' ;
-ANY : 'any' ;  ARRAY : 'array' ;  AS : 'as' ;  ASC : 'asc' ;  AT : 'at' ;
+ANY : 'any' ;  ARRAY : 'array' ;  AS : 'as' ;  ASC : 'asc' ;  AT : 'at' ;  AUTHORIZATION : 'authorization' ;
 BEGIN : 'begin' ;  BETWEEN : 'between' ;  BINARY : 'binary' ;  BOTH : 'both' ;  BY : 'by' ;
 CASCADE : 'cascade' ;  CASE : 'case' ;  CAST : 'cast' ;  CHAIN : 'chain' ;  CHAR : 'char' ;
 CHARACTER : 'character' ;  CHARACTERISTICS : 'characteristics' ;  CHECK : 'check' ;
 CLOSE : 'close' ;  COLLATE : 'collate' ;  COLUMN : 'column' ;  COMMIT : 'commit' ;  COMMITTED : 'committed' ;
-CONCURRENTLY : 'concurrently' ;
+COMMENT : 'comment' ;  CONCURRENTLY : 'concurrently' ;
 CONFLICT : 'conflict' ;  CONSTRAINT : 'constraint' ;  COPY : 'copy' ;  CREATE : 'create' ;
 CROSS : 'cross' ;  CSV : 'csv' ;  CURRENT_CATALOG : 'current_catalog' ;
 CURRENT_DATE : 'current_date' ;  CURRENT_ROLE : 'current_role' ;
@@ -459,7 +467,7 @@ JOIN : 'join' ;
 KEY : 'key' ;
 LAST : 'last' ;  LATERAL : 'lateral' ;  LEADING : 'leading' ;  LEFT : 'left' ;  LEVEL : 'level' ;
 LIKE : 'like' ;  LIMIT : 'limit' ;  LOCAL : 'local' ;  LOCALTIME : 'localtime' ;
-LOCALTIMESTAMP : 'localtimestamp' ;
+LOCALTIMESTAMP : 'localtimestamp' ;  LOCK : 'lock' ;
 MATERIALIZED : 'materialized' ;  MINUTE : 'minute' ;  MONTH : 'month' ;  MOVE : 'move' ;
 NAMES : 'names' ;  NATURAL : 'natural' ;  NEXT : 'next' ;  NO : 'no' ;  NOT : 'not' ;
 NOTHING : 'nothing' ;  NOTNULL : 'notnull' ;  NULL : 'null' ;  NULLS : 'nulls' ;
@@ -473,7 +481,7 @@ QUOTE : 'quote' ;
 RANGE : 'range' ;  READ : 'read' ;  RECURSIVE : 'recursive' ;  REFERENCES : 'references' ;
 RELEASE : 'release' ;  REPEATABLE : 'repeatable' ;  REPLACE : 'replace' ;  RESET : 'reset' ;  RESTRICT : 'restrict' ;  RETURNING : 'returning' ;
 RIGHT : 'right' ;  ROLLBACK : 'rollback' ;  ROW : 'row' ;  ROWS : 'rows' ;
-REASSIGN : 'reassign' ;  RESTART : 'restart' ;  REVOKE : 'revoke' ;  ROLE : 'role' ;
+REASSIGN : 'reassign' ;  REFRESH : 'refresh' ;  RESTART : 'restart' ;  REVOKE : 'revoke' ;  ROLE : 'role' ;
 SAVEPOINT : 'savepoint' ;  SCHEMA : 'schema' ;  SECOND : 'second' ;  SELECT : 'select' ;
 SERIALIZABLE : 'serializable' ;  SESSION : 'session' ;  SESSION_USER : 'session_user' ;
 SET : 'set' ;  SETS : 'sets' ;  SHOW : 'show' ;  SIMILAR : 'similar' ;  SNAPSHOT : 'snapshot' ;

@@ -27,6 +27,17 @@ final class ArrayRoutines {
       return Optional.empty();
     }
     Sort first = sorts.getFirst();
+    if (name.equals("array_element") && first.equals(Sort.TEXT)) {
+      // A name in the catalog is an array of characters, from 0.
+      return Optional.of(
+          strict(
+              Sort.TEXT,
+              cells ->
+                  Texts.substring(
+                      CatalogCells.text(cells.getFirst()),
+                      CatalogCells.number(cells.getLast()) + 1,
+                      1)));
+    }
     return Optional.ofNullable(
         switch (name + "/" + sorts.size()) {
           case "array_element/2" ->

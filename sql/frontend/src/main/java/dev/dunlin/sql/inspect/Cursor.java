@@ -41,6 +41,11 @@ final class Cursor {
     return merged.contains(name);
   }
 
+  /** Whether a star leaves the column out. */
+  static boolean isHidden(Column column) {
+    return column.equals(SystemCatalog.TABLE_OID);
+  }
+
   Value value(int place) {
     Sort sort = columns.get(place).sort();
     return new Value(

@@ -43,7 +43,7 @@ public final class Inspection {
 
   private static final Pattern ROUTINE_OR_TYPE =
       Pattern.compile(
-          "(pg_catalog\\.|information_schema\\.)?(_?pg_\\w+|(to_)?reg(class|type|proc|namespace|role)|oid|has_\\w+_privilege|\\w+_description|format_type|current_schemas|quote_(ident|literal))");
+          "(pg_catalog\\.|information_schema\\.)?(_?pg_\\w+|(to_)?reg(class|type|proc|namespace|role)|oid|has_\\w+_privilege|\\w+_description|format_type|set_config|parse_ident|current_schemas|quote_(ident|literal))");
 
   final BindContext context;
   final SystemCatalog catalog;
@@ -80,7 +80,13 @@ public final class Inspection {
           SystemCatalog.Table result =
               Selects.bind(query, new Frame(new Inspection(context, catalog, parameters), null));
           return new Statement.Inspect(
-              result.columns(), () -> SessionZone.within(context.zone(), () -> toBatch(result)));
+              result.columns().stream()
+                  .map(column ->
+                      column.sort().form() == Sort.Form.VECTOR
+                          ? new SystemCatalog.Column(column.name(), Sort.TEXT)
+                          : column)
+                  .toList(),
+              () -> SessionZone.within(context.zone(), () -> toBatch(result)));
         });
   }
 
@@ -117,7 +123,13 @@ public final class Inspection {
     BatchBuilder batch = new BatchBuilder(types, 0);
     for (List<@Nullable Object> row : result.rows().get()) {
       for (int c = 0; c < types.size(); c++) {
-        batch.column(c).add(CatalogCells.stored(types.get(c), row.get(c)));
+        Object cell = row.get(c);
+        batch
+            .column(c)
+            .add(
+                cell != null && result.columns().get(c).sort().form() == Sort.Form.VECTOR
+                    ? ArrayRoutines.join(CatalogCells.list(cell), " ")
+                    : CatalogCells.stored(types.get(c), cell));
       }
       batch.endRow(1);
     }

@@ -194,6 +194,12 @@ final class Joins {
   private Table function(TableFunctionContext node) {
     String name = Names.of(node.name().getStop());
     List<Value> arguments = new Expressions(frame).bindAll(node.expression());
+    if (name.equals("pg_options_to_table")) {
+      // It is asked only about the options of foreign data, of which there is none.
+      return new Table(
+          List.of(new Column("option_name", Sort.TEXT), new Column("option_value", Sort.TEXT)),
+          List::of);
+    }
     Optional<Value> set = ArrayRoutines.set(name, arguments);
     Value values = set.orElseGet(() -> new Routines(frame).call(node, name, arguments));
     String label = node.alias() == null ? name : Names.of(node.alias().identifier());

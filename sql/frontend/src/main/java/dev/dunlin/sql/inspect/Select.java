@@ -156,7 +156,8 @@ final class Select {
     for (Cursor cursor : cursors) {
       for (int place = 0; place < cursor.columns().size(); place++) {
         String name = cursor.columns().get(place).name();
-        if (item.name() != null || !cursor.isMerged(name)) {
+        if (!Cursor.isHidden(cursor.columns().get(place))
+            && (item.name() != null || !cursor.isMerged(name))) {
           addOutput(name, cursor.value(place));
         }
       }

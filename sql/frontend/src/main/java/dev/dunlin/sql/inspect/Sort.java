@@ -20,6 +20,8 @@ public record Sort(Type type, Form form, boolean isOid) {
   public enum Form {
     SCALAR,
     ARRAY,
+    /** An array that leaves as text with spaces between its elements, as an int2vector does. */
+    VECTOR,
     REFERENCE
   }
 
@@ -32,7 +34,7 @@ public record Sort(Type type, Form form, boolean isOid) {
   }
 
   public boolean isArray() {
-    return form == Form.ARRAY;
+    return form == Form.ARRAY || form == Form.VECTOR;
   }
 
   /** The type in which a value leaves the query. An array leaves as its text. */

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * integer, a {@link Reference}, a List for an array, or else the value's text.
  */
 public interface SystemCatalog {
+  /** The last column of each relation that has OIDs, which only its name finds. */
+  Column TABLE_OID = new Column("tableoid", Sort.OID);
+
   Optional<Table> table(String schema, String name);
 
   Optional<Routine> routine(String name);

@@ -67,6 +67,10 @@ public final class Binding {
     return catalog;
   }
 
+  public SearchPath searchPath() {
+    return new SearchPath(context.searchPath(), catalog);
+  }
+
   public Symbols symbols() {
     return symbols;
   }
@@ -130,7 +134,8 @@ public final class Binding {
           SqlState.INVALID_PARAMETER,
           "retention_horizon() takes a table's name as a constant");
     }
-    if (!(catalog.find(name).orElse(null) instanceof Relation.Table table)) {
+    if (!(searchPath().find(List.of(name)).or(() -> catalog.find(name)).orElse(null)
+        instanceof Relation.Table table)) {
       throw Errors.at(
           node, SqlState.UNDEFINED_TABLE, "table " + Errors.quote(name) + " does not exist");
     }
@@ -216,19 +221,20 @@ public final class Binding {
    * so none hides a table here.
    */
   public Relation target(NameContext name) {
-    return inPublicSchema(name).orElseThrow(() -> missing(name));
+    return ofUsers(name).orElseThrow(() -> missing(name));
   }
 
   private SqlException missing(NameContext name) {
-    if (inPublicSchema(name).isEmpty() && findVirtual(name).isEmpty()) {
+    if (ofUsers(name).isEmpty() && findVirtual(name).isEmpty()) {
       return undefined(name);
     }
     return Errors.unsupported(name, "this use of a system relation")
         .withDetail(
-            inPublicSchema(name)
+            ofUsers(name)
                 .map(own ->
-                    "For the %s of that name, write public. before it."
-                        .formatted(own.kind().words()))
+                    "For the %s of that name, write %s. before it."
+                        .formatted(
+                            own.kind().words(), catalog.access().schemas().schemaOf(own.name())))
                 .orElse(""));
   }
 
@@ -246,16 +252,16 @@ public final class Binding {
     return found;
   }
 
-  private Optional<Relation> inPublicSchema(NameContext name) {
+  private Optional<Relation> ofUsers(NameContext name) {
     List<String> parts = Names.relation(name);
-    return parts.size() == 1 || parts.getFirst().equals(Names.PUBLIC_SCHEMA)
-        ? plainViews.presentName(parts.getLast()).flatMap(catalog::find)
-        : Optional.empty();
+    return plainViews.isInside()
+        ? plainViews.presentName(parts).flatMap(catalog::find)
+        : searchPath().find(parts);
   }
 
   private Optional<Relation> lookUp(NameContext name) {
     // As in PostgreSQL, pg_catalog comes first, so no user's view can pass for one of its tables.
-    return inPublicSchema(name)
+    return ofUsers(name)
         .filter(found ->
             !found.name().startsWith("pg_")
                 || Names.relation(name).size() > 1

@@ -132,7 +132,9 @@ final class FromBinder {
       Range range =
           Range.of(relation.get(), rows.types(), parts.getLast(), new Expr.ReadVersion(), symbols);
       return leaf(
-          rows, Named.values(range.columns()), views.visible(relation.get(), range).as(alias));
+          rows,
+          Named.values(range.columns()),
+          views.visible(relation.get(), parts, range).as(alias));
     }
     BindContext.VirtualRelation virtual =
         binding.findVirtual(name).orElseThrow(() -> Binding.undefined(name));

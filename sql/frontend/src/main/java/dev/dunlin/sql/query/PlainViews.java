@@ -6,6 +6,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.SessionZone;
+import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
@@ -21,6 +22,7 @@ import dev.dunlin.sql.syntax.Tokens;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -79,31 +81,28 @@ public final class PlainViews {
    * The name that a relation has now. A view's text can name only its inputs, since a later
    * relation may have the name of a system relation that it reads.
    */
-  Optional<String> presentName(String written) {
-    return inside == null
-        ? Optional.of(written)
-        : inside.stream()
-            .filter(input -> input.writtenName().equals(written))
-            .map(Relation.PlainView.Input::name)
-            .findFirst();
+  Optional<String> presentName(List<String> written) {
+    return Readers.inputNamed(written, Objects.requireNonNull(inside))
+        .map(Relation.PlainView.Input::name);
   }
 
   /** The part of a relation's range that the text being bound can see, by that text's names. */
-  Range visible(Relation relation, Range range) {
+  Range visible(Relation relation, List<String> written, Range range) {
     List<Named> live =
         range.columns().stream().filter(column -> !Field.isDropped(column.name())).toList();
     if (inside == null) {
       inputs.add(
           new Relation.PlainView.Input(
-              relation.name(),
-              relation.id(),
-              Named.names(live),
-              binding.catalog().migrations().count()));
+                  relation.name(),
+                  relation.id(),
+                  Named.names(live),
+                  binding.catalog().migrations().count())
+              .writtenAs(written));
       return new Range(range.alias(), live, range.hidden(), range.primaryKey());
     }
     List<Named> columns = new ArrayList<>();
     for (Relation.PlainView.Input input : inside) {
-      if (input.name().equals(relation.name())) {
+      if (input.name().equals(relation.name()) && columns.isEmpty()) {
         for (int c = 0; c < input.columns().size(); c++) {
           String name = input.columns().get(c);
           Expr value =

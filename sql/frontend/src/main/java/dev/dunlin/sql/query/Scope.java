@@ -55,7 +55,7 @@ public record Scope(
   /** The item that qualifies a column or a star. */
   Range range(List<String> qualifier, NameContext node) {
     String alias = qualifier.getLast();
-    for (Scope scope = this; scope != null && qualifier.size() <= 2; scope = scope.outer) {
+    for (Scope scope = this; scope != null && qualifier.size() <= 3; scope = scope.outer) {
       for (Range range : scope.ranges) {
         if (range.alias().equals(alias)) {
           return range;

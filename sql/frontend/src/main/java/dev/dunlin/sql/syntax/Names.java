@@ -1,6 +1,7 @@
 package dev.dunlin.sql.syntax;
 
 import dev.dunlin.core.SqlException;
+import dev.dunlin.plan.access.Schemas;
 import dev.dunlin.sql.grammar.SqlLexer;
 import dev.dunlin.sql.grammar.SqlParser.FunctionNameContext;
 import dev.dunlin.sql.grammar.SqlParser.NameContext;
@@ -16,7 +17,6 @@ import org.antlr.v4.runtime.Token;
 
 /** Reads identifiers as PostgreSQL does: folded to lower case unless they are quoted. */
 public final class Names {
-  public static final String PUBLIC_SCHEMA = "public";
   public static final String CATALOG_SCHEMA = "pg_catalog";
 
   public static final List<String> RESERVED = StatementParser.reservedWords();
@@ -70,25 +70,24 @@ public final class Names {
     return String.join(".", parts(name));
   }
 
-  /** The name of a relation that is, or is to be, in the catalog. */
+  /** The name of a source, sink or subscription. All are in the schema {@code public}. */
   public static String inPublicSchema(NameContext name) {
     List<String> parts = relation(name);
-    if (parts.size() == 2 && !parts.getFirst().equals(PUBLIC_SCHEMA)) {
-      throw Errors.at(
-          name,
-          Errors.UNDEFINED_SCHEMA,
-          "schema " + Errors.quote(parts.getFirst()) + " does not exist");
+    if (parts.size() == 2 && !parts.getFirst().equals(Schemas.PUBLIC)) {
+      throw Errors.unsupported(name, "a schema other than public in this name");
     }
     return parts.getLast();
   }
 
-  /** A relation's name, after its schema if it has one. */
+  /**
+   * A relation's name, after its schema if it has one. The cluster answers to any database's name.
+   */
   public static List<String> relation(NameContext name) {
     List<String> parts = parts(name);
-    if (parts.size() > 2) {
-      throw Errors.unsupported(name, "a name with a database in it");
+    if (parts.size() > 3) {
+      throw Errors.syntax(name, "improper qualified name (too many dotted names): " + dotted(name));
     }
-    return parts;
+    return parts.size() == 3 ? parts.subList(1, 3) : parts;
   }
 
   /** The name of a function, without the schema that all are in. */

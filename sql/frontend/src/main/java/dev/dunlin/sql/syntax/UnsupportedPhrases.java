@@ -36,7 +36,6 @@ final class UnsupportedPhrases {
           new Phrase("NATIONAL CHAR(ACTER)? \\S+", "type national character"),
           new Phrase("REVOKE GRANT( OPTION)?", "GRANT OPTION"),
           new Phrase("TRUNCATE .*(RESTART|CONTINUE)", "RESTART IDENTITY or CONTINUE IDENTITY"),
-          new Phrase("TIME ZONE INTERVAL '", "an interval as the time zone"),
           new Phrase("FOR READ", "FOR READ ONLY"),
           new Phrase(
               "SYSTEM_TIME",

@@ -11,8 +11,8 @@ public final class UnsupportedStatements {
   private static final Set<String> VERBS =
       words(
           """
-          ANALYZE CALL CHECKPOINT CLUSTER COMMENT DO IMPORT LISTEN LOAD LOCK MERGE
-          NOTIFY REFRESH REINDEX SECURITY VACUUM\
+          ANALYZE CALL CHECKPOINT CLUSTER DO IMPORT LISTEN LOAD MERGE
+          NOTIFY REINDEX SECURITY VACUUM\
           """);
 
   /** The words that may stand between CREATE and the kind of object. */
@@ -43,6 +43,8 @@ public final class UnsupportedStatements {
   private static final Set<String> SUPPORTED =
       Set.of(
           "CREATE TABLE",
+          "CREATE SCHEMA",
+          "DROP SCHEMA",
           "ALTER TABLE",
           "ALTER VIEW",
           "ALTER MATERIALIZED VIEW",
@@ -75,6 +77,10 @@ public final class UnsupportedStatements {
     String pair = verb + " " + word(tokens, 1);
     if (PAIRS.contains(pair)) {
       return Optional.of(pair);
+    }
+    if (pair.equals("COMMENT ON")
+        && !words("SCHEMA TABLE VIEW MATERIALIZED INDEX COLUMN").contains(word(tokens, 2))) {
+      return Optional.of(pair + " " + word(tokens, 2));
     }
     if (word(tokens, 1).equals("SESSION") && word(tokens, 2).equals("AUTHORIZATION")) {
       return Optional.of(pair + " AUTHORIZATION");

@@ -16,13 +16,19 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
-/** The users, and who owns and may use each relation, at one position. Immutable. */
+/**
+ * The users, who owns and may use each schema and relation, and the comments on those, at one
+ * position. Immutable.
+ */
 public final class Access {
   public static final Access NONE =
-      new Access(new TreeMap<>(), new TreeMap<>(), 0, new TreeSet<>());
+      new Access(new TreeMap<>(), new TreeMap<>(), 0, new TreeSet<>(), Schemas.NONE, Comments.NONE);
 
   /** In place of a user's id, for a grant to all users. */
   public static final long PUBLIC = -1;
+
+  /** Set in the stored last id if the schemas and comments follow, which format 6 did not have. */
+  private static final long HAS_SCHEMAS = 1L << 62;
 
   /** A privilege that a user, or {@link #PUBLIC}, has on a relation. */
   public record Holding(long user, Privilege privilege) {}
@@ -108,11 +114,18 @@ public final class Access {
   /** With no credentials, a name that is nobody's has all rights. These must not get them. */
   private final SortedSet<String> droppedNames;
 
+  private final Schemas schemas;
+  private final Comments comments;
+
   private Access(
       SortedMap<Long, User> users,
       SortedMap<String, Rights> relations,
       long lastId,
-      SortedSet<String> droppedNames) {
+      SortedSet<String> droppedNames,
+      Schemas schemas,
+      Comments comments) {
+    this.schemas = schemas;
+    this.comments = comments;
     this.droppedNames = droppedNames;
     this.users = users;
     this.relations = relations;
@@ -132,6 +145,22 @@ public final class Access {
     return users().stream().filter(user -> user.name().equals(name)).findFirst();
   }
 
+  public Schemas schemas() {
+    return schemas;
+  }
+
+  public Comments comments() {
+    return comments;
+  }
+
+  Access with(Schemas others) {
+    return new Access(users, relations, lastId, droppedNames, others, comments);
+  }
+
+  Access with(Comments others) {
+    return new Access(users, relations, lastId, droppedNames, schemas, others);
+  }
+
   public Rights rights(String relation) {
     return relations.getOrDefault(relation, Rights.NONE);
   }
@@ -144,13 +173,18 @@ public final class Access {
 
   /** A relation keeps its owner and its grants under a new name. */
   public Access renamed(String from, String to) {
-    return withRights(List.of(from), _ -> Rights.NONE).withRights(List.of(to), _ -> rights(from));
+    return withRights(List.of(from), _ -> Rights.NONE)
+        .withRights(List.of(to), _ -> rights(from))
+        .with(comments.renamed(from, to));
   }
 
   /** Without the rights on relations that are gone. */
   public Access keeping(Predicate<String> exists) {
     List<String> gone = relations.keySet().stream().filter(exists.negate()).toList();
-    return gone.isEmpty() ? this : withRights(gone, _ -> Rights.NONE);
+    Comments left = comments.keeping(exists);
+    return gone.isEmpty() && left.equals(comments)
+        ? this
+        : withRights(gone, _ -> Rights.NONE).with(left);
   }
 
   /** The relations that have an owner other than {@link User#ADMIN}, or a grant. */
@@ -166,14 +200,14 @@ public final class Access {
     next.values().removeIf(Rights.NONE::equals);
     SortedMap<Long, User> datedUsers = new TreeMap<>(users);
     datedUsers.replaceAll((id, user) -> user.dated(before.user(id).orElse(user), version));
-    return new Access(datedUsers, next, lastId, droppedNames);
+    return new Access(datedUsers, next, lastId, droppedNames, schemas, comments);
   }
 
   /** Without the positions of grants, which mean nothing in another cluster. */
   public Access undated() {
     SortedMap<Long, User> plainUsers = new TreeMap<>(users);
     plainUsers.replaceAll((_, user) -> user.with(User.Dates.NONE));
-    return new Access(plainUsers, relations, lastId, droppedNames)
+    return new Access(plainUsers, relations, lastId, droppedNames, schemas, comments)
         .withRights(relationNames(), rights -> new Rights(rights.owner(), rights.grants()));
   }
 
@@ -190,12 +224,12 @@ public final class Access {
   Access rememberingDropped(String name) {
     SortedSet<String> more = new TreeSet<>(droppedNames);
     more.add(name);
-    return new Access(users, relations, lastId, more);
+    return new Access(users, relations, lastId, more, schemas, comments);
   }
 
   /** As a catalog snapshot of format 5 has it. */
   public Access forgettingDropped() {
-    return new Access(users, relations, lastId, new TreeSet<>());
+    return new Access(users, relations, lastId, new TreeSet<>(), schemas, comments);
   }
 
   long nextId() {
@@ -205,13 +239,14 @@ public final class Access {
   Access with(User user) {
     SortedMap<Long, User> next = new TreeMap<>(users);
     next.put(user.id(), user);
-    return new Access(next, relations, Math.max(lastId, user.id()), droppedNames);
+    return new Access(
+        next, relations, Math.max(lastId, user.id()), droppedNames, schemas, comments);
   }
 
   Access without(User user) {
     SortedMap<Long, User> next = new TreeMap<>(users);
     next.remove(user.id());
-    return new Access(next, relations, lastId, droppedNames)
+    return new Access(next, relations, lastId, droppedNames, schemas, comments)
         .withRights(relationNames(), rights -> rights.with(user.id(), Set.of()));
   }
 
@@ -219,7 +254,7 @@ public final class Access {
     SortedMap<String, Rights> next = new TreeMap<>(relations);
     names.forEach(name -> next.put(name, change.apply(rights(name))));
     next.values().removeIf(Rights.NONE::equals);
-    return new Access(users, next, lastId, droppedNames);
+    return new Access(users, next, lastId, droppedNames, schemas, comments);
   }
 
   /**
@@ -230,8 +265,10 @@ public final class Access {
     SortedMap<String, SortedMap<Long, Long>> dates = new TreeMap<>();
     relations.forEach((name, rights) -> dates.put(name, rights.readsFrom()));
     dates.values().removeIf(Map::isEmpty);
+    boolean hasSchemas = !schemas.equals(Schemas.NONE) || !comments.texts().isEmpty();
     boolean isAsInFormat5 =
-        dates.isEmpty()
+        !hasSchemas
+            && dates.isEmpty()
             && droppedNames.isEmpty()
             && users.values().stream().map(User::dates).allMatch(User.Dates::storesNothing);
     out.writeMap(users, Access::writeId, User::write)
@@ -241,7 +278,7 @@ public final class Access {
             (rights, to) ->
                 to.writeLong(rights.owner())
                     .writeMap(rights.grants(), Access::writeId, EnumSets::write))
-        .writeLong(isAsInFormat5 ? lastId : ~lastId);
+        .writeLong(isAsInFormat5 ? lastId : ~(hasSchemas ? lastId | HAS_SCHEMAS : lastId));
     if (!isAsInFormat5) {
       out.writeMap(
           dates,
@@ -251,6 +288,10 @@ public final class Access {
       for (User user : users.values()) {
         out.writeLong(user.dates().logsInFrom()).writeLong(user.dates().readsAllFrom());
       }
+    }
+    if (hasSchemas) {
+      schemas.write(out);
+      comments.write(out);
     }
   }
 
@@ -276,7 +317,15 @@ public final class Access {
       droppedNames.addAll(in.readList(WireReader::readString));
       users.replaceAll((_, user) -> user.with(new User.Dates(in.readLong(), in.readLong(), 0)));
     }
-    return new Access(users, relations, lastId < 0 ? ~lastId : lastId, droppedNames);
+    long flagged = lastId < 0 ? ~lastId : lastId;
+    boolean hasSchemas = (flagged & HAS_SCHEMAS) != 0;
+    return new Access(
+        users,
+        relations,
+        flagged & ~HAS_SCHEMAS,
+        droppedNames,
+        hasSchemas ? Schemas.read(in) : Schemas.NONE,
+        hasSchemas ? Comments.read(in) : Comments.NONE);
   }
 
   private static void writeId(Long id, WireWriter out) {

@@ -27,10 +27,33 @@ public sealed interface AccessChange {
   /** GRANT, or with {@code revokes} REVOKE, of what holds in the whole cluster. */
   record Empower(boolean revokes, Set<Power> powers, List<String> users) implements AccessChange {}
 
-  /** GRANT or REVOKE on relations. With none named, it is on all that there are now. */
+  /** GRANT or REVOKE on relations. With none named, it is on all that {@code schema} has now. */
   record Grant(
-      boolean revokes, Set<Privilege> privileges, List<String> relations, List<String> users)
+      boolean revokes,
+      Set<Privilege> privileges,
+      List<String> relations,
+      List<String> users,
+      String schema)
+      implements AccessChange {
+    public Grant(
+        boolean revokes, Set<Privilege> privileges, List<String> relations, List<String> users) {
+      this(revokes, privileges, relations, users, Schemas.PUBLIC);
+    }
+  }
+
+  /** GRANT or REVOKE of USAGE, CREATE or both, on schemas other than {@code public}. */
+  record GrantOnSchemas(
+      boolean revokes, boolean usage, boolean create, List<String> schemas, List<String> users)
       implements AccessChange {}
+
+  record CreateSchema(String name, String owner, boolean ifNotExists) implements AccessChange {}
+
+  /** Whoever applies it with {@code cascade} has dropped the schemas' relations first. */
+  record DropSchemas(List<String> names, boolean ifExists, boolean cascade)
+      implements AccessChange {}
+
+  /** An empty text removes the comment. */
+  record Comment(Comments.Subject subject, String text) implements AccessChange {}
 
   /** REASSIGN OWNED. */
   record Reassign(List<String> users, String standby) implements AccessChange {}
@@ -43,6 +66,10 @@ public sealed interface AccessChange {
       case Empower empower -> empower.revokes() ? "REVOKE" : "GRANT";
       case Grant grant -> grant.revokes() ? "REVOKE" : "GRANT";
       case Reassign _ -> "REASSIGN OWNED";
+      case GrantOnSchemas grant -> grant.revokes() ? "REVOKE" : "GRANT";
+      case CreateSchema _ -> "CREATE SCHEMA";
+      case DropSchemas _ -> "DROP SCHEMA";
+      case Comment _ -> "COMMENT";
     };
   }
 
@@ -62,8 +89,34 @@ public sealed interface AccessChange {
         writeTexts(empower.users(), out);
       }
       case Grant grant -> {
-        EnumSets.write(grant.privileges(), out.writeByte('G').writeBoolean(grant.revokes()));
+        boolean isInPublic = grant.schema().equals(Schemas.PUBLIC);
+        EnumSets.write(
+            grant.privileges(),
+            out.writeByte(isInPublic ? 'G' : 'A').writeBoolean(grant.revokes()));
         writeTexts(grant.users(), writeTexts(grant.relations(), out));
+        if (!isInPublic) {
+          out.writeString(grant.schema());
+        }
+      }
+      case GrantOnSchemas grant -> {
+        out.writeByte('U')
+            .writeBoolean(grant.revokes())
+            .writeBoolean(grant.usage())
+            .writeBoolean(grant.create());
+        writeTexts(grant.users(), writeTexts(grant.schemas(), out));
+      }
+      case CreateSchema create ->
+          out.writeByte('N')
+              .writeString(create.name())
+              .writeString(create.owner())
+              .writeBoolean(create.ifNotExists());
+      case DropSchemas drop ->
+          writeTexts(drop.names(), out.writeByte('X'))
+              .writeBoolean(drop.ifExists())
+              .writeBoolean(drop.cascade());
+      case Comment comment -> {
+        comment.subject().write(out.writeByte('C'));
+        out.writeString(comment.text());
       }
       case Reassign reassign ->
           writeTexts(reassign.users(), out.writeByte('R')).writeString(reassign.standby());
@@ -82,9 +135,19 @@ public sealed interface AccessChange {
               EnumSets.read(Power.class, in));
       case 'D' -> new DropUsers(readTexts(in), in.readBoolean());
       case 'E' -> new Empower(in.readBoolean(), EnumSets.read(Power.class, in), readTexts(in));
-      case 'G' ->
+      case 'G', 'A' ->
           new Grant(
-              in.readBoolean(), EnumSets.read(Privilege.class, in), readTexts(in), readTexts(in));
+              in.readBoolean(),
+              EnumSets.read(Privilege.class, in),
+              readTexts(in),
+              readTexts(in),
+              tag == 'G' ? Schemas.PUBLIC : in.readString());
+      case 'U' ->
+          new GrantOnSchemas(
+              in.readBoolean(), in.readBoolean(), in.readBoolean(), readTexts(in), readTexts(in));
+      case 'N' -> new CreateSchema(in.readString(), in.readString(), in.readBoolean());
+      case 'X' -> new DropSchemas(readTexts(in), in.readBoolean(), in.readBoolean());
+      case 'C' -> new Comment(Comments.Subject.read(in), in.readString());
       case 'R' -> new Reassign(readTexts(in), in.readString());
       default -> throw new MalformedException("unknown kind of change to users " + tag);
     };

@@ -5,6 +5,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Violations;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -33,6 +34,11 @@ public final class AccessChanges {
       case AccessChange.Empower empower ->
           empower.users().forEach(name -> draft.empower(name, empower));
       case AccessChange.Grant grant -> draft.grant(grant);
+      case AccessChange.GrantOnSchemas grant -> draft.grant(grant);
+      case AccessChange.CreateSchema create -> draft.createSchema(create);
+      case AccessChange.DropSchemas drop ->
+          drop.names().forEach(name -> draft.dropSchema(name, drop.ifExists()));
+      case AccessChange.Comment comment -> draft.comment(comment);
       case AccessChange.Reassign reassign ->
           reassign.users().forEach(name -> draft.reassign(name, reassign.standby()));
     }
@@ -74,7 +80,19 @@ public final class AccessChanges {
               "It owns view %s. Drop its views, or use REASSIGN OWNED. ALTER USER ... NOLOGIN shuts it out at once."
                   .formatted(owned.getFirst()));
     }
-    access = access.without(user).rememberingDropped(name);
+    for (Schema schema : access.schemas().byName().values()) {
+      if (schema.owner() == user.id()) {
+        throw new SqlException(
+            SqlState.DEPENDENTS_EXIST,
+            "role \"%s\" cannot be dropped because it owns schema %s"
+                .formatted(name, schema.name()));
+      }
+    }
+    access =
+        access
+            .without(user)
+            .rememberingDropped(name)
+            .with(access.schemas().changed(schema -> schema.without(user.id())));
   }
 
   private void empower(String name, AccessChange.Empower empower) {
@@ -83,19 +101,18 @@ public final class AccessChanges {
   }
 
   private void grant(AccessChange.Grant grant) {
-    for (String name : grant.relations()) {
-      if (catalog.find(name).isEmpty()) {
-        throw new SqlException(
-            SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name));
-      }
-    }
+    grant.relations().forEach(this::requireRelation);
+    requireSchema(grant.schema());
     List<String> relations =
         grant.relations().isEmpty()
-            ? catalog.relations().stream().map(Relation::name).toList()
+            ? catalog.relations().stream()
+                .map(Relation::name)
+                .filter(name -> access.schemas().schemaOf(name).equals(grant.schema()))
+                .toList()
             : grant.relations();
     Set<Privilege> removed = grant.revokes() ? grant.privileges() : Set.of();
     for (String name : grant.users()) {
-      long id = name.equals(AccessChange.PUBLIC) ? Access.PUBLIC : existing(name).id();
+      long id = idOrPublic(name);
       access =
           access.withRights(
               relations,
@@ -104,8 +121,96 @@ public final class AccessChanges {
     }
   }
 
+  private void grant(AccessChange.GrantOnSchemas grant) {
+    grant.schemas().forEach(this::requireSchema);
+    for (String name : grant.users()) {
+      long id = idOrPublic(name);
+      access =
+          access.with(
+              access
+                  .schemas()
+                  .changed(schema ->
+                      grant.schemas().contains(schema.name()) ? schema.after(grant, id) : schema));
+    }
+  }
+
+  private long idOrPublic(String name) {
+    return name.equals(AccessChange.PUBLIC) ? Access.PUBLIC : existing(name).id();
+  }
+
+  private void createSchema(AccessChange.CreateSchema create) {
+    if (create.ifNotExists() && access.schemas().has(create.name())) {
+      return;
+    }
+    access = access.with(access.schemas().creating(create.name(), existing(create.owner()).id()));
+    anyRelationIn(create.name())
+        .ifPresent(name -> {
+          throw Violations.exists(name)
+              .withDetail(
+                  "A name in public must not begin with that of a schema and a dot. Rename it first.");
+        });
+  }
+
+  private void dropSchema(String name, boolean ifExists) {
+    if (name.equals(Schemas.PUBLIC)) {
+      throw SqlException.notSupported("dropping the schema public");
+    }
+    if (ifExists && !access.schemas().has(name)) {
+      return;
+    }
+    requireSchema(name);
+    anyRelationIn(name)
+        .ifPresent(relation -> {
+          throw new SqlException(
+                  SqlState.DEPENDENTS_EXIST,
+                  "cannot drop schema %s because other objects depend on it".formatted(name))
+              .withDetail(
+                  "%s is in it. Use DROP ... CASCADE to drop the dependent objects too."
+                      .formatted(relation));
+        });
+    access =
+        access
+            .with(access.schemas().dropping(name))
+            .with(access.comments().with(new Comments.Subject(name, Comments.Subject.SCHEMA), ""));
+  }
+
+  private Optional<String> anyRelationIn(String schema) {
+    return catalog.relations().stream()
+        .map(Relation::name)
+        .filter(name -> access.schemas().schemaOf(name).equals(schema))
+        .findFirst();
+  }
+
+  private void comment(AccessChange.Comment comment) {
+    if (comment.subject().isSchema()) {
+      requireSchema(comment.subject().name());
+    } else {
+      requireRelation(comment.subject().name());
+    }
+    access = access.with(access.comments().with(comment.subject(), comment.text()));
+  }
+
+  private void requireSchema(String name) {
+    if (!access.schemas().has(name)) {
+      throw Schemas.missing(name);
+    }
+  }
+
+  private void requireRelation(String name) {
+    if (catalog.find(name).isEmpty()) {
+      throw new SqlException(
+          SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name));
+    }
+  }
+
   private void reassign(String name, String standby) {
     long id = existing(standby).id();
+    long from = changeable(name).id();
+    access =
+        access.with(
+            access
+                .schemas()
+                .changed(schema -> schema.owner() == from ? schema.ownedBy(id) : schema));
     access =
         access.withRights(
             ownedBy(changeable(name)),

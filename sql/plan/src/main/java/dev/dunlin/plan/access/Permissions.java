@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -52,6 +53,9 @@ public final class Permissions {
   }
 
   public void check(Privilege privilege, Relation relation) {
+    if (!mayUseSchema(user, relation)) {
+      throw denied("for schema " + catalog.access().schemas().schemaOf(nameOf(relation)));
+    }
     if (privilege == Privilege.SELECT) {
       checkRead(relation);
     } else if (!holds(user, privilege, relation)) {
@@ -63,6 +67,16 @@ public final class Permissions {
   public void check(Power power, String what) {
     if (!user.has(power)) {
       throw denied(what);
+    }
+  }
+
+  public void checkMayCreate(String view) {
+    Schemas schemas = catalog.access().schemas();
+    if (!schemas
+        .holding(view)
+        .map(schema -> schema.letsCreate(user))
+        .orElse(user.has(Power.CREATE_VIEWS))) {
+      throw denied("for schema " + schemas.schemaOf(view));
     }
   }
 
@@ -254,6 +268,9 @@ public final class Permissions {
   }
 
   private boolean holds(User holder, Privilege privilege, Relation relation) {
+    if (!mayUseSchema(holder, relation)) {
+      return false;
+    }
     Access.Rights rights = catalog.access().rights(nameOf(relation));
     boolean writesAll =
         privilege != Privilege.TRUNCATE
@@ -264,6 +281,11 @@ public final class Permissions {
         || rights.owner() == holder.id()
         || rights.of(holder.id()).contains(privilege)
         || rights.of(Access.PUBLIC).contains(privilege);
+  }
+
+  private boolean mayUseSchema(User holder, Relation relation) {
+    Optional<Schema> schema = catalog.access().schemas().holding(nameOf(relation));
+    return schema.isEmpty() || schema.get().letsUse(holder);
   }
 
   /** A statement that is under way may know it by an earlier name. */

@@ -1,0 +1,50 @@
+package dev.dunlin.serve.session;
+
+import dev.dunlin.expr.value.Texts;
+import dev.dunlin.plan.access.Schemas;
+import dev.dunlin.sql.query.SearchPath;
+import dev.dunlin.sql.syntax.Names;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Reads the setting {@code search_path}: names with commas between them, quoted as in SQL. */
+final class SearchPathSetting {
+  private static final Pattern ENTRY =
+      Pattern.compile("\\s*+(?:\"((?:[^\"]|\"\")*+)\"|([^\\s\",]++))\\s*+(?:,|$)");
+  private static final int CHARACTERS_MAX = 4096;
+
+  private SearchPathSetting() {}
+
+  /** Empty if the text is no such list. */
+  static Optional<List<String>> parse(String text) {
+    List<String> schemas = new ArrayList<>();
+    Matcher entry = ENTRY.matcher(text.strip());
+    while (entry.regionStart() < entry.regionEnd()) {
+      if (text.length() > CHARACTERS_MAX || !entry.lookingAt()) {
+        return Optional.empty();
+      }
+      schemas.add(
+          entry.group(1) == null
+              ? Texts.lower(entry.group(2))
+              : entry.group(1).replace("\"\"", "\""));
+      entry.region(entry.end(), entry.regionEnd());
+    }
+    return Optional.of(schemas);
+  }
+
+  /** Without {@code pg_catalog}, which is always searched first. */
+  static List<String> of(Session session) {
+    String text = session.settings().get(Setting.SEARCH_PATH);
+    String user = session.login().user();
+    return text.equals(Schemas.PUBLIC)
+        ? SearchPath.DEFAULT
+        : parse(text).orElseThrow().stream()
+            .filter(name -> !name.isEmpty() && !name.equals(Names.CATALOG_SCHEMA))
+            .map(name -> name.equals("$user") ? user : name)
+            .distinct()
+            .toList();
+  }
+}
