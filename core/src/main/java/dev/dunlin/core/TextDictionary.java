@@ -56,7 +56,7 @@ public final class TextDictionary {
   }
 
   /** The one for new columns. */
-  static TextDictionary current() {
+  public static TextDictionary current() {
     return current;
   }
 

@@ -91,6 +91,41 @@ final class CellDictionary {
     }
   }
 
+  /** The cells of so many of its codes, from {@code at} on. */
+  ObjectColumn column(long[] codes, int at, int count, byte @Nullable [] marks) {
+    // With few repeats, to look the cells up would cost more than their shared codes save.
+    if (count >= size) {
+      TextDictionary shared = TextDictionary.current();
+      char[] sharedCodes = sharedCodes(codes, at, count, shared);
+      if (sharedCodes != null) {
+        return new ObjectColumn(sharedCodes, shared, marks);
+      }
+    }
+    @Nullable Object[] values = new Object[count];
+    for (int row = 0; row < count; row++) {
+      values[row] = cells[(int) codes[at + row]];
+    }
+    return new ObjectColumn(values, marks);
+  }
+
+  /** Null if some cell has no shared code. */
+  private char @Nullable [] sharedCodes(long[] codes, int at, int count, TextDictionary shared) {
+    char[] known = new char[size];
+    char[] sharedCodes = new char[count];
+    for (int row = 0; row < count; row++) {
+      int own = (int) codes[at + row];
+      if (known[own] == TextDictionary.NO_VALUE) {
+        int code = shared.codeOf(cells[own]);
+        if (code == TextDictionary.ABSENT) {
+          return null;
+        }
+        known[own] = (char) code;
+      }
+      sharedCodes[row] = known[own];
+    }
+    return sharedCodes;
+  }
+
   private int add(Object cell, long word, int slot) {
     cells[size] = cell;
     words[size] = word;

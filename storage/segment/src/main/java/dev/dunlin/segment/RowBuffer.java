@@ -294,11 +294,7 @@ final class RowBuffer implements AutoCloseable {
         marks[row] = (byte) cells[marksAt(column) + row];
       }
       if (hasCodes[column]) {
-        @Nullable Object[] values = new Object[size];
-        for (int row = 0; row < size; row++) {
-          values[row] = requireNonNull(dictionary).cell((int) cells[at + row]);
-        }
-        columns.add(new ObjectColumn(values, marks));
+        columns.add(dictionary().column(cells, at, size, marks));
       } else {
         columns.add(new LongColumn(Arrays.copyOfRange(cells, at, at + size), marks));
       }

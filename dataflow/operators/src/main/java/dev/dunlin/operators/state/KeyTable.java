@@ -471,11 +471,10 @@ public final class KeyTable {
   }
 
   private static long[] wordsOf(Column objects) {
-    @Nullable Object[] cells = ((ObjectColumn) objects).values();
-    long[] hashes = new long[cells.length];
-    for (int row = 0; row < cells.length; row++) {
-      // Most are texts, which need no switch over the classes of cells.
-      hashes[row] = cells[row] instanceof String text ? text.hashCode() : Hashing.word(cells[row]);
+    ObjectColumn cells = (ObjectColumn) objects;
+    long[] hashes = new long[cells.size()];
+    for (int row = 0; row < hashes.length; row++) {
+      hashes[row] = cells.word(row);
     }
     return hashes;
   }
