@@ -164,14 +164,13 @@ final class Feed {
 
   private void give(List<Tagged> changes) {
     version++;
-    boolean areTooMany = FeedExchangeMessages.areTooMany(changes);
+    if (FeedExchangeMessages.areTooMany(changes)) {
+      subscribers.forEach(subscriber -> subscriber.missLarge(version));
+      return;
+    }
     EncodedChanges shared = new EncodedChanges(changes);
     for (Subscriber subscriber : subscribers) {
-      if (areTooMany) {
-        subscriber.missLarge(version);
-      } else {
-        subscriber.version(version, shared);
-      }
+      subscriber.version(version, shared);
     }
   }
 }

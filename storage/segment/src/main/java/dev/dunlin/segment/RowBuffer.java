@@ -1,7 +1,5 @@
 package dev.dunlin.segment;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.Column;

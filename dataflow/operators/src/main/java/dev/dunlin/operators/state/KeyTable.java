@@ -4,7 +4,6 @@ import static dev.dunlin.core.Invariants.check;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
-import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.ObjectColumn;
