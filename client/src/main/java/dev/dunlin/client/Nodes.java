@@ -27,6 +27,9 @@ final class Nodes implements Connection.Watcher {
    */
   private static final int PLACES_WANTED = 32;
 
+  /** A client that prefers its first node stays connected to so many others, to turn to. */
+  private static final int SPARES = 2;
+
   private final ClientOptions options;
   private final Optional<Login> login;
   private final List<Place> places = new ArrayList<>();
@@ -49,6 +52,9 @@ final class Nodes implements Connection.Watcher {
     login = options.login().or(() -> Login.find(addresses));
     addresses.forEach(
         address -> places.add(new Place(address, true, login, options.silenceMax(), this)));
+    if (options.prefersFirst()) {
+      places.stream().skip(1).forEach(Place::distrust);
+    }
   }
 
   static InetSocketAddress parse(String address) {
@@ -88,8 +94,8 @@ final class Nodes implements Connection.Watcher {
     }
     List<Place> fittest = new ArrayList<>(places.size());
     int best = 0;
+    probe();
     for (Place place : places) {
-      place.probe();
       int rank = place.fitness().rank;
       if (rank > best) {
         best = rank;
@@ -171,6 +177,15 @@ final class Nodes implements Connection.Watcher {
     abandon(all, "the client was closed");
   }
 
+  private void probe() {
+    int wanted = options.prefersFirst() ? 1 + SPARES : places.size();
+    for (int index = 0; index < places.size() && wanted > 0; index++) {
+      Place place = places.get(index);
+      place.probe();
+      wanted -= place.hasFailed() ? 0 : 1;
+    }
+  }
+
   private void learn(@Nullable Response answer) {
     List<Place> gone;
     synchronized (this) {
@@ -194,7 +209,7 @@ final class Nodes implements Connection.Watcher {
       others.stream()
           .limit(Math.max(0, PLACES_WANTED - inUse))
           .forEach(name -> places.add(new Place(name, false, login, options.silenceMax(), this)));
-      places.forEach(Place::probe);
+      probe();
     }
     abandon(gone, "it has left the cluster");
   }

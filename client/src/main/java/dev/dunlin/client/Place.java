@@ -38,6 +38,7 @@ final class Place {
   private final Connection.Watcher watcher;
   private @Nullable Connection connection;
   private boolean isProven;
+  private boolean hasFailed;
   private boolean isReady = true;
   private boolean hasBeenReady;
   private long sinceNanos = System.nanoTime();
@@ -77,9 +78,20 @@ final class Place {
     }
   }
 
+  /** It then has to answer before it gets a call, though the user has named it. */
+  void distrust() {
+    isProven = false;
+  }
+
+  /** Whether a connection has broken since it last answered. */
+  boolean hasFailed() {
+    return hasFailed || (connection != null && connection.isBroken());
+  }
+
   Connection connect() {
     if (connection == null || connection.isBroken()) {
-      isProven &= connection == null;
+      hasFailed = connection != null;
+      isProven &= !hasFailed;
       rosterNumber = 0;
       hasBeenReady = false;
       connection = Connection.open(address, login, silenceMax, watcher);
@@ -101,6 +113,7 @@ final class Place {
       sinceNanos = System.nanoTime();
     }
     isProven = true;
+    hasFailed = false;
     isReady = ready;
     hasBeenReady |= ready;
     rosterNumber = itsRosterNumber;

@@ -19,6 +19,7 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WriteId;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -67,6 +68,32 @@ class ClientFaultsTest {
     awaitWriteOn(nodes.getLast());
     nodes.getFirst().pong = READY;
     awaitWriteOn(nodes.getFirst());
+  }
+
+  @Test
+  void aClientThatPrefersItsFirstNodeLeavesItOnlyForOneThatHasAnswered() throws Exception {
+    nodes.forEach(node -> node.pong = READY);
+    List<String> addresses = new ArrayList<>(nodes.stream().map(ScriptedNode::address).toList());
+    try (ScriptedNode silent = new ScriptedNode(calls)) {
+      addresses.addAll(Collections.nCopies(20, silent.address()));
+      client =
+          DunlinClient.connect(
+              addresses,
+              PATIENT
+                  .withPrefersFirst(true)
+                  .withLearnsMembers(false)
+                  .withSilenceMax(Duration.ofSeconds(6)));
+      awaitWriteOn(nodes.getFirst());
+      nodes.getFirst().pong = new Response.Pong(false, 1, 0);
+      awaitWriteOn(nodes.getLast());
+      for (int write = 0; write < 30; write++) {
+        CompletableFuture<Saved> saved = write(1);
+        Call call = calls.take();
+        assertThat(call.node()).isNotSameAs(silent);
+        call.save(1);
+        saved.get();
+      }
+    }
   }
 
   @Test
