@@ -67,7 +67,7 @@ final class FileDisk implements Disk, AutoCloseable {
 
   private final Path folder;
   private final Executor caller;
-  private final BlockingQueue<Change> changes = new LinkedBlockingQueue<>();
+  private final BatchQueue<Change> changes = new BatchQueue<>();
   private final Guard guard;
   private final Thread writer;
   private final ExecutorService closer =
@@ -205,7 +205,13 @@ final class FileDisk implements Disk, AutoCloseable {
       end += part.length;
     }
     sizes.put(file, end);
-    changes.add(new Append(file, offset, List.copyOf(parts)));
+    Append append = new Append(file, offset, List.copyOf(parts));
+    // A sync usually follows at once. Only a large write is worth starting before that.
+    if (end - offset < WRITE_BUFFER_BYTES) {
+      changes.addLazily(append);
+    } else {
+      changes.add(append);
+    }
   }
 
   @Override
@@ -269,8 +275,7 @@ final class FileDisk implements Disk, AutoCloseable {
     List<Runnable> waiting = new ArrayList<>();
     try {
       while (true) {
-        batch.add(changes.take());
-        changes.drainTo(batch);
+        changes.takeAll(batch);
         for (Change change : batch) {
           switch (change) {
             case Append append -> write(append);
