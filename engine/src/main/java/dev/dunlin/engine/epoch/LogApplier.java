@@ -126,10 +126,14 @@ final class LogApplier {
       switch (entry) {
         case Entry.Input input -> {
           boolean isOfFormat4 = input.stamp() <= ring.roster().histories().lastOfFormat4();
+          boolean isReplayed = epoch < handshake.openEpoch(id);
+          if (!isReplayed && Command.isOfPiece(input.payload())) {
+            localShards.expectReply();
+          }
           localShard.take(
               isOfFormat4 ? Command.asOfFormat4(input.payload()) : input.payload(),
               epochCatalog,
-              epoch < handshake.openEpoch(id));
+              isReplayed);
           if (!Command.isCut(input.payload())) {
             pace.tookInput();
           }

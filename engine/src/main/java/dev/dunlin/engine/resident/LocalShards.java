@@ -1,5 +1,6 @@
 package dev.dunlin.engine.resident;
 
+import dev.dunlin.engine.message.Outcome;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -89,6 +90,7 @@ public final class LocalShards {
   private List<ShardId> ownedIds = List.of();
   private List<LocalShard> owned = List.of();
   private List<ShardWorker> ownedWorkers = List.of();
+  private final WaveReplies waveReplies;
   private @Nullable Listener listener;
   private @Nullable Tap tap;
   private Runnable shadowsCanGoOn = () -> {};
@@ -110,6 +112,7 @@ public final class LocalShards {
     this.archive = archive;
     this.eventLoop = eventLoop;
     this.threads = threads;
+    waveReplies = new WaveReplies(eventLoop);
     loader = new Loader(catalogHistory, this::plan, archive, eventLoop, new FromLoader());
     warm = new WarmStandbys(loader, eventLoop, this::newLocalShard);
   }
@@ -139,6 +142,11 @@ public final class LocalShards {
   /** Runs a step in which the catalog history applies control records, on the caller's thread. */
   public void plan(Runnable applying) {
     Format4Stages.keepIf(cameFromFormat4, applying);
+  }
+
+  /** An owned shard has been given a piece whose gateway waits for the outcome. */
+  public void expectReply() {
+    waveReplies.expectOne();
   }
 
   public CatalogHistory catalogHistory() {
@@ -507,6 +515,14 @@ public final class LocalShards {
   private final class FromWorker implements ShardWorker.EventLoop {
     @Override
     public void reply(NodeId gateway, Message.Reply reply) {
+      if (reply instanceof Message.Written(long _, Outcome outcome) && !(outcome instanceof Outcome.Passed)) {
+        waveReplies.add(() -> send(gateway, reply));
+      } else {
+        send(gateway, reply);
+      }
+    }
+
+    private void send(NodeId gateway, Message.Reply reply) {
       if (listener != null) {
         listener.reply(gateway, reply);
       }
