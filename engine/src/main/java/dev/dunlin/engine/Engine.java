@@ -504,6 +504,14 @@ public final class Engine {
       return syncPace.mayStart(shardCount);
     }
 
+    /** Its barrier would say the same, but only after a sync on three nodes. */
+    @Override
+    public void sawClose(long epoch) {
+      if (run != null) {
+        run.epochs().heardOf(epoch);
+      }
+    }
+
     @Override
     public void send(NodeId to, Consumer<WireWriter> message) {
       Seat current = requireNonNull(seat);

@@ -44,6 +44,9 @@ public final class InputLog {
       return true;
     }
 
+    /** The owner of a shard that this node follows has closed an epoch. */
+    default void sawClose(long epoch) {}
+
     /** Says something to the operator. */
     void log(String line);
   }

@@ -1,5 +1,6 @@
 package dev.dunlin.log;
 
+import java.util.List;
 import static dev.dunlin.core.Invariants.check;
 
 import dev.dunlin.core.NodeId;
@@ -44,10 +45,19 @@ final class LogFollower implements Role {
     check(from.equals(owner), "node %d does not own shard %d", from.number(), shard);
     switch (note) {
       case Note.Fetch fetch -> lend(fetch.first());
-      case Note.Records records -> acknowledgeIf(intake.take(records.records()));
+      case Note.Records records -> take(records.records());
       case Note.Trim trim -> acknowledgeIf(intake.take(trim.base()));
       case Note.Report _, Note.Synced _ ->
           throw new IllegalStateException("a note for an owner came to a replica");
+    }
+  }
+
+  private void take(List<LogRecord> records) {
+    acknowledgeIf(intake.take(records));
+    for (LogRecord record : records) {
+      if (isLevel && record.header().kind() == Kind.CLOSE) {
+        post.sawClose(record.header().epoch());
+      }
     }
   }
 

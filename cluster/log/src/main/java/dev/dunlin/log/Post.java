@@ -49,6 +49,10 @@ final class Post {
     cut(records, LogRecord::storedBytes, piece -> send(to, new Note.Records(shard, piece)));
   }
 
+  void sawClose(long epoch) {
+    out.sawClose(epoch);
+  }
+
   void log(String line) {
     out.log(line);
   }
