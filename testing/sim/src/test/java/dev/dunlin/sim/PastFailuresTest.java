@@ -1,5 +1,7 @@
 package dev.dunlin.sim;
 
+import dev.dunlin.engine.message.Message;
+import dev.dunlin.core.WireReader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -34,6 +36,7 @@ import org.junit.jupiter.api.Test;
  * cannot guard a fix. Each case asserts that it has reached the situation that it is there for.
  */
 class PastFailuresTest {
+  private static final byte ROUTED_TAG = 5;
   private static final long MILLI = 1_000;
   private static final long SECOND = 1_000_000;
   private static final int KEYS = 50;
@@ -119,22 +122,38 @@ class PastFailuresTest {
   /** A write of which only some shards have their rows can be neither saved nor refused. */
   @Test
   void aWriteThatADropCutInTwoGetsAnAnswer() {
-    int cutInTwo = 0;
     for (long offset = 0; offset < 6 * MILLI; offset += MILLI / 2) {
       start(5);
-      Database.Write write = write(1, ALL_KEYS);
-      var _ = node(4).write(write);
-      console.scheduler.runFor(offset);
-      cluster.stop(machine(4), Cluster.Ending.KILL);
-      runUntil(() -> !owners().contains(machine(4)) && cluster.isServing());
-      int saved = console.countRows(node(0), "TABLE t");
-      if (saved > 0 && saved < KEYS) {
-        cutInTwo++;
-        console.define(node(0), "DROP TABLE t");
-        assertThat(console.outcome(node(1).write(write))).isEqualTo(SqlState.UNDEFINED_TABLE);
-      }
+      var _ = repeatsAfterDropIfCutInTwo(offset);
     }
-    assertThat(cutInTwo).isPositive();
+    // A kill alone cuts the write only if the network happens to lose some of its pieces.
+    start(5);
+    cluster.network().begin(new Network.Loss(machine(2), this::isPieceWhileGatewayRuns));
+    assertThat(repeatsAfterDropIfCutInTwo(50 * MILLI)).isTrue();
+  }
+
+  private boolean isPieceWhileGatewayRuns(byte[] message) {
+    WireReader in = new WireReader(message);
+    return owners().contains(machine(4))
+        && in.readByte() == ROUTED_TAG
+        && in.readLong() > 0
+        && in.readInt() >= 0
+        && Message.read(in) instanceof Message.Append;
+  }
+
+  private boolean repeatsAfterDropIfCutInTwo(long killAfter) {
+    Database.Write write = write(1, ALL_KEYS);
+    var _ = node(4).write(write);
+    console.scheduler.runFor(killAfter);
+    cluster.stop(machine(4), Cluster.Ending.KILL);
+    runUntil(() -> !owners().contains(machine(4)) && cluster.isServing());
+    int saved = console.countRows(node(0), "TABLE t");
+    boolean isCutInTwo = saved > 0 && saved < KEYS;
+    if (isCutInTwo) {
+      console.define(node(0), "DROP TABLE t");
+      assertThat(console.outcome(node(1).write(write))).isEqualTo(SqlState.UNDEFINED_TABLE);
+    }
+    return isCutInTwo;
   }
 
   @Test
