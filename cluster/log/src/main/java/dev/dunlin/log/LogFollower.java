@@ -1,10 +1,10 @@
 package dev.dunlin.log;
 
-import java.util.List;
 import static dev.dunlin.core.Invariants.check;
 
 import dev.dunlin.core.NodeId;
 import dev.dunlin.overlay.Shard;
+import java.util.List;
 
 /**
  * Keeps a copy of a shard for its owner: reports it, lends it, trims it, and adds to it. A former

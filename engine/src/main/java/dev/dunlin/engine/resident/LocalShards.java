@@ -1,6 +1,5 @@
 package dev.dunlin.engine.resident;
 
-import dev.dunlin.engine.message.Outcome;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -15,6 +14,7 @@ import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.message.Message;
+import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.message.RoutedOutcome;
 import dev.dunlin.engine.rules.CatalogHistory;
 import dev.dunlin.engine.shard.CacheBudget;
@@ -515,7 +515,8 @@ public final class LocalShards {
   private final class FromWorker implements ShardWorker.EventLoop {
     @Override
     public void reply(NodeId gateway, Message.Reply reply) {
-      if (reply instanceof Message.Written(long _, Outcome outcome) && !(outcome instanceof Outcome.Passed)) {
+      if (reply instanceof Message.Written(long _, Outcome outcome)
+          && !(outcome instanceof Outcome.Passed)) {
         waveReplies.add(() -> send(gateway, reply));
       } else {
         send(gateway, reply);

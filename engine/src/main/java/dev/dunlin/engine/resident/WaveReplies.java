@@ -33,11 +33,13 @@ final class WaveReplies {
       sendAll();
     } else if (held.size() == 1) {
       long wave = waveCount;
-      eventLoop.schedule(HOLD_MILLIS_MAX, () -> {
-        if (wave == waveCount) {
-          sendAll();
-        }
-      });
+      eventLoop.schedule(
+          HOLD_MILLIS_MAX,
+          () -> {
+            if (wave == waveCount) {
+              sendAll();
+            }
+          });
     }
   }
 

@@ -13,7 +13,8 @@ import java.util.List;
  * @param data the peers are dealt among these
  */
 record LinkRouter(Links control, Carrier bulk, List<Carrier> data) implements Environment.Network {
-  private static final int CORES_FOR_EACH_THREAD = 6;
+  /** Each message then crosses two more threads, so a smaller node is better off with none. */
+  private static final int CORES_FOR_EACH_THREAD = 8;
 
   /** Some links, and how the event loop reaches them. */
   record Carrier(Links links, Environment.Network fromEventLoop) {}

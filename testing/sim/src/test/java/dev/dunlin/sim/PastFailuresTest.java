@@ -1,15 +1,15 @@
 package dev.dunlin.sim;
 
-import dev.dunlin.engine.message.Message;
-import dev.dunlin.core.WireReader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.message.Message;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Relation;
