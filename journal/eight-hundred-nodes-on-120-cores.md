@@ -34,3 +34,8 @@ The nodes that were voted out had stood still for 0.7 to 8.4 s, where such a clu
 | **6 or 9 s more, once three members have come back as the same process** | Built. Those were alive when they were voted out, every node can see that in the rosters, and a healthy cluster never pays. It ends as the start's grace does |
 
 A partition that heals looks the same, so a hang just after that is noticed later. The first few false alarms still happen. `LargeStartTest` has both cases.
+
+## Informants that shared a machine
+
+While founders wait, each asks an informant every second, over a new TLS connection. The informants were the first 32 addresses, which were all on the first founder's machine.
+That machine had no idle time for the 46 s, while the others were 75% idle. Now every 32nd address is an informant.

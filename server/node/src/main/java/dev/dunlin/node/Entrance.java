@@ -194,9 +194,21 @@ final class Entrance {
         : Stream.of(informant(), anyListed()).distinct().toList();
   }
 
-  /** The news of a founding spreads from the first of the list, down a tree. */
   private Address informant() {
-    return listed.get(Math.max(0, listed.indexOf(options.advertise()) - 1) / ALL_ASK_ALL_MAX);
+    return listed.get(informantOf(listed.indexOf(options.advertise())));
+  }
+
+  /**
+   * The news of a founding spreads from the first of the list, down a tree. Its inner nodes are
+   * called all the time, so they are far apart in the list, whose neighbors often share a machine.
+   */
+  static int informantOf(int place) {
+    for (int stride = ALL_ASK_ALL_MAX; stride < place; stride *= ALL_ASK_ALL_MAX) {
+      if (place % stride != 0) {
+        return place - place % stride;
+      }
+    }
+    return 0;
   }
 
   private Address anyListed() {
