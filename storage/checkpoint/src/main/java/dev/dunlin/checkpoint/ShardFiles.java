@@ -56,7 +56,7 @@ final class ShardFiles {
    */
   private static final int ALIGNED_DELTAS = 4;
 
-  private static final int SHORT_PACK_PART = 8;
+  private static final int SHORT_PACK_PART = 32;
 
   private final Host host;
   final ShardId shard;

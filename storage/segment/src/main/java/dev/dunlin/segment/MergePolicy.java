@@ -202,11 +202,12 @@ public record MergePolicy(int fanIn, long chargeBytes, long garbageBytesMin) {
       largest = Math.max(largest, weight(usages.get(place)));
       expiringBytes += usages.get(place).expiringBytes();
     }
-    if (expiringBytes > sliceBytesMax / 2) {
+    boolean isStranded = to < usages.size() && weight(usages.get(to)) > total / 2;
+    boolean isBeforeSlice = isStranded && usages.get(to).expiringBytes() > sliceBytesMax / 2;
+    if (expiringBytes > sliceBytesMax / (isBeforeSlice ? 4 : 2)) {
       // They will never be many enough, so a few make a slice.
       return expiringBytes <= sliceBytesMax && largest * FEW_SEGMENTS <= total * UNEVENNESS_MAX;
     }
-    boolean isStranded = to < usages.size() && weight(usages.get(to)) > total / 2;
     int count = isStranded ? Math.ceilDiv(fanIn, 2) : fanIn;
     return to - from >= count && largest * count <= total * UNEVENNESS_MAX;
   }
