@@ -13,7 +13,10 @@ final class HashChains {
 
   private static final long EMPTY = 0xFFFF_FFFFL;
 
-  private long[] hashes = new long[0];
+  private static final int EXPECTED_PART_MIN = 64;
+
+private final int expectedRows;
+private long[] hashes = new long[0];
   private int[] next = new int[0];
 
   /**
@@ -24,6 +27,11 @@ final class HashChains {
 
   private int shift = Integer.SIZE;
   private int size;
+
+  /** Room is made for so many rows, once it has a part of them. */
+  HashChains(int expectedRows) {
+    this.expectedRows = expectedRows;
+  }
 
   int size() {
     return size;
@@ -37,12 +45,15 @@ final class HashChains {
   void add(long[] more) {
     int linked = size;
     if (size + more.length > hashes.length) {
-      int capacity = Integer.highestOneBit(size + more.length) * 2;
+      int needed = size + more.length;
+      boolean isOnCourse = needed <= expectedRows && needed * EXPECTED_PART_MIN > expectedRows;
+      int capacity = isOnCourse ? expectedRows + expectedRows / 8 : 2 * needed;
+      int bucketCount = Integer.highestOneBit(capacity + capacity / 2);
       hashes = Arrays.copyOf(hashes, capacity);
       next = new int[capacity];
-      heads = new long[capacity];
+      heads = new long[bucketCount];
       Arrays.fill(heads, EMPTY);
-      shift = Integer.SIZE - Integer.numberOfTrailingZeros(capacity);
+      shift = Integer.SIZE - Integer.numberOfTrailingZeros(bucketCount);
       linked = 0;
     }
     System.arraycopy(more, 0, hashes, size, more.length);

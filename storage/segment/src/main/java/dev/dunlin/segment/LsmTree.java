@@ -1,5 +1,6 @@
 package dev.dunlin.segment;
 
+import com.carrotsearch.hppc.LongHashSet;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -77,6 +78,9 @@ public final class LsmTree {
   /** Each with the first epoch that lacks its stores. */
   private final Map<StoreHorizon, Long> horizons = new LinkedHashMap<>();
 
+  /** Those that were seen to have no rows, and have had no memtable since. */
+  private final LongHashSet emptyStores = new LongHashSet();
+
   private long switchCount;
   private long readableFrom;
   private long memtableBytes;
@@ -123,6 +127,7 @@ public final class LsmTree {
     check(generations.size() == 1 && offered.isEmpty(), "the tree has been in use");
     generations.getFirst().memtables.forEach(this::remove);
     due.clear();
+emptyStores.clear();
     files.switchTo(manifest);
     generations.set(0, new Generation(manifest.cut()));
     readableFrom = manifest.cut();
@@ -142,6 +147,7 @@ public final class LsmTree {
 
   void closeHorizon(StoreHorizon horizon, long epoch) {
     horizons.replace(horizon, epoch);
+emptyStores.clear();
   }
 
   long filesCut() {
@@ -394,13 +400,16 @@ public final class LsmTree {
       if (memtable != null) {
         queue(generation, memtable);
       }
-      memtable = new Memtable(store, layout, settings);
+      List<Memtable> others = memtablesByStore.get(store);
+      if (others == null) {
+        others = new ArrayList<>(4);
+        memtablesByStore.put(store, others);
+        emptyStores.remove(store);
+      }
+      memtable = new Memtable(store, layout, settings, others.isEmpty() ? 0 : others.getLast().rowCount());
       generation.open.put(store, memtable);
       generation.memtables.add(memtable);
-      if (!memtablesByStore.containsKey(store)) {
-        memtablesByStore.put(store, new ArrayList<>(4));
-      }
-      memtablesByStore.get(store).add(memtable);
+      others.add(memtable);
     }
     return memtable;
   }
@@ -422,18 +431,24 @@ public final class LsmTree {
     }
   }
 
-  boolean hasRecentRows(long store) {
-    for (Memtable memtable : memtablesByStore.getOrDefault(store, List.of())) {
-      if (memtable.hasRows()) {
+  /** Whether a store has any, even if they have cancelled or expired. */
+  boolean hasRows(long store) {
+    if (emptyStores.contains(store)) {
+      return false;
+    }
+    List<Memtable> memtables = memtablesByStore.getOrDefault(store, List.of());
+    for (Memtable memtable : memtables) {
+      if (memtable.rowCount() > 0) {
         return true;
       }
     }
-    return false;
+    boolean hasSavedRows = files.manifest().hasRows(store);
+    if (!hasSavedRows && memtables.isEmpty()) {
+      emptyStores.add(store);
+    }
+    return hasSavedRows;
   }
 
-  boolean hasSavedRows(long store) {
-    return files.manifest().hasRows(store);
-  }
 
   long discardedBefore(long store) {
     return memtablesByStore.getOrDefault(store, List.of()).stream()

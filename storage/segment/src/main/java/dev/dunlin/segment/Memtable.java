@@ -15,6 +15,7 @@ final class Memtable {
   final Layout layout;
 
   private final SegmentSettings settings;
+private final int expectedRows;
   private long firstEpoch;
   private long lastEpoch;
   private boolean keepsVersions;
@@ -27,7 +28,9 @@ final class Memtable {
   private List<EncodedRun> encoded = List.of();
   private @Nullable List<Run> opened;
 
-  Memtable(long store, Layout layout, SegmentSettings settings) {
+  /** It makes room for about as many rows as the store's memtable before it has. */
+Memtable(long store, Layout layout, SegmentSettings settings, long rowsBefore) {
+expectedRows = (int) Math.min(rowsBefore, settings.memtableRows());
     this.store = store;
     this.layout = layout;
     this.settings = settings;
@@ -42,7 +45,7 @@ final class Memtable {
   long add(long epoch, Batch rows, boolean isVersioned, boolean isExpiring) {
     expires |= isExpiring;
     if (recent == null) {
-      recent = new RecentRows(layout);
+      recent = new RecentRows(layout, expectedRows);
       firstEpoch = epoch;
     }
     recent.add(epoch, rows);
@@ -62,8 +65,8 @@ final class Memtable {
     return discardedBefore;
   }
 
-  boolean hasRows() {
-    return rowCount > 0;
+  long rowCount() {
+return rowCount;
   }
 
   boolean isFull() {

@@ -66,6 +66,7 @@ final class RecentRows {
   }
 
   private final Layout layout;
+private final int expectedRows;
   private final List<Chunk> chunks = new ArrayList<>(1);
   private long[] epochs = new long[NUMBERS];
 
@@ -76,7 +77,12 @@ final class RecentRows {
   private @Nullable HashChains byRow;
 
   RecentRows(Layout layout) {
-    this.layout = layout;
+this(layout, 0);
+}
+
+RecentRows(Layout layout, int expectedRows) {
+this.layout = layout;
+this.expectedRows = expectedRows;
   }
 
   /** Epochs come in order. */
@@ -235,14 +241,14 @@ final class RecentRows {
 
   private HashChains byKey() {
     if (byKey == null) {
-      byKey = new HashChains();
+      byKey = new HashChains(expectedRows);
     }
     return extend(byKey, (chunk, from) -> chunk.keyHashes(layout, from));
   }
 
   private HashChains byRow() {
     if (byRow == null) {
-      byRow = new HashChains();
+      byRow = new HashChains(expectedRows);
     }
     return extend(
         byRow,

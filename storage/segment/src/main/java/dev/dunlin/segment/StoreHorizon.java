@@ -27,8 +27,7 @@ public final class StoreHorizon {
     private final Layout layout;
     private final IntUnaryOperator placeOf;
 
-    /** The last cut at which the store was seen to have no rows. */
-    private long emptyAtCut = -1;
+    
 
     private OfStore(Layout layout, IntUnaryOperator placeOf) {
       this.layout = layout;
@@ -49,14 +48,6 @@ public final class StoreHorizon {
       }
     }
 
-    /** Rows reach the files only through memtables, so the files are searched only once. */
-    private boolean isEmpty(long store, long lastCut, long cut) {
-      if (tree.hasRecentRows(store) || (emptyAtCut != lastCut && tree.hasSavedRows(store))) {
-        return false;
-      }
-      emptyAtCut = cut;
-      return true;
-    }
 
     private Cutoff placed(Cutoff cutoff) {
       int place = cutoff.isNone() ? Layout.NO_TIME : placeOf.applyAsInt(cutoff.column());
@@ -156,7 +147,7 @@ public final class StoreHorizon {
     Cutoff cutoff = at(cut);
     if (!at(lastCut).covers(cutoff)) {
       stores.forEach((store, own) -> {
-        if (!own.isEmpty(store, lastCut, cut)) {
+        if (tree.hasRows(store)) {
           var _ = record(store, own, cut, cutoff);
         }
       });
