@@ -187,7 +187,11 @@ final class Forgotten {
 
   /** Two names with one hash can only make a write seem too old. */
   static long hash(WriteId id) {
-    return id.producer().chars().asLongStream().reduce(0, Hashing::combine);
+    long hash = 0;
+    for (int at = 0; at < id.producer().length(); at++) {
+      hash = Hashing.combine(hash, id.producer().charAt(at));
+    }
+    return hash;
   }
 
   private long highest(long date, long producer) {

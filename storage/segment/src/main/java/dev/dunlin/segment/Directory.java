@@ -1,16 +1,13 @@
 package dev.dunlin.segment;
 
 import static dev.dunlin.core.Invariants.check;
-import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.PackedLongs;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import java.util.Arrays;
-import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.function.ToLongFunction;
@@ -20,6 +17,7 @@ import java.util.stream.IntStream;
  * The list of a segment's runs, which ends the segment. Runs lie end to end, in the order of their
  * stores, and a store may have several. It is held by column, since there may be thousands.
  */
+@SuppressWarnings("EnumOrdinal") // The order of the fields is the stored one.
 public final class Directory {
   private static final int SHORT_RUN_BYTES = 16 << 10;
 
@@ -45,7 +43,9 @@ public final class Directory {
     }
   }
 
-  private final Map<Field, PackedLongs> columns;
+  /** By field. */
+  private final PackedLongs[] columns;
+
   private final long[] stores;
   private final PackedLongs layoutPlaces;
   private final long[] offsets;
@@ -67,10 +67,10 @@ public final class Directory {
   private final List<Layout> layouts;
 
   private Directory(
-      int size, Map<Field, PackedLongs> columns, PackedLongs layoutPlaces, List<Layout> layouts) {
+      int size, PackedLongs[] columns, PackedLongs layoutPlaces, List<Layout> layouts) {
     this.layoutPlaces = layoutPlaces;
     stores = new long[size];
-    requireNonNull(columns.remove(Field.STORE)).copyTo(0, size, stores, 0);
+    columns[Field.STORE.ordinal()].copyTo(0, size, stores, 0);
     this.columns = columns;
     this.layouts = layouts;
     offsets = new long[size() + 1];
@@ -94,9 +94,13 @@ public final class Directory {
     }
     SequencedMap<Layout, Integer> layouts = new LinkedHashMap<>();
     long[] layoutPlaces = new long[runs.size()];
-    Arrays.setAll(
-        layoutPlaces,
-        place -> layouts.computeIfAbsent(retag(runs.get(place).layout(), 0), _ -> layouts.size()));
+    for (int place = 0; place < layoutPlaces.length; place++) {
+      Layout layout = runs.get(place).layout();
+      layoutPlaces[place] =
+          place > 0 && layout.equals(runs.get(place - 1).layout())
+              ? layoutPlaces[place - 1]
+              : layouts.computeIfAbsent(retag(layout, 0), _ -> layouts.size());
+    }
     return Checksummed.encode(out -> {
       out.writeInt(runs.size());
       long[] values = new long[runs.size()];
@@ -113,11 +117,10 @@ public final class Directory {
   public static Directory read(ByteSource source, long end, int length) {
     WireReader in = Checksummed.read(source, end - length, length);
     int size = in.readInt();
-    Map<Field, PackedLongs> columns = new EnumMap<>(Field.class);
-    for (Field field : Field.values()) {
-      columns.put(field, readColumn(size, in));
-    }
-    return new Directory(size, columns, readColumn(size, in), in.readList(Directory::readLayout));
+    PackedLongs[] columns = new PackedLongs[Field.values().length];
+    long[] values = new long[size];
+    Arrays.setAll(columns, _ -> readColumn(values, in));
+    return new Directory(size, columns, readColumn(values, in), in.readList(Directory::readLayout));
   }
 
   int size() {
@@ -163,14 +166,16 @@ public final class Directory {
     return size() > StoreSample.FEW_RUNS && runLength <= SHORT_RUN_BYTES;
   }
 
-  /** Whether this process has turned to any of a store's runs. */
-  boolean isRead(long store) {
+  /** Whether a later cutoff takes all of a store's rows, and covers its own cutoffs. */
+  boolean hasExpiredWhole(long store, Cutoff later) {
     for (int place = placeOf(store); place < size() && stores[place] == store; place++) {
-      if (visitCosts[place] > 0) {
-        return true;
+      if (timeColumn(place) != later.column()
+          || !later.takesAllOf(times(place))
+          || discardedBefore(place) > later.time()) {
+        return false;
       }
     }
-    return false;
+    return true;
   }
 
   int mostRunsOfAStore() {
@@ -236,7 +241,7 @@ public final class Directory {
   }
 
   private long get(Field field, int place) {
-    return requireNonNull(columns.get(field)).get(place);
+    return columns[field.ordinal()].get(place);
   }
 
   /** Neighbours are often alike, so their differences take a byte or two. */
@@ -249,8 +254,8 @@ public final class Directory {
   }
 
   /** A node has hundreds of directories open, so they are packed in memory too. */
-  private static PackedLongs readColumn(int size, WireReader in) {
-    long[] values = new long[size];
+  private static PackedLongs readColumn(long[] values, WireReader in) {
+    int size = values.length;
     long last = 0;
     for (int place = 0; place < size; place++) {
       last += in.readLong();

@@ -15,8 +15,8 @@ final class HashChains {
 
   private static final int EXPECTED_PART_MIN = 64;
 
-private final int expectedRows;
-private long[] hashes = new long[0];
+  private final int expectedRows;
+  private long[] hashes = new long[0];
   private int[] next = new int[0];
 
   /**

@@ -1,9 +1,9 @@
 package dev.dunlin.segment;
 
-import com.carrotsearch.hppc.LongHashSet;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
+import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import com.carrotsearch.hppc.cursors.LongObjectCursor;
 import dev.dunlin.core.Batch;
@@ -127,7 +127,7 @@ public final class LsmTree {
     check(generations.size() == 1 && offered.isEmpty(), "the tree has been in use");
     generations.getFirst().memtables.forEach(this::remove);
     due.clear();
-emptyStores.clear();
+    emptyStores.clear();
     files.switchTo(manifest);
     generations.set(0, new Generation(manifest.cut()));
     readableFrom = manifest.cut();
@@ -147,7 +147,7 @@ emptyStores.clear();
 
   void closeHorizon(StoreHorizon horizon, long epoch) {
     horizons.replace(horizon, epoch);
-emptyStores.clear();
+    emptyStores.clear();
   }
 
   long filesCut() {
@@ -406,7 +406,8 @@ emptyStores.clear();
         memtablesByStore.put(store, others);
         emptyStores.remove(store);
       }
-      memtable = new Memtable(store, layout, settings, others.isEmpty() ? 0 : others.getLast().rowCount());
+      memtable =
+          new Memtable(store, layout, settings, others.isEmpty() ? 0 : others.getLast().rowCount());
       generation.open.put(store, memtable);
       generation.memtables.add(memtable);
       others.add(memtable);
@@ -448,7 +449,6 @@ emptyStores.clear();
     }
     return hasSavedRows;
   }
-
 
   long discardedBefore(long store) {
     return memtablesByStore.getOrDefault(store, List.of()).stream()

@@ -15,7 +15,7 @@ final class Memtable {
   final Layout layout;
 
   private final SegmentSettings settings;
-private final int expectedRows;
+  private final int expectedRows;
   private long firstEpoch;
   private long lastEpoch;
   private boolean keepsVersions;
@@ -29,8 +29,8 @@ private final int expectedRows;
   private @Nullable List<Run> opened;
 
   /** It makes room for about as many rows as the store's memtable before it has. */
-Memtable(long store, Layout layout, SegmentSettings settings, long rowsBefore) {
-expectedRows = (int) Math.min(rowsBefore, settings.memtableRows());
+  Memtable(long store, Layout layout, SegmentSettings settings, long rowsBefore) {
+    expectedRows = (int) Math.min(rowsBefore, settings.memtableRows());
     this.store = store;
     this.layout = layout;
     this.settings = settings;
@@ -66,7 +66,7 @@ expectedRows = (int) Math.min(rowsBefore, settings.memtableRows());
   }
 
   long rowCount() {
-return rowCount;
+    return rowCount;
   }
 
   boolean isFull() {

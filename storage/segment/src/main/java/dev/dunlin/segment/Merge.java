@@ -178,6 +178,9 @@ public final class Merge implements RunStream {
 
   /** Plans the runs that a store gets, and says how many rows that was worth. */
   private long begin(long store) {
+    if (hasExpiredWhole(store)) {
+      return RUN_COST_ROWS;
+    }
     Layout layout = manifest.layoutOf(store).orElseThrow();
     List<Run> runs = openRuns(store);
     List<Cutoff> later = manifest.cutoffsFrom(firstLater, store);
@@ -220,6 +223,23 @@ public final class Merge implements RunStream {
       });
     }
     return RUN_COST_ROWS * (runs.size() + 1L) + joinedRows;
+  }
+
+  /** Whether the newest segment's cutoff takes all that the inputs have of a store. */
+  private boolean hasExpiredWhole(long store) {
+    if (firstLater == manifest.segments().size()) {
+      return false;
+    }
+    List<Cutoff> newest = manifest.cutoffsFrom(manifest.segments().size() - 1, store);
+    if (newest.isEmpty()) {
+      return false;
+    }
+    for (Segment input : inputs) {
+      if (!input.directory().hasExpiredWhole(store, newest.getLast())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void writeCutoff(long store, Layout layout, Cutoff cutoff) {

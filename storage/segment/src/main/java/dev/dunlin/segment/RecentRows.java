@@ -66,7 +66,7 @@ final class RecentRows {
   }
 
   private final Layout layout;
-private final int expectedRows;
+  private final int expectedRows;
   private final List<Chunk> chunks = new ArrayList<>(1);
   private long[] epochs = new long[NUMBERS];
 
@@ -77,12 +77,12 @@ private final int expectedRows;
   private @Nullable HashChains byRow;
 
   RecentRows(Layout layout) {
-this(layout, 0);
-}
+    this(layout, 0);
+  }
 
-RecentRows(Layout layout, int expectedRows) {
-this.layout = layout;
-this.expectedRows = expectedRows;
+  RecentRows(Layout layout, int expectedRows) {
+    this.layout = layout;
+    this.expectedRows = expectedRows;
   }
 
   /** Epochs come in order. */

@@ -27,8 +27,6 @@ public final class StoreHorizon {
     private final Layout layout;
     private final IntUnaryOperator placeOf;
 
-    
-
     private OfStore(Layout layout, IntUnaryOperator placeOf) {
       this.layout = layout;
       this.placeOf = placeOf;
@@ -47,7 +45,6 @@ public final class StoreHorizon {
             .forEach(step -> out.accept(placed(step.cutoff()), step.epoch()));
       }
     }
-
 
     private Cutoff placed(Cutoff cutoff) {
       int place = cutoff.isNone() ? Layout.NO_TIME : placeOf.applyAsInt(cutoff.column());
