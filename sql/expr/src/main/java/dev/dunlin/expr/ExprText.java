@@ -7,6 +7,7 @@ import dev.dunlin.expr.value.Texts;
 import dev.dunlin.expr.value.Types;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.regex.Matcher;
 import org.jspecify.annotations.Nullable;
 
 /** Writes an expression for people to read, as in EXPLAIN. Column 0 of the input is {@code #0}. */
@@ -56,7 +57,17 @@ public final class ExprText {
               + " IN ("
               + String.join(", ", parts.subList(1, parts.size()))
               + "))";
-      case Ops.LIMIT_GROWTH, Ops.AS_DEFINED, PlanFunctions.WINDOW_BOUND, PlanFunctions.NO_WINDOW ->
+      case PlanFunctions.ROUND_TIME ->
+          parts.getFirst()
+              + "::"
+              + call.type()
+                  .sqlName()
+                  .replaceFirst(" ", Matcher.quoteReplacement("(" + parts.getLast() + ") "));
+      case Casts.PADDED_TEXT,
+          Ops.LIMIT_GROWTH,
+          Ops.AS_DEFINED,
+          PlanFunctions.WINDOW_BOUND,
+          PlanFunctions.NO_WINDOW ->
           parts.getFirst();
       case Ops.CAST -> parts.getFirst() + "::" + Types.fullName(call.type());
       case Ops.CASE -> {

@@ -96,6 +96,8 @@ public final class Binder {
                 .query()
                 .filter(_ -> Inspection.mayHelpWith(error))
                 .flatMap(query -> Inspection.bind(query, context, parameters))
+                .map(rows ->
+                    Sources.underCursorIfAny(statement.tree().declare(), (Statement.Source) rows))
                 .orElseThrow(() -> error);
           }
         });

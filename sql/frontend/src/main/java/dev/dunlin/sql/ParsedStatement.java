@@ -199,7 +199,10 @@ public final class ParsedStatement {
   }
 
   Optional<QueryContext> query() {
-    return inserts ? Optional.empty() : Optional.ofNullable(tree().query());
+    return inserts
+        ? Optional.empty()
+        : Optional.ofNullable(
+            tree().declare() == null ? tree().query() : tree().declare().source().query());
   }
 
   StatementContext tree() {

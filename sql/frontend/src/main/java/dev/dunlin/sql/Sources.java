@@ -22,6 +22,7 @@ import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Names;
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** Binds the statements that give rows, and cursors over them. */
 final class Sources {
@@ -82,7 +83,15 @@ final class Sources {
     return new Statement.Subscribe(relation, OptionalLong.of(version), false, showsCause, where);
   }
 
-  static Statement declare(DeclareContext node, Binding binding) {
+  static Statement underCursorIfAny(@Nullable DeclareContext node, Statement.Source rows) {
+    if (node == null) {
+      return rows;
+    }
+    checkOptions(node);
+    return new Statement.Declare(Names.of(node.identifier()), rows, node.WITH() != null);
+  }
+
+  private static void checkOptions(DeclareContext node) {
     for (CursorOptionContext option : node.cursorOption()) {
       switch (Names.words(option)) {
         case "no scroll", "insensitive", "asensitive" -> {}
@@ -91,6 +100,10 @@ final class Sources {
         default -> throw Errors.unexpected(option.getStop());
       }
     }
+  }
+
+  static Statement declare(DeclareContext node, Binding binding) {
+    checkOptions(node);
     SourceContext source = node.source();
     return new Statement.Declare(
         Names.of(node.identifier()),

@@ -45,7 +45,7 @@ public sealed interface Statement {
   }
 
   /** A SELECT of PostgreSQL's catalog, which the node answers by itself. */
-  record Inspect(List<SystemCatalog.Column> columns, Supplier<Batch> rows) implements Statement {
+  record Inspect(List<SystemCatalog.Column> columns, Supplier<Batch> rows) implements Source {
     @Override
     public Optional<List<Field>> fields() {
       return Optional.of(

@@ -29,6 +29,7 @@ record Reads(Session session) {
     Rows rows =
         switch (source) {
           case Statement.Select select -> select(select.query());
+          case Statement.Inspect inspect -> held(SessionMeter.running(session, inspect.rows()));
           case Statement.Subscribe subscribe -> new SubscriptionRows(session, subscribe);
         };
     return new Result(rows.guardedBy(session.readGuard()), "SELECT", true);

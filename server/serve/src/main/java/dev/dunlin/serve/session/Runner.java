@@ -87,8 +87,7 @@ final class Runner {
       case Statement.CreateAs create -> new CreateTableAs(session, writes).run(create);
       case Statement.Write write -> writes.write(write);
       case Statement.Source source -> reads.open(source);
-      case Statement.Inspect inspect ->
-          new Result(reads.held(SessionMeter.running(session, inspect.rows())), "SELECT", true);
+
       case Statement.CopyIn copy -> copies.copyIn(copy);
       case Statement.CopyOut copy -> copies.copyOut(copy, reads);
       case Statement.Declare declare -> reads.declare(declare);

@@ -99,7 +99,10 @@ final class Layouts {
 
   private static Sort sort(String mark) {
     if (mark.equals("v")) {
-      return new Sort(Type.INTEGER, Sort.Form.VECTOR, false);
+      return new Sort(Type.INTEGER, Sort.Form.VECTOR, Sort.Alias.NONE);
+    }
+    if (mark.equals("n")) {
+      return Sort.NAME;
     }
     if (mark.charAt(0) == 'o') {
       return Sort.OID;

@@ -30,6 +30,13 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
                       .set("nspname", schema.name())
                       .set("nspowner", OWNER_OID));
       case "pg_class" -> classes();
+      case "pg_statio_all_tables" ->
+          of.relations(Relation.Kind.TABLE)
+              .forEach(table ->
+                  rows.add()
+                      .set("relid", Describing.oid(table))
+                      .set("schemaname", of.names().schemaOf(table))
+                      .set("relname", of.names().bare(table.name())));
       case "pg_sequence" ->
           SequenceListing.allOf(of.catalog()).forEach(sequence -> sequence.addTo(rows));
       case "pg_description" -> new PgDescriptions(of).fillComments(rows);

@@ -38,7 +38,13 @@ public record Formats(List<Boolean> codes, Map<Integer, PgType> arrays) {
       for (int c = 0; c < inspect.columns().size(); c++) {
         Sort sort = inspect.columns().get(c).sort();
         if (sort.isArray()) {
-          elements.put(c, sort.isOid() ? PgType.OID : PgType.of(sort.type()));
+          elements.put(
+              c,
+              switch (sort.alias()) {
+                case OID -> PgType.OID;
+                case NAME -> PgType.NAME;
+                case NONE -> PgType.of(sort.type());
+              });
         }
       }
     }

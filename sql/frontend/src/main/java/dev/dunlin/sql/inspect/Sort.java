@@ -3,17 +3,15 @@ package dev.dunlin.sql.inspect;
 import dev.dunlin.core.Type;
 import java.util.List;
 
-/**
- * A type in a catalog query, which may be one that tables cannot have. An OID is an integer, except
- * that drivers are told the type of an array of them.
- */
-public record Sort(Type type, Form form, boolean isOid) {
+/** A type in a catalog query, which may be one that tables cannot have. */
+public record Sort(Type type, Form form, Alias alias) {
   public static final Sort BOOLEAN = of(Type.BOOLEAN);
   public static final Sort INTEGER = of(Type.INTEGER);
   public static final Sort BIGINT = of(Type.BIGINT);
   public static final Sort TEXT = of(Type.TEXT);
-  public static final Sort REFERENCE = new Sort(Type.TEXT, Form.REFERENCE, false);
-  public static final Sort OID = new Sort(Type.INTEGER, Form.SCALAR, true);
+  public static final Sort REFERENCE = new Sort(Type.TEXT, Form.REFERENCE, Alias.NONE);
+  public static final Sort OID = new Sort(Type.INTEGER, Form.SCALAR, Alias.OID);
+  public static final Sort NAME = new Sort(Type.TEXT, Form.SCALAR, Alias.NAME);
   static final Sort UNKNOWN = of(Type.UNKNOWN);
 
   /** For an array, the type is that of its elements. */
@@ -25,12 +23,19 @@ public record Sort(Type type, Form form, boolean isOid) {
     REFERENCE
   }
 
+  /** An OID is an integer and a name a text, but drivers are told the type of an array of them. */
+  public enum Alias {
+    NONE,
+    OID,
+    NAME
+  }
+
   public static Sort of(Type type) {
-    return new Sort(type, Form.SCALAR, false);
+    return new Sort(type, Form.SCALAR, Alias.NONE);
   }
 
   public Sort array() {
-    return new Sort(type.equals(Type.UNKNOWN) ? Type.TEXT : type, Form.ARRAY, isOid);
+    return new Sort(type.equals(Type.UNKNOWN) ? Type.TEXT : type, Form.ARRAY, alias);
   }
 
   public boolean isArray() {
@@ -43,7 +48,7 @@ public record Sort(Type type, Form form, boolean isOid) {
   }
 
   Sort element() {
-    return isArray() ? new Sort(type, Form.SCALAR, isOid) : TEXT;
+    return isArray() ? new Sort(type, Form.SCALAR, alias) : TEXT;
   }
 
   /** The first that is known, as for the results of a CASE. */
