@@ -69,7 +69,7 @@ final class Bundles {
               .rows()
               .withColumns(
                   Lists.concat(List.of(columns.getLast()), columns.subList(0, columns.size() - 1)));
-      Family.forEachMember(
+      TaggedRows.split(
           laneFirst,
           _ -> true,
           (lane, rows) -> unpacked.add(new Section(lane, section.target(), Section.NO_FOLD, rows)));

@@ -204,7 +204,7 @@ final class DeferredBatch {
     Lane lane = portion.lane();
     List<Share> found = new ArrayList<>();
     lane.splitter.split(
-        Batch.concat(lane.batches.subList(portion.from(), portion.to())),
+        lane.batches.subList(portion.from(), portion.to()),
         number -> waiting.get(number) || writingBehind.get(number),
         (operator, part, rows) -> found.add(new Share(operator, new InputPart(part, rows))));
     return () -> {

@@ -1,7 +1,5 @@
 package dev.dunlin.dataflow;
 
-import com.carrotsearch.hppc.IntArrayList;
-import com.carrotsearch.hppc.IntIntHashMap;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Section;
@@ -18,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,57 +48,6 @@ record Family(
     /** The same, where a value that is only counted is known to be distinct, and stays behind. */
     COUNTS,
     ROWS
-  }
-
-  /** Takes one member's rows, without the operator's number. */
-  interface MemberRows {
-    void accept(int operator, Batch rows);
-  }
-
-  /** Splits a family's rows, each of which starts with its operator's number. */
-  static void forEachMember(Batch tagged, IntPredicate isWanted, MemberRows out) {
-    long[] tags = ((LongColumn) tagged.column(0)).values();
-    IntIntHashMap members = new IntIntHashMap();
-    IntArrayList numbers = new IntArrayList();
-    IntArrayList ends = new IntArrayList();
-    // A member's rows come in runs. These are the member and the bounds of each wanted run.
-    IntArrayList runs = new IntArrayList();
-    for (int from = 0, to = 0; from < tags.length; from = to) {
-      while (to < tags.length && tags[to] == tags[from]) {
-        to++;
-      }
-      int number = (int) tags[from];
-      if (isWanted.test(number)) {
-        int member = members.getOrDefault(number, numbers.size());
-        if (member == numbers.size()) {
-          members.put(number, member);
-          numbers.add(number);
-          ends.add(0);
-        }
-        ends.buffer[member] += to - from;
-        runs.add(member);
-        runs.add(from, to);
-      }
-    }
-    Batch rows = tagged.withColumns(TAG_COLUMNS, tagged.width());
-    if (numbers.size() == 1 && ends.get(0) == tags.length) {
-      out.accept(numbers.get(0), rows);
-      return;
-    }
-    // Each member's count becomes its start, and then grows to its end.
-    int rowCount = 0;
-    for (int member = 0; member < numbers.size(); member++) {
-      rowCount += ends.set(member, rowCount);
-    }
-    int[] places = new int[rowCount];
-    for (int run = 0; run < runs.size(); run += 3) {
-      for (int row = runs.get(run + 1); row < runs.get(run + 2); row++) {
-        places[ends.buffer[runs.get(run)]++] = row;
-      }
-    }
-    for (int member = 0, from = 0; member < numbers.size(); from = ends.get(member++)) {
-      out.accept(numbers.get(member), rows.gather(places, from, ends.get(member)));
-    }
   }
 
   static int[] operators(Batch tagged) {

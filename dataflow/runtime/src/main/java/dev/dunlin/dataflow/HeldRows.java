@@ -168,7 +168,7 @@ final class HeldRows {
           instanceof ExchangeInput.JoinSide side) {
         bytes.merge(List.of(side.join()), bytesOf(rows), Long::sum);
       } else {
-        Family.forEachMember(
+        TaggedRows.split(
             rows,
             _ -> true,
             (member, own) ->

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 
-/** What one shard gathers for one stage in one epoch: at most one section for each lane. */
+/** What one shard gathers for one stage in one epoch: a few sections for each lane. */
 final class Outbox {
   /**
    * Rows wait until there are this many for an exchange input, so that small batches share a pass.
@@ -21,6 +21,9 @@ final class Outbox {
    */
   private static final int FOLDED_BATCHES_MAX = 4;
 
+  /** Batches of this many rows leave as they are, since the next hop joins them with no copy. */
+  private static final int LARGE_BATCH_ROWS = 256;
+
   private final Map<Integer, Waiting> waiting = new LinkedHashMap<>();
   private final Map<Integer, Lane> lanes = new LinkedHashMap<>();
 
@@ -30,7 +33,7 @@ final class Outbox {
             .computeIfAbsent(exchangeInput.firstLane(), _ -> new Waiting(exchangeInput, new Pile()))
             .pile();
     pile.add(rows);
-    if (pile.rowCount >= WAITING_ROWS_MAX) {
+    if (pile.rowCount >= (isOfPlainRows(exchangeInput) ? LARGE_BATCH_ROWS : WAITING_ROWS_MAX)) {
       convert(exchangeInput, pile);
     }
   }
@@ -61,10 +64,12 @@ final class Outbox {
       if (lane.pile.rowCount == 0) {
         continue;
       }
-      Batch rows = lane.needsFolding() ? lane.fold() : lane.pile.take();
-      lane.foldedRowCount = rows.size();
-      if (!rows.isEmpty()) {
-        sections.add(lane.first.withRows(rows));
+      lane.foldedRowCount = 0;
+      for (Batch rows : lane.needsFolding() ? List.of(lane.fold()) : lane.pile.takeLarge()) {
+        lane.foldedRowCount += rows.size();
+        if (!rows.isEmpty()) {
+          sections.add(lane.first.withRows(rows));
+        }
       }
     }
     return sections;
@@ -76,6 +81,16 @@ final class Outbox {
     }
   }
 
+  /** Whether its rows travel just as they are given. */
+  private static boolean isOfPlainRows(ExchangeInput exchangeInput) {
+    return switch (exchangeInput) {
+      case ExchangeInput.JoinSide side -> side.preaggregation().isNone();
+      case ExchangeInput.SourceRows _ -> true;
+      case ExchangeInput.Rows rows -> rows.isForThresholds();
+      case ExchangeInput.Partials _ -> false;
+    };
+  }
+
   private record Waiting(ExchangeInput exchangeInput, Pile pile) {}
 
   private static final class Pile {
@@ -85,6 +100,17 @@ final class Outbox {
     void add(Batch rows) {
       batches.add(rows);
       rowCount += rows.size();
+    }
+
+    /** Joins the batches only if they are small. */
+    List<Batch> takeLarge() {
+      if (rowCount < (long) LARGE_BATCH_ROWS * batches.size()) {
+        return List.of(take());
+      }
+      List<Batch> all = List.copyOf(batches);
+      batches.clear();
+      rowCount = 0;
+      return all;
     }
 
     Batch take() {
@@ -119,7 +145,8 @@ final class Outbox {
     }
 
     boolean needsFolding() {
-      return hasUnfolded || pile.batches.size() > FOLDED_BATCHES_MAX;
+      return first.sumCount() != Section.NO_FOLD
+          && (hasUnfolded || pile.batches.size() > FOLDED_BATCHES_MAX);
     }
 
     Batch fold() {

@@ -5,6 +5,7 @@ import dev.dunlin.core.Section;
 import dev.dunlin.dataflow.match.Fanout;
 import dev.dunlin.operators.Aggregation;
 import dev.dunlin.operators.aggregate.Selection;
+import java.util.List;
 import java.util.function.IntPredicate;
 
 /** Divides the rows of one lane among the operators that they are for. */
@@ -15,6 +16,11 @@ sealed interface Splitter {
   }
 
   void split(Batch rows, IntPredicate isWanted, Sink sink);
+
+  /** The same for at least one batch, end to end. */
+  default void split(List<Batch> rows, IntPredicate isWanted, Sink sink) {
+    split(Batch.concat(rows), isWanted, sink);
+  }
 
   /** Whether the lane can have rows for an operator. */
   boolean serves(Operator operator);
@@ -38,7 +44,12 @@ sealed interface Splitter {
   record Tagged(int firstLane, int part) implements Splitter {
     @Override
     public void split(Batch rows, IntPredicate isWanted, Sink sink) {
-      Family.forEachMember(rows, isWanted, (operator, own) -> sink.accept(operator, part, own));
+      TaggedRows.split(rows, isWanted, (operator, own) -> sink.accept(operator, part, own));
+    }
+
+    @Override
+    public void split(List<Batch> rows, IntPredicate isWanted, Sink sink) {
+      TaggedRows.split(rows, isWanted, (operator, own) -> sink.accept(operator, part, own));
     }
 
     @Override
