@@ -1,5 +1,6 @@
 package dev.dunlin.engine.epoch;
 
+import java.util.Arrays;
 import dev.dunlin.core.Loop;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.shard.ShardWorker;
@@ -37,9 +38,23 @@ public final class Pace {
    * epoch has a fixed cost, so the multiple is low only while all nodes have CPU time to spare. See
    * journal/epochs-paced-by-spare-cpu.md.
    */
-  private static final double LENGTH_OVER_WORK_MIN = 0.5;
+  private static final double LENGTH_OVER_WORK_MIN = 2.0 / 3;
 
   private static final double LENGTH_OVER_WORK_MAX = 3;
+
+  /**
+   * An input waits for half of its epoch, and then for that to finish. A shorter wait than this is
+   * not worth CPU time, so a plan that finishes sooner gets longer epochs, up to the next multiple.
+   */
+  private static final long FRESH_ENOUGH_MILLIS = 40;
+
+  private static final long FRESH_LENGTH_OVER_WORK_MAX = 2;
+
+  /**
+   * The time to finish is the median of so many. A checkpoint or a storm slows only a few, and
+   * longer epochs after those would help nothing.
+   */
+  private static final int TIMED_EPOCHS = 15;
 
   /** The multiple rises far faster than it falls, since an overload costs more than a wait. */
   private static final double RISE_PER_MILLI = 0.0025;
@@ -83,7 +98,9 @@ public final class Pace {
   private long closedAtMillis;
   private long lastClosed;
   private double usualMillis;
-  private double workMillis;
+  private final long[] finishMillis = new long[TIMED_EPOCHS];
+  private long finishedCount;
+  private long workMillis;
   private long cutAtMillis;
   private long waryUntilMillis = Long.MIN_VALUE;
   private boolean hasInputSinceCut;
@@ -150,12 +167,11 @@ public final class Pace {
       waryUntilMillis = clock.nowMillis() + WARY_MILLIS;
     }
     while (!unfinished.isEmpty() && unfinished.getFirst().epoch() <= epoch) {
-      long millis =
-          Math.clamp(
-              clock.nowMillis() - unfinished.removeFirst().atMillis(),
-              0,
-              (long) ((double) longestMillis / LENGTH_OVER_WORK_MIN));
-      workMillis += (millis - workMillis) / USUAL_EPOCHS;
+      finishMillis[(int) (finishedCount++ % TIMED_EPOCHS)] =
+          Math.max(0, clock.nowMillis() - unfinished.removeFirst().atMillis());
+      long[] sorted = Arrays.copyOf(finishMillis, (int) Math.min(finishedCount, TIMED_EPOCHS));
+      Arrays.sort(sorted);
+      workMillis = sorted[sorted.length / 2];
     }
   }
 
@@ -186,7 +202,10 @@ public final class Pace {
       double shortage =
           (lengthOverWork - LENGTH_OVER_WORK_MIN) / (LENGTH_OVER_WORK_MAX - LENGTH_OVER_WORK_MIN);
       long millisMax = longestMillis + Math.round(shortage * (double) shortageMillis);
-      millis = Math.clamp(Math.round(lengthOverWork * workMillis), epochMillis, millisMax);
+      long freshMillis =
+          Math.min(FRESH_LENGTH_OVER_WORK_MAX * workMillis, 2 * (FRESH_ENOUGH_MILLIS - workMillis));
+      long pacedMillis = Math.round(lengthOverWork * (double) workMillis);
+      millis = Math.clamp(Math.max(freshMillis, pacedMillis), epochMillis, millisMax);
     } else if (epoch <= wanted || isCutAwaited) {
       millis = epochMillis;
     }

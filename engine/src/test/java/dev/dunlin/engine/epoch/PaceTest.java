@@ -78,6 +78,19 @@ class PaceTest {
     assertThat(lengthAfter(10_000, 0.3, 30)).isEqualTo(EPOCH_MILLIS);
   }
 
+  @Test
+  void aHeavyPlanSpendsNoCpuOnResultsThatAreFreshEnough() {
+    assertThat(lengthAfter(10_000, 0.3, 20)).isEqualTo(40);
+    assertThat(lengthAfter(1_000, 0.3, 25)).isEqualTo(30);
+    assertThat(lengthAfter(1_000, 0.3, 8)).isEqualTo(EPOCH_MILLIS);
+  }
+
+  @Test
+  void aFewSlowEpochsDoNotLengthenTheNext() {
+    assertThat(lengthAfter(10_000, 0.3, 30)).isEqualTo(EPOCH_MILLIS);
+    assertThat(lengthAfter(1_000, 0.3, 200)).isEqualTo(EPOCH_MILLIS);
+  }
+
   /** As on a machine whose cores other programs take. */
   @Test
   void epochsThatFinishSlowlyAreLongEvenIfTheNodeUsesLittleCpu() {
