@@ -146,6 +146,11 @@ public abstract class CompositeDatabase implements Database {
   }
 
   @Override
+  public CompletableFuture<?> nextVersion() {
+    return readPart().nextVersion();
+  }
+
+  @Override
   public long clockMicros() {
     return readPart().clockMicros();
   }

@@ -44,6 +44,11 @@ public interface DatabaseReads {
   /** Room on this node's disk for rows that have to wait. */
   Spool newSpool();
 
+  /** Completes when this node next finishes a version. It asks for none. */
+  default CompletableFuture<?> nextVersion() {
+    return new CompletableFuture<>();
+  }
+
   /** How versions have skipped, as far as this node knows. It is there in an outage too. */
   default Numbering knownNumbering() {
     return Numbering.PLAIN;

@@ -1,11 +1,11 @@
 package dev.dunlin.engine.epoch;
 
-import java.util.Arrays;
 import dev.dunlin.core.Loop;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.overlay.Roster;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 
 /**

@@ -169,7 +169,7 @@ public final class Gateway extends CompositeDatabase {
       if (state.reviewTenure().equals(Tenure.OUT)) {
         return;
       }
-      state.finished = Math.max(state.finished, cluster.finished());
+      state.finish(cluster.finished());
       context.clockMicros = cluster.clockMicros();
       context.horizons = cluster.epochCatalog().horizons();
       if (context.cluster() == null) {

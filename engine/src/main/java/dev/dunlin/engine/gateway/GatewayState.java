@@ -33,6 +33,7 @@ final class GatewayState {
   volatile boolean live;
   volatile boolean isShortOfRoom;
   volatile long finished;
+  volatile CompletableFuture<Long> nextVersion = new CompletableFuture<>();
 
   /** The tenure in which the pending writes and definitions were taken. For the event loop. */
   private Tenure pendingIn = Tenure.FIRST;
@@ -92,6 +93,13 @@ final class GatewayState {
       definitions.giveUpAll();
     }
     return present;
+  }
+
+  void finish(long epoch) {
+    finished = Math.max(finished, epoch);
+    CompletableFuture<Long> due = nextVersion;
+    nextVersion = new CompletableFuture<>();
+    due.complete(finished);
   }
 
   long finishedVersion() {

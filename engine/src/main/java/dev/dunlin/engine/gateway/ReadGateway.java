@@ -161,6 +161,11 @@ final class ReadGateway implements DatabaseReads {
   }
 
   @Override
+  public CompletableFuture<?> nextVersion() {
+    return state.nextVersion;
+  }
+
+  @Override
   public long clockMicros() {
     return context.clockMicros;
   }

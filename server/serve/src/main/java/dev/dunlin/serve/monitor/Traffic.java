@@ -15,10 +15,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -33,12 +32,12 @@ final class Traffic {
           .mapToObj(Duration::ofMillis)
           .toArray(Duration[]::new);
 
-  private static final Duration PROBE_PAUSE = Duration.ofMillis(100);
-  private static final Duration PROBE_STEP = Duration.ofMillis(3);
-  private static final Duration PROBE_LEAD_MAX = Duration.ofMillis(200);
-  private static final int PROBE_PRECISION = 8;
+  private static final long PROBE_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long PROBE_NANOS_MAX = TimeUnit.MINUTES.toNanos(1);
   static final long NONE = -1;
+
+  /** Since when a sampled write has waited for its version, or since when none has. */
+  private record Probe(boolean isWaiting, long sinceNanos) {}
 
   /** How a request ended. */
   private enum Ending {
@@ -78,9 +77,9 @@ final class Traffic {
   private final Timer writeTime;
   private final Timer readTime;
   private final Timer freshness;
-  private final AtomicBoolean isProbing = new AtomicBoolean();
+  private final AtomicReference<Probe> probe =
+      new AtomicReference<>(new Probe(false, System.nanoTime() - PROBE_PAUSE_NANOS));
   private final AtomicLong stalestNanos = new AtomicLong(NONE);
-  private volatile long lastProbeNanos;
 
   Traffic(Database database, MeterRegistry registry) {
     this.database = database;
@@ -114,9 +113,7 @@ final class Traffic {
             writeTime.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
           }
         });
-    if (isProbing.compareAndSet(false, true)) {
-      Thread.startVirtualThread(() -> probe(saving, startNanos));
-    }
+    probeIfDue(saving, startNanos);
     return saving;
   }
 
@@ -143,35 +140,43 @@ final class Traffic {
    * The worst freshness since the last call, also of a write that still waits, or {@link #NONE}.
    */
   long takeStalestNanos() {
-    return stalestNanos.getAndSet(NONE);
+    Probe last = probe.get();
+    long waitedNanos = System.nanoTime() - last.sinceNanos();
+    return Math.max(
+        stalestNanos.getAndSet(NONE),
+        last.isWaiting() && waitedNanos < PROBE_NANOS_MAX ? waitedNanos : NONE);
   }
 
   /** Follows one write at a time, so that the cost does not grow with the load. */
-  private void probe(CompletableFuture<Database.Saved> saving, long startNanos) {
-    try {
-      // Few writes take under half as long as the last, so the looks before that are left out.
-      long waitedNanos = Math.min(lastProbeNanos / 2, PROBE_LEAD_MAX.toNanos());
-      Thread.sleep(Duration.ofNanos(waitedNanos));
-      do {
-        // A longer wait needs no finer steps, and each step wakes two threads.
-        Thread.sleep(
-            PROBE_STEP.plusNanos(Math.min(waitedNanos / PROBE_PRECISION, PROBE_PAUSE.toNanos())));
-        if (saving.isCompletedExceptionally()) {
-          return;
-        }
-        waitedNanos = System.nanoTime() - startNanos;
-        stalestNanos.accumulateAndGet(waitedNanos, Math::max);
-      } while (waitedNanos < PROBE_NANOS_MAX
-          && (saving.state() != Future.State.SUCCESS
-              || database.status().version() < saving.resultNow().version()));
-      freshness.record(waitedNanos, TimeUnit.NANOSECONDS);
-      lastProbeNanos = waitedNanos;
-      Thread.sleep(PROBE_PAUSE);
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    } finally {
-      isProbing.set(false);
+  private void probeIfDue(CompletableFuture<Database.Saved> saving, long startNanos) {
+    Probe last = probe.get();
+    if (startNanos - last.sinceNanos() < (last.isWaiting() ? PROBE_NANOS_MAX : PROBE_PAUSE_NANOS)) {
+      return;
     }
+    Probe next = new Probe(true, startNanos);
+    if (probe.compareAndSet(last, next)) {
+      var _ =
+          saving.whenComplete((saved, failure) -> {
+            if (failure == null) {
+              follow(next, saved.version());
+            } else {
+              probe.compareAndSet(next, new Probe(false, startNanos));
+            }
+          });
+    }
+  }
+
+  private void follow(Probe waiting, long version) {
+    // Asked for first, so that no version can pass unnoticed between the two calls.
+    CompletableFuture<?> nextVersion = database.nextVersion();
+    if (database.status().version() < version) {
+      var _ = nextVersion.thenRun(() -> follow(waiting, version));
+      return;
+    }
+    long now = System.nanoTime();
+    stalestNanos.accumulateAndGet(now - waiting.sinceNanos(), Math::max);
+    freshness.record(now - waiting.sinceNanos(), TimeUnit.NANOSECONDS);
+    probe.compareAndSet(waiting, new Probe(false, now));
   }
 
   private static Map<Ending, Counter> byEnding(String name, String help, MeterRegistry registry) {
