@@ -50,6 +50,7 @@ final class LoopedShards {
   private static final int CUT_SECONDS = 2;
   private static final int READABLE_SECONDS = 5;
   private static final int SURVEY_EPOCHS = 4;
+ private static final boolean FOLLOWS_ALL = Boolean.getBoolean("followAll");
 
   private final Tables catalog = new Tables(new ArrayList<>());
   private final Planner planner = new SharedPlanner();
@@ -80,7 +81,7 @@ final class LoopedShards {
           ((Relation.View) catalog.bind(query.createStatement())).withId(new RelationId(++lastId));
       planner.add(view.withQuery(Faults.carry(view, id -> catalog.find(id).orElseThrow())));
       catalog.relations().add(view);
-      if (subscribed.contains(query)) {
+      if (FOLLOWS_ALL || subscribed.contains(query)) {
         toWatch.add(view.id());
       }
     }
