@@ -24,6 +24,14 @@ interface OperatorInstance {
   /** Gives a slice of the epoch's changes, and says whether more are left. */
   boolean advance(long epoch, Consumer<Batch> changes);
 
+  /**
+   * Reads a word of each object that its next call will need, and returns their sum. See {@link
+   * Running#prefetch}.
+   */
+  default long prefetch() {
+    return 0;
+  }
+
   /** A reader has come. From the first on, it may leave out the rows that none has ever wanted. */
   default void want(Floors floors) {}
 

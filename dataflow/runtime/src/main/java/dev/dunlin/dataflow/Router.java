@@ -1,5 +1,8 @@
 package dev.dunlin.dataflow;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Hashing;
@@ -23,9 +26,16 @@ final class Router {
   /** To send fewer rows than this share of all, it is worth matching them before they leave. */
   private static final double MATCHING_SHARE_MAX = 0.75;
 
-  private final double ringShare;
-  private List<Shuffle> shuffles = List.of();
-  private IntObjectHashMap<Choice> choices = new IntObjectHashMap<>();
+  private static final Choice[] NO_CHOICES = {};
+
+ private final double ringShare;
+  private @Nullable Node node;
+
+  /** One for each of that node's shuffles. */
+  private Choice[] choices = NO_CHOICES;
+
+  /** For the feeds that no shuffle carries. */
+  private @Nullable Fanout<ExchangeInput> unshuffled;
 
   /** What travels for a shuffle's keys that are not hot. */
   private enum Cargo {
@@ -40,36 +50,45 @@ final class Router {
   }
 
   void send(Node source, Batch rows, Fanout.Sink<ExchangeInput> sink) {
-    adopt(source.shuffles());
-    BitSet shuffled = new BitSet();
-    for (int index = 0; index < shuffles.size(); index++) {
-      Shuffle shuffle = shuffles.get(index);
-      Choice choice = choices.get(shuffle.lane());
-      choice.sample(shuffle, rows);
-      if (choice.cargo != Cargo.PARTIALS) {
-        shuffled.set(index);
-        choice.send(shuffle, rows, sink);
+    if (!source.equals(node)) {
+      adopt(source);
+    }
+    for (Choice choice : choices) {
+      boolean wasShuffled = choice.isShuffled();
+      choice.sample(rows);
+      unshuffled = wasShuffled == choice.isShuffled() ? unshuffled : null;
+      if (choice.isShuffled()) {
+        choice.send(rows, sink);
       }
     }
-    source.fanoutWithout(shuffled).send(rows, sink);
+    if (unshuffled == null) {
+      BitSet shuffled = new BitSet();
+      for (int index = 0; index < choices.length; index++) {
+        shuffled.set(index, choices[index].isShuffled());
+      }
+      unshuffled = source.fanoutWithout(shuffled);
+    }
+    unshuffled.send(rows, sink);
   }
 
-  @SuppressWarnings("ReferenceEquality") // A node's list is the same object each time.
-  private void adopt(List<Shuffle> present) {
-    if (present == shuffles) {
-      return;
+  private void adopt(Node source) {
+    Map<Integer, Choice> byLane = new HashMap<>();
+    for (Choice choice : choices) {
+      byLane.put(choice.shuffle.lane(), choice);
     }
-    IntObjectHashMap<Choice> kept = new IntObjectHashMap<>();
-    for (Shuffle shuffle : present) {
-      Choice choice = choices.get(shuffle.lane());
-      kept.put(shuffle.lane(), choice == null ? new Choice() : choice);
+    List<Choice> kept = new ArrayList<>();
+    for (Shuffle shuffle : source.shuffles()) {
+      kept.add(byLane.computeIfAbsent(shuffle.lane(), _ -> new Choice(shuffle)));
+      kept.getLast().shuffle = shuffle;
     }
-    shuffles = present;
-    choices = kept;
+    node = source;
+    choices = kept.toArray(NO_CHOICES);
+    unshuffled = null;
   }
 
   private final class Choice {
-    private Cargo cargo = Cargo.PARTIALS;
+    private Shuffle shuffle;
+ private Cargo cargo = Cargo.PARTIALS;
     private @Nullable HeavyHitters hotKeys;
     private long rowsUntilSample;
     private int rowsInSample;
@@ -79,7 +98,15 @@ final class Router {
     private double matching;
     private double partials;
 
-    void sample(Shuffle shuffle, Batch rows) {
+    Choice(Shuffle shuffle) {
+      this.shuffle = shuffle;
+    }
+
+    boolean isShuffled() {
+      return cargo != Cargo.PARTIALS;
+    }
+
+    void sample(Batch rows) {
       if (rowsUntilSample > 0) {
         rowsUntilSample -= rows.size();
         return;
@@ -106,7 +133,7 @@ final class Router {
       }
     }
 
-    void send(Shuffle shuffle, Batch rows, Fanout.Sink<ExchangeInput> sink) {
+    void send(Batch rows, Fanout.Sink<ExchangeInput> sink) {
       if (hotKeys == null) {
         hotKeys = new HeavyHitters(ringShare);
       }

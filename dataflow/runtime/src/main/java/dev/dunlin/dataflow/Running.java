@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow;
 
+import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.segment.Cutoff;
 import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.StoreHorizon;
@@ -8,7 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An operator on one shard. */
 final class Running {
-  final int number;
+  private static final ViewPlan[] NO_VIEWS = {};
+
+ final int number;
 
   final long firstEpoch;
 
@@ -20,6 +23,12 @@ final class Running {
 
   /** As {@link StatefulInstance#mayWriteBehind}. */
   final boolean mayWriteBehind;
+
+  // Copies from its step and lineage, which each slice would have to fetch from memory.
+  final boolean multiplies;
+  final boolean isArrangement;
+  final boolean isTimeIndex;
+ final boolean readsWholePartitions;
 
   final Router router;
 
@@ -37,6 +46,9 @@ final class Running {
   private @Nullable Node told;
 
   private @Nullable SharedPlan toldUnder;
+
+ private ViewPlan[] views = NO_VIEWS;
+ private @Nullable Watchers viewsUnder;
 
   /** A halted join gets an empty one. */
   OperatorInstance operatorInstance;
@@ -88,8 +100,33 @@ final class Running {
 
     router = new Router(shard.ringShare());
     mayWriteBehind = StatefulInstance.mayWriteBehind(node.operator());
-    scanned = node.operator().step().canBeScanned();
+    multiplies = node.operator().lineage().multiplies();
+ isArrangement = node.operator().isArrangement();
+ isTimeIndex = node.operator().step() instanceof Step.TimeIndex;
+ readsWholePartitions = StatefulInstance.readsWholePartitions(node.operator());
+ scanned = node.operator().step().canBeScanned();
     isOpenEnded = Blame.isOpenEnded(node.operator().step());
+  }
+
+  /**
+   * Reads a word of each object that the operator's next slice will need, and returns their sum.
+   * An epoch brings most operators a few rows, and between epochs their objects leave the
+   * processor's cache. A loop that calls this for many operators lets those misses overlap.
+   */
+  long prefetch(Watchers watchers) {
+    long sum = operatorInstance.prefetch() + cpuNanos + bytes;
+    for (ViewPlan view : watchedViews(watchers)) {
+      sum += view.prefetch();
+    }
+    return sum;
+  }
+
+  ViewPlan[] watchedViews(Watchers watchers) {
+    if (!watchers.equals(viewsUnder)) {
+      viewsUnder = watchers;
+      views = watchers.of(number).toArray(NO_VIEWS);
+    }
+    return views;
   }
 
   /** Drops what {@link Warming} has cached. */

@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow;
 
+import java.util.Iterator;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Section;
@@ -32,10 +33,14 @@ final class StagePass {
   /** A step of a partition's read may sort rows and give none. */
   private static final int PARTITION_STEP_ROWS = 1_024;
 
-  /** A handout of whole partitions, which may take seconds, and so goes in steps. */
+  private static final int PREFETCHED_MAX = 32;
+
+ /** A handout of whole partitions, which may take seconds, and so goes in steps. */
   private record PartitionRead(Steps steps, List<Edge> edges, Consumer<Batch> out) {}
 
-  private final Epoch epoch;
+  private record Input(int operator, int part, Batch rows) {}
+
+ private final Epoch epoch;
   private final ShardOperators operators;
   private final DeferredInput deferredInput;
   private final ExpiringOperators expiring;
@@ -62,6 +67,11 @@ final class StagePass {
   private @Nullable DeferredBatch stretch;
 
   private long workRows;
+  private int prefetchedCount;
+
+  /** Keeping this sum stops the compiler from dropping its reads. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetched;
 
   StagePass(
       Epoch epoch,
@@ -159,19 +169,36 @@ final class StagePass {
     DeferredBatch deferredBatch =
         deferredInput.stretchFor(epoch, stage.number(), rowCount, halts.operators());
     stretch = deferredBatch;
+ List<Input> inputs = new ArrayList<>();
     IntPredicate isUrgent =
         number ->
             (deferredBatch == null || !deferredBatch.waiting.get(number)) && !halts.has(number);
     for (Section section : sections) {
       ExchangeInput.JoinSide side = joinSideOf(section);
       if (side != null) {
-        accept(side, section);
+        if (!halts.has(side.join()) && !section.rows().isEmpty()) {
+          inputs.add(new Input(side.join(), side.part(), section.rows()));
+        }
       } else if (section.lane() != Halts.LANE) {
         Splitter splitter = Splitter.of(section, epoch.plan);
-        splitter.split(section.rows(), isUrgent, this::addAtOnce);
+        splitter.split(section.rows(), isUrgent, (number, part, rows) -> inputs.add(new Input(number, part, rows)));
         if (deferredBatch != null) {
           deferredBatch.add(epoch.number, section, splitter);
         }
+      }
+    }
+    addAll(inputs);
+  }
+
+  private void addAll(List<Input> inputs) {
+    for (int from = 0; from < inputs.size(); from += PREFETCHED_MAX) {
+      int to = Math.min(inputs.size(), from + PREFETCHED_MAX);
+      for (int at = from; at < to; at++) {
+        prefetched += operators.get(inputs.get(at).operator()).prefetch(epoch.watchers);
+      }
+      for (int at = from; at < to; at++) {
+        Input input = inputs.get(at);
+        addAtOnce(input.operator(), input.part(), input.rows());
       }
     }
   }
@@ -269,9 +296,8 @@ final class StagePass {
       }
     }
 
-    List<ViewPlan> views =
-        handout.views().stream().filter(view -> epoch.watchers.includes(view.id())).toList();
-    if (!views.isEmpty()) {
+    ViewPlan[] views = handout.views().stream().filter(view -> epoch.watchers.includes(view.id())).toArray(ViewPlan[]::new);
+ if (views.length > 0) {
       snapshot(operator, Arc.WHOLE, rows -> show(views, rows, false));
     }
   }
@@ -287,12 +313,15 @@ final class StagePass {
 
   private long advanceQueue(long budgetRows) {
     while (workRows < budgetRows && !queue.isEmpty()) {
+      if (--prefetchedCount <= 0) {
+        prefetch();
+      }
       Running operator = queue.getFirst();
       boolean more =
           metered(
               operator,
               () ->
-                  operator.node.operator().lineage().multiplies()
+                  operator.multiplies
                       ? advanceFused(operator, (Multiplier) operator.operatorInstance)
                       : advance(operator));
       if (!more) {
@@ -303,6 +332,13 @@ final class StagePass {
     long done = workRows;
     workRows = 0;
     return done;
+  }
+
+  private void prefetch() {
+    prefetchedCount = 0;
+    for (Iterator<Running> next = queue.iterator(); prefetchedCount < PREFETCHED_MAX && next.hasNext(); prefetchedCount++) {
+      prefetched += next.next().prefetch(epoch.watchers);
+    }
   }
 
   boolean isFinished() {
@@ -337,7 +373,7 @@ final class StagePass {
   }
 
   private boolean advance(Running operator) {
-    Deque<PartitionRead> reads = partitionReads.get(operator.number);
+    Deque<PartitionRead> reads = partitionReads.isEmpty() ? null : partitionReads.get(operator.number);
     if (reads != null && !reads.isEmpty()) {
       PartitionRead read = reads.getFirst();
       meter.judgePartition(read.edges());
@@ -449,12 +485,6 @@ final class StagePass {
         : null;
   }
 
-  private void accept(ExchangeInput.JoinSide side, Section section) {
-    if (!halts.has(side.join()) && !section.rows().isEmpty()) {
-
-      add(operators.get(side.join()), side.part(), section.rows());
-    }
-  }
 
   private void snapshot(Running operator, Arc arc, Consumer<Batch> rows) {
     operator.operatorInstance.snapshot(epoch.number, arc, counted(rows));
@@ -481,7 +511,7 @@ final class StagePass {
         test.enter(epoch);
       }
       // An arrangement's readers are in its stage, and must have its changes before they begin.
-      if (operator.node.operator().isArrangement()) {
+      if (operator.isArrangement) {
         queue.addFirst(operator);
       } else {
         queue.addLast(operator);
@@ -501,7 +531,7 @@ final class StagePass {
     workRows += changes.size();
     operator.rowCount += changes.size();
     meter.countSource(fuse == null ? changes.size() : fuse.give(changes.size()));
-    if (node.operator().step() instanceof Step.TimeIndex) {
+    if (operator.isTimeIndex) {
       for (Edge edge : node.edges().values()) {
         if (!halts.has(edge.target())) {
           add(operators.get(edge.target()), 0, changes);
@@ -520,8 +550,8 @@ final class StagePass {
         bundle.fanout().send(bundle.like().arcAt(cursor).select(changes, columns), sink);
       }
     }
-    List<ViewPlan> views = epoch.watchers.of(operator.number);
-    boolean mayPack = !views.isEmpty() && revisesPartitions(operator);
+    ViewPlan[] views = operator.watchedViews(epoch.watchers);
+ boolean mayPack = views.length > 0 && revisesPartitions(operator);
     if (mayPack) {
       meter.allowForPartitions(operator);
     }
@@ -533,13 +563,13 @@ final class StagePass {
    * and of the new one. A new view first gets all the rows of the last.
    */
   private boolean revisesPartitions(Running operator) {
-    return StatefulInstance.readsWholePartitions(operator.node.operator())
+    return operator.readsWholePartitions
         && !(operator.operatorInstance instanceof RepeatInstance)
         && epoch.handouts(stage.number()).stream()
             .noneMatch(one -> one.operator() == operator.number && !one.views().isEmpty());
   }
 
-  private void show(List<ViewPlan> views, Batch changes, boolean mayPack) {
+  private void show(ViewPlan[] views, Batch changes, boolean mayPack) {
     for (ViewPlan view : views) {
       view.derive(
           changes,

@@ -126,6 +126,11 @@ class StatefulInstance implements OperatorInstance {
   }
 
   @Override
+  public long prefetch() {
+    return input.size() + slices.size() + state.prefetch();
+  }
+
+  @Override
   public void want(Floors floors) {
     wanted = wanted == null ? floors : wanted.or(floors);
     state.showOnly(wanted);

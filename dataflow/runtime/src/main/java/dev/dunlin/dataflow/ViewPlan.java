@@ -1,5 +1,7 @@
 package dev.dunlin.dataflow;
 
+import dev.dunlin.core.Column;
+import java.util.Arrays;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WireReader;
@@ -29,6 +31,9 @@ final class ViewPlan {
   private final int sortColumnCount;
   private final @Nullable Evaluator filter;
   private final Projection projection;
+  /** The operator's columns that the projection picks, unless it computes any. */
+  private final int @Nullable [] places;
+
   private final boolean mayBeSlow;
   private final Optional<Suspension> suspension;
 
@@ -56,6 +61,7 @@ final class ViewPlan {
             ? null
             : Evaluator.compile(Ops.and(List.copyOf(tail.conditions())));
     projection = Projection.compile(shownColumns());
+ places = shownColumns().stream().allMatch(Expr.Input.class::isInstance) ? shownColumns().stream().mapToInt(column -> ((Expr.Input) column).index()).toArray() : null;
     mayBeSlow =
         Stream.concat(tail.conditions().stream(), tail.columns().stream())
             .anyMatch(OpenEnded::isIn);
@@ -92,6 +98,11 @@ final class ViewPlan {
                     from.readString(), from.readLong(), from.readLong(), from.readBoolean()))
             .stream()
             .findFirst());
+  }
+
+  /** As {@link Running#prefetch}. */
+  long prefetch() {
+    return (long) id.number() + (places == null ? 0 : places.length);
   }
 
   RelationId id() {
@@ -142,7 +153,18 @@ final class ViewPlan {
   private void compute(Batch rows, Consumer<Batch> out) {
     Batch kept = filter == null ? rows : filter.filter(rows);
     if (!kept.isEmpty()) {
-      out.accept(projection.apply(kept));
+      out.accept(project(kept));
     }
+  }
+
+  private Batch project(Batch rows) {
+    if (places == null) {
+      return projection.apply(rows);
+    }
+    Column[] columns = new Column[places.length];
+    for (int at = 0; at < columns.length; at++) {
+      columns[at] = rows.column(places[at]);
+    }
+    return rows.withColumns(Arrays.asList(columns));
   }
 }

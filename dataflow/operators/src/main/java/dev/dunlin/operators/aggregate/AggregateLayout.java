@@ -174,7 +174,7 @@ public final class AggregateLayout {
   List<Floor> floors(Map<Integer, BigDecimal> byCall) {
     List<Floor> floors = new ArrayList<>();
     byCall.forEach((call, least) -> readers.get(call).floor(least).ifPresent(floors::add));
-    return floors.size() == byCall.size() ? floors : List.of();
+    return floors.size() == byCall.size() ? List.copyOf(floors) : List.of();
   }
 
   /** Looser tests that need only part 0. A group has no more distinct values than rows. */

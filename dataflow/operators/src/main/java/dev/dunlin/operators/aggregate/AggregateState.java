@@ -106,6 +106,11 @@ public final class AggregateState implements OperatorState, Warmable {
   }
 
   @Override
+  public long prefetch() {
+    return cache.prefetch() + groups.table.size() + distinct.length + floors.size();
+  }
+
+  @Override
   public void warm(List<InputPart> stored, Stores stores) {
     List<InputPart> input = new ArrayList<>(stored.size());
     for (InputPart part : stored) {
@@ -175,7 +180,11 @@ public final class AggregateState implements OperatorState, Warmable {
 
   @Override
   public long bytes() {
-    return caches.stream().mapToLong(KeyCache::bytes).sum();
+    long bytes = cache.bytes();
+    for (DistinctValues values : distinct) {
+      bytes += values == null ? 0 : values.cache.bytes();
+    }
+    return bytes;
   }
 
   private void show(Batch totals, Stores stores, Consumer<Batch> out) {

@@ -35,6 +35,11 @@ public interface OperatorState {
   /** Gives the operator's rows whose keys hash onto an arc. It leaves the cache alone. */
   void snapshot(Stores stores, Arc arc, Consumer<Batch> rows);
 
+  /** Reads a word of each object that its next call will need, and returns their sum. */
+  default long prefetch() {
+    return 0;
+  }
+
   /** About how many stored rows a snapshot of all keys reads. */
   default long snapshotRowCount(Stores stores) {
     return stores.saved(0).scanCostRows();
