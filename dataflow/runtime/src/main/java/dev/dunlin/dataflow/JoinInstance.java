@@ -47,6 +47,11 @@ final class JoinInstance implements Multiplier {
   /** The one side is settled while it changes by less than one row in this many. */
   private static final int SETTLED_ROWS_PER_CHANGE = 64;
 
+  private static final int HELD_ROWS_MAX = 1024;
+
+  /** So few changes add next to nothing to the bounds of a {@link FanOutLimit}. */
+  private static final int FEW_CHANGES = 256;
+
   private final Step.Join step;
   private final Lineage lineage;
   private final Running running;
@@ -60,6 +65,8 @@ final class JoinInstance implements Multiplier {
   private final List<List<Batch>> stored = List.of(new ArrayList<>(0), new ArrayList<>(0));
 
   private final Deque<WantedRows> snapshots = new ArrayDeque<>(0);
+  private final List<Batch> held = new ArrayList<>(0);
+  private int heldRows;
   private @Nullable Sides sides;
   private @Nullable JoinInstance arrangement;
   private JoinStores.@Nullable Expiry expiry;
@@ -151,8 +158,36 @@ final class JoinInstance implements Multiplier {
       now.state().begin(epoch, net(now, 0, stored.getFirst()), net(now, 1, stored.getLast()));
       stored.forEach(List::clear);
     }
-    begun = now.state().advance(rows -> changes.accept(result(now, rows)));
+    begun = now.state().advance(rows -> give(now, rows, changes));
+    if (!begun) {
+      giveHeld(now, changes);
+    }
     return begun;
+  }
+
+  /**
+   * An epoch's pairs and unmatched rows come in several batches, and each batch costs every filter
+   * that reads the join a call. So small ones go together.
+   */
+  private void give(Sides now, Batch joined, Consumer<Batch> changes) {
+    if (joined.size() >= HELD_ROWS_MAX) {
+      changes.accept(result(now, joined));
+      return;
+    }
+    held.add(joined);
+    heldRows += joined.size();
+    if (heldRows >= HELD_ROWS_MAX) {
+      giveHeld(now, changes);
+    }
+  }
+
+  private void giveHeld(Sides now, Consumer<Batch> changes) {
+    if (!held.isEmpty()) {
+      Batch joined = Batch.concat(held);
+      held.clear();
+      heldRows = 0;
+      changes.accept(result(now, joined));
+    }
   }
 
   /** One key may have millions of rows, so they come in the first slices of {@link #advance}. */
@@ -230,6 +265,16 @@ final class JoinInstance implements Multiplier {
   }
 
   @Override
+  public long prefetch() {
+    return input.size()
+        + snapshots.size()
+        + held.size()
+        + stored.getFirst().size()
+        + stored.getLast().size()
+        + bytes();
+  }
+
+  @Override
   public void dropCaches() {
     sides = null;
   }
@@ -267,7 +312,11 @@ final class JoinInstance implements Multiplier {
 
   @Override
   public long changeCount() {
-    return input.stream().mapToLong(added -> added.rows().size()).sum();
+    long count = 0;
+    for (Added added : input) {
+      count += added.rows().size();
+    }
+    return count;
   }
 
   /**
@@ -278,10 +327,13 @@ final class JoinInstance implements Multiplier {
   public long streamedRowCount() {
     long[] changes = new long[JoinLayout.SIDES];
     input.forEach(added -> changes[added.part() % JoinLayout.SIDES] += added.rows().size());
+    if (changes[0] + changes[1] <= FEW_CHANGES) {
+      return changes[0] + changes[1];
+    }
     // An arrangement has stored its changes already.
-    long heldRows = storedRowCount() - (arrangement == null ? 0 : changes[1]);
+    long oldRows = storedRowCount() - (arrangement == null ? 0 : changes[1]);
     return Math.max(
-        Math.abs(changes[0] - changes[1]), Math.min(changes[0] + changes[1], 2 * heldRows));
+        Math.abs(changes[0] - changes[1]), Math.min(changes[0] + changes[1], 2 * oldRows));
   }
 
   @Override
@@ -423,7 +475,7 @@ final class JoinInstance implements Multiplier {
   private Batch net(Sides now, int side, List<Batch> changes) {
     JoinStores stores = now.stores().get(side);
     if (changes.isEmpty()) {
-      return Batch.empty(stores.types);
+      return stores.noRows;
     }
     Batch rows = Batch.concat(changes);
     if (arrangement != null && (side == 1 || !rows.hasDeletes())) {

@@ -36,6 +36,8 @@ final class JoinStores implements StoredRows {
   /** Of the columns that are left. */
   final List<Type> types;
 
+  final Batch noRows;
+
   private final List<Part> parts = new ArrayList<>();
 
   /** {@code places} says where each column of the store is among the side's. */
@@ -71,6 +73,7 @@ final class JoinStores implements StoredRows {
     omitted.set(0, all.size());
     exchangeInputs.forEach(exchangeInput -> omitted.and(exchangeInput.omitted()));
     types = ExchangeInput.JoinSide.without(omitted, all);
+    noRows = Batch.empty(types);
     for (ExchangeInput.JoinSide exchangeInput : exchangeInputs) {
       long store = StoreNumbers.inTree(join.number(), exchangeInput.part());
       Layout layout = layoutOf(step, exchangeInput);
@@ -104,15 +107,11 @@ final class JoinStores implements StoredRows {
 
   /** Stores what came through an exchange input, with no read, and gives it as the side's rows. */
   Batch add(long epoch, int number, Batch rows) {
-    for (Part part : parts) {
-      if (part.number() == number) {
-        // A backfill brings the rows of the last version, of which some may expire in this one.
-        Batch kept = part.rows().cutoffAt(epoch).kept(rows);
-        part.rows().add(epoch, kept);
-        return asSideRows(part, kept);
-      }
-    }
-    throw new IllegalArgumentException("no inlet has part " + number);
+    Part part = part(number);
+    // A backfill brings the rows of the last version, of which some may expire in this one.
+    Batch kept = part.rows().cutoffAt(epoch).kept(rows);
+    part.rows().add(epoch, kept);
+    return asSideRows(part, kept);
   }
 
   /** About how many rows another owner has added to this side. */
@@ -182,8 +181,16 @@ final class JoinStores implements StoredRows {
   }
 
   boolean isPreaggregated(int number) {
-    return parts.stream()
-        .anyMatch(part -> part.number() == number && !part.input().preaggregation().isNone());
+    return !part(number).input().preaggregation().isNone();
+  }
+
+  private Part part(int number) {
+    for (Part part : parts) {
+      if (part.number() == number) {
+        return part;
+      }
+    }
+    throw new IllegalArgumentException("no exchange input has part " + number);
   }
 
   private Batch asSideRows(Part part, Batch stored) {

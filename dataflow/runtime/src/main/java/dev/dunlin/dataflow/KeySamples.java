@@ -29,6 +29,9 @@ public final class KeySamples {
   private static final int SAMPLES_PER_ROUTE = 256;
   private static final long EPOCHS_KEPT = 500;
 
+  /** A route that has many samples gets more in only one of so many epochs. */
+  private static final int EPOCHS_PER_SAMPLED = 4;
+
   /** The cells of a key, which stand for {@code rowCount} rows, and its point on the ring. */
   public record Sample(
       int route, long epoch, int lane, List<@Nullable Object> key, long point, long rowCount) {
@@ -101,6 +104,11 @@ public final class KeySamples {
   private final Map<Integer, Deque<Sample>> byRoute = new TreeMap<>();
 
   public void add(int route, long epoch, List<Section> sections, Plan plan) {
+    Deque<Sample> kept = byRoute.get(route);
+    int epochCount = kept != null && kept.size() >= SAMPLES_PER_ROUTE / 2 ? EPOCHS_PER_SAMPLED : 1;
+    if (Math.floorMod(Hashing.combine(epoch, route), epochCount) != 0) {
+      return;
+    }
     long total = 0;
     long[] rowCounts = new long[sections.size()];
     for (int at = 0; at < rowCounts.length; at++) {
@@ -121,7 +129,7 @@ public final class KeySamples {
         if (untilNext < 0) {
           long rowCount = Math.ceilDiv(-untilNext, stride) * stride;
           untilNext += rowCount;
-          keep(route, epoch, section, row, rowCount, (SharedPlan) plan);
+          keep(route, epoch, section, row, epochCount * rowCount, (SharedPlan) plan);
         }
       }
     }

@@ -1,14 +1,13 @@
 package dev.dunlin.dataflow;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Map;
-import com.carrotsearch.hppc.IntObjectHashMap;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.dataflow.match.Fanout;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +27,7 @@ final class Router {
 
   private static final Choice[] NO_CHOICES = {};
 
- private final double ringShare;
+  private final double ringShare;
   private @Nullable Node node;
 
   /** One for each of that node's shuffles. */
@@ -88,7 +87,7 @@ final class Router {
 
   private final class Choice {
     private Shuffle shuffle;
- private Cargo cargo = Cargo.PARTIALS;
+    private Cargo cargo = Cargo.PARTIALS;
     private @Nullable HeavyHitters hotKeys;
     private long rowsUntilSample;
     private int rowsInSample;

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class Running {
   private static final ViewPlan[] NO_VIEWS = {};
 
- final int number;
+  final int number;
 
   final long firstEpoch;
 
@@ -28,7 +28,7 @@ final class Running {
   final boolean multiplies;
   final boolean isArrangement;
   final boolean isTimeIndex;
- final boolean readsWholePartitions;
+  final boolean readsWholePartitions;
 
   final Router router;
 
@@ -47,8 +47,8 @@ final class Running {
 
   private @Nullable SharedPlan toldUnder;
 
- private ViewPlan[] views = NO_VIEWS;
- private @Nullable Watchers viewsUnder;
+  private ViewPlan[] views = NO_VIEWS;
+  private @Nullable Watchers viewsUnder;
 
   /** A halted join gets an empty one. */
   OperatorInstance operatorInstance;
@@ -101,17 +101,17 @@ final class Running {
     router = new Router(shard.ringShare());
     mayWriteBehind = StatefulInstance.mayWriteBehind(node.operator());
     multiplies = node.operator().lineage().multiplies();
- isArrangement = node.operator().isArrangement();
- isTimeIndex = node.operator().step() instanceof Step.TimeIndex;
- readsWholePartitions = StatefulInstance.readsWholePartitions(node.operator());
- scanned = node.operator().step().canBeScanned();
+    isArrangement = node.operator().isArrangement();
+    isTimeIndex = node.operator().step() instanceof Step.TimeIndex;
+    readsWholePartitions = StatefulInstance.readsWholePartitions(node.operator());
+    scanned = node.operator().step().canBeScanned();
     isOpenEnded = Blame.isOpenEnded(node.operator().step());
   }
 
   /**
-   * Reads a word of each object that the operator's next slice will need, and returns their sum.
-   * An epoch brings most operators a few rows, and between epochs their objects leave the
-   * processor's cache. A loop that calls this for many operators lets those misses overlap.
+   * Reads a word of each object that the operator's next slice will need, and returns their sum. An
+   * epoch brings most operators a few rows, and between epochs their objects leave the processor's
+   * cache. A loop that calls this for many operators lets those misses overlap.
    */
   long prefetch(Watchers watchers) {
     long sum = operatorInstance.prefetch() + cpuNanos + bytes;

@@ -1,6 +1,5 @@
 package dev.dunlin.dataflow;
 
-import java.util.Iterator;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Section;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -35,12 +35,12 @@ final class StagePass {
 
   private static final int PREFETCHED_MAX = 32;
 
- /** A handout of whole partitions, which may take seconds, and so goes in steps. */
+  /** A handout of whole partitions, which may take seconds, and so goes in steps. */
   private record PartitionRead(Steps steps, List<Edge> edges, Consumer<Batch> out) {}
 
   private record Input(int operator, int part, Batch rows) {}
 
- private final Epoch epoch;
+  private final Epoch epoch;
   private final ShardOperators operators;
   private final DeferredInput deferredInput;
   private final ExpiringOperators expiring;
@@ -169,7 +169,7 @@ final class StagePass {
     DeferredBatch deferredBatch =
         deferredInput.stretchFor(epoch, stage.number(), rowCount, halts.operators());
     stretch = deferredBatch;
- List<Input> inputs = new ArrayList<>();
+    List<Input> inputs = new ArrayList<>();
     IntPredicate isUrgent =
         number ->
             (deferredBatch == null || !deferredBatch.waiting.get(number)) && !halts.has(number);
@@ -181,7 +181,10 @@ final class StagePass {
         }
       } else if (section.lane() != Halts.LANE) {
         Splitter splitter = Splitter.of(section, epoch.plan);
-        splitter.split(section.rows(), isUrgent, (number, part, rows) -> inputs.add(new Input(number, part, rows)));
+        splitter.split(
+            section.rows(),
+            isUrgent,
+            (number, part, rows) -> inputs.add(new Input(number, part, rows)));
         if (deferredBatch != null) {
           deferredBatch.add(epoch.number, section, splitter);
         }
@@ -296,8 +299,11 @@ final class StagePass {
       }
     }
 
-    ViewPlan[] views = handout.views().stream().filter(view -> epoch.watchers.includes(view.id())).toArray(ViewPlan[]::new);
- if (views.length > 0) {
+    ViewPlan[] views =
+        handout.views().stream()
+            .filter(view -> epoch.watchers.includes(view.id()))
+            .toArray(ViewPlan[]::new);
+    if (views.length > 0) {
       snapshot(operator, Arc.WHOLE, rows -> show(views, rows, false));
     }
   }
@@ -336,7 +342,9 @@ final class StagePass {
 
   private void prefetch() {
     prefetchedCount = 0;
-    for (Iterator<Running> next = queue.iterator(); prefetchedCount < PREFETCHED_MAX && next.hasNext(); prefetchedCount++) {
+    for (Iterator<Running> next = queue.iterator();
+        prefetchedCount < PREFETCHED_MAX && next.hasNext();
+        prefetchedCount++) {
       prefetched += next.next().prefetch(epoch.watchers);
     }
   }
@@ -373,7 +381,8 @@ final class StagePass {
   }
 
   private boolean advance(Running operator) {
-    Deque<PartitionRead> reads = partitionReads.isEmpty() ? null : partitionReads.get(operator.number);
+    Deque<PartitionRead> reads =
+        partitionReads.isEmpty() ? null : partitionReads.get(operator.number);
     if (reads != null && !reads.isEmpty()) {
       PartitionRead read = reads.getFirst();
       meter.judgePartition(read.edges());
@@ -485,7 +494,6 @@ final class StagePass {
         : null;
   }
 
-
   private void snapshot(Running operator, Arc arc, Consumer<Batch> rows) {
     operator.operatorInstance.snapshot(epoch.number, arc, counted(rows));
   }
@@ -551,7 +559,7 @@ final class StagePass {
       }
     }
     ViewPlan[] views = operator.watchedViews(epoch.watchers);
- boolean mayPack = views.length > 0 && revisesPartitions(operator);
+    boolean mayPack = views.length > 0 && revisesPartitions(operator);
     if (mayPack) {
       meter.allowForPartitions(operator);
     }

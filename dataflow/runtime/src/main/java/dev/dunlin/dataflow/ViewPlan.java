@@ -1,8 +1,7 @@
 package dev.dunlin.dataflow;
 
-import dev.dunlin.core.Column;
-import java.util.Arrays;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Column;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
@@ -14,6 +13,7 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.OpenEnded;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.Projection;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -31,6 +31,7 @@ final class ViewPlan {
   private final int sortColumnCount;
   private final @Nullable Evaluator filter;
   private final Projection projection;
+
   /** The operator's columns that the projection picks, unless it computes any. */
   private final int @Nullable [] places;
 
@@ -61,7 +62,10 @@ final class ViewPlan {
             ? null
             : Evaluator.compile(Ops.and(List.copyOf(tail.conditions())));
     projection = Projection.compile(shownColumns());
- places = shownColumns().stream().allMatch(Expr.Input.class::isInstance) ? shownColumns().stream().mapToInt(column -> ((Expr.Input) column).index()).toArray() : null;
+    places =
+        shownColumns().stream().allMatch(Expr.Input.class::isInstance)
+            ? shownColumns().stream().mapToInt(column -> ((Expr.Input) column).index()).toArray()
+            : null;
     mayBeSlow =
         Stream.concat(tail.conditions().stream(), tail.columns().stream())
             .anyMatch(OpenEnded::isIn);

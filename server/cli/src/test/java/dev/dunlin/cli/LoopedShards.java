@@ -50,7 +50,7 @@ final class LoopedShards {
   private static final int CUT_SECONDS = 2;
   private static final int READABLE_SECONDS = 5;
   private static final int SURVEY_EPOCHS = 4;
- private static final boolean FOLLOWS_ALL = Boolean.getBoolean("followAll");
+  private static final boolean FOLLOWS_ALL = Boolean.getBoolean("followAll");
 
   private final Tables catalog = new Tables(new ArrayList<>());
   private final Planner planner = new SharedPlanner();

@@ -182,7 +182,10 @@ public final class KeyCache {
 
   /** As {@link OperatorState#prefetch}. */
   public long prefetch() {
-    return recentTimes[(int) (calls + 1) & (SAMPLES - 1)] + missCostRows + table.bytes() + (table.size() == 0 ? 0 : table.number(table.size() - 1, LAST_USE));
+    return recentTimes[(int) (calls + 1) & (SAMPLES - 1)]
+        + missCostRows
+        + table.bytes()
+        + (table.size() == 0 ? 0 : table.number(table.size() - 1, LAST_USE));
   }
 
   public boolean isMiss(int id) {

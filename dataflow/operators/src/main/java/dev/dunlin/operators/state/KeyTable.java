@@ -470,10 +470,9 @@ public final class KeyTable {
   }
 
   private static long[] wordsOf(Column objects) {
-    ObjectColumn cells = (ObjectColumn) objects;
-    long[] hashes = new long[cells.size()];
+    long[] hashes = new long[objects.size()];
     for (int row = 0; row < hashes.length; row++) {
-      hashes[row] = cells.word(row);
+      hashes[row] = ((ObjectColumn) objects).word(row);
     }
     return hashes;
   }
