@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /**
  * The rows that came for one stage in some epochs, for its operators that wait or write behind.
@@ -28,6 +29,9 @@ final class DeferredBatch {
 
   /** What storing for an operator costs before its first row, counted in rows. */
   private static final int OPERATOR_COST_ROWS = 16;
+
+  /** Each takes a pass over the rows, and an eviction may withdraw hundreds of operators. */
+  private static final int SINGLE_WITHDRAWALS_MAX = 16;
 
   /** The plan of its first epoch. A lane's columns may differ under one with other operators. */
   final SharedPlan plan;
@@ -55,6 +59,7 @@ final class DeferredBatch {
   /** And the ones whose shares have been stored. */
   private final BitSet written = new BitSet();
 
+  private int withdrawalCount;
   private boolean isSplitting;
 
   private static final class Lane {
@@ -175,8 +180,45 @@ final class DeferredBatch {
     }
     withdrawn.set(operator.number);
     if (operator.unstoredThrough >= firstEpoch) {
+      withdrawalCount++;
       StatefulInstance holder = (StatefulInstance) operator.operatorInstance;
       inputOf(operator.node.operator(), operator.unstoredThrough).forEach(holder::store);
+    }
+  }
+
+  boolean hasHadManyWithdrawals() {
+    return withdrawalCount >= SINGLE_WITHDRAWALS_MAX;
+  }
+
+  /** Withdraws all that still write behind, in one pass over the rows. */
+  void withdrawAll() {
+    withdrawalCount = 0;
+    BitSet leaving = (BitSet) writingBehind.clone();
+    leaving.andNot(withdrawn);
+    leaving.andNot(written);
+    if (leaving.isEmpty()) {
+      return;
+    }
+    withdrawn.or(leaving);
+    for (long next = firstEpoch; next <= lastEpoch; next++) {
+      long epoch = next;
+      IntPredicate hasApplied =
+          number ->
+              leaving.get(number)
+                  && operators.containsKey(number)
+                  && operators.get(number).unstoredThrough >= epoch;
+      for (Lane lane : lanes.values()) {
+        for (int at = lane.epochs.indexOf(epoch);
+            at >= 0 && at < lane.epochs.size() && lane.epochs.get(at) == epoch;
+            at++) {
+          lane.splitter.split(
+              lane.batches.get(at),
+              hasApplied,
+              (number, part, rows) ->
+                  ((StatefulInstance) operators.get(number).operatorInstance)
+                      .store(epoch, List.of(new InputPart(part, rows))));
+        }
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import dev.dunlin.core.Offload;
 import dev.dunlin.operators.state.InputPart;
 import dev.dunlin.segment.LsmTree;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
@@ -172,11 +173,23 @@ final class DeferredInput {
 
   /** Until the next stretch, an operator stores its input as it applies it. */
   void withdraw(Running operator) {
-    due.forEach(each -> each.withdraw(operator));
+    if (!operator.mayWriteBehind) {
+      return;
+    }
+    List<DeferredBatch> unstored = new ArrayList<>(due);
     DeferredBatch open = openByStage.get(operator.node.operator().stage());
     if (open != null) {
-      open.withdraw(operator);
+      unstored.add(open);
     }
+    boolean areManyLeaving = false;
+    for (DeferredBatch stretch : unstored) {
+      stretch.withdraw(operator);
+      areManyLeaving |= stretch.hasHadManyWithdrawals();
+    }
+    if (areManyLeaving) {
+      unstored.forEach(DeferredBatch::withdrawAll);
+    }
+    ((StatefulInstance) operator.operatorInstance).noteAllStored();
   }
 
   /** Ends the open stretch that an operator waits in, if that has no epoch after a version. */

@@ -240,7 +240,11 @@ final class StagePass {
     }
     if (epoch.watchers.watches(operator.number)
         || (operator.node.hasFeeds() && operator.readersOfExpired(epoch.plan).hasFeeds())) {
-      deferredInput.catchUp(operator);
+      deferredInput.stopWaiting(operator);
+      if (operator.operatorInstance instanceof StatefulInstance holder
+          && holder.mayHaveUnstoredBefore(floor)) {
+        deferredInput.withdraw(operator);
+      }
       expiredRows.put(operator.number, operator.operatorInstance.expired(epoch.number));
       enqueue(operator);
     } else if (operator.operatorInstance instanceof JoinInstance) {

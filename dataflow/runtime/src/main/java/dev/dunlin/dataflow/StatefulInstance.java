@@ -5,6 +5,7 @@ import com.carrotsearch.hppc.cursors.ObjectCursor;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Hashing;
+import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.Type;
 import dev.dunlin.dataflow.normal.Step;
@@ -53,6 +54,7 @@ class StatefulInstance implements OperatorInstance {
   private List<InputPart> input = new ArrayList<>(0);
   private @Nullable Floors wanted;
   private int timeColumn;
+  private long earliestUnstored = Long.MAX_VALUE;
   private @Nullable StoreHorizon horizon;
 
   /** The last that its state has been told. */
@@ -112,7 +114,22 @@ class StatefulInstance implements OperatorInstance {
 
   /** Gives all changes of that input, and leaves it to the caller to {@link #store} it. */
   void advanceWritingBehind(long epoch, Consumer<Batch> changes) {
-    state.apply(takeInput(epoch), new Stores.WriteBehind(live(epoch)), changes);
+    List<InputPart> taken = takeInput(epoch);
+    for (int at = 0; at < taken.size() && timeColumn != Layout.NO_TIME; at++) {
+      for (long time : ((LongColumn) taken.get(at).rows().column(timeColumn)).values()) {
+        earliestUnstored = Math.min(earliestUnstored, time);
+      }
+    }
+    state.apply(taken, new Stores.WriteBehind(live(epoch)), changes);
+  }
+
+  /** Whether its stores may lack rows from before a time that it has applied. */
+  boolean mayHaveUnstoredBefore(long time) {
+    return earliestUnstored < time;
+  }
+
+  void noteAllStored() {
+    earliestUnstored = Long.MAX_VALUE;
   }
 
   /** Stores input that its cache already has. */
@@ -144,6 +161,7 @@ class StatefulInstance implements OperatorInstance {
       horizon = ofStores;
       if (timeColumn != cutoff.column()) {
         timeColumn = cutoff.column();
+        earliestUnstored = Long.MIN_VALUE;
         dropCaches();
       }
       stores.clear();

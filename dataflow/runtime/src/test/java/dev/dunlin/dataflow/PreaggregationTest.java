@@ -204,6 +204,11 @@ class PreaggregationTest {
       mall.add("SELECT shop, kind, count(*), sum(100 / (price - 3)) FROM sales GROUP BY 1, 2");
       mall.add(
           "SELECT n, count(*) FROM (SELECT count(*) AS n FROM sales GROUP BY shop) s GROUP BY 1");
+      // So many are withdrawn all at once.
+      for (int least = 0; seed % 4 == 0 && least < 40; least++) {
+        mall.add(
+            "SELECT shop, id % 30, count(*) FROM sales WHERE id > " + least + " GROUP BY 1, 2");
+      }
       for (int epoch = 0; epoch < 60; epoch++) {
         if (mall.random.nextInt(6) == 0) {
           mall.expire(mall.random.nextLong(5 * MINUTE));
