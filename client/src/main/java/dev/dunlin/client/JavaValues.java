@@ -100,7 +100,7 @@ public final class JavaValues {
           value instanceof LocalTime time
               ? micros(Instant.EPOCH.plusNanos(time.toNanoOfDay()))
               : null;
-      case TEXT, VARCHAR, JSON, JSONB ->
+      case TEXT, VARCHAR, JSON, JSONB, ARRAY, INET, CIDR ->
           value instanceof CharSequence text ? text.toString() : null;
       case UUID -> value instanceof UUID ? value : null;
       case DATE -> value instanceof LocalDate date ? Long.valueOf(date.toEpochDay()) : null;

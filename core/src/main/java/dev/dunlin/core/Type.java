@@ -2,6 +2,7 @@ package dev.dunlin.core;
 
 import java.util.Locale;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A SQL type. The type alone decides how a value is held, as a <em>cell</em>:
@@ -19,7 +20,12 @@ import java.util.UUID;
  *     timestamp's seconds, or {@link #ANY}
  * @param scale the scale that every value of a NUMERIC has, or {@link #ANY}
  */
-public record Type(Kind kind, int precision, int scale) {
+public record Type(Kind kind, int precision, int scale, @Nullable Type elementType) {
+  /** For any kind but an array, whose elements would be text. */
+  public Type(Kind kind, int precision, int scale) {
+    this(kind, precision, scale, kind == Kind.ARRAY ? TEXT : null);
+  }
+
   public static final int ANY = -1;
   public static final int LONG_DIGITS_MAX = 18;
 
@@ -47,7 +53,12 @@ public record Type(Kind kind, int precision, int scale) {
     CHAR,
     TIME,
     JSON,
-    BYTEA
+    BYTEA,
+    /** Of one dimension, from 1. It is held as its text, with times in UTC. */
+    ARRAY,
+    /** An address with the length of its network's prefix, held as its text. So is a CIDR. */
+    INET,
+    CIDR
   }
 
   public static final Type BOOLEAN = of(Kind.BOOLEAN);
@@ -70,6 +81,30 @@ public record Type(Kind kind, int precision, int scale) {
   public static final Type JSON = of(Kind.JSON);
   public static final Type BYTEA = of(Kind.BYTEA);
 
+  public static final Type INET = of(Kind.INET);
+  public static final Type CIDR = of(Kind.CIDR);
+
+  public static Type arrayOf(Type element) {
+    if (element.isArray()) {
+      throw SqlException.notSupported("an array of several dimensions");
+    }
+    return new Type(Kind.ARRAY, ANY, ANY, element);
+  }
+
+  public boolean isArray() {
+    return kind == Kind.ARRAY;
+  }
+
+  /** The type of an array's elements. Any other type gives itself. */
+  public Type element() {
+    return elementType == null ? this : elementType;
+  }
+
+  /** The same type with no precision, scale or length. */
+  public Type unconstrained() {
+    return isArray() ? arrayOf(element().unconstrained()) : of(kind);
+  }
+
   public static Type of(Kind kind) {
     return new Type(kind, ANY, ANY);
   }
@@ -88,7 +123,8 @@ public record Type(Kind kind, int precision, int scale) {
       case BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
           true;
       case NUMERIC -> precision != ANY && precision <= LONG_DIGITS_MAX;
-      case TEXT, VARCHAR, CHAR, UUID, INTERVAL, JSON, JSONB, BYTEA, UNKNOWN -> false;
+      case TEXT, VARCHAR, CHAR, UUID, INTERVAL, JSON, JSONB, BYTEA, ARRAY, INET, CIDR, UNKNOWN ->
+          false;
     };
   }
 
@@ -97,18 +133,23 @@ public record Type(Kind kind, int precision, int scale) {
     if (kind == Kind.NUMERIC && other.kind == Kind.NUMERIC) {
       return scale == other.scale && heldAsLong() == other.heldAsLong();
     }
-    return kind == Kind.CHAR ? equals(other) : family() == other.family();
+    return (kind == Kind.CHAR || isArray()) ? equals(other) : family() == other.family();
   }
 
   public boolean heldAsString() {
     return switch (kind) {
-      case TEXT, VARCHAR, CHAR, JSON, JSONB, BYTEA -> true;
+      case TEXT, VARCHAR, CHAR, JSON, JSONB, BYTEA, ARRAY, INET, CIDR -> true;
       default -> false;
     };
   }
 
   public boolean isJson() {
     return kind == Kind.JSON || kind == Kind.JSONB;
+  }
+
+  /** Whether a client gives a cell as any text of it, which the server checks and normalises. */
+  public boolean isSentAsText() {
+    return isJson() || isArray() || kind == Kind.INET || kind == Kind.CIDR;
   }
 
   public boolean hasTimePrecision() {
@@ -145,6 +186,7 @@ public record Type(Kind kind, int precision, int scale) {
       case DOUBLE -> "double precision";
       case VARCHAR -> "character varying";
       case CHAR -> "character";
+      case ARRAY -> element().sqlName() + "[]";
       case TIME -> "time without time zone";
       case TIMESTAMP -> "timestamp without time zone";
       case TIMESTAMPTZ -> "timestamp with time zone";
@@ -154,9 +196,17 @@ public record Type(Kind kind, int precision, int scale) {
 
   public void write(WireWriter out) {
     out.writeEnum(kind).writeInt(precision).writeInt(scale);
+    if (isArray()) {
+      element().write(out);
+    }
   }
 
   public static Type read(WireReader in) {
+    Type type = readOwn(in);
+    return type.isArray() ? arrayOf(readOwn(in)) : type;
+  }
+
+  private static Type readOwn(WireReader in) {
     return new Type(in.readEnum(Kind.class), in.readInt(), in.readInt());
   }
 }

@@ -13,8 +13,10 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Compares what a cluster answered with what DuckDB computes from the recorded inputs. */
@@ -40,6 +42,8 @@ public final class AnswerCheck {
   }
 
   /** What the cluster gave for a view at the last position. */
+  private static final String NOW = "now()";
+
   private record Selected(KeySample sample, long size, Answer answer) {}
 
   /** Where a subscriber was taken from one query version to the next. */
@@ -82,10 +86,22 @@ public final class AnswerCheck {
     // Which rows had expired is known only at the last position.
     List<Switch> switches = kept.isPresent() ? List.of() : switchesBefore(positions.getLast());
     List<Finding> findings = new ArrayList<>();
+    Map<String, String> timed =
+        queries.stream()
+            .filter(query -> query.select().contains(NOW))
+            .collect(Collectors.toMap(StandingQuery::name, StandingQuery::select));
+    // The time of a version is known only to a read of it.
+    List<ChangeRecord> replayed =
+        subscribers.stream()
+            .filter(changes -> !timed.containsKey(changes.sample().view().name()))
+            .toList();
     try (Reference reference = new Reference(folder, kept)) {
       List<Selected> selected =
           Parallel.map(
-              "could not read a view", views, THREADS, view -> select(view, positions.getLast()));
+              "could not read a view",
+              views,
+              THREADS,
+              view -> select(view, positions.getLast(), timed.containsKey(view.name())));
       crew.meet();
       clusterRead.run();
       long reordered = reference.load(inputs, crew, queries);
@@ -105,7 +121,7 @@ public final class AnswerCheck {
         findings.addAll(
             Parallel.map(
                 "could not check a subscriber",
-                subscribers,
+                replayed,
                 THREADS,
                 changes -> checkSubscriber(reference, changes, position)));
       }
@@ -115,7 +131,10 @@ public final class AnswerCheck {
               "could not recompute a view",
               selected,
               THREADS,
-              given -> checkSelect(reference, given)));
+              given ->
+                  timed.containsKey(given.sample().view().name())
+                      ? checkAtItsTime(reference, given, timed.get(given.sample().view().name()))
+                      : checkSelect(reference, given)));
     } catch (SQLException e) {
       return CheckResult.impossible("DuckDB failed: " + e.getMessage());
     } catch (BenchException | IOException e) {
@@ -125,7 +144,7 @@ public final class AnswerCheck {
     return new CheckResult(
             views.size(),
             countViews(findings, finding -> finding.rows() > 0),
-            subscribers.size(),
+            replayed.size(),
             countViews(findings, finding -> !finding.sample().isWhole()),
             countViews(findings, Finding::isInexact),
             positions,
@@ -191,14 +210,43 @@ public final class AnswerCheck {
     }
   }
 
-  private Selected select(RelationInfo view, long position) throws SQLException {
+  private Selected select(RelationInfo view, long position, boolean isTimed) throws SQLException {
     try (Connection dunlin = cluster.connect(position)) {
       long size = count(dunlin, view);
       KeySample sample = KeySample.whole(view);
       for (long rows = size; rows > SELECTED_ROWS_MAX; rows /= 2) {
         sample = sample.halved();
       }
-      return new Selected(sample, size, Answer.query(dunlin, sample.select()));
+      return new Selected(
+          sample,
+          size,
+          Answer.query(
+              dunlin, isTimed ? withTime("version_time()::text", sample) : sample.select()));
+    }
+  }
+
+  /** A query of the rows with a time before each. With no rows, it has the time and NULLs. */
+  private static String withTime(String time, KeySample sample) {
+    return "SELECT %s, sampled.* FROM (VALUES (1)) one LEFT JOIN (%s) sampled ON true"
+        .formatted(time, sample.select());
+  }
+
+  /** For a view that reads {@code now()}, and no other view that does. */
+  private static Finding checkAtItsTime(Reference reference, Selected given, String select)
+      throws SQLException {
+    try (Connection duck = reference.connect()) {
+      KeySample sample = given.sample();
+      String time = "'" + given.answer().rows().getFirst().getFirst() + "'";
+      Answer expected =
+          Answer.query(
+              duck,
+              "WITH %s AS (%s) %s"
+                  .formatted(
+                      sample.view().name(),
+                      select.replace(NOW, "TIMESTAMP " + time),
+                      withTime(time, sample)));
+      return Finding.of(
+          sample, expected, "by SELECT", expected.differenceOf(given.answer().rows()));
     }
   }
 

@@ -168,7 +168,7 @@ public final class CellCheck {
               field, values, FIRST_DAY * MICROS_PER_DAY, TIMESTAMP_END_DAY * MICROS_PER_DAY - 1);
       case REAL, DOUBLE -> checkFloats(field, values);
       case TIME -> checkRange(field, values, 0, MICROS_PER_DAY);
-      case TEXT, VARCHAR, CHAR, UUID, INTERVAL, JSON, JSONB, BYTEA, UNKNOWN ->
+      case TEXT, VARCHAR, CHAR, UUID, INTERVAL, JSON, JSONB, BYTEA, ARRAY, INET, CIDR, UNKNOWN ->
           throw mismatch(field);
     }
   }
@@ -197,7 +197,7 @@ public final class CellCheck {
     Type.Kind kind = field.type().kind();
     return switch (cell) {
       case String text
-          when kind == Type.Kind.TEXT || kind == Type.Kind.VARCHAR || field.type().isJson() ->
+          when kind == Type.Kind.TEXT || kind == Type.Kind.VARCHAR || field.type().isSentAsText() ->
           checkText(field, text);
       case String text when kind == Type.Kind.CHAR && field.type().padded(text).equals(text) ->
           checkText(field, text);

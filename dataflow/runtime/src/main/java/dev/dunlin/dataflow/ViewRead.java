@@ -5,7 +5,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Folding;
 import dev.dunlin.operators.state.InputPart;
 import dev.dunlin.operators.state.Steps;
-import dev.dunlin.segment.RowCursor;
+import dev.dunlin.segment.KeyCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -72,28 +72,18 @@ final class ViewRead {
   }
 
   /** The same for an operator that only keeps rows. No step takes back a row of an earlier one. */
-  Steps keptRowsInSteps(List<Arc> arcs) {
-    Deque<RowCursor> left = new ArrayDeque<>();
-    arcs.forEach(arc -> left.add(holder.stored(version).cursor(arc)));
+  Steps keptRowsInSteps(long[] keyHashes) {
+    KeyCursor stored = holder.stored(version).cursorByHash(keyHashes);
     List<Batch> unsettled = new ArrayList<>(changes);
     return out -> {
-      long rowsMax = STEP_ROWS + unsettled.stream().mapToLong(Batch::size).sum();
-      for (int count = 0;
-          count < STEP_ARCS
-              && !left.isEmpty()
-              && unsettled.stream().mapToLong(Batch::size).sum() < rowsMax;
-          count++) {
-        if (!left.getFirst().advance(unsettled::add)) {
-          left.removeFirst();
-        }
-      }
+      boolean hasMore = stored.advance(unsettled::add);
       if (!unsettled.isEmpty()) {
         Batch rows = Folding.consolidate(Batch.concat(unsettled));
         unsettled.clear();
         unsettled.add(rows.where(row -> rows.weights()[row] < 0));
         view.derive(rows.where(row -> rows.weights()[row] > 0), out);
       }
-      return !left.isEmpty();
+      return hasMore;
     };
   }
 

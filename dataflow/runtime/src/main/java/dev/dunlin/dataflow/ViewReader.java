@@ -72,7 +72,8 @@ final class ViewReader {
     keys.forEachArc(arcs::add);
     ViewRead read = read(viewPlan, version, keys::select);
     return Optional.of(
-        new SlicedScan(hasLargeKeys ? read.keptRowsInSteps(arcs) : read.partitionsInSteps(arcs)));
+        new SlicedScan(
+            hasLargeKeys ? read.keptRowsInSteps(keys.hashes()) : read.partitionsInSteps(arcs)));
   }
 
   boolean isSuspended(RelationId view) {

@@ -259,6 +259,8 @@ final class CatalogEdit {
     }
     if (create.ifNotExists()) {
       return false;
+    } else if (create.relation().kind() == Relation.Kind.FUNCTION) {
+      throw new SqlException("42723", "function " + name + " already exists");
     }
     throw Violations.exists(name);
   }

@@ -30,9 +30,11 @@ public final class Drops {
           continue;
         }
         throw new SqlException(
-            drop.kind() == Relation.Kind.INDEX
-                ? SqlState.UNDEFINED_OBJECT
-                : SqlState.UNDEFINED_TABLE,
+            switch (drop.kind()) {
+              case INDEX -> SqlState.UNDEFINED_OBJECT;
+              case FUNCTION -> SqlState.UNDEFINED_FUNCTION;
+              default -> SqlState.UNDEFINED_TABLE;
+            },
             "%s \"%s\" does not exist".formatted(kind, name));
       }
       if (relation.kind() != drop.kind()) {

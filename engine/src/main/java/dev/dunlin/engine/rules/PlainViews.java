@@ -7,6 +7,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.SqlFunction;
 import dev.dunlin.plan.Violations;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -30,11 +31,14 @@ final class PlainViews {
     Optional<Relation> old = catalog.find(view.name());
     checkInputs(view, catalog);
     if (old.isPresent()) {
-      if (old.get().kind() != Relation.Kind.VIEW) {
+      if (old.get().kind() != view.kind()) {
         throw new SqlException(
             SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a view".formatted(view.name()));
       }
-      checkColumns(old.get().fields(), view.fields());
+      SqlFunction.of(old.get())
+          .ifPresentOrElse(
+              new SqlFunction(view)::checkReplaces,
+              () -> checkColumns(old.get().fields(), view.fields()));
       checkNotMaterialized(old.get(), catalog);
     }
     return catalog.without(old.stream().toList()).with(catalog.numbered(view), version);
@@ -57,7 +61,7 @@ final class PlainViews {
     Deque<RelationId> waiting = new ArrayDeque<>(Drops.inputs(view, catalog));
     while (!waiting.isEmpty()) {
       Relation input = catalog.require(waiting.remove());
-      if (input.kind() == Relation.Kind.VIEW && seen.add(input.id())) {
+      if (input instanceof Relation.PlainView && seen.add(input.id())) {
         if (input.name().equals(view.name())) {
           throw new SqlException(RECURSION, "view \"%s\" would read itself".formatted(view.name()));
         }
@@ -91,10 +95,11 @@ final class PlainViews {
   private static void checkNotMaterialized(Relation old, CatalogVersion catalog) {
     for (Relation relation : catalog.relations()) {
       if (relation instanceof Relation.View reader && reader.plainViews().contains(old.id())) {
-        throw SqlException.notSupported("replacing a view that a materialized view reads")
+        throw SqlException.notSupported(
+                "replacing " + old.kind().withArticle() + " that a materialized view reads")
             .withDetail(
-                "Materialized view %s reads %s. Create the new view under another name, and replace %s to read that."
-                    .formatted(reader.name(), old.name(), reader.name()));
+                "Materialized view %s reads %s. Create the new %s under another name, and replace %s to read that."
+                    .formatted(reader.name(), old.name(), old.kind().words(), reader.name()));
       }
     }
   }

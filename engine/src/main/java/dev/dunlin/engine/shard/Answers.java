@@ -139,10 +139,10 @@ final class Answers {
 
   private LongRead.Slices input(Rel fragment, long version, EpochCatalog epochCatalog) {
     Rel.Scan scan = scanOf(fragment);
-    if (canBeSliced(fragment, epochCatalog)) {
+    Optional<Probe> keys = Lookup.of(fragment, epochCatalog).map(lookup -> lookup.within(shard));
+    if (keys.isEmpty() && canBeSliced(fragment, epochCatalog)) {
       return slices(scan, version, epochCatalog.catalog());
     }
-    Optional<Probe> keys = Lookup.of(fragment, epochCatalog).map(lookup -> lookup.within(shard));
     if (keys.isPresent() && flow.isLive(scan.relation())) {
       requireKept(scan.relation(), version, epochCatalog.catalog());
       Optional<SlicedScan> partitions =

@@ -9,6 +9,7 @@ import dev.dunlin.expr.value.DecimalText;
 import dev.dunlin.expr.value.Decimals;
 import dev.dunlin.expr.value.Errors;
 import dev.dunlin.expr.value.Floats;
+import dev.dunlin.expr.value.Network;
 import dev.dunlin.expr.value.Timestamps;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -52,6 +53,9 @@ public final class BinaryFormat {
       case SMALLINT -> bigEndian((Long) cell, Short.BYTES);
       case INTEGER -> bigEndian((Long) cell, Integer.BYTES);
       case BYTEA -> ByteaCells.bytes((String) cell);
+      case INET, CIDR -> Network.of((String) cell).toBinary(type);
+      case ARRAY ->
+          throw new IllegalArgumentException("an array's binary form needs its element's OID");
       case BIGINT, DOUBLE, TIME -> bigEndian((Long) cell, Long.BYTES);
       case REAL -> bigEndian(Float.floatToIntBits((float) Floats.value((Long) cell)), Float.BYTES);
       case NUMERIC -> formatDecimal(Decimals.value(type, cell));
@@ -99,6 +103,9 @@ public final class BinaryFormat {
               Timestamps.checked(Math.addExact(finite(in.getLong(), Long.MAX_VALUE), EPOCH_MICROS)),
               type.precision());
       case TIME -> Timestamps.roundTimeOfDay(in.getLong(), type.precision());
+      case INET, CIDR -> Network.ofBinary(type, in).cell(type);
+      case ARRAY ->
+          throw new IllegalArgumentException("an array's binary form needs its element's OID");
       case BYTEA -> {
         byte[] bytes = new byte[in.remaining()];
         in.get(bytes);

@@ -78,14 +78,16 @@ public final class Casts {
             .filter(value -> !(value instanceof Expr.Literal literal && literal.cell() == null))
             .toList();
     List<Type> types = Ops.types(present).stream().distinct().toList();
-    if (types.size() == 1 && types.getFirst().kind() == common.kind() && !Types.isUnknown(common)) {
+    if (types.size() == 1
+        && types.getFirst().unconstrained().equals(common.unconstrained())
+        && !Types.isUnknown(common)) {
       return types.getFirst();
     }
     return switch (common.kind()) {
       case UNKNOWN -> Type.TEXT;
       case NUMERIC ->
           commonNumeric(present.stream().map(value -> NumericTypes.operand(value).type()).toList());
-      default -> Type.of(common.kind());
+      default -> common.unconstrained();
     };
   }
 
@@ -115,6 +117,9 @@ public final class Casts {
   }
 
   private static boolean canAssign(Type source, Type target) {
+    if (source.isArray() && target.isArray()) {
+      return canAssign(source.element(), target.element());
+    }
     return Types.isUnknown(source)
         || Types.isString(target)
         || (Types.isTimestamp(source) && target.kind() == Type.Kind.TIME)
@@ -126,6 +131,7 @@ public final class Casts {
         || switch (source.kind()) {
           case TEXT, VARCHAR, CHAR -> true;
           case BOOLEAN -> target.kind() == Type.Kind.INTEGER;
+          case ARRAY -> target.isArray() && canCast(source.element(), target.element());
           case INTEGER -> target.kind() == Type.Kind.BOOLEAN;
           case JSONB ->
               target.kind() == Type.Kind.BOOLEAN || Types.isExact(target) || Floats.isFloat(target);

@@ -95,6 +95,8 @@ public final class ConstantArguments {
           case BOOLEAN -> List.of("true", "false");
           case SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE -> NUMBERS;
           case TIME -> List.of("00:00", "12:00");
+          case ARRAY -> List.of("{}", "{NULL}");
+          case INET, CIDR -> List.of("10.0.0.0/8", "::1");
           case TEXT, VARCHAR, CHAR, BYTEA, UNKNOWN -> TEXTS;
           case DATE, TIMESTAMP, TIMESTAMPTZ -> List.of("2000-01-01", "2030-01-01");
           case INTERVAL -> List.of("1 hour", "0", "-1 hour");

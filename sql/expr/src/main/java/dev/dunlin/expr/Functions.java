@@ -4,6 +4,7 @@ import dev.dunlin.core.Lists;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
+import dev.dunlin.expr.function.ArrayFunctions;
 import dev.dunlin.expr.function.CalendarFunctions;
 import dev.dunlin.expr.function.FunctionTable;
 import dev.dunlin.expr.function.NumericTypes;
@@ -18,6 +19,7 @@ import dev.dunlin.expr.value.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** Makes typed calls of SQL's functions, operators and conditional forms. */
@@ -52,7 +54,7 @@ public final class Functions {
       Set.of(
           """
           jsonb_set justify_days justify_hours now overlay quote_nullable random regexp_count
-          regexp_instr regexp_match regexp_matches regexp_split_to_array string_to_array to_number
+          regexp_instr regexp_match regexp_matches regexp_split_to_array to_number
           acosd acosh asind asinh atan2d atand atanh cosd cosh cot cotd sind sinh tand tanh factorial gcd lcm
           min_scale setseed bit_length is_normalized normalize parse_ident regexp_split_to_table
           string_to_table to_ascii to_hex unistr isfinite num_nonnulls num_nulls
@@ -60,7 +62,7 @@ public final class Functions {
           jsonb_each jsonb_each_text jsonb_insert jsonb_object_keys jsonb_pretty jsonb_strip_nulls
           daterange int4range int8range numrange tsrange tstzrange plainto_tsquery to_tsquery to_tsvector
           bool int2 int4 int8 float4 float8 text timestamptz
-          << >> ?| ?& #- @? @@ && @ ^@ |/ ||/\
+          ?| ?& #- @? @@ @ ^@ |/ ||/\
           """
               .split("\\s+", -1));
 
@@ -93,7 +95,10 @@ public final class Functions {
           (Resolution.isOperator(function) ? "operator " : "function ") + function);
     }
     if (hasUnsupportedArguments(function, arguments)) {
-      throw SqlException.notSupported("function " + function + " with these arguments");
+      throw SqlException.notSupported(
+          (Resolution.isOperator(function) ? "operator " : "function ")
+              + function
+              + " with these arguments");
     }
     Expr resolved = resolve(function, arguments);
     if (ctype == Ctype.C && resolved instanceof Expr.Call made) {
@@ -106,6 +111,7 @@ public final class Functions {
   /** Flags where only a replacement takes them, and places to start at. */
   private static boolean hasUnsupportedArguments(String function, List<Expr> arguments) {
     return switch (function) {
+      case "<<", ">>" -> !arguments.isEmpty() && Integers.isInteger(arguments.getFirst().type());
       case "regexp_like", "regexp_substr" -> arguments.size() > 2;
       case "regexp_replace" -> arguments.size() > 3 && Integers.isInteger(arguments.get(3).type());
       default -> false;
@@ -113,6 +119,14 @@ public final class Functions {
   }
 
   private static Expr resolve(String name, List<Expr> arguments) {
+    Optional<Expr> ofArrays = ArrayFunctions.call(name, arguments);
+    if (ofArrays.isPresent()) {
+      return ofArrays.get();
+    }
+    if (name.startsWith("#>") && arguments.size() == 2 && arguments.getLast().type().isArray()) {
+      return resolve(
+          name, List.of(arguments.getFirst(), Casts.explicit(arguments.getLast(), Type.TEXT)));
+    }
     Comparison comparison = Comparison.named(name);
     if (comparison != null) {
       return compare(comparison, counted(name, arguments, 2, 2));

@@ -65,7 +65,7 @@ final class Operands {
           ? Type.CHAR
           : Type.TEXT;
     }
-    return Types.isUnknown(known) ? Type.TEXT : Type.of(known.kind());
+    return Types.isUnknown(known) ? Type.TEXT : known.unconstrained();
   }
 
   /** Spaces at the end do not count, so all get the same length, or else all lose those spaces. */

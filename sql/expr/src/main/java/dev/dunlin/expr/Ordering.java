@@ -6,9 +6,11 @@ import dev.dunlin.core.Column;
 import dev.dunlin.core.Interval;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Type;
+import dev.dunlin.expr.value.ArrayCells;
 import dev.dunlin.expr.value.Floats;
 import dev.dunlin.expr.value.Intervals;
 import dev.dunlin.expr.value.JsonText;
+import dev.dunlin.expr.value.Network;
 import dev.dunlin.expr.value.Texts;
 import java.math.BigDecimal;
 import java.util.UUID;
@@ -38,6 +40,8 @@ public final class Ordering {
     if (a instanceof String text) {
       return switch (type.kind()) {
         case JSONB -> JsonText.compare(text, (String) b);
+        case ARRAY -> ArrayCells.compare(type, text, (String) b);
+        case INET, CIDR -> Network.of(text).compareTo(Network.of((String) b));
         case CHAR -> Texts.compare(Texts.unpadded(text), Texts.unpadded((String) b));
         default -> Texts.compare(text, (String) b);
       };

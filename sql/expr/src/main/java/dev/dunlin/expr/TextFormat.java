@@ -4,6 +4,7 @@ import dev.dunlin.core.Interval;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
+import dev.dunlin.expr.value.ArrayCells;
 import dev.dunlin.expr.value.ByteaText;
 import dev.dunlin.expr.value.DateTimeParser;
 import dev.dunlin.expr.value.DateTimeText;
@@ -16,6 +17,7 @@ import dev.dunlin.expr.value.Integers;
 import dev.dunlin.expr.value.IntervalParser;
 import dev.dunlin.expr.value.IntervalText;
 import dev.dunlin.expr.value.JsonText;
+import dev.dunlin.expr.value.Network;
 import dev.dunlin.expr.value.Texts;
 import dev.dunlin.expr.value.Timestamps;
 import dev.dunlin.expr.value.WrittenJson;
@@ -52,6 +54,8 @@ public final class TextFormat {
       case JSONB -> JsonText.normalise(text);
       case JSON -> WrittenJson.checked(text);
       case BYTEA -> ByteaText.parse(text);
+      case ARRAY -> ArrayCells.parse(type, text, zone);
+      case INET, CIDR -> Network.parse(type, text).cell(type);
     };
   }
 
@@ -62,8 +66,21 @@ public final class TextFormat {
   public static String format(Type type, Object cell, ZoneId zone) {
     return switch (type.kind()) {
       case BOOLEAN -> (Long) cell == 0 ? "f" : "t";
-      case SMALLINT, INTEGER, BIGINT, TEXT, VARCHAR, CHAR, UNKNOWN, UUID, JSON, JSONB, BYTEA ->
+      case SMALLINT,
+          INTEGER,
+          BIGINT,
+          TEXT,
+          VARCHAR,
+          CHAR,
+          UNKNOWN,
+          UUID,
+          JSON,
+          JSONB,
+          BYTEA,
+          INET,
+          CIDR ->
           cell.toString();
+      case ARRAY -> ArrayCells.format(type, (String) cell, zone);
       case TIME -> DateTimeText.formatTimeOfDay((Long) cell);
       case NUMERIC -> Decimals.value(type, cell).toPlainString();
       case REAL, DOUBLE -> FloatText.format(type, Floats.value((Long) cell));

@@ -22,7 +22,7 @@ public final class Zoned {
   }
 
   static boolean affects(Type from, Type to, ZoneId zone) {
-    return from.equals(Type.TIMESTAMPTZ) != to.equals(Type.TIMESTAMPTZ)
+    return from.element().equals(Type.TIMESTAMPTZ) != to.element().equals(Type.TIMESTAMPTZ)
         && !zone.equals(ZoneOffset.UTC);
   }
 

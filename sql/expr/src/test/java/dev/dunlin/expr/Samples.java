@@ -82,6 +82,7 @@ final class Samples {
 
   private static List<String> edges(Type type) {
     return switch (type.kind()) {
+      case ARRAY, INET, CIDR -> throw new IllegalArgumentException("no samples of " + type);
       case BOOLEAN -> split("t|f");
       case SMALLINT -> split("0|1|-1|2|3|32767|-32768|181|200");
       case INTEGER -> split("0|1|-1|2|3|2147483647|-2147483648|46341|16777217|10000");

@@ -33,7 +33,7 @@ final class DeclaredTypes {
     List<Type> types = plan.types();
     List<Boolean> declared = tracer.columns(plan);
     return IntStream.range(0, types.size())
-        .mapToObj(c -> declared.get(c) ? types.get(c) : Type.of(types.get(c).kind()))
+        .mapToObj(c -> declared.get(c) ? types.get(c) : types.get(c).unconstrained())
         .toList();
   }
 

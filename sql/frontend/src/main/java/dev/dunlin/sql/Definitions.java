@@ -9,12 +9,14 @@ import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.TextGrowth;
 import dev.dunlin.sql.grammar.SqlParser.AlterTableContext;
+import dev.dunlin.sql.grammar.SqlParser.CreateFunctionContext;
 import dev.dunlin.sql.grammar.SqlParser.CreateIndexContext;
 import dev.dunlin.sql.grammar.SqlParser.CreatePlainViewContext;
 import dev.dunlin.sql.grammar.SqlParser.CreateTableContext;
 import dev.dunlin.sql.grammar.SqlParser.CreateViewContext;
 import dev.dunlin.sql.grammar.SqlParser.DefinitionContext;
 import dev.dunlin.sql.grammar.SqlParser.DropContext;
+import dev.dunlin.sql.grammar.SqlParser.DropFunctionContext;
 import dev.dunlin.sql.grammar.SqlParser.NameContext;
 import dev.dunlin.sql.grammar.SqlParser.NamesContext;
 import dev.dunlin.sql.query.Binding;
@@ -64,6 +66,8 @@ final class Definitions {
               ? new Definition.ReplacePlain(plainView(view, binding))
               : new Definition.Create(plainView(view, binding), false);
       case CreateIndexContext index -> IndexBinder.bind(index, binding);
+      case CreateFunctionContext function -> FunctionBinder.create(function, binding);
+      case DropFunctionContext drop -> FunctionBinder.drop(drop, binding);
       case AlterTableContext alter -> AlterBinder.bind(alter, binding);
       case DropContext drop ->
           new Definition.Drop(

@@ -7,6 +7,7 @@ import dev.dunlin.sql.grammar.SqlParser.CreateTableContext;
 import dev.dunlin.sql.grammar.SqlParser.QueryContext;
 import dev.dunlin.sql.grammar.SqlParser.StatementContext;
 import dev.dunlin.sql.syntax.Errors;
+import dev.dunlin.sql.syntax.Names;
 import dev.dunlin.sql.syntax.StatementParser;
 import dev.dunlin.sql.syntax.Tokens;
 import dev.dunlin.sql.syntax.UnsupportedStatements;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.tree.TerminalNode;
@@ -71,9 +73,17 @@ public final class ParsedStatement {
     String start = tokens.get(0).getText() + " " + tokens.get(1).getText();
     endsNamedWrite =
         start.equalsIgnoreCase("SHOW last_version") || start.equalsIgnoreCase("SET write_id");
-    // The parameters in a PREPARE belong to the statement inside it.
-    parameterCount =
-        tokens.getFirst().getType() == SqlLexer.PREPARE ? 0 : highestParameter(tokens.stream());
+    // The parameters in a PREPARE belong to the statement inside it, and those in a function to
+    // that.
+    boolean hasInner =
+        tokens.getFirst().getType() == SqlLexer.PREPARE
+            || (tokens.getFirst().getType() == SqlLexer.CREATE
+                && tokens.stream()
+                    .limit(4)
+                    .map(Names::keyword)
+                    .collect(Collectors.joining(" "))
+                    .matches("(?s)CREATE (OR REPLACE )?FUNCTION\\b.*"));
+    parameterCount = hasInner ? 0 : highestParameter(tokens.stream());
     Optional<String> unsupported = UnsupportedStatements.name(tokens);
     if (unsupported.isPresent()) {
       // Refused only when it is bound, so that the statements before it run.

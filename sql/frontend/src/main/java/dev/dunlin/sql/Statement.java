@@ -91,7 +91,7 @@ public sealed interface Statement {
       // A progress row has no values.
       for (Field field : DroppedColumns.hiddenIn(relation).fields()) {
         // A later query version may give a wide NUMERIC another scale.
-        Type type = field.type().heldAsLong() ? field.type() : Type.of(field.type().kind());
+        Type type = field.type().heldAsLong() ? field.type() : field.type().unconstrained();
         fields.add(new Field(field.name(), type, true));
       }
       return Optional.of(fields);

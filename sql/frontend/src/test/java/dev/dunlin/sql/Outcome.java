@@ -61,6 +61,7 @@ record Outcome(List<String> names, List<String> types, List<String> rows) {
   static String typeName(Type type) {
     return switch (type.kind()) {
       case BOOLEAN -> "bool";
+      case ARRAY -> "_" + typeName(type.element());
       case SMALLINT -> "int2";
       case INTEGER -> "int4";
       case BIGINT -> "int8";

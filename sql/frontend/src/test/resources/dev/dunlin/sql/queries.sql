@@ -330,3 +330,26 @@ SELECT a.id, b.t FROM a, b WHERE b.y = a.y AND b.id = (SELECT max(id) FROM b WHE
 SELECT y, (SELECT max(id) FROM b WHERE b.id < a.y), EXISTS (SELECT min(id) FROM b WHERE b.id > 5 * a.y) FROM a GROUP BY y
 SELECT asof.id FROM a asof JOIN b ON b.x > asof.x
 SELECT b.id FROM (SELECT x AS asof FROM a) s JOIN b ON b.x = asof JOIN c ON c.x > s.asof LEFT JOIN nothing ON true
+SELECT ARRAY[1, NULL, x], ARRAY[t, 'a b', 'NULL', '', '"'], ARRAY[n, 1.5], ARRAY[ts], ARRAY[]::int[], '{ 1 , 02}'::bigint[], ARRAY[x > 1] FROM a
+SELECT (ARRAY[x, y, id])[y], (ARRAY[x, y, id])[x:2], (ARRAY[t])[0], cardinality(ARRAY[x]), array_length('{}'::int[], 1), array_upper(ARRAY[x, y], y), array_lower(ARRAY[x], 1) FROM a
+SELECT ARRAY[x] || y, id || ARRAY[x], ARRAY[t] || ARRAY['z'], ARRAY[x] || '{7}', array_cat(NULL, ARRAY[x]), array_append(NULL, x), array_remove(ARRAY[x, id, NULL], x), array_position(ARRAY[id, NULL], x) FROM a
+SELECT ARRAY[x, id] @> ARRAY[1], ARRAY[x] <@ ARRAY[id, x], ARRAY[x, 2] && ARRAY[id, NULL], ARRAY[x, id] < ARRAY[id], ARRAY[n::numeric] = '{1.5}', ARRAY[x] IS DISTINCT FROM ARRAY[id] FROM a
+SELECT id = ANY (v), id <> ALL (v), 1.5 > ANY (v), x >= ALL (v), x = ANY (v[5:6]) FROM (SELECT *, ARRAY[x, y] AS v FROM a) s
+SELECT array_to_string(ARRAY[t, NULL, 'z'], '-'), array_to_string(ARRAY[x > 1], ''), string_to_array(t, 'e'), string_to_array(t, NULL), string_to_array(t, ''), to_jsonb(ARRAY[n, NULL]), ARRAY[n]::int[], ARRAY[ts]::text FROM a
+SELECT ARRAY[f], count(*) FROM c GROUP BY 1 ORDER BY 1
+SELECT y, array_agg(t ORDER BY id DESC), array_agg(DISTINCT x), array_agg(ts ORDER BY ts) FILTER (WHERE id > 2), (array_agg(n ORDER BY n))[1], jsonb_agg(t ORDER BY id), jsonb_object_agg(id, n) FROM a GROUP BY y
+SELECT array_agg(x), jsonb_agg(x), mode() WITHIN GROUP (ORDER BY x), corr(x, id), regr_count(x, id) FROM nothing
+SELECT array_agg(DISTINCT 5 * id), count(DISTINCT (x, t)), count(DISTINCT (n, f)), count((x, n)) FROM c
+SELECT mode() WITHIN GROUP (ORDER BY t), mode() WITHIN GROUP (ORDER BY t DESC), percentile_disc(ARRAY[0.5, NULL, 1]) WITHIN GROUP (ORDER BY t), percentile_cont(ARRAY[0.25]) WITHIN GROUP (ORDER BY id) FROM a
+SELECT y, regr_count(x, id), ARRAY[regr_slope(x, id), regr_intercept(x, id), regr_r2(x, id), corr(n, id), covar_pop(x, id), covar_samp(x, id::float8), regr_avgx(x, id), regr_avgy(x, id), regr_sxx(x, id), regr_sxy(x, id), regr_syy(x, id), regr_r2(y, id)]::numeric(12, 6)[] FROM a GROUP BY y
+SELECT id, e.* FROM a, unnest(ARRAY[x, y]) WITH ORDINALITY e
+SELECT id, unnest(string_to_array(t, 'e')) FROM a
+SELECT id, e.* FROM a LEFT JOIN LATERAL string_to_table(t, 'n') WITH ORDINALITY e (part, place) ON true
+SELECT * FROM jsonb_array_elements('[1, null, "a,\"b", {"c": [2]}]') e, jsonb_array_elements_text('[null, "a", {}]') f
+SELECT id, e.*, k, f.value FROM a, jsonb_each(jsonb_build_object('x', x, 't', t)) e, jsonb_object_keys('{"b": 1, "aa": 2}') k, jsonb_each_text(jsonb_build_object('t', t)) f
+SELECT sum((item ->> 'qty')::int) FROM jsonb_array_elements('[{"qty": 3}, {"qty": 1}]') item
+SELECT id, nth_value(t, 2) OVER (PARTITION BY y ORDER BY id), nth_value(x, 3) OVER (ORDER BY id ROWS BETWEEN 1 PRECEDING AND 2 FOLLOWING) FROM a
+SELECT id, sum(x) OVER w, count(*) OVER w, min(t) OVER w, round(avg(n) OVER w, 3) FROM (SELECT * FROM a ORDER BY t DESC) s WINDOW w AS (ORDER BY y RANGE UNBOUNDED PRECEDING EXCLUDE CURRENT ROW)
+SELECT id, sum(id) OVER (ORDER BY x RANGE BETWEEN 1 PRECEDING AND 1 FOLLOWING EXCLUDE CURRENT ROW), max(n) OVER (ORDER BY id ROWS BETWEEN 1 PRECEDING AND 2 FOLLOWING EXCLUDE CURRENT ROW) FROM a
+SELECT v, v::text, v::cidr, host(v), masklen(v), family(v), network(v), set_masklen(v, 12), v <<= '10.7.0.0/16', v << cidr '10.7/16', v >>= '10.7.3.4', v && '::/0' FROM unnest('{10.7.3.4,10.7.0.0/16,10.70.3.4/8,9.0.0.1,::,::1,1::,::ffff:1.2.3.4,::1.2.3.4,2001:DB8:0:0:1:0:0:1/64,1:0:2:3:4:5:6:7}'::inet[]) v ORDER BY 1
+SELECT qualify, ignore FROM (SELECT x qualify, y ignore FROM a qualify WHERE x > 0) s WHERE qualify NOT IN (7) ORDER BY ignore NULLS FIRST, qualify

@@ -2,7 +2,7 @@
 CREATE VIEW v AS SELECT 1 WITH CHECK OPTION -- WITH CHECK OPTION
 CREATE UNIQUE INDEX ON a (x) -- CREATE UNIQUE INDEX
 CREATE TEMP TABLE d (id INT PRIMARY KEY) -- CREATE TEMP TABLE
-CREATE FUNCTION f() RETURNS int AS $$ SELECT 1; $$ LANGUAGE sql -- CREATE FUNCTION
+CREATE FUNCTION f() RETURNS int AS $$ SELECT 1; $$ LANGUAGE plpgsql -- CREATE FUNCTION
 ALTER TABLE a RENAME CONSTRAINT x TO z -- ALTER TABLE ... RENAME
 ALTER VIEW a OWNER TO z -- ALTER VIEW ... OWNER
 ALTER TABLE a ADD z INT NOT NULL -- with no default
@@ -25,7 +25,6 @@ CREATE TABLE d (id INT PRIMARY KEY, x INT UNIQUE) -- UNIQUE
 CREATE TABLE d (id INT PRIMARY KEY, x INT CHECK (x IN (SELECT 1)) NOT NULL) -- a subquery in a check constraint
 CREATE TABLE d (id INT PRIMARY KEY REFERENCES a (id) ON DELETE CASCADE) -- REFERENCES
 CREATE TABLE d (id INT PRIMARY KEY, CONSTRAINT k FOREIGN KEY (id) REFERENCES a) -- FOREIGN KEY
-CREATE TABLE d (id INT PRIMARY KEY, x INT[]) -- array
 CREATE TABLE d (id INT PRIMARY KEY, x CHAR(300)) -- a CHAR of over 256 characters
 CREATE TABLE d (id INT PRIMARY KEY, x TIME WITH TIME ZONE) -- type timetz
 CREATE TABLE d (id INT PRIMARY KEY, x INTERVAL(3)) -- precision
@@ -58,7 +57,6 @@ SELECT * FROM a ASOF JOIN b ON a.x > b.x AND a.y > b.y -- this condition of an A
 SELECT * FROM a ASOF FULL JOIN b ON a.x > b.x -- a RIGHT or FULL JOIN with ASOF
 SELECT * FROM a JOIN b FOR SYSTEM_TIME AS OF a.ts ON a.x = b.x -- FOR SYSTEM_TIME AS OF
 SELECT x FROM a ORDER BY x FETCH FIRST 2 ROWS WITH TIES -- WITH TIES
-SELECT ARRAY[1, 2] -- an array
 SELECT overlay(t PLACING 'x' FROM 2 FOR 1) FROM a -- overlay
 SELECT t IS NOT NFC NORMALIZED FROM a -- IS NORMALIZED
 SELECT to_jsonb(a.*) FROM a -- a whole row
@@ -76,15 +74,12 @@ SELECT id FROM a WHERE EXISTS (SELECT count(*) FROM b WHERE b.x = a.x LIMIT 1) -
 SELECT x FROM a ORDER BY x USING > -- USING
 SELECT round(v => 1) -- a named argument
 SELECT current_timestamp(0) -- a precision
-SELECT * FROM jsonb_each('{}') -- the function jsonb_each in FROM
-SELECT * FROM a LEFT JOIN generate_series(1, x) i ON true -- this join to a series
+SELECT * FROM a LEFT JOIN generate_series(1, x) i ON i > 1 -- this join to a series
 SELECT sum(x) OVER (ORDER BY y GROUPS 1 PRECEDING) FROM a -- GROUPS
 SELECT sum(x) OVER (ORDER BY y ROWS 1 PRECEDING EXCLUDE TIES) FROM a -- EXCLUDE
-SELECT nth_value(x, 2) OVER (ORDER BY y) FROM a -- nth_value
 SELECT lag(x, y) OVER (ORDER BY y) FROM a -- not constant
 SELECT * FROM a LEFT JOIN b ON a.x IN (SELECT x FROM c WHERE c.y = b.y) -- outer column
-SELECT array_agg(t) FROM a -- array_agg
-SELECT mode() WITHIN GROUP (ORDER BY x) FROM a -- WITHIN GROUP
+SELECT rank(1) WITHIN GROUP (ORDER BY x) FROM a -- WITHIN GROUP
 SELECT string_agg(t, t) FROM a -- not constant
 SELECT string_agg(t, ',') OVER () FROM a -- as a window function
 SELECT generate_series(1, 2), generate_series(1, 3) -- a second series
@@ -122,3 +117,4 @@ SELECT regexp_like(t, 'a', 'i') FROM a -- regexp_like
 SELECT regexp_replace(t, 'a', 'b', 2) FROM a -- regexp_replace
 REVOKE GRANT OPTION FOR SELECT ON a FROM ann -- GRANT OPTION
 TRUNCATE TABLE a RESTART IDENTITY -- RESTART IDENTITY
+SELECT * FROM a MATCH_RECOGNIZE (PARTITION BY x) -- MATCH_RECOGNIZE

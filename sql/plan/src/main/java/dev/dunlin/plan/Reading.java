@@ -20,7 +20,9 @@ public record Reading(Form form, double fraction, boolean descending, String sep
     BEFORE,
     AFTER,
     /** All the texts, with the separator between them. */
-    JOINED
+    JOINED,
+    /** The first of the values that come most often. */
+    MOST_FREQUENT
   }
 
   public static Reading joined(String separator) {
@@ -34,7 +36,7 @@ public record Reading(Form form, double fraction, boolean descending, String sep
           case REACHED -> Math.ceil(fraction * count) - 1;
           case BEFORE -> Math.floor(fraction * (count - 1));
           case AFTER -> Math.ceil(fraction * (count - 1));
-          case JOINED -> 0;
+          case JOINED, MOST_FREQUENT -> 0;
         };
     long within = Math.clamp((long) place, 0, count - 1);
     return descending ? count - 1 - within : within;

@@ -39,7 +39,7 @@ public sealed interface Relation {
     return switch (this) {
       case Table _ -> Kind.TABLE;
       case View view -> view.text().index().isPresent() ? Kind.INDEX : Kind.MATERIALIZED_VIEW;
-      case PlainView _ -> Kind.VIEW;
+      case PlainView view -> SqlFunction.of(view).isPresent() ? Kind.FUNCTION : Kind.VIEW;
     };
   }
 
@@ -56,7 +56,8 @@ public sealed interface Relation {
     TABLE,
     MATERIALIZED_VIEW,
     VIEW,
-    INDEX;
+    INDEX,
+    FUNCTION;
 
     public String withArticle() {
       return (this == INDEX ? "an " : "a ") + words();

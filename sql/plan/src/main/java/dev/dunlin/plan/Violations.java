@@ -205,7 +205,7 @@ public final class Violations {
     if (relation.kind() == Relation.Kind.INDEX) {
       throw Index.notReadable(relation);
     }
-    if (relation.kind() == Relation.Kind.VIEW) {
+    if (relation instanceof Relation.PlainView) {
       throw new SqlException(
               SqlState.WRONG_OBJECT_TYPE,
               "\"%s\" is not a table or materialized view".formatted(relation.name()))

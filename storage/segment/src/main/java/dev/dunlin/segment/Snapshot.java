@@ -96,7 +96,16 @@ public final class Snapshot {
         .forEachRemaining(out);
   }
 
-  /** The same in steps. A key's rows come one after another, but may span steps. */
+  /** {@link #getByHash} in steps. */
+  public KeyCursor cursorByHash(long[] keyHashes) {
+    return new KeyCursor(
+        this::sources,
+        this::lookup,
+        Targets.hashes(rows.layout(), keyHashes, this::screen),
+        rows.settings());
+  }
+
+  /** A scan in steps. A key's rows come one after another, but may span steps. */
   public RowCursor cursor(Arc arc) {
     return cursor(arc, rows.settings().stepRows());
   }

@@ -49,6 +49,8 @@ final class FramedForm implements QueryForm {
             + values.pick(
                 "p",
                 rows,
+                "(w ROWS BETWEEN 2 PRECEDING AND 1 FOLLOWING EXCLUDE CURRENT ROW)",
+                "(p ORDER BY n" + direction + " RANGE 2 PRECEDING EXCLUDE CURRENT ROW)",
                 "(p ORDER BY " + values.pick(all).name() + direction + ")",
                 "(p ORDER BY n" + direction + " RANGE " + frame(values, "") + ")",
                 "(p ORDER BY t" + direction + " RANGE " + frame(values, " hours") + ")");

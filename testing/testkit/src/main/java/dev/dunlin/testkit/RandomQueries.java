@@ -32,6 +32,7 @@ public final class RandomQueries {
           new TimeWindowForm(),
           new BandForm(),
           new AsOfForm(),
+          new CollectionForm(),
           new RollupForm(),
           new AlikeForm(),
           new InnerOrderForm());

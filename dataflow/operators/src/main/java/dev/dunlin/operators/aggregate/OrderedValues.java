@@ -7,6 +7,7 @@ import dev.dunlin.core.Column;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
+import dev.dunlin.expr.Ordering;
 import dev.dunlin.expr.value.Texts;
 import dev.dunlin.operators.order.RowOrder;
 import dev.dunlin.operators.state.KeyTable;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class OrderedValues implements Picker {
   private record Call(Reading reading, boolean isDistinct, Pick pick) {}
 
+  private final Type type;
   private final Comparator<Object> order;
 
   /** The object that holds a group's values, once they have been read. */
@@ -34,6 +36,7 @@ final class OrderedValues implements Picker {
 
   OrderedValues(Type type, int sorted) {
     order = (first, second) -> RowOrder.compareExactly(type, first, second);
+    this.type = type;
     this.sorted = sorted;
   }
 
@@ -63,6 +66,8 @@ final class OrderedValues implements Picker {
         String joined = join(values, call);
         call.pick.set(
             groups, id, joined, joined == null ? -Marks.error(SqlState.LIMIT_EXCEEDED) : 1);
+      } else if (call.reading.form() == Reading.Form.MOST_FREQUENT) {
+        call.pick.set(groups, id, new Mode(call.reading.descending()).of(values), 1);
       } else {
         call.pick.set(groups, id, values.at(call.reading.place(values.weight())), 1);
       }
@@ -81,6 +86,37 @@ final class OrderedValues implements Picker {
       if (groups.object(ids[row], sorted) instanceof SortedValues known) {
         groups.noteBytes(known.add(requireNonNull(values.cell(row)), weights[row]));
       }
+    }
+  }
+
+  /** Finds the longest run of equal values. */
+  private final class Mode {
+    private final boolean prefersLast;
+    private @Nullable Object best;
+    private @Nullable Object current;
+    private long bestCount;
+    private long count;
+
+    Mode(boolean prefersLast) {
+      this.prefersLast = prefersLast;
+    }
+
+    @Nullable Object of(SortedValues values) {
+      var _ = values.allMatch(this::add);
+      return best;
+    }
+
+    private boolean add(Object value, long weight) {
+      if (current == null || Ordering.compareObjects(type, current, value) != 0) {
+        current = value;
+        count = 0;
+      }
+      count += weight;
+      if (count > bestCount || (count == bestCount && prefersLast)) {
+        best = current;
+        bestCount = count;
+      }
+      return true;
     }
   }
 

@@ -57,7 +57,8 @@ public final class ColumnPruning {
               .noneMatch(call ->
                   call.frame().countsRows()
                       || call.kind() == WindowCall.Kind.FIRST
-                      || call.kind() == WindowCall.Kind.LAST);
+                      || call.kind() == WindowCall.Kind.LAST
+                      || call.kind() == WindowCall.Kind.NTH);
     };
   }
 

@@ -64,7 +64,7 @@ sealed interface Comparison {
       case NUMERIC -> type.heldAsLong();
       case TIME, BYTEA -> true;
       case CHAR -> type.precision() != Type.ANY;
-      case REAL, DOUBLE, INTERVAL, JSON, JSONB, UNKNOWN -> false;
+      case REAL, DOUBLE, INTERVAL, JSON, JSONB, ARRAY, INET, CIDR, UNKNOWN -> false;
     };
   }
 }

@@ -75,7 +75,7 @@ public sealed interface Step {
     }
     return type.kind() == Type.Kind.VARCHAR || type.kind() == Type.Kind.CHAR
         ? Type.TEXT
-        : Type.of(type.kind());
+        : type.unconstrained();
   }
 
   static <T> List<T> concat(List<T> first, List<T> second) {

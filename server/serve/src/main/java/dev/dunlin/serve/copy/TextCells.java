@@ -7,7 +7,6 @@ import dev.dunlin.core.Field;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
-import dev.dunlin.expr.BinaryFormat;
 import dev.dunlin.expr.TextFormat;
 import dev.dunlin.expr.value.PlainText;
 import dev.dunlin.expr.value.Zones;
@@ -15,6 +14,7 @@ import dev.dunlin.plan.LocalEventTime;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.serve.json.ExactValues;
 import dev.dunlin.serve.room.ClientMemory;
+import dev.dunlin.serve.wire.WireValues;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
@@ -111,7 +111,7 @@ final class TextCells {
     Type type = columns.get(column).type();
     try {
       objectBytes += type.heldAsLong() ? 0 : OBJECT_BYTES + row.length(column);
-      cells.add(row.isNull(column) ? null : BinaryFormat.parse(type, row.bytes(column)));
+      cells.add(row.isNull(column) ? null : WireValues.parseBinary(type, row.bytes(column)));
     } catch (SqlException error) {
       throw error.withContext(place(column));
     }

@@ -468,7 +468,7 @@ public final class DirectSession {
     List<Column> columns = new ArrayList<>(rows.columns());
     for (int c = 0; c < columns.size(); c++) {
       Type type = table.fields().get(c).type();
-      if (type.isJson() || type.hasTimePrecision()) {
+      if (type.isSentAsText() || type.hasTimePrecision()) {
         ColumnBuilder cells = new ColumnBuilder(type, rows.size());
         for (int row = 0; row < rows.size(); row++) {
           cells.add(

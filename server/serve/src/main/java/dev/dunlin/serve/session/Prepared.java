@@ -49,7 +49,7 @@ public record Prepared(
     this(
         command,
         parameters,
-        parameters.stream().map(type -> PgType.of(type).oid()).toList(),
+        parameters.stream().map(PgType::oidOf).toList(),
         Map.of(),
         fields,
         formats);
@@ -158,7 +158,7 @@ public record Prepared(
    */
   private static boolean describes(Field was, Field now) {
     return was.name().equals(now.name())
-        && PgType.of(was.type()) == PgType.of(now.type())
+        && PgType.oidOf(was.type()) == PgType.oidOf(now.type())
         && (was.type().precision() == Type.ANY || was.type().scale() == now.type().scale());
   }
 }

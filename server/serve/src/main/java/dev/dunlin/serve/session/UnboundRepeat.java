@@ -65,7 +65,7 @@ record UnboundRepeat(
     if (declared.size() < parsed.parameterCount() || declared.contains(Type.UNKNOWN)) {
       throw FailedRepeat.inDoubt(error);
     }
-    List<Type> types = declared.stream().map(type -> Type.of(type.kind())).toList();
+    List<Type> types = declared.stream().map(Type::unconstrained).toList();
     return new Prepared(command, types, () -> write.flatMap(Statement::fields), Formats.TEXT);
   }
 

@@ -111,7 +111,7 @@ record InformationSchema(PostgresCatalog of, CatalogRows rows) {
           .set("datetime_precision", timeDigits(type))
           .set("udt_catalog", of.login().database())
           .set("udt_schema", Names.CATALOG_SCHEMA)
-          .set("udt_name", PgType.of(type).catalogName())
+          .set("udt_name", (type.isArray() ? "_" : "") + PgType.of(type.element()).catalogName())
           .set("is_identity", yesOrNo(Describing.generation(relation, c).isPresent()))
           .set("identity_generation", Describing.generation(relation, c).orElse(null))
           .set("is_generated", "NEVER")

@@ -162,7 +162,8 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
             case TABLE -> "r";
             case MATERIALIZED_VIEW -> "m";
             case VIEW -> "v";
-            case INDEX -> "i";
+            case INDEX, FUNCTION ->
+                throw new IllegalStateException(relation.kind() + " is listed apart");
           };
       addClass(Describing.oid(relation), relation.name(), kind, relation.fields().size())
           .set(

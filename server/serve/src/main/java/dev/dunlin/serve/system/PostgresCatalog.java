@@ -100,7 +100,11 @@ public final class PostgresCatalog implements SystemCatalog {
   Catalog catalog() {
     return new MappedCatalog(
         withIndexes(),
-        relation -> Optional.of(relation).filter(_ -> relation.kind() != Relation.Kind.INDEX));
+        relation ->
+            Optional.of(relation)
+                .filter(_ ->
+                    relation.kind() != Relation.Kind.INDEX
+                        && relation.kind() != Relation.Kind.FUNCTION));
   }
 
   Namespaces names() {

@@ -4,7 +4,6 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
-import dev.dunlin.expr.BinaryFormat;
 import dev.dunlin.expr.TextFormat;
 import dev.dunlin.serve.room.ClientMemory;
 import java.io.IOException;
@@ -116,7 +115,7 @@ public final class Backend implements Replies {
       // With no table and column numbers, drivers ask the catalog nothing more.
       putString(field.name()).putInt(0).putShort(0);
       PgType element = formats.arrays().get(c);
-      putInt(element == null ? type.oid() : element.arrayOid())
+      putInt(element == null ? PgType.oidOf(field.type()) : element.arrayOid())
           .putShort(type.length())
           .putInt(PgType.modifier(field.type()));
       putShort(formats.isBinary(c) ? 1 : 0);
@@ -227,7 +226,7 @@ public final class Backend implements Replies {
 
   private static byte[] binary(Type type, @Nullable PgType element, Object cell) {
     return element == null
-        ? BinaryFormat.format(type, cell)
+        ? WireValues.binary(type, cell)
         : WireValues.binaryArray(element, (String) cell);
   }
 

@@ -32,6 +32,8 @@ public enum PgType {
   BPCHAR(1042, 1014, Type.Kind.CHAR, -1),
   TIME(1083, 1183, Type.Kind.TIME, 8),
   BYTEA(17, 1001, Type.Kind.BYTEA, -1),
+  INET(869, 1041, Type.Kind.INET, -1),
+  CIDR(650, 651, Type.Kind.CIDR, -1),
   /** The catalog's type for names. We hold it as text. */
   NAME(19, 1003, Type.Kind.TEXT, 64),
   /** The catalog's type for the numbers of its objects. We hold it as an integer. */
@@ -58,6 +60,10 @@ public enum PgType {
   /** A value that never got a type is text. */
   public static PgType of(Type type) {
     return Arrays.stream(values()).filter(it -> it.kind == type.kind()).findFirst().orElse(TEXT);
+  }
+
+  public static int oidOf(Type type) {
+    return type.isArray() ? of(type.element()).arrayOid : of(type).oid;
   }
 
   public static Optional<PgType> find(int oid) {
@@ -100,6 +106,9 @@ public enum PgType {
 
   /** The precision, scale or length, as PostgreSQL packs them. */
   public static int modifier(Type type) {
+    if (type.isArray()) {
+      return modifier(type.element());
+    }
     if (type.precision() == Type.ANY) {
       return -1;
     }
@@ -142,6 +151,7 @@ public enum PgType {
       case BOOLEAN -> "B";
       case DOUBLE -> "N";
       case TEXT -> "S";
+      case INET -> "I";
       case TIMESTAMPTZ -> "D";
       case INTERVAL -> this == TIME ? "D" : "T";
       default -> "U";

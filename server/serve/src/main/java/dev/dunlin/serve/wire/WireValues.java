@@ -26,7 +26,19 @@ public final class WireValues {
     }
     return PgType.elementOf(oid)
         .<Object>map(element -> readArray(element.type(), new Message('\0', value)))
-        .orElseGet(() -> BinaryFormat.parse(type, value));
+        .orElseGet(() -> parseBinary(type, value));
+  }
+
+  public static Object parseBinary(Type type, byte[] value) {
+    return type.isArray()
+        ? TextFormat.parse(type, readArray(type.element(), new Message('\0', value)))
+        : BinaryFormat.parse(type, value);
+  }
+
+  static byte[] binary(Type type, Object cell) {
+    return type.isArray()
+        ? binaryArray(PgType.of(type.element()), (String) cell)
+        : BinaryFormat.format(type, cell);
   }
 
   static byte[] binaryArray(PgType declared, String text) {

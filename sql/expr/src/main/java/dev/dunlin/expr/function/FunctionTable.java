@@ -33,6 +33,9 @@ public final class FunctionTable {
     JsonBuilders.addTo(table);
     WrittenJsonFunctions.addTo(table);
     ByteaFunctions.addTo(table);
+    ArrayFunctions.addTo(table);
+    NetworkFunctions.addTo(table);
+    JsonSets.addTo(table);
     TimeOfDayFunctions.addTo(table);
     PlanFunctions.addTo(table);
     return table;

@@ -9,6 +9,7 @@ import dev.dunlin.expr.TextFormat;
 import dev.dunlin.expr.kernel.Arguments;
 import dev.dunlin.expr.kernel.Boxed;
 import dev.dunlin.expr.kernel.Kernel;
+import dev.dunlin.expr.value.ArrayCells;
 import dev.dunlin.expr.value.Decimals;
 import dev.dunlin.expr.value.Errors;
 import dev.dunlin.expr.value.Floats;
@@ -84,17 +85,26 @@ final class JsonBuilders {
   }
 
   private static Json value(Arguments row, int at) {
-    if (row.isNull(at)) {
+    return value(row.type(at), row.isNull(at) ? null : row.cell(at));
+  }
+
+  private static Json value(Type type, @Nullable Object cell) {
+    if (cell == null) {
       return new Json.Null();
     }
-    Type type = row.type(at);
-    String text = TextFormat.format(type, row.cell(at));
-    if (Types.isExact(type) || (Floats.isFloat(type) && Double.isFinite(row.real(at)))) {
+    String text = TextFormat.format(type, cell);
+    if (Types.isExact(type)
+        || (Floats.isFloat(type) && Double.isFinite(Floats.value((Long) cell)))) {
       return new Json.Decimal(Decimals.bounded(new BigDecimal(text)));
     }
     return switch (type.kind()) {
-      case JSON, JSONB -> row.json(at);
-      case BOOLEAN -> new Json.Truth(row.whole(at) != 0);
+      case JSON, JSONB -> JsonText.parse(text);
+      case BOOLEAN -> new Json.Truth((Long) cell != 0);
+      case ARRAY ->
+          new Json.Items(
+              ArrayCells.elements(type, text).stream()
+                  .map(element -> value(type.element(), element))
+                  .toList());
       case TIMESTAMP, TIMESTAMPTZ ->
           new Json.Text(text.replaceFirst(" ", "T").replace("+00", "+00:00"));
       default -> new Json.Text(text);

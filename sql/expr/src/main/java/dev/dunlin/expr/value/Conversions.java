@@ -76,8 +76,11 @@ public final class Conversions {
     if (Types.isString(from) || from.kind() == Type.Kind.UNKNOWN) {
       return TextFormat.parse(to, (String) cell);
     }
+    if (from.equals(Type.INET) && Types.isString(to)) {
+      return Texts.fit(to, Network.of((String) cell).cell(Type.CIDR));
+    }
     if (Types.isString(to)) {
-      // A boolean is the one type whose cast to text is not its output form.
+      // A boolean's cast to text is not its output form either.
       return Texts.fit(
           to,
           from.kind() == Type.Kind.BOOLEAN
@@ -100,6 +103,11 @@ public final class Conversions {
         case TIME -> new Interval(0, 0, (Long) cell);
         case INTERVAL -> Timestamps.timeOfDay(((Interval) cell).micros());
         case JSON -> JsonText.normalise((String) cell);
+        case ARRAY ->
+            ArrayCells.map(
+                from, to, (String) cell, element -> convert(from.element(), to.element(), element));
+        case INET -> Network.of((String) cell).network().cell(to);
+        case CIDR -> Network.of((String) cell).cell(to);
         case JSONB -> to.equals(Type.JSON) ? cell : fromJson(to, JsonText.parseTop((String) cell));
         default -> throw new IllegalArgumentException("no conversion from " + from + " to " + to);
       };
@@ -110,7 +118,11 @@ public final class Conversions {
 
   /** As {@link #convert}, where one of the types is TIMESTAMPTZ, by the clocks of a zone. */
   public static Object inZone(Type from, Type to, Object cell, ZoneId zone) {
-    if (cell instanceof String text) {
+    if (from.isArray() && to.isArray()) {
+      return ArrayCells.map(
+          from, to, (String) cell, element -> inZone(from.element(), to.element(), element, zone));
+    }
+    if (cell instanceof String text && !from.isArray()) {
       return TextFormat.parse(to, text, zone);
     }
     if (Types.isString(to)) {
@@ -168,6 +180,7 @@ public final class Conversions {
   public static boolean isCanonical(Type type) {
     return switch (type.kind()) {
       case REAL, DOUBLE, INTERVAL, JSONB -> false;
+      case ARRAY -> isCanonical(type.element());
       case NUMERIC -> type.scale() != Type.ANY;
       case CHAR -> type.precision() != Type.ANY;
       default -> true;
@@ -184,6 +197,8 @@ public final class Conversions {
       case BigDecimal number -> Decimals.trimScale(number);
       case Interval span -> Intervals.canonical(span);
       case String text when type.kind() == Type.Kind.CHAR -> Texts.unpadded(text);
+      case String text when type.isArray() ->
+          ArrayCells.map(type, type, text, element -> canonical(type.element(), element));
       default -> JsonText.canonical((String) cell);
     };
   }

@@ -18,6 +18,7 @@ public final class Types {
           List.of(Type.Kind.CHAR, Type.Kind.VARCHAR, Type.Kind.TEXT),
           List.of(Type.Kind.TIME, Type.Kind.INTERVAL),
           List.of(Type.Kind.JSON, Type.Kind.JSONB),
+          List.of(Type.Kind.CIDR, Type.Kind.INET),
           List.of(Type.Kind.DATE, Type.Kind.TIMESTAMP, Type.Kind.TIMESTAMPTZ));
 
   private Types() {}
@@ -60,6 +61,9 @@ public final class Types {
   }
 
   public static boolean convertsImplicitly(Type from, Type to) {
+    if (from.isArray() && to.isArray()) {
+      return convertsImplicitly(from.element(), to.element());
+    }
     List<Type.Kind> family = family(from);
     return isUnknown(from)
         || (isString(from) && isString(to))
@@ -68,6 +72,9 @@ public final class Types {
 
   /** A type's name with its precision, scale or length. */
   public static String fullName(Type type) {
+    if (type.isArray()) {
+      return fullName(type.element()) + "[]";
+    }
     if (type.precision() == Type.ANY) {
       return type.sqlName();
     }

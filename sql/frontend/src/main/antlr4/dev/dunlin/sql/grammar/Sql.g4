@@ -9,7 +9,7 @@ grammar Sql;
 
 options { caseInsensitive = true; }
 
-tokens { QUERY_OPEN, FIELD_OPEN, ASOF, MATCH_CONDITION }
+tokens { QUERY_OPEN, FIELD_OPEN, ASOF, MATCH_CONDITION, QUALIFY, IGNORE, RESPECT }
 
 terminated : statement (';' | EOF) ;
 
@@ -47,7 +47,11 @@ definition
     AS query (WITH NO? DATA)?                                                       # createView
   | CREATE (OR REPLACE)? VIEW name names? (WITH tableOptions)?
     AS query (WITH identifier? CHECK identifier)?                                   # createPlainView
-  | CREATE UNIQUE? INDEX CONCURRENTLY? (ifNotExists? index=identifier)? ON ONLY? name
+  | CREATE (OR REPLACE)? FUNCTION name functionParameters RETURNS (result=type | TABLE parenthesized)
+      functionOption* (RETURN expression)?                                        # createFunction
+    | DROP FUNCTION (IF EXISTS)? droppedFunction (',' droppedFunction)*
+      (CASCADE | RESTRICT)?                                                       # dropFunction
+    | CREATE UNIQUE? INDEX CONCURRENTLY? (ifNotExists? index=identifier)? ON ONLY? name
       (USING method=identifier)? '(' indexTerm (',' indexTerm)* ')' (include=IDENTIFIER names)?
       (WITH tableOptions)? where?                                                 # createIndex
     | DROP (TABLE | INDEX CONCURRENTLY? | MATERIALIZED? VIEW)
@@ -55,6 +59,14 @@ definition
   ;
 
 indexTerm : operand operatorClass=IDENTIFIER? (ASC | DESC)? (NULLS (FIRST | LAST))? ;
+
+functionParameters : '(' (functionParameter (',' functionParameter)*)? ')' ;
+
+functionParameter : IN? (type | identifier type) ((DEFAULT | '=') expression)? ;
+
+functionOption : AS string | IDENTIFIER (STRING | INTEGER)? | RETURNS NULL | ON NULL | BEGIN rest ;
+
+droppedFunction : name functionParameters? ;
 
 ifNotExists : IF NOT EXISTS ;
 
@@ -234,7 +246,7 @@ body
   | body operator=(UNION | EXCEPT) (ALL | DISTINCT)? body  # setOperation
   | SELECT (ALL | DISTINCT (ON row)?)? items? (INTO name)? from? where?
     (GROUP BY (ALL | distinctSets=DISTINCT)? grouping (',' grouping)*)? (HAVING expression)?
-    (WINDOW namedWindow (',' namedWindow)*)?               # select
+    (qualify (WINDOW namedWindow (',' namedWindow)*)? | WINDOW namedWindow (',' namedWindow)* qualify?)?               # select
   | VALUES row (',' row)*                                  # values
   | TABLE name                                             # wholeTable
   | subquery                                               # nestedQuery
@@ -247,6 +259,8 @@ item : (name '.')? '*' | expression (AS label | identifier)? ;
 from : FROM table (',' table)* ;
 
 where : WHERE expression ;
+
+qualify : QUALIFY expression ;
 
 grouping : '(' ')' | GROUPING SETS '(' grouping (',' grouping)* ')' | expression ;
 
@@ -344,8 +358,8 @@ operand
     ) modifiers?                                                               # sessionValue
   | ARRAY ('[' (expression (',' expression)*)? ']' | subquery)                 # array
   | functionName
-    '(' (star='*' | (ALL | DISTINCT)? expression (',' expression)* orderBy?)? ')'
-    withinGroup? (FILTER '(' where ')')? (OVER (identifier | window))? # call
+    '(' (star='*' | (ALL | DISTINCT)? expression (',' expression)* nullTreatment? orderBy?)? ')'
+      nullTreatment? withinGroup? (FILTER '(' where ')')? (OVER (identifier | window))? # call
   | name '.' '*'                                                               # wholeRow
   | name                                                                       # column
   | QUERY_OPEN query ')'                                                       # scalarQuery
@@ -370,6 +384,8 @@ functionName
   : IDENTIFIER | QUOTED_IDENTIFIER | identifier '.' label
   | LEFT | RIGHT | CURRENT_SCHEMA | GROUPING | REPLACE | ROW | IF | intervalUnit
   ;
+
+nullTreatment : (IGNORE | RESPECT) NULLS ;
 
 withinGroup : WITHIN GROUP '(' orderBy ')' ;
 
@@ -417,6 +433,7 @@ identifier
   | DATABASE | GRANT | OWNED | PASSWORD | PRIVILEGES | REASSIGN | REVOKE | ROLE
   | ALWAYS | AUTHORIZATION | COMMENT | IDENTITY | LOCK | OVERRIDING | REFRESH | RESTART
   | CURRENT | FOLLOWING | OTHERS | PRECEDING | UNBOUNDED | CONCURRENTLY | INDEX
+    | FUNCTION | RETURN | RETURNS
   ;
 
 reserved
@@ -456,6 +473,7 @@ EXCLUDE : 'exclude' ;  EXECUTE : 'execute' ;  EXISTS : 'exists' ;  EXPLAIN : 'ex
 FALSE : 'false' ;  FETCH : 'fetch' ;  FILTER : 'filter' ;  FIRST : 'first' ;  FOR : 'for' ;
 FORCE : 'force' ;  FOREIGN : 'foreign' ;  FREEZE : 'freeze' ;  FROM : 'from' ;  FULL : 'full' ;
 FOLLOWING : 'following' ;
+FUNCTION : 'function' ;
 GENERATED : 'generated' ;  GROUP : 'group' ;  GROUPING : 'grouping' ;  GROUPS : 'groups' ;
 GRANT : 'grant' ;
 HAVING : 'having' ;  HEADER : 'header' ;  HOLD : 'hold' ;  HOUR : 'hour' ;
@@ -479,7 +497,9 @@ PRECEDING : 'preceding' ;  PRIMARY : 'primary' ;  PROGRAM : 'program' ;
 PASSWORD : 'password' ;  PRIVILEGES : 'privileges' ;
 QUOTE : 'quote' ;
 RANGE : 'range' ;  READ : 'read' ;  RECURSIVE : 'recursive' ;  REFERENCES : 'references' ;
-RELEASE : 'release' ;  REPEATABLE : 'repeatable' ;  REPLACE : 'replace' ;  RESET : 'reset' ;  RESTRICT : 'restrict' ;  RETURNING : 'returning' ;
+RELEASE : 'release' ;  REPEATABLE : 'repeatable' ;  REPLACE : 'replace' ;  RESET : 'reset' ;  RESTRICT : 'restrict' ;  RETURN : 'return' ;
+RETURNING : 'returning' ;
+RETURNS : 'returns' ;
 RIGHT : 'right' ;  ROLLBACK : 'rollback' ;  ROW : 'row' ;  ROWS : 'rows' ;
 REASSIGN : 'reassign' ;  REFRESH : 'refresh' ;  RESTART : 'restart' ;  REVOKE : 'revoke' ;  ROLE : 'role' ;
 SAVEPOINT : 'savepoint' ;  SCHEMA : 'schema' ;  SECOND : 'second' ;  SELECT : 'select' ;
@@ -504,7 +524,7 @@ SHUT : ')' ;
 
 SYMBOL
   : '||' | '->' | '->>' | '#>' | '#>>' | '@>' | '<@' | '?' | '?|' | '?&' | '^@' | '&&' | '#-' | '@?' | '@@'
-  | '!'? ('~' | '~*' | '~~' | '~~*') | '&' | '|' | '#' | '<<' | '>>' | '@' | '|/' | '||/'
+  | '!'? ('~' | '~*' | '~~' | '~~*') | '&' | '|' | '#' | '<<' | '>>' | '<<=' | '>>=' | '@' | '|/' | '||/'
   ;
 
 INTEGER : DIGITS ;

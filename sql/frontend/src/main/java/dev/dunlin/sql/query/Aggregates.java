@@ -3,11 +3,14 @@ package dev.dunlin.sql.query;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
+import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.function.ArrayFunctions;
 import dev.dunlin.plan.AggregateCall;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.sql.grammar.SqlParser.CallContext;
+import dev.dunlin.sql.grammar.SqlParser.ExpressionContext;
 import dev.dunlin.sql.relational.Flow;
 import dev.dunlin.sql.relational.Symbols;
 import dev.dunlin.sql.syntax.Errors;
@@ -34,14 +37,10 @@ final class Aggregates {
               .split("\\s+", -1));
 
   private static final Set<String> UNSUPPORTED =
-      Set.of(
-          """
-          array_agg bit_and bit_or bit_xor corr covar_pop covar_samp json_agg json_object_agg
-          jsonb_agg jsonb_object_agg mode range_agg regr_avgx
-          regr_avgy regr_count regr_intercept regr_r2 regr_slope regr_sxx regr_sxy regr_syy
-          xmlagg\
-          """
-              .split("\\s+", -1));
+      Set.of("bit_and", "bit_or", "bit_xor", "json_agg", "json_object_agg", "range_agg", "xmlagg");
+
+  /** Other systems estimate it. Here it is exact, since an estimate could not take a row back. */
+  private static final String COUNT_DISTINCT = "approx_count_distinct";
 
   private final Binding binding;
   private final Scope scope;
@@ -58,6 +57,8 @@ final class Aggregates {
   static boolean isAggregate(String name) {
     return SUPPORTED.contains(name)
         || UNSUPPORTED.contains(name)
+        || name.equals(COUNT_DISTINCT)
+        || Regression.NAMES.contains(name)
         || OrderedAggregates.NAMES.contains(name);
   }
 
@@ -75,7 +76,11 @@ final class Aggregates {
       throw Errors.unsupported(node, "the aggregate " + name);
     }
     ExpressionBinder inner = new ExpressionBinder(binding, scope, ARGUMENTS);
-    List<Expr> arguments = node.expression().stream().map(inner::bind).toList();
+    List<Expr> arguments =
+        node.expression().stream()
+            .map(argument ->
+                name.equals("count") ? countable(argument, inner) : inner.bind(argument))
+            .toList();
     Expr filter = Ops.and(new ExpressionBinder(binding, scope, "FILTER").conjuncts(node.where()));
     if (OrderedAggregates.NAMES.contains(name)) {
       return new OrderedAggregates(node, name, inner, filter, this::symbol)
@@ -86,8 +91,27 @@ final class Aggregates {
       node.orderBy().sortKey().forEach(key -> inner.bind(key.expression()));
     }
 
+    if (Regression.NAMES.contains(name)) {
+      Errors.refuse(node.DISTINCT(), "DISTINCT in " + name);
+      return binding.made(
+          node, () -> new Regression(binding, name, arguments, filter, this::symbol).result());
+    } else if (name.equals(COUNT_DISTINCT) && arguments.size() == 1) {
+      return new AggregateFormula(binding, "count", true, filter, this::symbol).of(node, arguments);
+    }
     return new AggregateFormula(binding, name, node.DISTINCT() != null, filter, this::symbol)
         .of(node, arguments);
+  }
+
+  /** A row such as {@code (a, b)} becomes a text that is the same just for equal rows. */
+  private Expr countable(ExpressionContext argument, ExpressionBinder inner) {
+    List<ExpressionContext> members = ExpressionBinder.members(argument);
+    if (members.size() == 1) {
+      return inner.bind(argument);
+    }
+    List<Expr> parts = new ArrayList<>(List.of(new Expr.Literal(Type.TEXT, ",")));
+    members.forEach(member ->
+        parts.add(Calls.apply(ArrayFunctions.ITEM, Casts.canonical(inner.value(member)))));
+    return inner.call(argument.getStart(), "concat_ws", parts);
   }
 
   /** {@code GROUPING(...)}, which has a bit for each argument that a row's set of keys lacks. */

@@ -22,11 +22,21 @@ import java.util.List;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Reads the array in {@code = ANY (...)} as a list of values, since no value of ours is an array.
- */
+/** Reads the array in {@code = ANY (...)} as a list of values, by which keys can be looked up. */
 record ArrayElements(ExpressionBinder binder) {
   private static final Expr NULL = new Expr.Literal(Type.UNKNOWN, null);
+
+  /** Whether an array's elements are known as the statement is bound. */
+  static boolean areListed(@Nullable OperandContext array) {
+    return switch (array) {
+      case ArrayContext listed -> listed.subquery() == null;
+      case CastContext cast ->
+          cast.type().array != null && areListed(ExpressionBinder.bare(cast.expression()));
+      case PostfixCastContext cast -> cast.type().array != null && areListed(cast.operand());
+      case QuotedContext _, ParameterContext _, KeywordValueContext _ -> true;
+      case null, default -> false;
+    };
+  }
 
   List<Expr> bind(ExpressionContext node) {
     OperandContext array = ExpressionBinder.bare(node);
@@ -56,7 +66,7 @@ record ArrayElements(ExpressionBinder binder) {
 
   private List<Expr> bind(@Nullable OperandContext array, ParserRuleContext node) {
     if (array == null) {
-      throw Errors.unsupported(node, "an array");
+      throw Errors.unsupported(node, "a pattern with ANY or ALL of a computed array");
     }
     return binder.binding.nested(() ->
         switch (array) {
@@ -66,9 +76,10 @@ record ArrayElements(ExpressionBinder binder) {
               cast(bind(ExpressionBinder.bare(cast.expression()), cast.expression()), cast.type());
           case PostfixCastContext cast when cast.type().array != null ->
               cast(bind(cast.operand(), node), cast.type());
-          case QuotedContext _, ParameterContext _, KeywordValueContext _ ->
-              parseAsDeclared(binder.bind(array), node);
-          default -> throw Errors.unsupported(node, "an array");
+          case ParameterContext _ -> parseAsDeclared(binder.binding.parameter(array), node);
+          case QuotedContext _, KeywordValueContext _ -> parseAsDeclared(binder.bind(array), node);
+          default ->
+              throw Errors.unsupported(node, "a pattern with ANY or ALL of a computed array");
         });
   }
 

@@ -20,6 +20,7 @@ import dev.dunlin.sql.relational.TimeTests;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Limits;
 import dev.dunlin.sql.syntax.Names;
+import dev.dunlin.sql.syntax.Tokens;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -27,6 +28,7 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
 
 /** What all the parts of one statement share while it is bound. */
 public final class Binding {
@@ -42,6 +44,7 @@ public final class Binding {
   private Optional<String> withoutParameters = Optional.empty();
   private final PlainViews plainViews = new PlainViews(this);
   private final WrittenCasts writtenCasts = new WrittenCasts();
+  private @Nullable List<Expr> arguments;
   private int depth;
   private boolean hasReadSession;
   private boolean isStanding;
@@ -153,7 +156,25 @@ public final class Binding {
     withoutParameters = Optional.of(definition);
   }
 
+  /** Binds the body of a function, in which {@code $1} is its first argument. */
+  Expr withArguments(List<Expr> values, Supplier<Expr> body) {
+    List<Expr> outside = arguments;
+    arguments = values;
+    try {
+      return body.get();
+    } finally {
+      arguments = outside;
+    }
+  }
+
   Expr parameter(ParserRuleContext node) {
+    if (arguments != null) {
+      int number = Tokens.parameterNumber(node.getStart());
+      if (number > arguments.size()) {
+        throw Errors.at(node, Errors.UNDEFINED_PARAMETER, "there is no parameter $" + number);
+      }
+      return arguments.get(number - 1);
+    }
     if (withoutParameters.isPresent()) {
       throw Errors.unsupported(node, "a parameter in " + withoutParameters.get());
     }

@@ -115,7 +115,7 @@ public final class Calls {
 
   private Expr call(CallContext node) {
     String name = Names.function(node.functionName());
-    if (!OrderedAggregates.NAMES.contains(name)) {
+    if (!OrderedAggregates.WITHIN_GROUP.contains(name)) {
       Errors.refuse(node.withinGroup(), "WITHIN GROUP with " + name);
     }
     Errors.refuse(node.functionName().ROW(), "a row as a value");
@@ -124,6 +124,10 @@ public final class Calls {
     }
     if (node.OVER() != null) {
       return binder.windows(node).bind(name, node);
+    }
+    if (node.nullTreatment(0) != null) {
+      throw Errors.unsupported(node.nullTreatment(0), "IGNORE NULLS or RESPECT NULLS without OVER")
+          .withDetail("Write FILTER (WHERE value IS NOT NULL).");
     }
     if (Windows.isWindowFunction(name)) {
       throw wrongKind(node, "window function " + name + " requires an OVER clause");
@@ -134,8 +138,8 @@ public final class Calls {
     List<Expr> arguments =
         name.equals("make_interval") ? intervalParts(node) : bindAll(node.expression());
     Expr value =
-        name.equals(SeriesBinder.NAME)
-            ? binder.series(node, arguments)
+        SeriesBinder.isNamed(name)
+            ? binder.series(node, name, arguments)
             : scalar(node, name, arguments);
     if (node.star != null
         || node.DISTINCT() != null
@@ -163,7 +167,18 @@ public final class Calls {
     Optional<Expr> ofSession =
         Errors.located(node, () -> binding.context().sessionFunction(name, arguments));
     if (ofSession.isEmpty() && !UNSTABLE.contains(name)) {
-      return binder.call(node.getStart(), name, arguments);
+      try {
+        return binder.call(node.getStart(), name, arguments);
+      } catch (SqlException error) {
+        // A built-in function comes first, so no user's function can pass for one.
+        boolean isMissing =
+            List.of(SqlState.UNDEFINED_FUNCTION, SqlState.NOT_SUPPORTED).contains(error.state());
+        if (!isMissing) {
+          throw error;
+        }
+        return binding.made(
+            node, () -> new UserFunctions(binding).call(name, arguments).orElseThrow(() -> error));
+      }
     }
     String shown = node instanceof CallContext ? name + "()" : name;
     binding.requireOneOff(node, shown);

@@ -49,7 +49,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds the expressions of one clause, to expressions over symbols. */
 public final class ExpressionBinder {
-  private static final List<String> PATH_OPERATORS = List.of("#>", "#>>");
 
   final Binding binding;
   final Scope scope;
@@ -102,7 +101,7 @@ public final class ExpressionBinder {
       case QuotedContext quoted -> quoted(quoted.string());
       case KeywordValueContext keyword -> keyword(keyword);
       case ColumnContext column -> scope.column(column.name(), binding);
-      case ParameterContext parameter -> binding.parameter(parameter);
+      case ParameterContext parameter -> new ArrayValues(this).parameter(parameter);
       default -> binding.nested(() -> compound(node));
     };
   }
@@ -140,12 +139,6 @@ public final class ExpressionBinder {
     return binding.made(
         token,
         () -> {
-          if (!PATH_OPERATORS.contains(function)
-              && arguments.stream()
-                  .anyMatch(part -> binding.parameters.declaredElement(part).isPresent())) {
-            throw SqlException.notSupported("an array parameter with " + function)
-                .withDetail("An array can follow ANY or ALL, or be a path in a JSONB value.");
-          }
           try {
             return binding.collations.call(function, arguments);
           } catch (SqlException error) {
@@ -200,12 +193,12 @@ public final class ExpressionBinder {
   }
 
   /** The value of a series in a select list, which has a row for each. */
-  Expr series(CallContext call, List<Expr> arguments) {
-    if (windows == null || series != null) {
+  Expr series(CallContext call, String name, List<Expr> arguments) {
+    if (!clause.equals("SELECT") || windows == null || series != null) {
       throw Errors.unsupported(
-          call, windows == null ? "a series in " + clause : "a second series in a select list");
+          call, series == null ? "a series in " + clause : "a second series in a select list");
     }
-    series = new SeriesBinder(call, arguments, binding);
+    series = new SeriesBinder(call, name, arguments, binding);
     return series.symbol();
   }
 
@@ -248,6 +241,10 @@ public final class ExpressionBinder {
       case TypedLiteralContext literal ->
           cast(quoted(literal.string()), TypeNames.of(literal.scalarType()), literal.getStart());
       case IntervalInUnitsContext interval -> intervalInUnits(interval);
+      case CastContext cast when ArrayValues.isEmptyList(bare(cast.expression())) ->
+          cast(ArrayValues.EMPTY, TypeNames.of(cast.type()), cast.getStart());
+      case PostfixCastContext cast when ArrayValues.isEmptyList(cast.operand()) ->
+          cast(ArrayValues.EMPTY, TypeNames.of(cast.type()), cast.cast);
       case CastContext cast ->
           cast(bind(cast.expression()), TypeNames.of(cast.type()), cast.getStart());
       case PostfixCastContext cast ->
@@ -259,7 +256,8 @@ public final class ExpressionBinder {
           binding.collations.collate(bind(collate.operand()), collate.name());
       case WholeRowContext row -> WholeRows.counted(row, this);
       case FieldContext _ -> throw Errors.unsupported(node, "a field of a row");
-      case ArrayContext _, SubscriptContext _ -> throw Errors.unsupported(node, "an array");
+      case ArrayContext array -> new ArrayValues(this).listed(array);
+      case SubscriptContext subscript -> new ArrayValues(this).subscript(subscript);
       default -> new Calls(this).bind(node);
     };
   }

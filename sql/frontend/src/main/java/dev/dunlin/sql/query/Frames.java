@@ -55,8 +55,15 @@ final class Frames {
 
   static Frame bind(FrameContext node, List<SortKey> order, ExpressionBinder binder) {
     Errors.refuse(node.GROUPS(), "a GROUPS frame");
-    if (node.NO() == null) {
-      Errors.refuse(node.EXCLUDE(), "EXCLUDE");
+    if (node.NO() == null && node.CURRENT() == null) {
+      Errors.refuse(node.EXCLUDE(), "EXCLUDE GROUP or TIES");
+    }
+    if (node.CURRENT() != null
+        && (node.frameEdge(0).FOLLOWING() != null
+            || (node.frameEdge(1) != null && node.frameEdge(1).PRECEDING() != null))) {
+      Errors.refuse(
+          node.EXCLUDE(),
+          "EXCLUDE in a frame that ends before the current row, or starts after it,");
     }
     FrameEdgeContext start = node.frameEdge(0);
     FrameEdgeContext end = node.frameEdge(1);

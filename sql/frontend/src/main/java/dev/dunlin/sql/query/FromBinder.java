@@ -80,7 +80,7 @@ final class FromBinder {
     Source lateral =
         table.tableLeaf() instanceof DerivedTableContext item && item.LATERAL() != null
             ? dependent().lateral(before, item, null)
-            : lateral(before, table.tableLeaf());
+            : lateral(before, table.tableLeaf(), false);
     if (lateral != null) {
       return joins(lateral, table.join());
     }
@@ -183,7 +183,8 @@ final class FromBinder {
   private Source joins(Source first, List<JoinContext> joins) {
     Source source = first;
     for (JoinContext join : joins) {
-      Source lateral = join.join().isEmpty() ? lateral(source, join.tableLeaf()) : null;
+      Source lateral =
+          join.join().isEmpty() ? lateral(source, join.tableLeaf(), padsSeries(join)) : null;
       if (lateral != null) {
         source = on(lateral, join);
       } else if (join.ASOF() != null) {
@@ -202,8 +203,8 @@ final class FromBinder {
   }
 
   /** The rows with a series that reads them, or null if the item is anything else. */
-  private @Nullable Source lateral(Source rows, TableLeafContext item) {
-    if (!(item instanceof TableFunctionContext node) || !nameOf(node).equals(SeriesBinder.NAME)) {
+  private @Nullable Source lateral(Source rows, TableLeafContext item, boolean pads) {
+    if (!(item instanceof TableFunctionContext node) || !SeriesBinder.isNamed(nameOf(node))) {
       return null;
     }
     SeriesBinder series = SeriesBinder.of(node, outer.with(rows.ranges(), rows.columns()), binding);
@@ -212,14 +213,20 @@ final class FromBinder {
     }
     Source values = source(series, node);
     return new Source(
-        new JoinTree.Lateral(rows.tree(), series::repeat),
+        new JoinTree.Lateral(rows.tree(), pads ? series::repeatOrPad : series::repeat),
         ranges(rows, values, node),
         concat(rows.columns(), values.columns()),
         rows.order().repeated(present(rows.columns()), series.number()));
   }
 
+  private static boolean padsSeries(JoinContext node) {
+    return keyword(node) == SqlLexer.LEFT
+        && node.expression() != null
+        && node.expression().getText().equalsIgnoreCase("true");
+  }
+
   private Source on(Source lateral, JoinContext node) {
-    if (node.CROSS() != null) {
+    if (node.CROSS() != null || padsSeries(node)) {
       return lateral;
     }
     if (node.expression() == null || (node.joinKind() != null && node.joinKind().INNER() == null)) {
@@ -245,7 +252,7 @@ final class FromBinder {
 
   private Source function(TableFunctionContext node) {
     String name = nameOf(node);
-    if (name.equals(SeriesBinder.NAME)) {
+    if (SeriesBinder.isNamed(name)) {
       return source(SeriesBinder.of(node, outer, binding), node);
     }
     if (!TimeWindows.isNamed(name)) {

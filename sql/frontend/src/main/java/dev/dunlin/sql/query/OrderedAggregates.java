@@ -8,8 +8,11 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Functions;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.function.ArrayFunctions;
 import dev.dunlin.expr.function.PlanFunctions;
+import dev.dunlin.expr.value.ArrayCells;
 import dev.dunlin.expr.value.Floats;
 import dev.dunlin.expr.value.Types;
 import dev.dunlin.plan.AggregateCall;
@@ -23,10 +26,27 @@ import dev.dunlin.sql.syntax.Literals;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
-/** Binds the aggregates whose result depends on an order: {@code string_agg} and percentiles. */
+/** Binds the aggregates whose result depends on an order: lists, picks and percentiles. */
 final class OrderedAggregates {
-  static final List<String> NAMES = List.of("string_agg", "percentile_disc", "percentile_cont");
+  static final List<String> NAMES =
+      List.of(
+          "string_agg",
+          "array_agg",
+          "jsonb_agg",
+          "jsonb_object_agg",
+          "max_by",
+          "min_by",
+          "arg_max",
+          "arg_min",
+          "mode",
+          "percentile_disc",
+          "percentile_cont");
+  static final List<String> WITHIN_GROUP =
+      List.of("string_agg", "mode", "percentile_disc", "percentile_cont");
+
+  private static final Expr KEY_END = text(String.valueOf(Reading.KEY_END));
 
   private final CallContext node;
   private final String name;
@@ -50,10 +70,127 @@ final class OrderedAggregates {
   Expr of(List<Expr> arguments, SortOrder inputOrder) {
     return binder.binding.made(
         node,
-        () -> name.equals("string_agg") ? joined(arguments, inputOrder) : percentile(arguments));
+        () ->
+            switch (name) {
+              case "string_agg" -> joined(arguments, inputOrder);
+              case "array_agg" -> listed(exactly(1, arguments).getFirst(), inputOrder);
+              case "jsonb_agg", "jsonb_object_agg" ->
+                  json(exactly(name.equals("jsonb_agg") ? 1 : 2, arguments), inputOrder);
+              case "mode" -> mostFrequent(arguments);
+              case "percentile_disc", "percentile_cont" -> percentiles(arguments);
+              default -> picked(exactly(2, arguments));
+            });
   }
 
-  /** Each text is kept after the digits that sort it, so the group holds one sorted set. */
+  private List<Expr> exactly(int count, List<Expr> arguments) {
+    if (arguments.size() != count) {
+      throw AggregateFormula.undefined(name, arguments);
+    }
+    return arguments.stream().map(binder.binding::typed).toList();
+  }
+
+  private Expr listed(Expr value, SortOrder inputOrder) {
+    return enclosed(
+        "{}",
+        joined(apply(ArrayFunctions.ITEM, asCompared(value)), ",", List.of(value), inputOrder),
+        Type.arrayOf(value.type()));
+  }
+
+  private Expr json(List<Expr> arguments, SortOrder inputOrder) {
+    Expr text = apply(Ops.COALESCE, jsonText(asCompared(arguments.getLast())), text("null"));
+    if (arguments.size() == 1) {
+      return enclosed("[]", joined(text, ",", arguments, inputOrder), Type.JSONB);
+    }
+    // The builder refuses a NULL for a key.
+    Expr member = jsonText(apply("jsonb_build_object", arguments.getFirst(), arguments.getLast()));
+    Expr one = new Expr.Literal(Type.INTEGER, -1L);
+    return enclosed(
+        "{}",
+        joined(apply("left", apply("right", member, one), one), ",", arguments, inputOrder),
+        Type.JSONB);
+  }
+
+  private static Expr jsonText(Expr value) {
+    return Casts.explicit(apply("to_jsonb", value), Type.TEXT);
+  }
+
+  /** DISTINCT compares texts, so values such as 1.5 and 1.50 need one form. */
+  private Expr asCompared(Expr value) {
+    return node.DISTINCT() == null ? value : Casts.canonical(value);
+  }
+
+  private static Expr enclosed(String brackets, Expr items, Type type) {
+    return Casts.explicit(
+        apply(
+            "||", apply("||", text(brackets.substring(0, 1)), items), text(brackets.substring(1))),
+        type);
+  }
+
+  private static Expr text(String text) {
+    return new Expr.Literal(Type.TEXT, text);
+  }
+
+  /**
+   * The extreme of texts that each have a row's key, then its value to break ties, and its value.
+   */
+  private Expr picked(List<Expr> arguments) {
+    Expr value = arguments.getFirst();
+    Expr key = arguments.getLast();
+    boolean isMax = name.contains("max");
+    List<SortKey> order =
+        Stream.of(key, value)
+            .limit(hasSortText(value) ? 2 : 1)
+            .map(term -> new SortKey(term, false, isMax))
+            .toList();
+    Expr keyed = Ops.onlyIf(Ops.isNotNull(key), keyed(order, apply(ArrayFunctions.ITEM, value)));
+    Expr best =
+        symbols.apply(
+            new AggregateCall(
+                isMax ? AggregateCall.Kind.MAX : AggregateCall.Kind.MIN,
+                keyed,
+                false,
+                filter,
+                Type.TEXT));
+    Expr item = apply("right", best, apply("-", apply("strpos", best, KEY_END)));
+    return apply(
+        ArrayFunctions.ELEMENT,
+        enclosed("{}", item, Type.arrayOf(value.type())),
+        Literals.bigint(1));
+  }
+
+  private Expr mostFrequent(List<Expr> arguments) {
+    if (node.withinGroup() == null) {
+      return read(
+          exactly(1, arguments).getFirst(),
+          false,
+          new Reading(Reading.Form.MOST_FREQUENT, 0, false, ""));
+    }
+    List<SortKeyContext> keys = node.withinGroup().orderBy().sortKey();
+    List<Expr> all =
+        Lists.concat(arguments, keys.stream().map(key -> binder.value(key.expression())).toList());
+    return read(
+        exactly(1, all).getFirst(),
+        false,
+        new Reading(Reading.Form.MOST_FREQUENT, 0, keys.getFirst().DESC() != null, ""));
+  }
+
+  private Expr percentiles(List<Expr> arguments) {
+    if (arguments.size() != 1 || !arguments.getFirst().type().isArray()) {
+      return percentile(arguments);
+    }
+    Type type = Type.arrayOf(Type.DOUBLE);
+    Optional<Object> fractions = constant(arguments.getFirst(), type, "a fraction");
+    List<Expr> each =
+        ArrayCells.elements(type, (String) fractions.orElse("{}")).stream()
+            .map(fraction -> percentile(List.of(new Expr.Literal(Type.DOUBLE, fraction))))
+            .toList();
+    return each.isEmpty()
+        ? new Expr.Literal(
+            Type.arrayOf(percentile(List.of(new Expr.Literal(Type.DOUBLE, null))).type()),
+            fractions.orElse(null))
+        : Functions.call(ArrayFunctions.OF, each);
+  }
+
   private Expr joined(List<Expr> arguments, SortOrder inputOrder) {
     if (arguments.size() != 2
         || node.withinGroup() != null
@@ -63,35 +200,52 @@ final class OrderedAggregates {
     }
     Expr text = binder.binding.coerce(arguments.getFirst(), Type.TEXT);
     String separator = (String) constant(arguments.getLast(), Type.TEXT, "a separator").orElse("");
+    return joined(text, separator, arguments.subList(0, 1), inputOrder);
+  }
+
+  /** Each text is kept after the digits that sort it, so the group holds one sorted set. */
+  private Expr joined(Expr text, String separator, List<Expr> arguments, SortOrder inputOrder) {
     boolean distinct = node.DISTINCT() != null;
-    Expr keyed = apply("||", new Expr.Literal(Type.TEXT, String.valueOf(Reading.KEY_END)), text);
     SortOrder order = SortOrder.written(Sorting.keys(node.orderBy(), binder::value));
     if (!distinct) {
       order =
           order.then(
-              order.isEmpty()
-                  ? inputOrder
-                  : inputOrder.takeWhile(key -> !key.type().equals(Type.JSONB)));
+              order.isEmpty() ? inputOrder : inputOrder.takeWhile(OrderedAggregates::hasSortText));
+    } else if (!arguments.containsAll(order.values())) {
+      throw Errors.at(
+          node.orderBy().sortKey(0),
+          Errors.INVALID_COLUMN_REFERENCE,
+          "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
     }
-    for (SortKey key : order.keys().reversed()) {
-      if (distinct && !key.value().equals(arguments.getFirst())) {
-        throw Errors.at(
-            node.orderBy().sortKey(0),
-            Errors.INVALID_COLUMN_REFERENCE,
-            "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+    if (!name.equals("string_agg")) {
+      // The text of a value does not sort as the value does.
+      order = order.then(SortOrder.ascending(arguments).takeWhile(OrderedAggregates::hasSortText));
+    }
+    return read(keyed(order.keys(), text), distinct, Reading.joined(separator));
+  }
+
+  private static boolean hasSortText(Expr value) {
+    return !value.type().isSentAsText();
+  }
+
+  private Expr keyed(List<SortKey> order, Expr text) {
+    Expr keyed = apply("||", KEY_END, text);
+    for (SortKey key : order.reversed()) {
+      if (!hasSortText(key.value())) {
+        throw SqlException.notSupported(
+            name + " in the order of a " + key.value().type().sqlName());
       }
-      if (key.value().type().equals(Type.JSONB)) {
-        throw SqlException.notSupported("string_agg in the order of a jsonb");
-      }
-      Expr digits =
+      keyed =
           apply(
-              PlanFunctions.SORT_TEXT,
-              key.value(),
-              truth(key.descending()),
-              truth(key.nullsFirst()));
-      keyed = apply("||", digits, keyed);
+              "||",
+              apply(
+                  PlanFunctions.SORT_TEXT,
+                  key.value(),
+                  truth(key.descending()),
+                  truth(key.nullsFirst())),
+              keyed);
     }
-    return read(keyed, distinct, Reading.joined(separator));
+    return keyed;
   }
 
   private Expr percentile(List<Expr> arguments) {

@@ -30,6 +30,7 @@ import dev.dunlin.sql.grammar.SqlParser.SelectContext;
 import dev.dunlin.sql.grammar.SqlParser.SessionValueContext;
 import dev.dunlin.sql.grammar.SqlParser.SetOperationContext;
 import dev.dunlin.sql.grammar.SqlParser.SubqueryContext;
+import dev.dunlin.sql.grammar.SqlParser.SubscriptContext;
 import dev.dunlin.sql.grammar.SqlParser.SubstringContext;
 import dev.dunlin.sql.grammar.SqlParser.TrimContext;
 import dev.dunlin.sql.grammar.SqlParser.TypedLiteralContext;
@@ -133,7 +134,7 @@ public final class Outputs {
       case TypedLiteralContext literal -> TypeNames.internalName(literal.scalarType());
       case IntervalInUnitsContext _ -> "interval";
       case CaseContext _ -> "case";
-      case ArrayContext _ -> "array";
+
       case null, default -> NO_LABEL;
     };
   }
@@ -145,6 +146,8 @@ public final class Outputs {
     }
     return switch (operand) {
       case ColumnContext column -> Names.of(column.getStop());
+      case ArrayContext _ -> "array";
+      case SubscriptContext subscript -> ownLabel(subscript.operand());
       case CallContext call -> Names.of(call.functionName().getStop());
       case ExtractContext _, PositionContext _, SubstringContext _ -> Names.of(operand);
       case SessionValueContext _, ExistsContext _ -> Names.of(operand);

@@ -44,7 +44,7 @@ public final class Parameters {
     List<Expr> placeholders = new ArrayList<>();
     for (int index = 0; index < Math.max(count, declared.size()); index++) {
       Type type = index < declared.size() ? declared.get(index) : Type.UNKNOWN;
-      placeholders.add(new Expr.Parameter(index, Type.of(type.kind())));
+      placeholders.add(new Expr.Parameter(index, type.unconstrained()));
     }
     return new Parameters(placeholders, count > 0);
   }
@@ -104,7 +104,7 @@ public final class Parameters {
   }
 
   private void learnElement(int index, Type type) {
-    arrays.merge(index, Type.of(type.kind()), (old, now) -> old.equals(Type.UNKNOWN) ? now : old);
+    arrays.merge(index, type.unconstrained(), (old, now) -> old.equals(Type.UNKNOWN) ? now : old);
   }
 
   /** Whether the statement has parameters without values. */
@@ -129,7 +129,7 @@ public final class Parameters {
       learnElement(index - values.size(), type);
     } else if (expression instanceof Expr.Parameter(int index, Type type)
         && values.get(index).type().equals(Type.UNKNOWN)) {
-      values.set(index, new Expr.Parameter(index, Type.of(type.kind())));
+      values.set(index, new Expr.Parameter(index, type.unconstrained()));
     } else if (expression instanceof Expr.Call call) {
       call.arguments().forEach(this::learn);
     }

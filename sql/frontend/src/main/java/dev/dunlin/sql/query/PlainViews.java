@@ -11,6 +11,7 @@ import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.RowMask;
+import dev.dunlin.plan.SqlFunction;
 import dev.dunlin.plan.UnmaskedRead;
 import dev.dunlin.plan.access.Permissions;
 import dev.dunlin.sql.grammar.SqlParser.NameContext;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Puts each plain view's query in place of its name, and notes what one statement has read. */
@@ -73,6 +75,43 @@ public final class PlainViews {
   }
 
   /** Whether the text being bound is a view's, and not the statement's own. */
+  Optional<SqlFunction> function(List<String> written) {
+    return (inside == null
+            ? binding.searchPath().find(written)
+            : presentName(written).flatMap(binding.catalog()::find))
+        .flatMap(SqlFunction::of);
+  }
+
+  /** Binds a function's body, and notes that the statement depends on it. */
+  Expr expand(SqlFunction function, List<String> written, Supplier<Expr> body) {
+    Relation.PlainView view = function.view();
+    expanded.add(view.id());
+    if (inside == null) {
+      binding.context().checkRead(view);
+      inputs.add(
+          new Relation.PlainView.Input(
+                  view.name(), view.id(), List.of(), binding.catalog().migrations().count())
+              .writtenAs(written));
+    }
+    return within(function, body);
+  }
+
+  private <T> T within(SqlFunction function, Supplier<T> step) {
+    List<Relation.PlainView.Input> outside = inside;
+    inside = function.view().inputs();
+    try {
+      return SessionZone.within(
+          SessionZone.current(), function.view().zone(), () -> binding.nested(step));
+    } catch (SqlException error) {
+      // Its position is in the function's text, which the client does not have.
+      throw new SqlException(error.state(), String.valueOf(error.getMessage()))
+          .withDetail(error.detail())
+          .withContext("function " + function.view().name());
+    } finally {
+      inside = outside;
+    }
+  }
+
   boolean isInside() {
     return inside != null;
   }
@@ -125,6 +164,11 @@ public final class PlainViews {
   }
 
   public DerivedTable bindAgain(Relation.PlainView view) {
+    if (view.kind() == Relation.Kind.FUNCTION) {
+      SqlFunction function = new SqlFunction(view);
+      return DerivedTable.unordered(
+          within(function, () -> new UserFunctions(binding).tryOut(function)));
+    }
     return SessionZone.within(
         view.keepsZone() ? view.zone() : SessionZone.current(),
         view.zone(),

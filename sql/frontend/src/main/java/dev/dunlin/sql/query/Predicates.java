@@ -6,6 +6,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.function.ArrayFunctions;
 import dev.dunlin.expr.value.Floats;
 import dev.dunlin.expr.value.Types;
 import dev.dunlin.sql.grammar.SqlParser.BetweenContext;
@@ -235,6 +236,23 @@ final class Predicates {
     Function<List<Expr>, Expr> test = row -> compare(token, tested, value, row);
     if (query != null) {
       return negated(node.ALL(), Subqueries.any(binder, token, tested, query, value, test));
+    }
+    if (value.size() == 1
+        && node.row().expression(1) == null
+        && !ArrayElements.areListed(ExpressionBinder.bare(node.row().expression(0)))) {
+      Expr array = binder.bind(node.row().expression(0));
+      if (!array.type().isArray()) {
+        throw Errors.at(
+            token, SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
+      }
+      return negated(
+          node.ALL(),
+          binder.call(
+              token,
+              ArrayFunctions.ANY,
+              value.getFirst(),
+              array,
+              new Expr.Literal(Type.TEXT, tested)));
     }
     List<Expr> elements = elements(node.row(), value);
     return negated(

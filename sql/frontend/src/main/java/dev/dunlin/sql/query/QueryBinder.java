@@ -1,6 +1,7 @@
 package dev.dunlin.sql.query;
 
 import dev.dunlin.core.Lists;
+import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
@@ -108,7 +109,11 @@ public final class QueryBinder {
   }
 
   private static Scope with(WithContext node, Scope outer, Binding binding) {
-    Errors.refuse(node.RECURSIVE(), "WITH RECURSIVE");
+    if (node.RECURSIVE() != null) {
+      throw SqlException.notSupported("WITH RECURSIVE")
+          .at(Errors.position(node.RECURSIVE().getSymbol()))
+          .withDetail("For a fixed number of steps, write a join or a view for each.");
+    }
     Map<String, Scope.CommonTable> tables = new HashMap<>();
     // Each query sees just those before it, since it is bound before it is added.
     Scope scope = outer.with(tables);

@@ -96,6 +96,14 @@ public record Scope(
         return scope.reference(new Named(name, found.getFirst()), node, binding);
       }
     }
+    for (Scope scope = this; scope != null && parts.size() == 1; scope = scope.outer) {
+      for (Range range : scope.ranges) {
+        // The alias of a function that gives one column is that column too.
+        if (range.alias().equals(name) && !matching(range.hidden(), "").isEmpty()) {
+          return scope.reference(range.columns().getFirst(), node, binding);
+        }
+      }
+    }
     if (parts.size() == 1 && ranges.stream().anyMatch(range -> range.alias().equals(name))) {
       throw Errors.unsupported(node, "a whole row as a value");
     }

@@ -1,6 +1,7 @@
 package dev.dunlin.sql.query;
 
 import static dev.dunlin.sql.query.Calls.apply;
+import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.Type;
@@ -59,6 +60,7 @@ final class SelectBinder {
     List<Expr> where =
         new ArrayList<>(new ExpressionBinder(binding, scope, "WHERE").conjuncts(node.where()));
     Expr having = having();
+    Expr qualify = qualify();
     List<SortKey> order = Sorting.keys(orderBy, this::sortKey);
     List<List<Expr>> sets = GroupingSets.of(node, this::groupKey);
     Map<Expr, Expr> copies = sets.size() > 1 ? separateEqualKeys() : Map.of();
@@ -107,7 +109,7 @@ final class SelectBinder {
       }
     } else if (groups) {
       List<Expr> read = new ArrayList<>(Named.values(outputs));
-      Stream.of(List.of(having), distinctOn, windows.inputs()).forEach(read::addAll);
+      Stream.of(List.of(having, qualify), distinctOn, windows.inputs()).forEach(read::addAll);
       order.forEach(key -> read.add(key.value()));
       if (sets.size() > 1 && !correlated.isEmpty()) {
         throw Errors.unsupported(node, "grouping sets in a correlated subquery");
@@ -136,6 +138,10 @@ final class SelectBinder {
     if (!windows.symbols().isEmpty()) {
       flow = windows.addTo(flow, correlation.partition("a window function"), inherited);
       inherited = windows.orderAfter(inherited);
+    }
+    if (node.qualify() != null) {
+      correlation.requireAllRows("QUALIFY");
+      flow = flow.filter(Ops.conjuncts(qualify));
     }
     SeriesBinder series = binder.series().orElse(null);
     if (series != null) {
@@ -198,6 +204,17 @@ final class SelectBinder {
     }
     ExpressionBinder grouped = new ExpressionBinder(binding, scope, "HAVING", aggregates, null);
     return grouped.condition(node.expression(), "HAVING");
+  }
+
+  /** It may name the outputs, unless a column of FROM has the same name. */
+  private Expr qualify() {
+    if (node.qualify() == null) {
+      return Ops.TRUE;
+    }
+    Scope labelled =
+        requireNonNull(scope.outer()).with(List.of(), outputs).with(from.ranges(), from.columns());
+    return new ExpressionBinder(binding, labelled, "QUALIFY", aggregates, windows)
+        .condition(node.qualify().expression(), "QUALIFY");
   }
 
   private Expr sortKey(ExpressionContext key) {

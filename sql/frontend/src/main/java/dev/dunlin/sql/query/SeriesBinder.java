@@ -3,12 +3,14 @@ package dev.dunlin.sql.query;
 import static dev.dunlin.sql.query.Calls.apply;
 
 import dev.dunlin.core.Lists;
+import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Functions;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.SessionZone;
+import dev.dunlin.expr.function.ArrayFunctions;
 import dev.dunlin.expr.function.PlanFunctions;
 import dev.dunlin.expr.value.Integers;
 import dev.dunlin.expr.value.Types;
@@ -21,56 +23,110 @@ import dev.dunlin.sql.syntax.Literals;
 import dev.dunlin.sql.syntax.Names;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.antlr.v4.runtime.ParserRuleContext;
 
-/** One {@code generate_series}, as copies of a row that each have a value. */
+/**
+ * One {@code generate_series} or {@link RowFunction}, as copies of a row that each have a value.
+ */
 final class SeriesBinder {
-  static final String NAME = "generate_series";
+  private static final String NAME = "generate_series";
 
+  private final String name;
   private final Expr number;
-  private final Expr symbol;
   private final Expr length;
-  private final Expr value;
+  private final boolean isConstant;
 
-  SeriesBinder(ParserRuleContext node, List<Expr> written, Binding binding) {
-    List<Expr> arguments = Errors.located(node, () -> typed(written, binding));
-    number = binding.symbols().fresh(Type.BIGINT);
-    boolean ofTimes = arguments.getLast().type().equals(Type.INTERVAL);
-    length =
-        binding.made(
-            node,
-            () ->
-                Functions.call(
-                    PlanFunctions.SERIES_LENGTH, ofTimes ? withZone(arguments) : arguments));
-    value = binding.made(node, () -> valueAt(arguments.getFirst(), arguments.getLast()));
-    symbol = binding.symbols().fresh(value.type());
+  /** What is computed once for a row, before it is copied. */
+  private final Map<Expr, Expr> shared = new LinkedHashMap<>();
+
+  private final List<Named> columns = new ArrayList<>();
+  private final Map<Expr, Expr> values = new LinkedHashMap<>();
+
+  SeriesBinder(ParserRuleContext node, String name, List<Expr> written, Binding binding) {
+    this.name = name;
+    Symbols symbols = binding.symbols();
+    number = symbols.fresh(Type.BIGINT);
+    isConstant = written.stream().allMatch(Symbols::isConstant);
+    if (name.equals(NAME)) {
+      List<Expr> arguments = Errors.located(node, () -> typed(written, binding));
+      boolean ofTimes = arguments.getLast().type().equals(Type.INTERVAL);
+      length =
+          binding.made(
+              node,
+              () ->
+                  Functions.call(
+                      PlanFunctions.SERIES_LENGTH, ofTimes ? withZone(arguments) : arguments));
+      add(
+          new Named(
+              "", binding.made(node, () -> valueAt(arguments.getFirst(), arguments.getLast()))),
+          symbols);
+    } else {
+      RowFunction function = Errors.located(node, () -> RowFunction.of(name, written));
+      Expr array = symbols.fresh(function.array().type());
+      shared.put(array, binding.made(node, function::array));
+      length = Casts.implicit(apply("cardinality", array), Type.BIGINT);
+      function
+          .columns()
+          .apply(apply(ArrayFunctions.ELEMENT, array, ordinal()))
+          .forEach(column -> add(column, symbols));
+    }
+    if (node instanceof TableFunctionContext item && item.WITH() != null) {
+      if (!Names.of(item.IDENTIFIER().getSymbol()).equals("ordinality")) {
+        throw Errors.unexpected(item.IDENTIFIER().getSymbol());
+      }
+      add(new Named("ordinality", ordinal()), symbols);
+    }
+  }
+
+  static boolean isNamed(String name) {
+    return name.equals(NAME) || RowFunction.NAMES.contains(name);
+  }
+
+  private Expr ordinal() {
+    return apply("+", number, Literals.bigint(1));
+  }
+
+  private void add(Named column, Symbols symbols) {
+    Expr symbol = symbols.fresh(column.value().type());
+    columns.add(new Named(column.name(), symbol));
+    values.put(symbol, column.value());
   }
 
   /** For an item of FROM, whose arguments may read the columns in {@code scope}. */
   static SeriesBinder of(TableFunctionContext node, Scope scope, Binding binding) {
     if (node.sessionKey() != null || node.TABLE() != null) {
-      throw Errors.syntax(node, "generate_series takes no table");
+      throw Errors.syntax(node, "this function takes no table");
     }
     ExpressionBinder binder = new ExpressionBinder(binding, scope, "functions in FROM");
-    return new SeriesBinder(node, node.expression().stream().map(binder::bind).toList(), binding);
+    return new SeriesBinder(
+        node,
+        Names.of(node.name().getStop()),
+        node.expression().stream().map(binder::bind).toList(),
+        binding);
   }
 
   Range range(TableFunctionContext node) {
-    String label = node.alias() == null ? NAME : Names.of(node.alias().identifier());
-    List<Named> columns = new ArrayList<>(List.of(new Named(label, symbol)));
-    if (node.WITH() != null) {
-      if (!Names.of(node.IDENTIFIER().getSymbol()).equals("ordinality")) {
-        throw Errors.unexpected(node.IDENTIFIER().getSymbol());
-      }
-      columns.add(new Named("ordinality", apply("+", number, Literals.bigint(1))));
-    }
-    return Range.of(NAME, columns).as(node.alias());
+    String label = node.alias() == null ? name : Names.of(node.alias().identifier());
+    return new Range(
+            name,
+            columns.stream()
+                .map(column -> column.name().isEmpty() ? new Named(label, column.value()) : column)
+                .toList(),
+            columns.size() == 1 ? List.of(new Named("", symbol())) : List.of(),
+            List.of())
+        .as(node.alias());
   }
 
+  /** Its value in a select list. */
   Expr symbol() {
-    return symbol;
+    if (columns.size() > 1) {
+      throw SqlException.notSupported(name + " in a select list").withDetail("Write it in FROM.");
+    }
+    return columns.getFirst().value();
   }
 
   /** The place of a value in its series. */
@@ -80,12 +136,25 @@ final class SeriesBinder {
 
   /** Whether the series is the same for every row. */
   boolean isConstant() {
-    return Symbols.isConstant(length);
+    return isConstant;
   }
 
   /** Each row, once with each value of its series. */
   Flow repeat(Flow rows) {
-    return rows.repeat(length, number).extend(symbol, value);
+    return withShared(rows).repeat(length, number).extend(values);
+  }
+
+  /** The same, but a row whose series is empty comes once, with NULLs. */
+  Flow repeatOrPad(Flow rows) {
+    Map<Expr, Expr> padded = new LinkedHashMap<>(values);
+    padded.replaceAll((_, value) -> Ops.onlyIf(apply(Ops.LESS, number, length), value));
+    return withShared(rows)
+        .repeat(apply(Ops.GREATEST, length, Literals.bigint(1)), number)
+        .extend(padded);
+  }
+
+  private Flow withShared(Flow rows) {
+    return shared.isEmpty() ? rows : rows.extend(shared);
   }
 
   /** The start, the stop and the step. */

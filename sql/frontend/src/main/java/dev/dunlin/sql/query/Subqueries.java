@@ -28,7 +28,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 
 /**
@@ -120,9 +122,28 @@ final class Subqueries {
   }
 
   static Expr scalar(ExpressionBinder binder, ScalarQueryContext node) {
+    return scalar(binder, node, () -> QueryBinder.bind(node.query(), binder.scope, binder.binding));
+  }
+
+  /** The value of a function's query, which may have further rows. */
+  static Expr firstValue(ExpressionBinder binder, QueryContext query) {
+    return scalar(
+        binder,
+        query,
+        () -> {
+          Block all = QueryBinder.bind(query, binder.scope, binder.binding);
+          List<Expr> key = all.correlation().keys().stream().map(Equality::left).toList();
+          boolean hasOneRow =
+              !all.correlation().ofNoRows().isEmpty()
+                  || UniqueKeys.exists(all.flow().project(key), binder.binding.catalog());
+          return hasOneRow ? all : all.sliced(all.offset(), Math.min(all.limit(), 1));
+        });
+  }
+
+  private static Expr scalar(
+      ExpressionBinder binder, ParserRuleContext node, Supplier<Block> query) {
     Binding binding = binder.binding;
-    Block written =
-        binding.symbols().inSubquery(() -> QueryBinder.bind(node.query(), binder.scope, binding));
+    Block written = binding.symbols().inSubquery(query);
     Subqueries subquery =
         new Subqueries(
             binder,

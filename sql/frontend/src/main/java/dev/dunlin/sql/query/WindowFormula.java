@@ -36,6 +36,7 @@ final class WindowFormula {
   private final Binding binding;
   private final String name;
   private final Frame frame;
+  private boolean ignoresNulls;
   private final Function<Rel.RankKind, Expr> places;
   private final Function<WindowCall, Expr> results;
 
@@ -53,13 +54,25 @@ final class WindowFormula {
     this.results = results;
   }
 
+  /** For IGNORE NULLS. */
+  void ignoreNulls() {
+    ignoresNulls = true;
+  }
+
   /** For any of {@link #NAMES}. */
   Expr of(List<Expr> arguments) {
     if (arguments.isEmpty()) {
       return ofPlace();
     }
-    if (name.equals("nth_value")) {
-      throw SqlException.notSupported(name);
+    if (name.equals("nth_value") && arguments.size() == 2) {
+      Expr value = binding.typed(arguments.getFirst());
+      Optional<Long> place = constant(arguments, 1);
+      if (place.orElse(1L) <= 0) {
+        throw new SqlException("22016", "argument of nth_value must be greater than zero");
+      }
+      return place
+          .map(known -> nth(value, frame, known))
+          .orElse(new Expr.Literal(value.type(), null));
     }
     if ((name.equals("lag") || name.equals("lead")) && arguments.size() <= 3) {
       return shifted(arguments);
@@ -72,14 +85,29 @@ final class WindowFormula {
     };
   }
 
+  /** An aggregate over a frame that holds the current row, without that row. */
+  Expr overOthers(AggregateCall call) {
+    Expr before = over(call, new Frame(frame.start(), new Frame.Rows(-1)));
+    Expr after = over(call, new Frame(new Frame.Rows(1), frame.end()));
+    return switch (call.kind()) {
+      case MIN -> apply(Ops.LEAST, before, after);
+      case MAX -> apply(Ops.GREATEST, before, after);
+      default -> apply(Ops.COALESCE, apply("+", before, after), before, after);
+    };
+  }
+
   /** An aggregate over the frame. */
   Expr over(AggregateCall call) {
+    return over(call, frame);
+  }
+
+  private Expr over(AggregateCall call, Frame among) {
     Expr value =
         call.filter().equals(Ops.TRUE)
             ? call.argument()
             : apply(Ops.CASE, call.filter(), call.argument());
     WindowCall.Kind kind = WindowCall.Kind.valueOf(call.kind().name());
-    return results.apply(new WindowCall(kind, value, frame, call.type()));
+    return results.apply(new WindowCall(kind, value, among, call.type()));
   }
 
   private Expr ofPlace() {
@@ -105,6 +133,15 @@ final class WindowFormula {
     Optional<Long> offset = arguments.size() == 1 ? Optional.of(1L) : constant(arguments, 1);
     if (offset.isEmpty()) {
       return new Expr.Literal(type, null);
+    }
+    if (ignoresNulls && offset.get() != 0) {
+      long place = name.equals("lag") ? -offset.get() : offset.get();
+      Frame side =
+          place < 0
+              ? new Frame(Frame.UNBOUNDED, new Frame.Rows(-1))
+              : new Frame(new Frame.Rows(1), Frame.UNBOUNDED);
+      Expr found = nth(values.getFirst(), side, place);
+      return values.size() == 1 ? found : apply(Ops.COALESCE, found, values.getLast());
     }
     Frame.Edge there = new Frame.Rows(name.equals("lag") ? -offset.get() : offset.get());
     Frame row = new Frame(there, there);
@@ -151,7 +188,22 @@ final class WindowFormula {
 
   private Expr pick(WindowCall.Kind kind, Expr value, Frame among) {
     Expr typed = binding.typed(value);
+    if (ignoresNulls) {
+      return nth(typed, among, kind == WindowCall.Kind.FIRST ? 1 : -1);
+    }
     return results.apply(new WindowCall(kind, typed, among, typed.type()));
+  }
+
+  private Expr nth(Expr value, Frame among, long place) {
+    if (Math.abs(place) > WindowCall.Nth.PLACE_MAX) {
+      throw SqlException.notSupported(
+          name + " of a row that is over " + WindowCall.Nth.PLACE_MAX + " away");
+    }
+    return results.apply(
+        new WindowCall(
+            value,
+            among,
+            new WindowCall.Nth(ignoresNulls ? Ops.isNotNull(value) : Ops.TRUE, (int) place)));
   }
 
   private Expr rowCount(Frame among) {

@@ -13,6 +13,7 @@ import dev.dunlin.plan.WindowCall;
 import dev.dunlin.sql.grammar.SqlParser.CallContext;
 import dev.dunlin.sql.grammar.SqlParser.IdentifierContext;
 import dev.dunlin.sql.grammar.SqlParser.NamedWindowContext;
+import dev.dunlin.sql.grammar.SqlParser.NullTreatmentContext;
 import dev.dunlin.sql.grammar.SqlParser.WindowContext;
 import dev.dunlin.sql.relational.Flow;
 import dev.dunlin.sql.syntax.Errors;
@@ -21,10 +22,12 @@ import dev.dunlin.sql.syntax.Names;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The window functions of one SELECT. */
@@ -45,6 +48,12 @@ final class Windows {
     Placed breakingTiesBy(SortOrder ties) {
       Frame frame = call.frame();
       boolean picks = call.kind() == WindowCall.Kind.FIRST || call.kind() == WindowCall.Kind.LAST;
+      if (call.nth() != null) {
+        boolean hasPeers =
+            List.of(frame.start(), frame.end()).contains(Frame.PEERS)
+                || !frame.expressions().isEmpty();
+        return hasPeers ? this : new Placed(rows.then(ties), call);
+      }
       if (ties.isEmpty() || !frame.expressions().isEmpty() || !(picks || frame.countsRows())) {
         return this;
       }
@@ -61,7 +70,7 @@ final class Windows {
     }
   }
 
-  private record Window(Ordered rows, Optional<Frame> frame) {}
+  private record Window(Ordered rows, Optional<Frame> frame, boolean excludesOwnRow) {}
 
   private record Ranking(Rel.RankKind kind, Ordered rows) {}
 
@@ -72,6 +81,12 @@ final class Windows {
   private final Map<String, Window> named = new HashMap<>();
   private final Map<Ranking, Expr> rankings = new LinkedHashMap<>();
   private final Map<Ordered, Map<WindowCall, Expr>> calls = new LinkedHashMap<>();
+
+  /**
+   * The two parts of a RANGE frame that EXCLUDE has cut. Both must have their rows in one order.
+   */
+  private final Set<Placed> halves = new HashSet<>();
+
   private final List<Ordered> used = new ArrayList<>();
   private final List<Expr> symbols = new ArrayList<>();
 
@@ -115,11 +130,26 @@ final class Windows {
             name,
             window.frame().orElseGet(() -> Frames.ofDefault(rows.order())),
             kind -> rankings.computeIfAbsent(new Ranking(kind, rows), _ -> fresh(Type.BIGINT)),
-            call ->
-                calls
-                    .computeIfAbsent(rows, _ -> new LinkedHashMap<>())
-                    .computeIfAbsent(call, _ -> fresh(call.type())));
+            call -> {
+              if (window.excludesOwnRow() && !window.frame().orElseThrow().countsRows()) {
+                halves.add(new Placed(rows, call));
+              }
+              return calls
+                  .computeIfAbsent(rows, _ -> new LinkedHashMap<>())
+                  .computeIfAbsent(call, _ -> fresh(call.type()));
+            });
+    for (NullTreatmentContext treatment : node.nullTreatment()) {
+      if (!name.matches("lag|lead|.*_value")) {
+        throw Errors.syntax(treatment, name + " takes no IGNORE NULLS or RESPECT NULLS");
+      }
+      if (treatment.IGNORE() != null) {
+        formula.ignoreNulls();
+      }
+    }
     if (isWindowFunction(name)) {
+      if (window.excludesOwnRow() && name.endsWith("_value")) {
+        throw Errors.unsupported(node, "EXCLUDE with " + name);
+      }
       Errors.refuse(node.FILTER(), "FILTER with " + name);
       return binding.made(node, () -> formula.of(arguments));
     }
@@ -134,7 +164,13 @@ final class Windows {
       throw Errors.unsupported(node, name + " as a window function");
     }
     Expr filter = Ops.and(clause("FILTER").conjuncts(node.where()));
-    return new AggregateFormula(binding, name, false, filter, formula::over).of(node, arguments);
+    return new AggregateFormula(
+            binding,
+            name,
+            false,
+            filter,
+            window.excludesOwnRow() ? formula::overOthers : formula::over)
+        .of(node, arguments);
   }
 
   /**
@@ -154,7 +190,8 @@ final class Windows {
     Map<Expr, Expr> repeats = new LinkedHashMap<>();
     calls.forEach((rows, some) ->
         some.forEach((call, symbol) -> {
-          Placed placed = new Placed(rows, call).breakingTiesBy(inputOrder);
+          Placed written = new Placed(rows, call);
+          Placed placed = halves.contains(written) ? written : written.breakingTiesBy(inputOrder);
           Expr first =
               steps
                   .computeIfAbsent(placed.rows(), _ -> new LinkedHashMap<>())
@@ -234,7 +271,8 @@ final class Windows {
         new Ordered(partition, order),
         node.frame() == null
             ? Optional.empty()
-            : Optional.of(Frames.bind(node.frame(), order, binder)));
+            : Optional.of(Frames.bind(node.frame(), order, binder)),
+        node.frame() != null && node.frame().CURRENT() != null);
   }
 
   private Window lookUp(IdentifierContext name) {

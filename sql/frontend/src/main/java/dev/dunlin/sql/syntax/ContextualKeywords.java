@@ -3,8 +3,10 @@ package dev.dunlin.sql.syntax;
 import dev.dunlin.sql.grammar.SqlLexer;
 import dev.dunlin.sql.grammar.SqlParser;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.WritableToken;
 
@@ -24,6 +26,8 @@ final class ContextualKeywords {
 
   private static final int SEARCHED_TOKENS_MAX = 2000;
 
+  private static final Set<Integer> ENDS_OF_ORDERS = Set.of(SqlLexer.FIRST, SqlLexer.LAST);
+
   private ContextualKeywords() {}
 
   static void mark(List<Token> tokens) {
@@ -35,8 +39,39 @@ final class ContextualKeywords {
         hasAsOf = true;
       } else if (hasAsOf && next == SqlLexer.OPEN && isKeyword(tokens, at, "match_condition")) {
         ((WritableToken) tokens.get(at)).setType(SqlParser.MATCH_CONDITION);
+      } else if (next == SqlLexer.NULLS
+          && !ENDS_OF_ORDERS.contains(tokens.get(at + 2).getType())
+          && (is(tokens.get(at), "ignore") || is(tokens.get(at), "respect"))) {
+        ((WritableToken) tokens.get(at))
+            .setType(is(tokens.get(at), "ignore") ? SqlParser.IGNORE : SqlParser.RESPECT);
+      } else if (is(tokens.get(at), "qualify")
+          && startsCondition(tokens, at + 1)
+          && isKeyword(tokens, at, "qualify")) {
+        ((WritableToken) tokens.get(at)).setType(SqlParser.QUALIFY);
       }
     }
+  }
+
+  /** Whether a condition could start here, after a SELECT. */
+  private static boolean startsCondition(List<Token> tokens, int at) {
+    String word = Names.keyword(tokens.get(at));
+    return (word.matches("\\(|NOT|CASE")
+            || (word.matches("(?s)[\\w\"].*")
+                && !Names.RESERVED.contains(word.toLowerCase(Locale.ROOT))
+                && !word.matches("NULLS|ROWS|RANGE")))
+        && !(word.equals("NOT")
+            && Names.keyword(tokens.get(at + 1)).matches("IN|LIKE|ILIKE|BETWEEN"))
+        && nearby(tokens, at, -1).anyMatch(place -> tokens.get(place).getType() == SqlLexer.SELECT);
+  }
+
+  /** The places of a statement's tokens in one direction. */
+  private static IntStream nearby(List<Token> tokens, int from, int step) {
+    return IntStream.iterate(
+            from,
+            at ->
+                at >= 0 && at < tokens.size() - 1 && tokens.get(at).getType() != SqlLexer.SEMICOLON,
+            at -> at + step)
+        .limit(SEARCHED_TOKENS_MAX);
   }
 
   private static boolean isKeyword(List<Token> tokens, int at, String word) {
@@ -48,17 +83,8 @@ final class ContextualKeywords {
 
   /** Whether the word is an alias, as the rest of its statement shows in one direction. */
   private static boolean qualifiesName(List<Token> tokens, int from, String word, int step) {
-    for (int at = from;
-        at >= 0
-            && at < tokens.size() - 1
-            && Math.abs(at - from) < SEARCHED_TOKENS_MAX
-            && tokens.get(at).getType() != SqlLexer.SEMICOLON;
-        at += step) {
-      if (is(tokens.get(at), word) && tokens.get(at + 1).getText().equals(".")) {
-        return true;
-      }
-    }
-    return false;
+    return nearby(tokens, from, step)
+        .anyMatch(at -> is(tokens.get(at), word) && tokens.get(at + 1).getText().equals("."));
   }
 
   private static boolean is(Token token, String word) {

@@ -23,7 +23,7 @@ public final class TypeNames {
   private static final Set<String> UNSUPPORTED =
       Set.of(
           """
-          bigserial bit box cidr circle daterange inet int4range
+          bigserial bit box circle daterange int4range
           int8range jsonpath line lseg macaddr money name numrange oid path point polygon
           regclass regnamespace regproc regtype serial serial2 serial4 serial8 smallserial timetz
           tsquery tsrange tstzrange tsvector varbit xml\
@@ -33,10 +33,7 @@ public final class TypeNames {
   private TypeNames() {}
 
   public static Type of(TypeContext type) {
-    if (type.array != null) {
-      throw Errors.unsupported(type, "an array type");
-    }
-    return of(type.scalarType());
+    return type.array == null ? of(type.scalarType()) : Type.arrayOf(of(type.scalarType()));
   }
 
   public static Type of(ScalarTypeContext node) {
@@ -61,6 +58,8 @@ public final class TypeNames {
           case "json" -> Type.JSON;
           case "time" -> Type.TIME;
           case "bytea" -> Type.BYTEA;
+          case "inet" -> Type.INET;
+          case "cidr" -> Type.CIDR;
           case "bpchar" ->
               isOfOneCharacter(node) ? new Type(Type.Kind.CHAR, 1, Type.ANY) : Type.CHAR;
           default ->

@@ -20,7 +20,8 @@ final class UnsupportedPhrases {
   private static final List<Phrase> PHRASES =
       List.of(
           new Phrase("BETWEEN ASYMMETRIC \\S+", "BETWEEN ASYMMETRIC"),
-          new Phrase("\\[ \\[|\\[ :|: ]", "an array"),
+          new Phrase(
+              "\\[ \\[|\\[ :|: ]", "an array of several dimensions, or a slice with an open end,"),
           new Phrase("\\) \\. \\*|\\$\\d+ \\.", "a field of a row"),
           new Phrase("SUBSTRING \\( .*SIMILAR \\S+", "substring with a SIMILAR pattern"),
           new Phrase("' (\\w+ TO )?SECOND \\(", "a precision after an interval's units"),
@@ -36,6 +37,10 @@ final class UnsupportedPhrases {
           new Phrase("NATIONAL CHAR(ACTER)? \\S+", "type national character"),
           new Phrase("REVOKE GRANT( OPTION)?", "GRANT OPTION"),
           new Phrase("TRUNCATE .*(RESTART|CONTINUE)", "RESTART IDENTITY or CONTINUE IDENTITY"),
+          new Phrase(
+              "MATCH_RECOGNIZE \\(.*",
+              "MATCH_RECOGNIZE",
+              "Count the rows before in a frame: count(*) FILTER (WHERE ...) OVER (... ROWS BETWEEN 3 PRECEDING AND 1 PRECEDING)."),
           new Phrase("FOR READ", "FOR READ ONLY"),
           new Phrase(
               "SYSTEM_TIME",

@@ -64,6 +64,9 @@ public final class UnsupportedStatements {
           "CREATE UNIQUE INDEX",
           "ALTER INDEX",
           "DROP INDEX",
+          "CREATE FUNCTION",
+          "CREATE OR REPLACE FUNCTION",
+          "DROP FUNCTION",
           "DROP MATERIALIZED VIEW");
 
   private UnsupportedStatements() {}

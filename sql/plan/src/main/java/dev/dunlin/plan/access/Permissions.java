@@ -99,7 +99,7 @@ public final class Permissions {
             .find(nameOf(was))
             .filter(now ->
                 now.origin().equals(was.origin())
-                    || was.kind() == Relation.Kind.VIEW
+                    || was instanceof Relation.PlainView
                     || catalog.queryVersions(now).endOf(was.origin()).isPresent())
             .orElseThrow(Violations::dropped));
   }
@@ -249,12 +249,20 @@ public final class Permissions {
         throw deniedFor(relation)
             .withDetail("It rests on a relation that the owner of a view may no longer read.");
       }
-      if (!use.reader().has(Power.READ_ALL) && followed.add(nameOf(use.relation()))) {
+      if (!use.reader().has(Power.READ_ALL)
+          && followed.add(
+              nameOf(use.relation())
+                  + (use.relation().kind() == Relation.Kind.FUNCTION
+                      ? "\0" + use.reader().id()
+                      : ""))) {
+        // A function reads with the rights of its caller.
         User owner =
-            catalog
-                .access()
-                .user(catalog.access().rights(nameOf(use.relation())).owner())
-                .orElseThrow();
+            use.relation().kind() == Relation.Kind.FUNCTION
+                ? use.reader()
+                : catalog
+                    .access()
+                    .user(catalog.access().rights(nameOf(use.relation())).owner())
+                    .orElseThrow();
         for (Relation.PlainView.Input input :
             Readers.inputsOf(catalog.find(use.relation().id()).orElse(use.relation()))) {
           waiting.add(new Use(owner, catalog.find(input.name()).orElseThrow(Violations::dropped)));
@@ -277,6 +285,7 @@ public final class Permissions {
             && relation instanceof Relation.Table
             && holder.has(Power.WRITE_ALL);
     return holder.has(Power.SUPERUSER)
+        || (privilege == Privilege.SELECT && relation.kind() == Relation.Kind.FUNCTION)
         || (privilege == Privilege.SELECT ? holder.has(Power.READ_ALL) : writesAll)
         || rights.owner() == holder.id()
         || rights.of(holder.id()).contains(privilege)

@@ -1,0 +1,162 @@
+package dev.dunlin.node.postgres;
+
+import static dev.dunlin.node.postgres.SqlCluster.run;
+import static dev.dunlin.node.postgres.SqlCluster.stateOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.access.Permissions;
+import dev.dunlin.plan.access.User;
+import dev.dunlin.testkit.PostgresServer;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** CREATE FUNCTION, and arrays in tables and as parameters, compared with PostgreSQL. */
+class UserFunctionsTest {
+  @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
+
+  private static final Pattern ANY_ERROR = Pattern.compile(".....");
+
+  private Connection dunlin;
+  private Connection postgres;
+
+  @BeforeEach
+  void fill() throws SQLException {
+    dunlin = CLUSTER.connect(0);
+    postgres = PostgresServer.shared().connect();
+    both(
+        """
+        DROP TABLE IF EXISTS pay, rates CASCADE
+        CREATE TABLE pay (id INT PRIMARY KEY, amount NUMERIC(8, 2), day INT)
+        CREATE TABLE rates (since INT PRIMARY KEY, rate NUMERIC(4, 2))
+        INSERT INTO pay VALUES (1, 10, 1), (2, 20.5, 5), (3, NULL, 9)
+        INSERT INTO rates VALUES (2, 1.1), (6, 1.2)
+        """);
+  }
+
+  @AfterEach
+  void close() throws SQLException {
+    dunlin.close();
+    postgres.close();
+  }
+
+  @Test
+  void callsAndMistakesAreAsInPostgres() throws SQLException {
+    both(
+        """
+        CREATE FUNCTION fee(amount NUMERIC, int) RETURNS numeric LANGUAGE SQL IMMUTABLE RETURN coalesce(fee.amount, 1) * $2
+        CREATE FUNCTION pay(x double precision) RETURNS int AS $$ SELECT coalesce(fee(x::numeric, 2), 0); $$ LANGUAGE sql STRICT PARALLEL SAFE
+        CREATE FUNCTION noon() RETURNS timestamp with time zone RETURN TIMESTAMPTZ '2027-01-04 12:00Z'
+        SELECT id, fee(amount, id), public.pay(amount), noon() FROM pay
+        SELECT fee(sum(amount), 3), fee('1.5', NULL) FROM pay
+        UPDATE pay SET amount = fee(amount, 2) WHERE pay(amount) > 30
+        TABLE pay
+        SELECT fee(1)
+        SELECT fee(true, 1)
+        CREATE FUNCTION noon() RETURNS timestamptz RETURN now()
+        CREATE OR REPLACE FUNCTION noon() RETURNS int RETURN 1
+        CREATE FUNCTION bad(a int, a int) RETURNS int RETURN 1
+        CREATE FUNCTION bad(a int) RETURNS int RETURN b
+        CREATE FUNCTION bad(a int) RETURNS int RETURN $2
+        CREATE FUNCTION bad(a int) RETURNS date RETURN a
+        CREATE OR REPLACE FUNCTION fee(amount NUMERIC, int) RETURNS numeric RETURN amount + $2
+        SELECT pay(amount) FROM pay
+        CREATE FUNCTION lower(text) RETURNS text RETURN 'taken'
+        SELECT lower('A'::text)
+        DROP FUNCTION noon(int)
+        DROP FUNCTION IF EXISTS nothing
+        DROP FUNCTION pay, noon(), fee(numeric, int)
+        SELECT noon()
+        """);
+  }
+
+  @Test
+  void aViewDependsOnAFunctionThatLooksUpARate() throws SQLException {
+    both(
+        """
+        CREATE FUNCTION rate_on(d int) RETURNS numeric STABLE RETURN (SELECT rate FROM rates WHERE since <= d ORDER BY since DESC LIMIT 1)
+        CREATE FUNCTION next_rate(d int) RETURNS numeric LANGUAGE SQL AS 'SELECT rate FROM rates WHERE since > d ORDER BY since'
+        CREATE MATERIALIZED VIEW usd AS SELECT id, amount * rate_on(day) AS usd FROM pay
+        SELECT *, next_rate(id), rate_on(7) FROM usd
+        INSERT INTO rates VALUES (4, 2)
+        ALTER TABLE rates RENAME rate TO factor
+        SELECT *, rate_on(id) FROM usd
+        DROP FUNCTION rate_on
+        DROP TABLE rates
+        """);
+    assertThat(
+            stateOf(dunlin, "CREATE OR REPLACE FUNCTION rate_on(d int) RETURNS numeric RETURN 1"))
+        .isEqualTo("0A000");
+    both("DROP FUNCTION rate_on CASCADE\nTABLE usd");
+  }
+
+  @Test
+  void aFunctionReadsWithItsCallersRights() throws SQLException {
+    run(dunlin, "CREATE FUNCTION top_rate() RETURNS numeric RETURN (SELECT max(rate) FROM rates)");
+    run(dunlin, "CREATE FUNCTION twice() RETURNS numeric RETURN 2 * top_rate()");
+    run(dunlin, "CREATE USER caller");
+    Catalog catalog = CLUSTER.nodes().database(0).catalog();
+    Relation twice = catalog.find("twice()").orElseThrow();
+    User caller = catalog.access().user("caller").orElseThrow();
+    assertThat(new Permissions(caller, catalog).mayRead(twice)).isFalse();
+    run(dunlin, "GRANT SELECT ON rates TO caller");
+    assertThat(new Permissions(caller, CLUSTER.nodes().database(0).catalog()).mayRead(twice))
+        .isTrue();
+  }
+
+  @Test
+  void arraysAndAddressesAreStoredAndSent() throws SQLException {
+    both(
+        """
+        CREATE TABLE shops (id INT PRIMARY KEY, tags TEXT[] DEFAULT '{}', fees NUMERIC(4, 1)[], seen TIMESTAMPTZ[], ip INET)
+        SET TIME ZONE 'Asia/Tokyo'
+        INSERT INTO shops VALUES (1, '{gambling,"a b"}', ARRAY[1.25, NULL], '{2027-01-04 10:00}', '10.0.0.1')
+        INSERT INTO shops (id) VALUES (2)
+        INSERT INTO shops (id, fees) VALUES (3, '{x}')
+        INSERT INTO shops (id, ip) VALUES (3, '10.0.0.256')
+        CREATE MATERIALIZED VIEW tagged AS SELECT tag, array_agg(id ORDER BY id) AS ids FROM shops, unnest(tags) tag GROUP BY 1
+        UPDATE shops SET tags = tags || 'crypto'::text
+        TABLE tagged
+        SELECT *, seen::text, seen[1] FROM shops WHERE 'crypto' = ANY (tags)
+        """);
+    for (Connection link : List.of(dunlin, postgres)) {
+      try (PreparedStatement put =
+              link.prepareStatement("INSERT INTO shops (id, tags) VALUES (?, ?)");
+          PreparedStatement get =
+              link.prepareStatement(
+                  "SELECT array_agg(id ORDER BY id) FROM shops, unnest(?) n WHERE id = n AND tags && ?")) {
+        // After five runs the driver asks for binary.
+        for (int id = 10; id < 18; id++) {
+          put.setInt(1, id);
+          put.setObject(2, new String[] {"a,b", null});
+          put.execute();
+          get.setObject(1, new int[] {1, id});
+          get.setArray(2, link.createArrayOf("text", new String[] {"a,b", "a b"}));
+          try (ResultSet found = get.executeQuery()) {
+            assertThat(found.next()).isTrue();
+            assertThat(found.getArray(1).getArray()).isEqualTo(new Integer[] {1, id});
+          }
+        }
+      }
+    }
+    both("TABLE tagged");
+  }
+
+  /** Runs each line. PostgreSQL has a plain view for a materialized one. */
+  private void both(String lines) throws SQLException {
+    for (String sql : lines.lines().toList()) {
+      assertThat(Answer.of(dunlin, sql, ANY_ERROR))
+          .as(sql)
+          .isEqualTo(Answer.of(postgres, sql.replace("MATERIALIZED ", ""), ANY_ERROR));
+    }
+  }
+}
