@@ -21,6 +21,9 @@ import java.util.stream.IntStream;
 public final class Directory {
   private static final int SHORT_RUN_BYTES = 16 << 10;
 
+  /** The fields before this one are held as plain arrays. */
+  private static final int FIRST_PACKED = Field.FOOTER_LENGTH.ordinal();
+
   /** The numbers that it has of each run. Their order is part of the stored format. */
   @SuppressWarnings("ImmutableEnumChecker") // The functions have no state.
   private enum Field {
@@ -43,7 +46,7 @@ public final class Directory {
     }
   }
 
-  /** By field. */
+  /** By field, from {@link #FIRST_PACKED} on. */
   private final PackedLongs[] columns;
 
   private final long[] stores;
@@ -71,12 +74,12 @@ public final class Directory {
     this.layoutPlaces = layoutPlaces;
     stores = new long[size];
     columns[Field.STORE.ordinal()].copyTo(0, size, stores, 0);
-    this.columns = columns;
+    this.columns = Arrays.copyOfRange(columns, FIRST_PACKED, columns.length);
     this.layouts = layouts;
     offsets = new long[size() + 1];
     visitCosts = new long[size()];
     for (int place = 0; place < size(); place++) {
-      offsets[place + 1] = offsets[place] + get(Field.LENGTH, place);
+      offsets[place + 1] = offsets[place] + columns[Field.LENGTH.ordinal()].get(place);
     }
     retractionBytes = IntStream.range(0, size).mapToDouble(this::retractionBytes).sum();
     int most = 0;
@@ -133,6 +136,10 @@ public final class Directory {
 
   long offset(int place) {
     return offsets[place];
+  }
+
+  long length(int place) {
+    return offsets[place + 1] - offsets[place];
   }
 
   long discardedBefore(int place) {
@@ -205,7 +212,7 @@ public final class Directory {
 
   /** About how much of a run is rows that take back others. */
   double retractionBytes(int place) {
-    return (double) get(Field.LENGTH, place)
+    return (double) length(place)
         * (double) get(Field.NEGATIVE_ROWS, place)
         / (double) Math.max(1, get(Field.ROW_COUNT, place));
   }
@@ -231,7 +238,7 @@ public final class Directory {
     return new RunInfo(
         store(place),
         retag(layouts.get((int) layoutPlaces.get(place)), get(Field.TAG, place)),
-        get(Field.LENGTH, place),
+        length(place),
         (int) get(Field.FOOTER_LENGTH, place),
         get(Field.ROW_COUNT, place),
         get(Field.NEGATIVE_ROWS, place),
@@ -241,7 +248,7 @@ public final class Directory {
   }
 
   private long get(Field field, int place) {
-    return columns[field.ordinal()].get(place);
+    return columns[field.ordinal() - FIRST_PACKED].get(place);
   }
 
   /** Neighbours are often alike, so their differences take a byte or two. */

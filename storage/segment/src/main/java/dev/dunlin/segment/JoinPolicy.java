@@ -25,6 +25,9 @@ record JoinPolicy(SegmentSettings settings, boolean meetsOldest) {
   /** The outcome will be read for about this many times as long as the inputs have been. */
   private static final int LIFE_FACTOR = 16;
 
+  private static final int FULL_MEMTABLE_BLOCKS =
+      SegmentSettings.DEFAULT.memtableRows() / SegmentSettings.DEFAULT.blockRows();
+
   private static final int SAMPLE_ROWS = 64;
 
   /** A join pays if one row in this many folds away. */
@@ -43,8 +46,7 @@ record JoinPolicy(SegmentSettings settings, boolean meetsOldest) {
       visitCost += run.visitCost();
       areLong &= isLong(run);
     }
-    boolean areTiny =
-        !areLong && copied.rowCount() * TINY_RUN_PART < (long) runs.size() * settings.blockRows();
+    boolean areTiny = !areLong && copied.rowCount() < runs.size() * copiedRunRowsMin();
     boolean joins =
         runs.isEmpty()
             || runs.size() > COPIED_RUNS_MAX
@@ -52,6 +54,13 @@ record JoinPolicy(SegmentSettings settings, boolean meetsOldest) {
             || visitCost * LIFE_FACTOR >= copied.rowCount()
             || foldsMuch(all, areLong);
     return joins ? List.of() : runs;
+  }
+
+  /** Each run takes 60 bytes of the heap, so a heap too small for full memtables has fewer. */
+  private long copiedRunRowsMin() {
+    long blockRows = settings.blockRows();
+    long factor = Math.ceilDiv(FULL_MEMTABLE_BLOCKS * blockRows, settings.memtableRows());
+    return blockRows / TINY_RUN_PART * factor;
   }
 
   private boolean isLong(Run run) {
