@@ -12,6 +12,6 @@
 
 ## Left to do
 
-- A stalled table's sink takes a whole snapshot every 5 s until the bad row is right.
+- A stalled table's sink takes a whole snapshot at each try until the bad row is right. It pauses for nine times as long as it waited for the last, which has no test.
 - A receiver's limit on a body's size stalls the sink at a larger version.
 - Requests are not signed, and `https` has no test.

@@ -10,30 +10,30 @@ x-node: &node
     nofile: 65536
 
 services:
-  node1:
+  dunlin-0:
     <<: *node
     command: >-
       node --dir=/var/lib/dunlin/data --credentials=/etc/dunlin/credentials --listen=0.0.0.0:6432
-      --advertise=node1:6432 --join=node1:6432,node2:6432,node3:6432
+      --advertise=dunlin-0:6432 --join=dunlin-0:6432,dunlin-1:6432,dunlin-2:6432
     ports: ["127.0.0.1:6432:6432"]
-    volumes: ["node1:/var/lib/dunlin", "credentials:/etc/dunlin"]
-  node2:
+    volumes: ["dunlin-0:/var/lib/dunlin", "credentials:/etc/dunlin"]
+  dunlin-1:
     <<: *node
     command: >-
       node --dir=/var/lib/dunlin/data --credentials=/etc/dunlin/credentials --listen=0.0.0.0:6432
-      --advertise=node2:6432 --join=node1:6432,node2:6432,node3:6432
+      --advertise=dunlin-1:6432 --join=dunlin-0:6432,dunlin-1:6432,dunlin-2:6432
     ports: ["127.0.0.1:6433:6432"]
-    volumes: ["node2:/var/lib/dunlin", "credentials:/etc/dunlin"]
-  node3:
+    volumes: ["dunlin-1:/var/lib/dunlin", "credentials:/etc/dunlin"]
+  dunlin-2:
     <<: *node
     command: >-
       node --dir=/var/lib/dunlin/data --credentials=/etc/dunlin/credentials --listen=0.0.0.0:6432
-      --advertise=node3:6432 --join=node1:6432,node2:6432,node3:6432
+      --advertise=dunlin-2:6432 --join=dunlin-0:6432,dunlin-1:6432,dunlin-2:6432
     ports: ["127.0.0.1:6434:6432"]
-    volumes: ["node3:/var/lib/dunlin", "credentials:/etc/dunlin"]
+    volumes: ["dunlin-2:/var/lib/dunlin", "credentials:/etc/dunlin"]
 
 volumes:
   credentials:
-  node1:
-  node2:
-  node3:
+  dunlin-0:
+  dunlin-1:
+  dunlin-2:

@@ -6,6 +6,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Alteration;
 import dev.dunlin.plan.ColumnChange;
+import dev.dunlin.plan.Index;
 import dev.dunlin.plan.Migration;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.Permissions;
@@ -68,6 +69,13 @@ final class MigrationBinder {
       if (node.alteration(0) instanceof RenameContext rename && rename.column == null) {
         newName = Optional.of(binding.searchPath().beside(name, Names.of(rename.newName)));
       } else if (node.alteration(0) instanceof SetSchemaContext move) {
+        if (binding.catalog().relations().stream()
+            .anyMatch(index ->
+                index.kind() == Relation.Kind.INDEX
+                    && (index.name().equals(name) || Index.indexedName(index).equals(name)))) {
+          throw Errors.unsupported(move, "moving an index to another schema")
+              .withDetail("Drop the relation's indexes first, and create them again afterwards.");
+        }
         newName =
             Optional.of(
                 binding

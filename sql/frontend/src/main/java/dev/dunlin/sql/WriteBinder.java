@@ -57,7 +57,12 @@ final class WriteBinder {
     version = symbols.fresh(Type.BIGINT);
     String alias =
         node.identifier() == null ? Names.of(node.name().getStop()) : Names.of(node.identifier());
-    stored = Range.of(table, alias, version, symbols);
+    stored =
+        Range.of(table, alias, version, symbols)
+            .in(
+                node.identifier() == null
+                    ? binding.catalog().access().schemas().schemaOf(table.name())
+                    : "");
   }
 
   Statement bind() {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Finds the views that depend on a relation. */
 public final class Readers {
@@ -60,12 +61,13 @@ public final class Readers {
   /** The input that a name in a view's text stands for, given that name's one or two parts. */
   public static Optional<Relation.PlainView.Input> inputNamed(
       List<String> parts, List<Relation.PlainView.Input> inputs) {
-    List<String> forms =
-        parts.size() == 1
-            ? List.of(Relation.PlainView.Input.SEARCHED + parts.getFirst(), parts.getFirst())
-            : List.of(Schemas.fullName(parts.getFirst(), parts.getLast()));
-    return forms.stream()
-        .flatMap(form -> inputs.stream().filter(input -> input.writtenName().equals(form)))
+    String name =
+        parts.size() == 1 ? parts.getFirst() : Schemas.fullName(parts.getFirst(), parts.getLast());
+    return Stream.concat(
+            inputs.stream()
+                .filter(input ->
+                    parts.size() == 1 && input.isSearched() && input.written().equals(name)),
+            inputs.stream().filter(input -> input.writtenName().equals(name)))
         .findFirst();
   }
 }

@@ -300,29 +300,30 @@ public sealed interface Relation {
         this(name, id, columns, name, columns, boundAt);
       }
 
-      /**
-       * Starts a written name that had no schema, and that the search path found outside public.
-       */
-      static final String SEARCHED = "\0";
+      /** Comes before the full name of one that the search path found outside public. */
+      private static final String SEARCHED = "\0";
 
       /** {@code parts} are those of the name in the view's text. */
       public Input writtenAs(List<String> parts) {
         return parts.size() > 1 || parts.getFirst().equals(name)
             ? this
-            : new Input(name, id, columns, SEARCHED + parts.getFirst(), writtenColumns, boundAt);
+            : new Input(name, id, columns, SEARCHED + name, writtenColumns, boundAt);
+      }
+
+      /** The relation's full name when the text was written. */
+      public String nameThen() {
+        return writtenName.replace(SEARCHED, "");
       }
 
       /**
        * The name in the view's text, which has a schema only if that was written and is not public.
        */
       public String written() {
-        return writtenName.replace(SEARCHED, "");
+        return writtenName.substring(isSearched() ? writtenName.indexOf('.') + 1 : 0);
       }
 
-      public boolean isRenamed() {
-        return writtenName.startsWith(SEARCHED)
-            ? !name.endsWith("." + written())
-            : !name.equals(writtenName);
+      boolean isSearched() {
+        return writtenName.startsWith(SEARCHED);
       }
 
       public Input withId(RelationId number) {

@@ -240,8 +240,14 @@ class AvroTest {
   void aSinkWritesAvroThatASourceReadsBack(Rig rig) throws Exception {
     String columns =
         "(id INT PRIMARY KEY, b BOOLEAN, s SMALLINT, l BIGINT, n NUMERIC(12, 2), w NUMERIC(30, 4), any_scale NUMERIC, r REAL, d FLOAT8,"
-            + " t VARCHAR(9), u UUID, day DATE, at TIMESTAMP, tz TIMESTAMPTZ, i INTERVAL, j JSONB)";
-    Feed copy = Feed.create(rig, "avro_copy", 3, columns, ", format = 'avro'" + topics.options());
+            + " t VARCHAR(9), u UUID, day DATE, at TIMESTAMP, tz TIMESTAMPTZ, i INTERVAL, j JSONB, c CHAR(3) DEFAULT 'a', clock TIME DEFAULT '01:02:03.5', doc JSON DEFAULT '[1]', raw BYTEA DEFAULT '\\x00ff')";
+    Feed copy =
+        Feed.create(
+            rig,
+            "avro_copy",
+            3,
+            columns.replaceAll(" DEFAULT '.*?'", ""),
+            ", format = 'avro'" + topics.options());
     rig.sql("CREATE TABLE avro_origin " + columns);
     rig.sql(
         """

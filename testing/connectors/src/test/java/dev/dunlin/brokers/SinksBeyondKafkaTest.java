@@ -126,6 +126,22 @@ class SinksBeyondKafkaTest {
   }
 
   @Test
+  void ofEqualRowsTheOneThatWasDeletedGoes() throws Exception {
+    pair.here(
+        "CREATE TABLE @ (id INT PRIMARY KEY, n NUMERIC, i INTERVAL, j JSON); CREATE MATERIALIZED VIEW @_v AS SELECT n, i, j FROM @");
+    pair.here("INSERT INTO @ VALUES (1, 1.0, '1 mon', '[1]')");
+    sinkToTable("@_v", ", key = 'n'");
+    String all = "SELECT n::text, i::text, j::text FROM @_v";
+    awaitSameThere(all);
+    pair.here(
+        "INSERT INTO @ VALUES (2, 1.00, '1 mon', '[1]'), (3, 1.0, '30 days', '[1]'), (4, 1.0, '1 mon', '[ 1 ]')");
+    awaitSameThere("SELECT count(*) FROM @_v");
+    pair.here("DELETE FROM @ WHERE id > 1");
+    awaitSameThere(all);
+    assertThat(pair.here("SELECT count(last_error) FROM dunlin.sinks")).containsExactly("0");
+  }
+
+  @Test
   void aWebhookWithNoSnapshotGetsEachLaterChangeThroughRefusals() throws Exception {
     pair.here(ALERTS);
     try (Receiver receiver = new Receiver()) {

@@ -94,6 +94,19 @@ class SubscriptionTest {
     pair.awaitSame("SELECT * FROM @_other ORDER BY 1");
   }
 
+  @Test
+  void aMissingTableIsMadeInItsSchemaAndKeepsItsPadding() throws Exception {
+    pair.there(
+        "CREATE SCHEMA @_pay; CREATE TABLE @ (id serial PRIMARY KEY); CREATE TABLE @_pay.@ (code char(3) PRIMARY KEY, at time(2), doc json, raw bytea); GRANT USAGE ON SCHEMA @_pay TO PUBLIC");
+    String insert =
+        "INSERT INTO @ DEFAULT VALUES; INSERT INTO @_pay.@ VALUES ('%s', '24:00', '{\"a\":  1}', '\\x00ff')";
+    pair.there(insert.formatted("a"));
+    pair.subscribe("@, @_pay.@");
+    pair.awaitSame("TABLE @");
+    pair.there(insert.formatted("bc"));
+    pair.awaitSame("SELECT * FROM @_pay.@, public.@ ORDER BY code, id");
+  }
+
   @ParameterizedTest
   @CsvSource({"DEFAULT", "FULL"})
   void largeValuesThatAnUpdateLeavesOutAreKept(String identity) throws Exception {

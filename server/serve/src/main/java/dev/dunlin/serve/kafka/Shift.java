@@ -21,6 +21,7 @@ import dev.dunlin.serve.subscription.ReaderHost;
 import dev.dunlin.serve.subscription.SubscriptionDatabase;
 import dev.dunlin.serve.subscription.SubscriptionReader;
 import java.lang.System.Logger.Level;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -66,6 +67,7 @@ final class Shift implements ReaderHost, SinkHost {
   private Future<?> reporting = CompletableFuture.completedFuture(true);
   private long reportedAtMillis;
   private long pauseMillis;
+  private long nextPauseMillisMin;
   private String trouble = "";
 
   /** Where a source's partitions end, if this try has found out. */
@@ -139,6 +141,11 @@ final class Shift implements ReaderHost, SinkHost {
   public void reportDelivered(long version) {
     reached(0, Position.of(version), versionsSince(version));
     report();
+  }
+
+  @Override
+  public void delayNextTry(Duration pause) {
+    nextPauseMillisMin = pause.toMillis();
   }
 
   static long nowMillis() {
@@ -386,7 +393,10 @@ final class Shift implements ReaderHost, SinkHost {
       LOG.log(Level.WARNING, "%s has stalled, and will try again: %s".formatted(connector, cause));
     }
     trouble = cause;
-    pauseMillis = Math.clamp(2 * pauseMillis, PAUSE_MILLIS_MIN, PAUSE_MILLIS_MAX);
+    pauseMillis =
+        Math.max(
+            nextPauseMillisMin, Math.clamp(2 * pauseMillis, PAUSE_MILLIS_MIN, PAUSE_MILLIS_MAX));
+    nextPauseMillisMin = 0;
     progress.replaceAll((_, row) -> row.stalledBy(cause, lagAfterFailure(row)));
     reporting = send();
   }

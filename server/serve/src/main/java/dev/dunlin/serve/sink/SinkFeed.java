@@ -6,6 +6,7 @@ import dev.dunlin.engine.api.LiveColumns;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.Relation;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +25,11 @@ final class SinkFeed implements AutoCloseable {
   /** No delivery waits longer for a version, which may have to wait for a large write. */
   private static final long GAP_MILLIS = 200;
 
+  /** Snapshots that nobody takes may keep the cluster busy for a tenth of the time. */
+  private static final int PAUSE_PER_SNAPSHOT = 9;
+
+  private static final Duration PAUSE_MAX = Duration.ofMinutes(5);
+
   /** Without its dropped columns. */
   final Relation relation;
 
@@ -35,6 +41,7 @@ final class SinkFeed implements AutoCloseable {
   private long version;
   private boolean isComplete = true;
   private long lastVersionToTake;
+  private long snapshotWaitNanos;
   private long deliveredAtNanos = System.nanoTime() - IDLE_NANOS;
 
   private SinkFeed(SinkHost host, Relation stored, OptionalLong after) {
@@ -42,8 +49,8 @@ final class SinkFeed implements AutoCloseable {
     this.stored = stored;
     relation = DroppedColumns.hiddenIn(stored);
     isAtSnapshot = after.isEmpty();
-    // A snapshot must be later than any version that the destination may have.
-    long versionMin = isAtSnapshot ? host.database().status().version() + 1 : 0;
+    // A snapshot must be no older than any version that the destination may have.
+    long versionMin = isAtSnapshot ? host.database().status().version() : 0;
     subscription =
         LiveColumns.of(stored, host.database().subscribe(stored, after, isAtSnapshot, versionMin));
     next = subscription.next();
@@ -116,7 +123,9 @@ final class SinkFeed implements AutoCloseable {
 
   private Changes take() {
     host.checkRunning();
+    long startNanos = System.nanoTime();
     Changes changes = host.await(next);
+    snapshotWaitNanos += isAtSnapshot ? System.nanoTime() - startNanos : 0;
     next = subscription.next();
     version = changes.version();
     isComplete = changes.complete();
@@ -126,5 +135,9 @@ final class SinkFeed implements AutoCloseable {
   @Override
   public void close() {
     subscription.close();
+    if (isAtSnapshot) {
+      host.delayNextTry(
+          Duration.ofNanos(Math.min(PAUSE_MAX.toNanos(), PAUSE_PER_SNAPSHOT * snapshotWaitNanos)));
+    }
   }
 }

@@ -2,6 +2,7 @@ package dev.dunlin.serve.sink;
 
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.connect.Connector;
+import java.time.Duration;
 import java.util.concurrent.Future;
 
 /** What the node that runs a sink does for its writer. */
@@ -19,6 +20,9 @@ public interface SinkHost {
    * The last version that any writer has reported, or 0. Later ones may have been delivered too.
    */
   long reportedVersion();
+
+  /** If this try fails, the next waits at least so long. */
+  void delayNextTry(Duration pause);
 
   /** Says that the sink works, and that its destination has everything up to a version. */
   void reportDelivered(long version);

@@ -7,9 +7,11 @@ import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.Hashing;
+import dev.dunlin.core.Type;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.api.Spool;
 import dev.dunlin.expr.TextFormat;
+import dev.dunlin.expr.value.Conversions;
 import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
@@ -207,9 +209,16 @@ final class TargetTable {
     if (rows.column(column).cell(row) == null) {
       return columns.get(column) + " IS NULL";
     }
-    return columns.get(column)
-        + (fields.get(column).type().isJson() ? "::jsonb = " : " = ")
-        + literal(rows, row, column);
+    Type type = fields.get(column).type();
+    String name = columns.get(column);
+    String value = literal(rows, row, column);
+    // 1.0 equals 1.00, and json has no equality. The CASE gives the value its column's type there.
+    String sameText =
+        "%s::text = (CASE WHEN false THEN %1$s ELSE %s END)::text".formatted(name, value);
+    if (key.isPresent() || (Conversions.isCanonical(type) && !type.isJson())) {
+      return type.equals(Type.JSON) ? sameText : name + " = " + value;
+    }
+    return type.isJson() ? sameText : name + " = " + value + " AND " + sameText;
   }
 
   private String literal(Batch rows, int row, int column) {

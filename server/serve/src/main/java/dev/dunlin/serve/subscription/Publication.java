@@ -1,5 +1,6 @@
 package dev.dunlin.serve.subscription;
 
+import dev.dunlin.plan.access.Schemas;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.upstream.UpstreamTable;
@@ -97,7 +98,7 @@ record Publication(
     List<EnumLabels.Label> labels = new ArrayList<>();
     Map<String, PublishedTable> tables = new LinkedHashMap<>();
     for (List<String> row : Publisher.query(connection, TABLES, name)) {
-      if (!wanted.test(row.get(1))) {
+      if (!wanted.test(Schemas.fullName(row.get(0), row.get(1)))) {
         continue;
       }
       if (row.get(2).equals("t")) {
@@ -134,7 +135,7 @@ record Publication(
       if (tables.put(table.name(), table) != null) {
         throw Stalls.of(
             "the publication has two tables named \"%s\"".formatted(table.name()),
-            "All tables here are in one schema. Publish only one of them.");
+            "Publish only one of them.");
       }
     }
     long next = Long.parseLong(Publisher.query(connection, NEXT_TRANSACTION).getFirst().getFirst());

@@ -3,7 +3,9 @@ package dev.dunlin.serve.subscription;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
+import dev.dunlin.expr.value.Types;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.access.Schemas;
 import dev.dunlin.serve.upstream.Finding;
 import dev.dunlin.serve.upstream.TableChecks;
 import dev.dunlin.serve.upstream.UpstreamTable;
@@ -13,7 +15,12 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** A table of the publication, which fills the one of the same name here. */
-record PublishedTable(String schema, String name, String publication, UpstreamTable upstream) {
+record PublishedTable(String schema, String bareName, String publication, UpstreamTable upstream) {
+  /** As the catalog here has it. */
+  String name() {
+    return Schemas.fullName(schema, bareName);
+  }
+
   /** Those that PostgreSQL sends. */
   List<UpstreamTable.Column> columns() {
     return upstream.columns().stream()
@@ -28,7 +35,7 @@ record PublishedTable(String schema, String name, String publication, UpstreamTa
   }
 
   String qualifiedName() {
-    return quoted(schema) + "." + quoted(name);
+    return quoted(schema) + "." + quoted(bareName);
   }
 
   /** It has no constraint but the key, so that the database may drop its own. */
@@ -48,11 +55,16 @@ record PublishedTable(String schema, String name, String publication, UpstreamTa
                               .formatted(column.type(), column.name(), upstream.name()))
                       .withDetail(
                           "Create the table here first, with TEXT for that column, or leave the column out of the publication."));
-      parts.add(quoted(column.name()) + " " + type.sqlName());
+      parts.add(
+          quoted(column.name())
+              + " "
+              + (type.kind() == Type.Kind.CHAR
+                  ? Types.fullName(type).replace("character", "bpchar")
+                  : type.sqlName()));
     }
     return "CREATE TABLE %s (%s, PRIMARY KEY (%s))"
         .formatted(
-            quoted(name),
+            quoted(bareName),
             String.join(", ", parts),
             upstream.key().stream().map(PublishedTable::quoted).collect(Collectors.joining(", ")));
   }
@@ -61,11 +73,11 @@ record PublishedTable(String schema, String name, String publication, UpstreamTa
   void checkFits(Relation.Table local) {
     if (local.key().isEmpty()) {
       throw Stalls.of(
-          "\"%s\" has no primary key".formatted(name), "Give it that of the database's table.");
+          "\"%s\" has no primary key".formatted(name()), "Give it that of the database's table.");
     }
     if (local.options().revision().isPresent() || local.options().retention().isPresent()) {
       throw Stalls.of(
-          "\"%s\" has a revision column or a retention".formatted(name),
+          "\"%s\" has a revision column or a retention".formatted(name()),
           "A subscription's table has the rows that the database has. Use one with neither.");
     }
     List<Finding> findings = TableChecks.of(upstream, local, Optional.of(publication));

@@ -9,6 +9,8 @@ import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
+import dev.dunlin.plan.access.AccessChange;
+import dev.dunlin.plan.access.User;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorChange;
 import dev.dunlin.plan.connect.ConnectorTables;
@@ -139,6 +141,12 @@ public final class SubscriptionStatements {
       new Publisher(started).createSlot(connection);
     }
     try {
+      for (String schema : published.stream().map(PublishedTable::schema).distinct().toList()) {
+        if (!catalog.access().schemas().has(schema)) {
+          AccessChange create = new AccessChange.CreateSchema(schema, User.ADMIN.name(), true);
+          var _ = waiting.outcome(database.define(new Definition.ChangeAccess(create), author));
+        }
+      }
       for (Relation.Table table : missing) {
         var _ = waiting.outcome(database.define(new Definition.Create(table, false), author));
       }
@@ -187,7 +195,8 @@ public final class SubscriptionStatements {
     try {
       Statement.Define define =
           (Statement.Define) Binder.bind(Sql.parse(sql).getFirst(), BindContext.of(catalog));
-      return (Relation.Table) ((Definition.Create) define.definition()).relation();
+      return ((Relation.Table) ((Definition.Create) define.definition()).relation())
+          .named(table.name());
     } catch (SqlException error) {
       // Its position is in a text that the client has not sent.
       throw new SqlException(error.state(), error.getMessage())

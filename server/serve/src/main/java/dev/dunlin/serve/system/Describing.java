@@ -133,9 +133,7 @@ final class Describing {
   static String noted(String sql, Relation view) {
     StringBuilder notes = new StringBuilder();
     for (Relation.PlainView.Input input : Readers.inputsOf(view)) {
-      if (input.isRenamed()) {
-        note("", input.written(), input.name(), notes);
-      }
+      note("", input.nameThen(), input.name(), notes);
       for (int c = 0; c < input.columns().size(); c++) {
         note(input.written() + ".", input.writtenColumns().get(c), input.columns().get(c), notes);
       }

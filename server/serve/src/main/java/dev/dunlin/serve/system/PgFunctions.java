@@ -36,7 +36,13 @@ record PgFunctions(PostgresCatalog of) {
               oid ->
                   Describing.id(CatalogCells.number(oid))
                       .flatMap(of.withIndexes()::find)
-                      .map(relation -> of.names().isVisible(relation.name()))
+                      .map(Relation::name)
+                      .or(() ->
+                          SequenceListing.allOf(of.catalog()).stream()
+                              .filter(sequence -> sequence.oid() == CatalogCells.number(oid))
+                              .map(SequenceListing::fullName)
+                              .findAny())
+                      .map(of.names()::isVisible)
                       .orElse(true)));
     }
     // All else is in pg_catalog, and a user is told only of the relations that it has a right to.

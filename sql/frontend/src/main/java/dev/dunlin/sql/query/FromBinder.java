@@ -134,7 +134,10 @@ final class FromBinder {
       return leaf(
           rows,
           Named.values(range.columns()),
-          views.visible(relation.get(), parts, range).as(alias));
+          views
+              .visible(relation.get(), parts, range)
+              .in(views.writtenSchema(relation.get(), parts))
+              .as(alias));
     }
     BindContext.VirtualRelation virtual =
         binding.findVirtual(name).orElseThrow(() -> Binding.undefined(name));
@@ -461,8 +464,7 @@ final class FromBinder {
 
   private static List<Range> beside(List<Range> left, List<Range> right, ParserRuleContext node) {
     for (Range range : right) {
-      if (!range.alias().isEmpty()
-          && left.stream().anyMatch(other -> other.alias().equals(range.alias()))) {
+      if (!range.alias().isEmpty() && left.stream().anyMatch(range::clashesWith)) {
         throw Errors.at(
             node,
             Errors.DUPLICATE_ALIAS,

@@ -14,6 +14,7 @@ import dev.dunlin.plan.RowMask;
 import dev.dunlin.plan.SqlFunction;
 import dev.dunlin.plan.UnmaskedRead;
 import dev.dunlin.plan.access.Permissions;
+import dev.dunlin.plan.access.Schemas;
 import dev.dunlin.sql.grammar.SqlParser.NameContext;
 import dev.dunlin.sql.grammar.SqlParser.QueryContext;
 import dev.dunlin.sql.relational.FailingConditions;
@@ -123,6 +124,18 @@ public final class PlainViews {
   Optional<String> presentName(List<String> written) {
     return Readers.inputNamed(written, Objects.requireNonNull(inside))
         .map(Relation.PlainView.Input::name);
+  }
+
+  /** The schema that the text's author would put before a relation's name. */
+  String writtenSchema(Relation relation, List<String> written) {
+    if (written.size() > 1) {
+      return written.getFirst();
+    }
+    String full =
+        inside == null
+            ? relation.name()
+            : Readers.inputNamed(written, inside).orElseThrow().nameThen();
+    return full.equals(written.getFirst()) ? Schemas.PUBLIC : full.substring(0, full.indexOf('.'));
   }
 
   /** The part of a relation's range that the text being bound can see, by that text's names. */

@@ -16,12 +16,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * One item of a FROM clause, as names see it.
  *
+ * @param schema that of a table or view with no alias, or else empty
  * @param hidden the columns that {@code *} leaves out
  * @param primaryKey a table's key columns, or none
  */
-public record Range(String alias, List<Named> columns, List<Named> hidden, List<Expr> primaryKey) {
+public record Range(
+    String alias, List<Named> columns, List<Named> hidden, List<Expr> primaryKey, String schema) {
   public static final String VERSION = "_version";
   public static final String QUERY_VERSION = "_query_version";
+
+  public Range(String alias, List<Named> columns, List<Named> hidden, List<Expr> primaryKey) {
+    this(alias, columns, hidden, primaryKey, "");
+  }
 
   /** A table or view whose columns are new symbols. */
   public static Range of(Relation relation, String alias, Expr version, Symbols symbols) {
@@ -51,7 +57,17 @@ public record Range(String alias, List<Named> columns, List<Named> hidden, List<
   }
 
   public Range withoutHidden() {
-    return new Range(alias, columns, List.of(), primaryKey);
+    return new Range(alias, columns, List.of(), primaryKey, schema);
+  }
+
+  public Range in(String ownSchema) {
+    return new Range(alias, columns, hidden, primaryKey, ownSchema);
+  }
+
+  /** Whether no name could tell the two apart. */
+  boolean clashesWith(Range other) {
+    return alias.equals(other.alias)
+        && (schema.isEmpty() || other.schema.isEmpty() || schema.equals(other.schema));
   }
 
   /** This item under an alias, which may rename its first columns. */

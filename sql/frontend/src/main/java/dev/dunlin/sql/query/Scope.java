@@ -55,12 +55,23 @@ public record Scope(
   /** The item that qualifies a column or a star. */
   Range range(List<String> qualifier, NameContext node) {
     String alias = qualifier.getLast();
+    String schema = qualifier.size() > 1 ? qualifier.get(qualifier.size() - 2) : "";
+    Range inNoSchema = null;
     for (Scope scope = this; scope != null && qualifier.size() <= 3; scope = scope.outer) {
-      for (Range range : scope.ranges) {
-        if (range.alias().equals(alias)) {
+      List<Range> named =
+          scope.ranges.stream().filter(range -> range.alias().equals(alias)).toList();
+      if (schema.isEmpty() && named.size() > 1) {
+        throw Errors.at(node, "42P09", "table reference " + Errors.quote(alias) + " is ambiguous");
+      }
+      for (Range range : named) {
+        if (schema.isEmpty() || range.schema().equals(schema)) {
           return range;
         }
+        inNoSchema = inNoSchema == null && range.schema().isEmpty() ? range : inNoSchema;
       }
+    }
+    if (inNoSchema != null) {
+      return inNoSchema;
     }
     throw Errors.at(
         node,

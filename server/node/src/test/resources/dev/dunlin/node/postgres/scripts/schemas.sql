@@ -17,6 +17,11 @@ CREATE VIEW plain AS SELECT sum(t.n) AS own, sum(p.n) AS other FROM t, public.t 
 CREATE MATERIALIZED VIEW base AS SELECT id, n FROM t
 CREATE MATERIALIZED VIEW "Ops team".top AS SELECT max(n) FROM base
 CREATE INDEX ON t (n)
+CREATE VIEW pairs AS SELECT public.t.n, (SELECT count(*) FROM t WHERE risk.t.n > public.t.n) FROM public.t
+SELECT risk.t.n, public.t.n FROM t, public.t ORDER BY 1
+SELECT t.n FROM t, public.t
+UPDATE public.t SET n = public.t.n + risk.t.n FROM risk.t WHERE risk.t.id = public.t.id + 1 RETURNING public.t.n
+DELETE FROM public.t WHERE EXISTS (SELECT FROM risk.t WHERE risk.t.n = public.t.n) RETURNING id
 SELECT 't'::regclass, 'public.t'::regclass, '"Ops team".top'::regclass, pg_table_is_visible('public.t'::regclass)
 RESET search_path
 SELECT * FROM plain
@@ -40,6 +45,8 @@ SELECT * FROM top
 RESET search_path
 ALTER TABLE t SET SCHEMA risk
 ALTER TABLE t SET SCHEMA "Ops team"
+SELECT * FROM risk.pairs
+SELECT relname FROM pg_class WHERE relkind = 'S' AND pg_table_is_visible(oid)
 SELECT * FROM risk.plain
 -- Comments follow a rename, and end with what they are on.
 COMMENT ON SCHEMA risk IS 'the rules'
