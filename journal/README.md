@@ -178,6 +178,10 @@ The last column says what of an entry has been replaced, and where to read on.
 | [debezium-checks](debezium-checks.md) | What a source checks of its connector and database | |
 | [migrations-under-live-views](migrations-under-live-views.md) | Renames, dropped columns and wider types, with only the views that use them built again | |
 | [time-precision](time-precision.md) | `timestamp(p)` as a property of columns and casts, which no expression has | |
+| [more-column-types](more-column-types.md) | `char(n)`, `time`, `json` and `bytea`, with no new kind of cell | |
+| [identity-columns](identity-columns.md) | Numbering rows by a counter in a hidden table | |
+| [schemas](schemas.md) | A schema as a part of the name, and what `pg_dump` can be promised | |
+| [sinks-beyond-kafka](sinks-beyond-kafka.md) | Sinks to PostgreSQL and webhooks, and keys that are not unique | |
 | [avro-and-registries](avro-and-registries.md) | Avro by way of JSON, a stall for a missing schema, and the keys of an Avro sink | |
 | [postgresql-subscriptions](postgresql-subscriptions.md) | Following PostgreSQL by logical replication, with its transactions whole | |
 

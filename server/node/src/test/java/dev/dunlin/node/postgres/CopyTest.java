@@ -8,9 +8,11 @@ import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.StringReader;
 import java.nio.charset.Charset;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -190,5 +192,32 @@ class CopyTest {
 
   private List<String> notes() throws SQLException {
     return rows(db, "SELECT * FROM notes ORDER BY id");
+  }
+
+  @Test
+  void aBanksFileHasItsDaysFirstAndDecimalCommas() throws Exception {
+    try (Connection bank = CLUSTER.connect(0)) {
+      SqlCluster.run(
+          bank, "CREATE TABLE bank (day DATE, at TIMESTAMP, amount NUMERIC(9, 3), note TEXT)");
+      CopyManager files = bank.unwrap(PGConnection.class).getCopyAPI();
+      String sql = "COPY bank FROM STDIN (FORMAT csv, DELIMITER ';', DATE_ORDER dmy, DECIMAL ',')";
+      files.copyIn(
+          sql,
+          new StringReader(
+              "01.02.2027;1/2/2027 10:30;-1.234,5;01.02.2027 1,5\n2027-01-02;;1.234;\n"));
+      files.copyIn(sql.replace("dmy", "mdy"), new StringReader("03/04/2027;;,5;\n"));
+      assertThat(SqlCluster.rows(bank, "SELECT * FROM bank ORDER BY day"))
+          .containsExactly(
+              "2027-01-02|null|1234.000|null",
+              "2027-02-01|2027-02-01 10:30:00|-1234.500|01.02.2027 1,5",
+              "2027-03-04|null|0.500|null");
+      for (String bad :
+          List.of("01.02.27;;;", "01.13.2027;;;", ";;1.5;", ";;0.123;", ";;1,234.5;")) {
+        assertThatThrownBy(() -> files.copyIn(sql, new StringReader(bad)))
+            .as(bad)
+            .isInstanceOfSatisfying(
+                SQLException.class, error -> assertThat(error.getSQLState()).startsWith("22"));
+      }
+    }
   }
 }

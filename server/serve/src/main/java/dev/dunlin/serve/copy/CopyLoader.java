@@ -64,7 +64,7 @@ public final class CopyLoader {
     places = copy.columns();
     columns = places.stream().map(table.fields()::get).toList();
     options = CopyOptions.of(copy.options(), columns, true);
-    cells = new TextCells(table, columns, options.encoding(), zone);
+    cells = new TextCells(table, columns, options, zone);
     toTableRow = withDefaults();
   }
 
@@ -83,7 +83,7 @@ public final class CopyLoader {
         && places.equals(IntStream.range(0, table.fields().size()).boxed().toList())
         && mayBeRepeat.getAsBoolean()) {
       columns = columns.subList(0, row.count());
-      cells = new TextCells(table, columns, options.encoding(), zone);
+      cells = new TextCells(table, columns, options, zone);
       toTableRow = withDefaults();
     }
     hasRow = true;

@@ -20,6 +20,7 @@ import java.util.Map;
 public record CopyOptions(
     Format format,
     Encoding encoding,
+    Notation notation,
     Header header,
     byte delimiter,
     String nullText,
@@ -32,6 +33,8 @@ public record CopyOptions(
       List.of(
           "format",
           "freeze",
+          "date_order",
+          "decimal",
           "encoding",
           "header",
           "delimiter",
@@ -76,6 +79,7 @@ public record CopyOptions(
         new CopyOptions(
             format,
             encoding,
+            Notation.of(value(given, "date_order", "ymd"), value(given, "decimal", ".")),
             header(given.getOrDefault("header", List.of("false")), incoming),
             character("delimiter", value(given, "delimiter", csv ? "," : "\t")),
             value(given, "null", csv ? "" : "\\N"),
@@ -95,6 +99,7 @@ public record CopyOptions(
     boolean applies =
         switch (name) {
           case "header", "delimiter", "null" -> format != Format.BINARY;
+          case "date_order", "decimal" -> format != Format.BINARY && incoming;
           case "quote", "escape" -> format == Format.CSV;
           case "force_quote" -> format == Format.CSV && !incoming;
           case "force_not_null", "force_null" -> format == Format.CSV && incoming;

@@ -37,6 +37,7 @@ final class TextCells {
   private final List<Field> columns;
   private final Optional<LocalEventTime> eventTime;
   private final Encoding encoding;
+  private final Notation notation;
   private final ZoneId zone;
 
   /** Whether a value that would be rounded or lose its offset is refused, unlike in COPY. */
@@ -48,16 +49,22 @@ final class TextCells {
   /** The memory in objects that has not been taken from the share yet. */
   private long objectBytes;
 
-  TextCells(Relation.Table table, List<Field> columns, Encoding encoding, ZoneId zone) {
-    this(table, columns, encoding, zone, false);
+  TextCells(Relation.Table table, List<Field> columns, CopyOptions options, ZoneId zone) {
+    this(table, columns, options.encoding(), options.notation(), zone, false);
   }
 
   TextCells(
-      Relation.Table table, List<Field> columns, Encoding encoding, ZoneId zone, boolean isExact) {
+      Relation.Table table,
+      List<Field> columns,
+      Encoding encoding,
+      Notation notation,
+      ZoneId zone,
+      boolean isExact) {
     this(
         columns,
         LocalEventTime.of(table),
         encoding,
+        notation,
         zone,
         isExact,
         columns.stream().<Map<String, Object>>map(_ -> new ConcurrentHashMap<>()).toList());
@@ -67,12 +74,14 @@ final class TextCells {
       List<Field> columns,
       Optional<LocalEventTime> eventTime,
       Encoding encoding,
+      Notation notation,
       ZoneId zone,
       boolean isExact,
       List<Map<String, Object>> sharedValues) {
     this.eventTime = eventTime;
     this.columns = columns;
     this.encoding = encoding;
+    this.notation = notation;
     this.zone = zone;
     this.isExact = isExact;
     this.sharedValues = sharedValues;
@@ -80,7 +89,7 @@ final class TextCells {
 
   /** One for another thread, which shares values with this. */
   TextCells another() {
-    return new TextCells(columns, eventTime, encoding, zone, isExact, sharedValues);
+    return new TextCells(columns, eventTime, encoding, notation, zone, isExact, sharedValues);
   }
 
   /** A short line still makes a cell for each of its table's columns. */
@@ -100,7 +109,7 @@ final class TextCells {
       return;
     }
     long plain = row.plainCell(field, columns.get(column).type(), zone);
-    if (plain == PlainText.NOT_PLAIN) {
+    if (plain == PlainText.NOT_PLAIN || notation.differsFromSql(columns.get(column).type())) {
       cells.add(parse(column, row, field));
     } else {
       cells.addLong(plain);
@@ -139,7 +148,7 @@ final class TextCells {
     Type type = columns.get(column).type();
     String text = null;
     try {
-      text = row.text(field, encoding);
+      text = notation.toSql(type, row.text(field, encoding));
       boolean isEventTime =
           eventTime.isPresent() && eventTime.get().column().equals(columns.get(column));
       if (isEventTime) {
