@@ -39,3 +39,8 @@ A partition that heals looks the same, so a hang just after that is noticed late
 
 While founders wait, each asks an informant every second, over a new TLS connection. The informants were the first 32 addresses, which were all on the first founder's machine.
 That machine had no idle time for the 46 s, while the others were 75% idle. Now every 32nd address is an informant.
+
+## The questions again
+
+With a shard on every third node, and those two changes: do 1,000 start in time, and do 800 give right answers through a restart of 5%? The third question above is still open.
+At 0.16 cores a node, 800 nodes need 40 machines for their true load, and three more for generators. If only 16 can be had, the load is again a light one.
