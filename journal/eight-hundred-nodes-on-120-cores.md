@@ -44,3 +44,11 @@ That machine had no idle time for the 46 s, while the others were 75% idle. Now 
 
 With a shard on every third node, and those two changes: do 1,000 start in time, and do 800 give right answers through a restart of 5%? The third question above is still open.
 At 0.16 cores a node, 800 nodes need 40 machines for their true load, and three more for generators. If only 16 can be had, the load is again a light one.
+
+## The true load on 40 machines
+
+One run of `609e62a2`, with 20 nodes of 1,100 MB on each machine, seed 81407 and 800 writers. The 800 nodes took writes 11 s after their first roster, with none voted out, and made the 3,000 views in 53 s.
+**The load was not sustained,** even in the ramp, and the run was stopped with no answer checked. The nodes used 130 of the 320 cores. Two machines had three quarters of the longest steps' time:
+their hosts took 23 and 45% of their CPU, and 20 nodes left them nothing to spare. Nobody was voted out.
+
+**The next question:** is that load sustained if a machine that loses half of its CPU still has enough? That takes 80 machines with 10 nodes each, which is near the customer's core for each node. Those two machines are left out.
