@@ -11,6 +11,7 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.disk.Disk;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Environment;
+import dev.dunlin.engine.api.VersionWaits;
 import dev.dunlin.engine.epoch.Sizing;
 import dev.dunlin.engine.epoch.Straggling;
 import dev.dunlin.engine.gateway.Gateway;
@@ -21,6 +22,7 @@ import dev.dunlin.engine.rules.CatalogHistory;
 import dev.dunlin.engine.shadow.MigrationReplicas;
 import dev.dunlin.engine.shard.WorkerThread;
 import dev.dunlin.engine.waits.AwakeClock;
+import dev.dunlin.engine.waits.Starvation;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.membership.Membership;
 import dev.dunlin.membership.MembershipThread;
@@ -220,6 +222,14 @@ public final class Engine {
     } catch (MalformedException malformed) {
       hangUp(from, malformed);
     }
+  }
+
+  private Starvation.Reading pauses() {
+    long nowMillis = environment.eventLoop().nowMillis();
+    return new Starvation.Reading(
+        nowMillis,
+        nowMillis - health.awakeMillis(),
+        gateway.versionWaits().ownMillis(VersionWaits.Step.PAUSE));
   }
 
   private void synced(long millis) {
@@ -445,6 +455,7 @@ public final class Engine {
     membership.setOpenEpoch(localShards.catalogHistory().current());
     rollCall.tick();
     evacuation.tick(seat, resourcePressure);
+    evacuation.reviewCpu(seat, pauses());
     if (health.takeLateSync() || !localShards.haveSlack()) {
       checkpointThread.giveWay();
     }

@@ -4,6 +4,7 @@ import dev.dunlin.checkpoint.Room;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.resident.ResourcePressure;
+import dev.dunlin.engine.waits.Starvation;
 import dev.dunlin.membership.Fitness;
 import dev.dunlin.membership.MembershipThread;
 import dev.dunlin.overlay.Founding;
@@ -31,8 +32,10 @@ final class Evacuation {
 
   private final Environment environment;
   private final MembershipThread membership;
+  private @Nullable Starvation starvation;
   private Fitness health = Fitness.WELL;
   private boolean isStraggling;
+  private boolean isStarved;
   private boolean isOutForDisk;
   private boolean isOutForHeap;
   private long fullDiskTicks;
@@ -58,6 +61,27 @@ final class Evacuation {
   void tick(@Nullable Seat seat, ResourcePressure pressure) {
     reviewDisk(seat, pressure);
     reviewHeap(seat, pressure);
+  }
+
+  void reviewCpu(@Nullable Seat seat, Starvation.Reading reading) {
+    if (seat == null || !seat.roster.hasGuests()) {
+      if (isStarved) {
+        isStarved = false;
+        publish();
+      }
+    } else if (starvation == null) {
+      starvation = new Starvation(reading);
+    } else if (starvation.isDue(reading.nowMillis())) {
+      boolean isOwner =
+          seat.roster.shards().stream().anyMatch(shard -> shard.owner().equals(seat.self));
+      if (starvation.judge(reading, isOwner, seat.self, seat.roster.members()) != isStarved) {
+        isStarved = !isStarved;
+        announce(
+            isStarved
+                ? "this node stands aside: it gets so little CPU that it holds the cluster up. Check its machine's load"
+                : "this node takes part again");
+      }
+    }
   }
 
   private void reviewDisk(@Nullable Seat seat, ResourcePressure pressure) {
@@ -112,6 +136,6 @@ final class Evacuation {
 
   private void publish() {
     membership.setFitness(isOutForDisk && health == Fitness.WELL ? Fitness.AILING : health);
-    membership.setSlow(isStraggling || isOutForHeap);
+    membership.setSlow(isStraggling || isStarved || isOutForHeap);
   }
 }

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.NodeId;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.TrafficClass;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.overlay.Hosts;
+import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
@@ -122,6 +124,25 @@ class GuestsTest {
         .filteredOn(version -> version.longest().millis() > 200)
         .extracting(version -> version.longest().node())
         .containsOnly(on(spare).status().node());
+  }
+
+  @Test
+  void anOwnerThatKeepsStandingStillHandsItsShardOver() {
+    NodeId starved = roster.shards().getFirst().owner();
+    List<CompletableFuture<Database.Saved>> writes = new ArrayList<>();
+    console.scheduler.runFor(21 * SECOND);
+    // Each pause is too short to get it voted out.
+    for (int pause = 0; pause < 30; pause++) {
+      owners.getFirst().process().orElseThrow().pause();
+      writes.addAll(putFor(spare, 2 * SECOND / 5));
+      owners.getFirst().process().orElseThrow().resume();
+      writes.addAll(putFor(spare, SECOND / 10));
+    }
+    Roster after = cluster.rosters().newest();
+    assertThat(after.members()).filteredOn(Member::slow).map(Member::id).containsExactly(starved);
+    assertThat(after.shards()).map(Shard::owner).doesNotContain(starved);
+    assertThat(console.outcomes(writes)).containsOnly(Console.DONE);
+    assertThat(console.countRows(on(spare), "SELECT * FROM t")).isEqualTo(rowCount);
   }
 
   @Test

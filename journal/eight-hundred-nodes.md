@@ -1,4 +1,4 @@
-# 800 and 1,000 nodes on 120 cores
+# 800 and 1,000 nodes
 
 ## The questions
 
@@ -52,3 +52,23 @@ One run of `609e62a2`, with 20 nodes of 1,100 MB on each machine, seed 81407 and
 their hosts took 23 and 45% of their CPU, and 20 nodes left them nothing to spare. Nobody was voted out.
 
 **The next question:** is that load sustained if a machine that loses half of its CPU still has enough? That takes 80 machines with 10 nodes each, which is near the customer's core for each node. Those two machines are left out.
+
+## The true load on 80 machines
+
+One run of the same commit, with heaps of 2,400 MB and seed 81408. **It was not sustained either,** and no answer was checked. The nodes used about 160 of the 640 cores, and the views took 46 s.
+
+The host of one machine took 76% of its CPU, and nine others lost 25 to 40%. That one machine's three owners had the longest step of 139 of 160 versions, mostly `pause`, at about 0.9 s each.
+**For over three minutes nothing moved their shards,** though each had two idle followers. The rule for slow nodes looks at busy workers, and these waited for their event loops.
+We then killed that machine's ten nodes, with the load 110 s behind. Versions stood nearly still for 30 s, and then another starved machine set the pace.
+
+### Starved nodes stand aside
+
+| way | verdict |
+|---|---|
+| Read the stolen time in `/proc/stat` | Argued. It misses a CPU limit and a noisy neighbor, and many machines that lose a third hold nobody up |
+| Any node that loses much of its time marks itself | Argued. In a cold start all do |
+| **An owner marks itself if versions have blamed its pauses for 30% of the time** | Built, for clusters with guests. A version blames only one node, so this compares nodes with no new message. Guests hear of no blame, so they follow a slow node of their machine if they lose time too |
+
+The limits were chosen from that run's rows, and are not tuned. A marked node is still one of three replicas, so its shard's writes still wait for it.
+
+**The next question:** does that let the same 80 machines sustain the load?
