@@ -46,7 +46,7 @@ public final class Pace {
    * An input waits for half of its epoch, and then for that to finish. A shorter wait than this is
    * not worth CPU time, so a plan that finishes sooner gets longer epochs, up to the next multiple.
    */
-  private static final long FRESH_ENOUGH_MILLIS = 40;
+  private static final long FRESH_ENOUGH_MILLIS = 35;
 
   private static final long FRESH_LENGTH_OVER_WORK_MAX = 2;
 

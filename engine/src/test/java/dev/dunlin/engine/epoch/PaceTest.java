@@ -80,8 +80,8 @@ class PaceTest {
 
   @Test
   void aHeavyPlanSpendsNoCpuOnResultsThatAreFreshEnough() {
-    assertThat(lengthAfter(10_000, 0.3, 20)).isEqualTo(40);
-    assertThat(lengthAfter(1_000, 0.3, 25)).isEqualTo(30);
+    assertThat(lengthAfter(10_000, 0.3, 17)).isEqualTo(34);
+    assertThat(lengthAfter(1_000, 0.3, 20)).isEqualTo(30);
     assertThat(lengthAfter(1_000, 0.3, 8)).isEqualTo(EPOCH_MILLIS);
   }
 
