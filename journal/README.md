@@ -43,6 +43,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [large-clusters](large-clusters.md) | What had to change from 64 nodes to 800 | |
 | [a-thousand-starts](a-thousand-starts.md) | Why live nodes were voted out among 1,000 that started, and the grace that prevents it | |
 | [quiet-nodes](quiet-nodes.md) | Where a large cluster's CPU goes: pings, timers, hops and the collector | |
+| [fewer-frames-and-wake-ups](fewer-frames-and-wake-ups.md) | Batching frames, replies and hand-offs, and the search for stalls | |
 | [one-full-node](one-full-node.md) | Moving the shards of a node whose disk or heap is full | |
 
 ## Failover and moves
