@@ -109,6 +109,31 @@ class BackupCommandTest {
   }
 
   @Test
+  void indexesAndFunctionsAreRestored() throws Exception {
+    LocalCluster first = start("first", 3);
+    sql(first, "CREATE TABLE t (k INT PRIMARY KEY, n INT)");
+    sql(first, "INSERT INTO t VALUES (1, 10), (2, 20)");
+    sql(
+        first,
+        "CREATE FUNCTION below(x INT) RETURNS INT RETURN (SELECT max(n) FROM t WHERE n < x)");
+    sql(first, "CREATE MATERIALIZED VIEW v AS SELECT k, below(n) AS before FROM t");
+    sql(first, "CREATE INDEX i ON v (before)");
+    backUp(first, folder.resolve("indexed")).assertSuccess();
+    first.nodes().forEach(NodeProcess::kill);
+
+    LocalCluster second = start("second", 3);
+    restore(second, folder.resolve("indexed")).assertSuccess();
+
+    sql(second, "INSERT INTO t VALUES (3, 20)");
+    String query = "SELECT k FROM v WHERE before = 10";
+    while (!sql(second, "EXPLAIN " + query).toString().contains("Index lookup v using i")) {
+      Thread.sleep(100);
+    }
+    assertThat(sql(second, query)).containsExactly("2", "3");
+    assertThat(sql(second, "SELECT below(99)")).containsExactly("20");
+  }
+
+  @Test
   void aSerialColumnGoesOnAfterItsLastNumber() throws Exception {
     LocalCluster first = start("first", 3);
     sql(first, "CREATE TABLE t (id SERIAL PRIMARY KEY)");

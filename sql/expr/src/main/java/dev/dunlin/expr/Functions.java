@@ -90,6 +90,11 @@ public final class Functions {
       // Only a cast knows the type of its result.
       throw Resolution.undefined(name, Ops.types(arguments));
     }
+    if (function.startsWith("jsonb_path_")) {
+      throw SqlException.notSupported("function " + function)
+          .withDetail(
+              "Join the rows to jsonb_array_elements(value -> 'key'), and test those with -> and ->>.");
+    }
     if (UNSUPPORTED.contains(function)) {
       throw SqlException.notSupported(
           (Resolution.isOperator(function) ? "operator " : "function ") + function);

@@ -49,7 +49,8 @@ public final class Timestamps {
   }
 
   public static SqlException notFinite() {
-    return SqlException.notSupported("an infinite date or timestamp");
+    return SqlException.notSupported("an infinite date or timestamp")
+        .withDetail("For a period with no end, write NULL or '9999-12-31'.");
   }
 
   public static long ofDate(long day) {
