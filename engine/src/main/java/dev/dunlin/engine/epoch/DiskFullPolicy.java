@@ -82,8 +82,8 @@ public final class DiskFullPolicy {
   void heard(long bits, long finished, long safeCut) {
     shortages = bits;
     pressure.heard(shortages);
-    if (isShortOf(Shortage.DISK)) {
-      cutsUntilMillis = pace.nowMillis() + TRAILING_CUTS_MILLIS;
+    if (isShortOf(Shortage.DISK) || (isNearlyFull() && keptChanges.hasPendingRemedy(safeCut))) {
+cutsUntilMillis = pace.nowMillis() + TRAILING_CUTS_MILLIS;
     }
     if (pace.nowMillis() < cutsUntilMillis) {
       // Files are merged, and let go of, only as cuts get safe.
@@ -104,16 +104,21 @@ public final class DiskFullPolicy {
     }
   }
 
-  /** A remedy that the last routing term left pending is announced again, for all owners. */
+  /** Whether some disk is at its reserve, or has less than that to spare. */
+private boolean isNearlyFull() {
+return isShortOf(Shortage.DISK) || diskRoomBytes() < pressure.reserveBytes();
+}
+
+/** A remedy that the last routing term left pending is announced again, for all owners. */
   private void reviewKeptChanges(long closed, long finished, long safeCut) {
     keptChanges.review(
-        catalogs.epochCatalog().watches(), closed, finished, shortages, pace.nowMillis());
+        catalogs.epochCatalog().watches(), closed, finished, shortages, isNearlyFull(), pace.nowMillis());
     if (keptChanges.hasPendingRemedy(safeCut)) {
       hasHadRemedy = true;
       pressure.setRemedyPendingAt(closed);
     } else if (hasHadRemedy) {
       pressure.setRemedyPendingAt(Long.MIN_VALUE);
-    } else if (isShortOf(Shortage.DISK) && closed - REMEDY_EPOCHS < pressure.remedyPendingAt()) {
+    } else if (isNearlyFull() && closed - REMEDY_EPOCHS < pressure.remedyPendingAt()) {
       wantDiskForDeletes();
     }
   }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Says which of the changes that are kept for subscribers may go before their time. All relations
  * share one store, which lets go only of its oldest epochs. So the changes of a dropped relation,
  * and the rows that a delete has turned into changes, take all earlier ones along. That is done if
- * nobody can resume that early, or if a disk stays at its reserve after such a remedy.
+ * nobody can resume that early, or if such a remedy leaves a full disk at or near its reserve.
  */
 final class KeptChanges {
   /** Time for merges to give room back, and well under that after which deletes are refused. */
@@ -21,8 +21,8 @@ final class KeptChanges {
   /** Within so many epochs, every shard has let go of what has become expendable. */
   private static final int EXPENDING_EPOCHS = 2 * TableDates.EXPIRY_PERIOD_EPOCHS;
 
-  /** A time, and the last epoch that had closed by then. */
-  private record Moment(long millis, long epoch) {}
+  /** A time, the last epoch that had closed by then, and whether a disk was full. */
+private record Moment(long millis, long epoch, boolean wasFull) {}
 
   private final Deque<Moment> remedies = new ArrayDeque<>();
   private @Nullable Watches watches;
@@ -40,22 +40,27 @@ final class KeptChanges {
   }
 
   /** Takes the watches after the barrier of an epoch, and what that barrier says of the disks. */
-  void review(Watches newest, long closed, long finished, long shortages, long nowMillis) {
-    if (hasLostRelation(newest) || (shortages & Shortage.DISK_AND_DELETING.bit()) != 0) {
-      remedies.add(new Moment(nowMillis, closed));
+  void review(Watches newest, long closed, long finished, long shortages, boolean isNearlyFull, long nowMillis) {
+    boolean isDeleting = Shortage.DISK_AND_DELETING.isIn(shortages);
+    boolean lacksRoom = Shortage.DISK.isIn(shortages);
+    if (hasLostRelation(newest) || isDeleting) {
+      remedies.add(new Moment(nowMillis, closed, lacksRoom || isDeleting));
     }
     long remediedThrough = 0;
     while (!remedies.isEmpty() && nowMillis - remedies.getFirst().millis() >= PATIENCE_MILLIS) {
-      remediedThrough = remedies.removeFirst().epoch();
+      Moment remedy = remedies.removeFirst();
+      remediedThrough = remedy.epoch();
+      // Just above the reserve, the next few writes would fill the disk again.
+      lacksRoom |= remedy.wasFull() && isNearlyFull;
     }
-    if ((shortages & Shortage.DISK.bit()) == 0) {
+    if (!isNearlyFull) {
       expendedBy = 0;
-    } else if (remediedThrough > 0) {
+    } else if (lacksRoom && remediedThrough > 0) {
       expendedBy = closed + EXPENDING_EPOCHS;
     }
     // A node that has started since the DROP has seen no remedy.
     long through =
-        (shortages & Shortage.DISK.bit()) != 0
+        lacksRoom
             ? Math.max(remediedThrough, unwantedThrough)
             : Math.min(remediedThrough, unwantedThrough);
     expendableThrough = Math.max(expendableThrough, Math.min(through, finished));
