@@ -83,7 +83,7 @@ public final class DiskFullPolicy {
     shortages = bits;
     pressure.heard(shortages);
     if (isShortOf(Shortage.DISK) || (isNearlyFull() && keptChanges.hasPendingRemedy(safeCut))) {
-cutsUntilMillis = pace.nowMillis() + TRAILING_CUTS_MILLIS;
+      cutsUntilMillis = pace.nowMillis() + TRAILING_CUTS_MILLIS;
     }
     if (pace.nowMillis() < cutsUntilMillis) {
       // Files are merged, and let go of, only as cuts get safe.
@@ -105,14 +105,19 @@ cutsUntilMillis = pace.nowMillis() + TRAILING_CUTS_MILLIS;
   }
 
   /** Whether some disk is at its reserve, or has less than that to spare. */
-private boolean isNearlyFull() {
-return isShortOf(Shortage.DISK) || diskRoomBytes() < pressure.reserveBytes();
-}
+  private boolean isNearlyFull() {
+    return isShortOf(Shortage.DISK) || diskRoomBytes() < pressure.reserveBytes();
+  }
 
-/** A remedy that the last routing term left pending is announced again, for all owners. */
+  /** A remedy that the last routing term left pending is announced again, for all owners. */
   private void reviewKeptChanges(long closed, long finished, long safeCut) {
     keptChanges.review(
-        catalogs.epochCatalog().watches(), closed, finished, shortages, isNearlyFull(), pace.nowMillis());
+        catalogs.epochCatalog().watches(),
+        closed,
+        finished,
+        shortages,
+        isNearlyFull(),
+        pace.nowMillis());
     if (keptChanges.hasPendingRemedy(safeCut)) {
       hasHadRemedy = true;
       pressure.setRemedyPendingAt(closed);

@@ -22,7 +22,7 @@ final class KeptChanges {
   private static final int EXPENDING_EPOCHS = 2 * TableDates.EXPIRY_PERIOD_EPOCHS;
 
   /** A time, the last epoch that had closed by then, and whether a disk was full. */
-private record Moment(long millis, long epoch, boolean wasFull) {}
+  private record Moment(long millis, long epoch, boolean wasFull) {}
 
   private final Deque<Moment> remedies = new ArrayDeque<>();
   private @Nullable Watches watches;
@@ -40,7 +40,13 @@ private record Moment(long millis, long epoch, boolean wasFull) {}
   }
 
   /** Takes the watches after the barrier of an epoch, and what that barrier says of the disks. */
-  void review(Watches newest, long closed, long finished, long shortages, boolean isNearlyFull, long nowMillis) {
+  void review(
+      Watches newest,
+      long closed,
+      long finished,
+      long shortages,
+      boolean isNearlyFull,
+      long nowMillis) {
     boolean isDeleting = Shortage.DISK_AND_DELETING.isIn(shortages);
     boolean lacksRoom = Shortage.DISK.isIn(shortages);
     if (hasLostRelation(newest) || isDeleting) {

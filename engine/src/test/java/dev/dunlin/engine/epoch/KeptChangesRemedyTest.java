@@ -2,11 +2,11 @@ package dev.dunlin.engine.epoch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.RelationId;
 import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.rules.Watches;
 import java.util.Map;
 import java.util.Set;
-import dev.dunlin.core.RelationId;
 import org.junit.jupiter.api.Test;
 
 class KeptChangesRemedyTest {
@@ -26,7 +26,8 @@ class KeptChangesRemedyTest {
 
   private static long expendableAfterDelete(boolean isNearlyFull) {
     KeptChanges changes = new KeptChanges();
-    changes.review(WATCHES, 100, 100, Shortage.DISK.bit() | Shortage.DISK_AND_DELETING.bit(), true, 0);
+    changes.review(
+        WATCHES, 100, 100, Shortage.DISK.bit() | Shortage.DISK_AND_DELETING.bit(), true, 0);
     changes.review(WATCHES, 120, 120, 0, isNearlyFull, 20_000);
     return changes.expendableThrough();
   }
