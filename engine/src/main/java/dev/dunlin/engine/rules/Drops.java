@@ -51,7 +51,10 @@ public final class Drops {
         Optional<RelationId> needed =
             inputs(relation, catalog).stream().filter(doomed::containsKey).findFirst();
         if (needed.isPresent() && !doomed.containsKey(relation.id())) {
-          if (!drop.cascade() && relation.kind() != Relation.Kind.INDEX) {
+          boolean isItsIndex =
+              relation.kind() == Relation.Kind.INDEX
+                  && catalog.scannedBy((Relation.View) relation).contains(needed.get());
+          if (!drop.cascade() && !isItsIndex) {
             throw inUse(
                 kind,
                 catalog.find(needed.get()).orElseThrow(),

@@ -117,6 +117,7 @@ public final class Functions {
   private static boolean hasUnsupportedArguments(String function, List<Expr> arguments) {
     return switch (function) {
       case "<<", ">>" -> !arguments.isEmpty() && Integers.isInteger(arguments.getFirst().type());
+      case "-" -> Ops.types(arguments).contains(Type.JSONB) && arguments.getLast().type().isArray();
       case "regexp_like", "regexp_substr" -> arguments.size() > 2;
       case "regexp_replace" -> arguments.size() > 3 && Integers.isInteger(arguments.get(3).type());
       default -> false;

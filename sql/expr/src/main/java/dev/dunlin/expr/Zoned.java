@@ -22,8 +22,7 @@ public final class Zoned {
   }
 
   static boolean affects(Type from, Type to, ZoneId zone) {
-    return from.element().equals(Type.TIMESTAMPTZ) != to.element().equals(Type.TIMESTAMPTZ)
-        && !zone.equals(ZoneOffset.UTC);
+    return hasInstants(from) != hasInstants(to) && !zone.equals(ZoneOffset.UTC);
   }
 
   static Expr cast(Expr value, Type target) {
@@ -36,7 +35,7 @@ public final class Zoned {
     int at =
         SessionZone.current().equals(ZoneOffset.UTC)
             ? -1
-            : Ops.types(arguments).indexOf(Type.TIMESTAMPTZ);
+            : arguments.stream().map(each -> hasInstants(each.type())).toList().indexOf(true);
     if (at < 0) {
       return call;
     }
@@ -100,13 +99,17 @@ public final class Zoned {
         call.function(),
         call.arguments().stream()
             .map(argument ->
-                argument.type().equals(Type.TIMESTAMPTZ)
-                    ? Casts.explicit(argument, type)
-                    : argument)
+                hasInstants(argument.type()) ? Casts.explicit(argument, type) : argument)
             .toList());
   }
 
   private static Expr zone() {
     return new Expr.Literal(Type.TEXT, Zones.name(SessionZone.current()));
+  }
+
+  private static boolean hasInstants(Type type) {
+    return type.isArray()
+        ? type.element().kind() == Type.Kind.TIMESTAMPTZ
+        : type.equals(Type.TIMESTAMPTZ);
   }
 }

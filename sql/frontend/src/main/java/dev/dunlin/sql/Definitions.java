@@ -49,6 +49,16 @@ final class Definitions {
   private Definitions() {}
 
   static Definition bind(DefinitionContext node, Binding binding) {
+    Definition definition = bindAny(node, binding);
+    if ((node instanceof CreateTableContext || node instanceof AlterTableContext)
+        && binding.plainViews().wereRead()) {
+      throw Errors.unsupported(node, "a user's function in a CHECK or a DEFAULT")
+          .withDetail("A table would not follow its changes. Write its body there.");
+    }
+    return definition;
+  }
+
+  private static Definition bindAny(DefinitionContext node, Binding binding) {
     return switch (node) {
       case CreateTableContext table ->
           new Definition.Create(

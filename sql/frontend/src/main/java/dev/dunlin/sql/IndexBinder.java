@@ -95,7 +95,10 @@ final class IndexBinder {
     FailingConstants.refuseIn(rows);
     Relation.View.Text text =
         new Relation.View.Text(
-            sql, SessionZone.current(), binding.plainViews().inputs(), List.of());
+            sql,
+            SessionZone.current(),
+            binding.plainViews().inputs(),
+            binding.plainViews().expanded());
     return new Definition.Create(
         view(name, rows, !method.equals("hash"), text), node.ifNotExists() != null);
   }

@@ -94,7 +94,7 @@ final class Targets {
     return keys(
         layout,
         cells.stream().map(column -> column.gather(order, rank, size())).toList(),
-        size() - rank,
+        Arrays.copyOfRange(keyHashes, rank, size()),
         Screen.NONE);
   }
 

@@ -175,6 +175,19 @@ class IndexTest {
   }
 
   @Test
+  void leavesThatTakeManyStepsAreReadWhole() throws SQLException {
+
+    both(
+        "INSERT INTO pay (id, card, big) SELECT i, 50, i % 2 * (i % 2000) FROM generate_series(1000, 200000) i");
+    both("CREATE INDEX by_card ON pay (card, big)");
+    both("DELETE FROM pay WHERE id IN (5000, 5001)");
+    finds("SELECT count(*), sum(id) FROM pay WHERE card = 50", "Index lookup pay using by_card");
+    finds(
+        "SELECT count(*), sum(id) FROM pay WHERE card = 50 AND big = 0",
+        "Index lookup pay using by_card");
+  }
+
+  @Test
   void aRowWhoseTermHasFailedFailsEveryLookup() throws SQLException {
     lines("CREATE MATERIALIZED VIEW shares AS SELECT id, 12 / card AS share FROM pay");
     lines("CREATE INDEX ON shares (share)");

@@ -119,15 +119,14 @@ class SavedValuesTest {
         List.of(
             List.of("at = ANY (?)", "timestamptz", "2027-01-01 12:00+02"),
             List.of("day = ANY (?)", "timestamp", "2027-01-01 12:00", "2027-01-02"),
+            List.of("to_jsonb(?) = body -> 'a'", "int4", "5"),
             List.of("id <> ALL (?)", "numeric", "1.0", "2.5"),
             List.of("city = ANY (?)", "text", "Kyoto\u3000"),
             List.of("body #>> ? = '5'", "text", "a", "0"))) {
       assertThat(withArray(ours, test)).as("%s", test).isEqualTo(withArray(theirs, test));
     }
-    for (String condition : List.of("body - ? = '{}'", "to_jsonb(?) = '[1]'")) {
-      assertThat(error(() -> withArray(ours, List.of(condition, "text", "a"))).getSQLState())
-          .isEqualTo("0A000");
-    }
+    assertThat(error(() -> withArray(ours, List.of("body - ? = '{}'", "text", "a"))).getSQLState())
+        .isEqualTo("0A000");
   }
 
   @ParameterizedTest

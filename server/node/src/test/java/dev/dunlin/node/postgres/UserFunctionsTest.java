@@ -85,6 +85,7 @@ class UserFunctionsTest {
         """
         CREATE FUNCTION rate_on(d int) RETURNS numeric STABLE RETURN (SELECT rate FROM rates WHERE since <= d ORDER BY since DESC LIMIT 1)
         CREATE FUNCTION next_rate(d int) RETURNS numeric LANGUAGE SQL AS 'SELECT rate FROM rates WHERE since > d ORDER BY since'
+        CREATE FUNCTION rate_of(d int) RETURNS int IMMUTABLE RETURN d + 1
         CREATE MATERIALIZED VIEW usd AS SELECT id, amount * rate_on(day) AS usd FROM pay
         SELECT *, next_rate(id), rate_on(7) FROM usd
         INSERT INTO rates VALUES (4, 2)
@@ -96,6 +97,11 @@ class UserFunctionsTest {
     assertThat(
             stateOf(dunlin, "CREATE OR REPLACE FUNCTION rate_on(d int) RETURNS numeric RETURN 1"))
         .isEqualTo("0A000");
+    assertThat(stateOf(dunlin, "CREATE TABLE checked (n INT CHECK (rate_of(n) > 0))"))
+        .isEqualTo("0A000");
+    assertThat(stateOf(dunlin, "ALTER TABLE pay ADD n INT DEFAULT rate_of(1)")).isEqualTo("0A000");
+    both(
+        "CREATE INDEX ON pay (rate_of(day))\nDROP FUNCTION rate_of\nDROP FUNCTION rate_of CASCADE");
     both("DROP FUNCTION rate_on CASCADE\nTABLE usd");
   }
 
@@ -124,6 +130,7 @@ class UserFunctionsTest {
         INSERT INTO shops (id, fees) VALUES (3, '{x}')
         INSERT INTO shops (id, ip) VALUES (3, '10.0.0.256')
         CREATE MATERIALIZED VIEW tagged AS SELECT tag, array_agg(id ORDER BY id) AS ids FROM shops, unnest(tags) tag GROUP BY 1
+        SELECT ARRAY['2027-01-04 10:00:00.7'::timestamp]::timestamp(0)[], concat(seen) FROM shops
         UPDATE shops SET tags = tags || 'crypto'::text
         TABLE tagged
         SELECT *, seen::text, seen[1] FROM shops WHERE 'crypto' = ANY (tags)

@@ -124,7 +124,7 @@ record Writes(Session session, Reads reads) {
     return switch (definition) {
       case Definition.Create create -> "CREATE " + kind(create.relation().kind());
       case Definition.Replace _ -> "CREATE MATERIALIZED VIEW";
-      case Definition.ReplacePlain _ -> "CREATE VIEW";
+      case Definition.ReplacePlain replace -> "CREATE " + kind(replace.view().kind());
       case Definition.ChangeAccess(AccessChange change) -> change.tag();
       case Definition.ChangeConnector(ConnectorChange change) -> change.tag();
       case Definition.Alter _, Definition.ChangeTables _ -> "ALTER TABLE";

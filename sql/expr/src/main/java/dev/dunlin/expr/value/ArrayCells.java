@@ -65,7 +65,10 @@ public final class ArrayCells {
   public static String map(Type from, Type to, String cell, UnaryOperator<Object> change) {
     List<@Nullable Object> elements = elements(from, cell);
     elements.replaceAll(element -> element == null ? null : change.apply(element));
-    return of(to, elements);
+    // Only parsing rounds a time.
+    return to.element().hasTimePrecision()
+        ? parse(to, of(to, elements), ZoneOffset.UTC)
+        : of(to, elements);
   }
 
   /** Element by element, and then by length. */
