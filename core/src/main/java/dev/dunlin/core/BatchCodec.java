@@ -96,9 +96,14 @@ public final class BatchCodec {
   }
 
   public static void writeCell(@Nullable Object cell, WireWriter out) {
+    // Most are texts, which need no switch over the classes of cells.
+    if (cell instanceof String text) {
+      out.writeByte(TEXT).writeString(text);
+      return;
+    }
     switch (cell) {
       case null -> out.writeByte(NULL);
-      case String text -> out.writeByte(TEXT).writeString(text);
+      
       case Long number -> out.writeByte(LONG).writeLong(number);
       case BigDecimal number when Decimals.isShort(number) ->
           out.writeByte(SHORT_DECIMAL).writeLong(Decimals.lowBits(number)).writeInt(number.scale());

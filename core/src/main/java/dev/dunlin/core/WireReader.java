@@ -119,6 +119,12 @@ public final class WireReader {
     return Arrays.copyOfRange(bytes, from, from + length);
   }
 
+  /** For a text that is unlikely to come again, and so is not worth remembering. */
+  String readRareString() {
+    int length = readInt();
+    return new String(bytes, take(length), length, StandardCharsets.UTF_8);
+  }
+
   public String readString() {
     int length = readInt();
     int from = take(length);

@@ -19,7 +19,8 @@ public final class WireWriter {
   static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  private static final int SCRATCH_BYTES_MAX = 2 << 20;
+  private static final int VARINT_BYTES_MAX = 10;
+ private static final int SCRATCH_BYTES_MAX = 2 << 20;
 
   /** Those that are not lent. There are as many as were ever in use at once. */
   private static final Deque<WireWriter> SCRATCH = new ConcurrentLinkedDeque<>();
@@ -98,13 +99,16 @@ public final class WireWriter {
   }
 
   public WireWriter writeLong(long value) {
-    makeRoom(10);
+    makeRoom(VARINT_BYTES_MAX);
+    byte[] into = bytes;
+    int at = size;
     long rest = (value << 1) ^ (value >> 63);
     while ((rest & ~0x7FL) != 0) {
-      bytes[size++] = (byte) (rest | 0x80);
+      into[at++] = (byte) (rest | 0x80);
       rest >>>= 7;
     }
-    bytes[size++] = (byte) rest;
+    into[at] = (byte) rest;
+    size = at + 1;
     return this;
   }
 
