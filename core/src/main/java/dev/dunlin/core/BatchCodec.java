@@ -103,7 +103,7 @@ public final class BatchCodec {
     }
     switch (cell) {
       case null -> out.writeByte(NULL);
-      
+
       case Long number -> out.writeByte(LONG).writeLong(number);
       case BigDecimal number when Decimals.isShort(number) ->
           out.writeByte(SHORT_DECIMAL).writeLong(Decimals.lowBits(number)).writeInt(number.scale());

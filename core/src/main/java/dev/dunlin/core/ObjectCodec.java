@@ -47,7 +47,11 @@ final class ObjectCodec {
     }
     @Nullable Object[] cells = new Object[count];
     boolean areRare = count > FIRST_ENTRIES && 2L * count > size;
- for (int entry = 0; entry < count; entry++) { cells[entry] = (areRare && in.peekByte(0) == BatchCodec.TEXT) ? in.skip(1).readRareString() : BatchCodec.readCell(in);
+    for (int entry = 0; entry < count; entry++) {
+      cells[entry] =
+          (areRare && in.peekByte(0) == BatchCodec.TEXT)
+              ? in.skip(1).readRareString()
+              : BatchCodec.readCell(in);
     }
     PackedLongs entries = in.viewPacked(size);
     @Nullable Object[] values = new Object[size];

@@ -20,7 +20,7 @@ public final class WireWriter {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private static final int VARINT_BYTES_MAX = 10;
- private static final int SCRATCH_BYTES_MAX = 2 << 20;
+  private static final int SCRATCH_BYTES_MAX = 2 << 20;
 
   /** Those that are not lent. There are as many as were ever in use at once. */
   private static final Deque<WireWriter> SCRATCH = new ConcurrentLinkedDeque<>();

@@ -142,7 +142,7 @@ final class Subscriber {
         detach();
       }
     }
-    isSnapshotProven |= snapshotVersion <= cluster.finished();
+    isSnapshotProven = isSnapshotProven || snapshotVersion <= cluster.finished();
     if (base == UNJOINED
         && !isFetching()
         && scatterGather.hasRoom()
