@@ -38,6 +38,13 @@ final class Outbox {
     }
   }
 
+  /** For rows of which few fold together, so that the next hop may as well see to those. */
+  void addDistinct(Section section) {
+    Lane lane = laneOf(section);
+    lane.add(section.rows(), true);
+    lane.distinctCount++;
+  }
+
   void add(Section section) {
     laneOf(section).add(section.rows(), false);
   }
@@ -126,6 +133,7 @@ final class Outbox {
     private final Pile pile = new Pile();
     private long foldedRowCount;
     private boolean hasUnfolded;
+    private int distinctCount;
 
     Lane(Section first) {
       this.first = first;
@@ -146,7 +154,7 @@ final class Outbox {
 
     boolean needsFolding() {
       return first.sumCount() != Section.NO_FOLD
-          && (hasUnfolded || pile.batches.size() > FOLDED_BATCHES_MAX);
+          && (hasUnfolded || pile.batches.size() > FOLDED_BATCHES_MAX + distinctCount);
     }
 
     Batch fold() {

@@ -69,6 +69,9 @@ final class StagePass {
   private long workRows;
   private int prefetchedCount;
 
+  /** Whether the rows being sent are all of one aggregate's changes, with each group once. */
+  private boolean isPassingGroups;
+
   /** Keeping this sum stops the compiler from dropping its reads. */
   @SuppressWarnings("UnusedVariable")
   private long prefetched;
@@ -413,7 +416,9 @@ final class StagePass {
             && stretch.writesBehind(operator.number)
             && holder.canWriteBehind()) {
           operator.unstoredThrough = epoch.number;
+          isPassingGroups = true;
           holder.advanceWritingBehind(epoch.number, changes -> pass(operator, changes));
+          isPassingGroups = false;
           return false;
         }
         deferredInput.withdraw(operator);
@@ -611,6 +616,8 @@ final class StagePass {
       if (!wanted.isEmpty() && !halts.has(side.join())) {
         add(reader, side.part(), wanted);
       }
+    } else if (fuse == null && isPassingGroups && exchangeInput instanceof ExchangeInput.Rows) {
+      epoch.outbox(exchangeInput.stage()).addDistinct(exchangeInput.sections(rows).getFirst());
     } else if (fuse == null) {
       epoch.outbox(exchangeInput.stage()).add(exchangeInput, rows);
     } else {

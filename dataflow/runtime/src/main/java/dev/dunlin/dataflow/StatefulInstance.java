@@ -139,6 +139,16 @@ class StatefulInstance implements OperatorInstance {
 
   /** As {@link #advance}, if nobody wants the changes. The input may be that of several epochs. */
   boolean absorb(long epoch) {
+    if (input.size() > 1
+        && slices.isEmpty()
+        && mayWriteBehind(operator)
+        && input.stream().allMatch(part -> part.rows().size() <= 4 * SLICE_ROWS)) {
+      // Sums are only appended, so they need not be joined, nor sliced by key.
+      expireCache(epoch);
+      unexpired(input, epoch).forEach(part -> state.apply(List.of(part), live(epoch), null));
+      input = new ArrayList<>(0);
+      return false;
+    }
     return applySlice(epoch, null);
   }
 

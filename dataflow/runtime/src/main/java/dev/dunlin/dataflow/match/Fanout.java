@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * @param <D> a destination, which is compared by identity
  */
 public final class Fanout<D> {
-  /** The most rows that are matched at once, which keeps the row sets in the processor's cache. */
-  private static final int CHUNK_ROWS = 2048;
+  /** The most rows that are matched at once, which bounds a slice of work. */
+  private static final int CHUNK_ROWS = 4096;
 
   /** A copy takes no further path once it has this many cells. */
   private static final int COPIED_CELLS = 1 << 17;
