@@ -137,6 +137,18 @@ public final class Drive extends ForwardingDisk {
         return reader.read(offset, length);
       }
 
+      /** Half of the files are, so that runs have reads both with and without a prefetch. */
+      @Override
+      public boolean isCold() {
+        return file.hashCode() % 2 == 0;
+      }
+
+      @Override
+      public void prefetch(long offset, int length) {
+        // It fails for bytes that the file does not have.
+        var _ = reader.read(offset, length);
+      }
+
       @Override
       public void close() {
         reader.close();
