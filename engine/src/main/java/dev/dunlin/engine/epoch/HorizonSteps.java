@@ -39,14 +39,6 @@ final class HorizonSteps {
       List.of(Type.BIGINT, Type.BIGINT, Type.BIGINT, Type.BIGINT);
 
   /**
-   * While no row is due, a horizon moves only once it lags by this, or by this part of the
-   * retention.
-   */
-  private static final long IDLE_LAG_MICROS_MAX = 60 * Timestamps.SECOND;
-
-  private static final int IDLE_LAG_PART = 16;
-
-  /**
    * A step's length is rounded to so many bits, so that the trees fold the nodes' limits to a few.
    */
   private static final int STEP_BITS = 4;
@@ -163,7 +155,7 @@ final class HorizonSteps {
     long target = retention.horizon(time.earliestMicros());
     long next = Math.min(limit.micros(), target);
     boolean isStale =
-        horizon < target - Math.min(IDLE_LAG_MICROS_MAX, retention.micros() / IDLE_LAG_PART);
+        Horizons.isStale(horizon, retention, time.earliestMicros());
     return next > horizon && (limit.isDue() || isStale)
         ? Optional.of(new Command.Horizon(table, next, retention.micros(), time, limit.isCrowded()))
         : Optional.empty();

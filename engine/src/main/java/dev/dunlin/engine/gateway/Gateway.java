@@ -56,6 +56,7 @@ public final class Gateway extends CompositeDatabase {
   private final CommittedStagingTables committedStagingTables;
   private final NodeBackups backups;
   private final SealPauses sealPauses;
+  private final ExpiryTurns expiryTurns;
   private final Events events = new Events();
   private final GatewayState state;
   private final WriteGateway writeGateway;
@@ -84,7 +85,8 @@ public final class Gateway extends CompositeDatabase {
     HistoryReads history = new HistoryReads(context, scatterGather);
     state = new GatewayState(context, membership, writes, definitions);
     WriteRequests requests = new WriteRequests(context, state, this, writes, definitions);
-    LargeWrites largeWrites = new LargeWrites(context, this, requests);
+    expiryTurns = new ExpiryTurns(context);
+    LargeWrites largeWrites = new LargeWrites(context, this, requests, expiryTurns);
     committedStagingTables =
         new CommittedStagingTables(context, this, scatterGather, requests, writes.registrations);
     backups =
@@ -303,6 +305,7 @@ public final class Gateway extends CompositeDatabase {
       statisticsCollector.tick();
       definitions.tick();
       sealPauses.review();
+      expiryTurns.review();
       abandonedTables.tick();
       committedStagingTables.tick();
       backups.tick();

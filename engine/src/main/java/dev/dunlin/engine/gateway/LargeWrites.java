@@ -44,8 +44,10 @@ final class LargeWrites {
   private final GatewayContext gatewayContext;
   private final Database database;
   private final WriteRequests requests;
+  private final ExpiryTurns expiryTurns;
 
-  LargeWrites(GatewayContext gatewayContext, Database database, WriteRequests requests) {
+  LargeWrites(GatewayContext gatewayContext, Database database, WriteRequests requests, ExpiryTurns expiryTurns) {
+    this.expiryTurns = expiryTurns;
     this.gatewayContext = gatewayContext;
     this.database = database;
     this.requests = requests;
@@ -146,6 +148,16 @@ final class LargeWrites {
       Optional<WriteId> id,
       Caller caller) {
     List<Relation.Table> targets = tables.stream().map(this::withAllColumns).toList();
+    return expiryTurns
+        .awaitTurn(targets.stream().map(Relation::id).toList())
+        .thenCompose(_ -> createAll(targets, tableFor, id, caller));
+  }
+
+  private CompletableFuture<Staging> createAll(
+      List<Relation.Table> targets,
+      BiFunction<StagedName, Relation.Table, Relation.Table> tableFor,
+      Optional<WriteId> id,
+      Caller caller) {
     StagedName name = database.stagedNames().take();
     List<CompletableFuture<StagingTable>> stagingTables =
         targets.stream().map(target -> create(tableFor.apply(name, target), caller)).toList();

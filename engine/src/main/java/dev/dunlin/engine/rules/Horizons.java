@@ -1,6 +1,7 @@
 package dev.dunlin.engine.rules;
 
 import dev.dunlin.core.RelationId;
+import dev.dunlin.expr.value.Timestamps;
 import dev.dunlin.dataflow.TableHorizon;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.plan.Relation;
@@ -19,6 +20,14 @@ import java.util.TreeMap;
  */
 public final class Horizons {
   public static final Horizons NONE = new Horizons(new TreeMap<>());
+
+  /**
+   * While no row is due, a horizon moves only once it lags by this, or by this part of the
+   * retention.
+   */
+  private static final long IDLE_LAG_MICROS_MAX = 60 * Timestamps.SECOND;
+
+  private static final int IDLE_LAG_PART = 16;
 
   /** The record that has set a horizon, and the first epoch that has it. */
   private record Entry(Command.Horizon step, long since) {}
@@ -43,6 +52,11 @@ public final class Horizons {
     return catalog.find(id).orElse(null) instanceof Relation.Table table
         ? table.options().retention()
         : Optional.empty();
+  }
+
+  /** Whether a horizon lags so far that it is to move even if no row is due. */
+  public static boolean isStale(long horizon, TableOptions.Retention retention, long nowMicros) {
+    return horizon < retention.horizon(nowMicros) - Math.min(IDLE_LAG_MICROS_MAX, retention.micros() / IDLE_LAG_PART);
   }
 
   /** Not to be changed. */

@@ -9,6 +9,7 @@ import dev.dunlin.core.Changes;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.plan.StagingTable;
 import dev.dunlin.sim.world.Cluster;
@@ -302,6 +303,24 @@ class WholeVersionsTest {
         .filteredOn(row -> row.contains("[7, "))
         .extracting(row -> ChangeOp.valueOf(row.split(" ", 2)[0]))
         .containsExactly(ChangeOp.INSERT, ChangeOp.REPLACE, ChangeOp.EXPIRE);
+    assertThat(console.countRows(node(2), "TABLE events")).isZero();
+  }
+
+  /** Each is committed only once the next has begun, or has had to wait for some seconds. */
+  @Test
+  void largeWritesThatAlwaysOverlapLetRowsExpire() {
+    var _ = followingEvents();
+    Database author = node(1);
+    List<Relation.Table> events =
+        List.of((Relation.Table) author.catalog().find("events").orElseThrow());
+    Database.Staging open = console.await(author.stage(events, Optional.empty(), author.caller()));
+    for (int round = 0; round < 20; round++) {
+      var next = author.stage(events, Optional.empty(), author.caller());
+      console.scheduler.runFor(4 * SECOND);
+      console.await(new Staged(author, open).commit());
+      open = console.await(next);
+    }
+
     assertThat(console.countRows(node(2), "TABLE events")).isZero();
   }
 
