@@ -15,7 +15,6 @@ import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.Horizons;
 import dev.dunlin.engine.shard.ExpiryPlan;
 import dev.dunlin.engine.shard.ShardWorker;
-import dev.dunlin.expr.value.Timestamps;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.StagingTable;
 import dev.dunlin.plan.TableOptions;
@@ -154,8 +153,7 @@ final class HorizonSteps {
     }
     long target = retention.horizon(time.earliestMicros());
     long next = Math.min(limit.micros(), target);
-    boolean isStale =
-        Horizons.isStale(horizon, retention, time.earliestMicros());
+    boolean isStale = Horizons.isStale(horizon, retention, time.earliestMicros());
     return next > horizon && (limit.isDue() || isStale)
         ? Optional.of(new Command.Horizon(table, next, retention.micros(), time, limit.isCrowded()))
         : Optional.empty();

@@ -59,7 +59,10 @@ final class ExpiryTurns {
       searched = cluster.epochCatalog().catalog();
       stagingByTable =
           StagingTable.allIn(searched).stream()
-              .collect(Collectors.groupingBy(StagingTable::target, Collectors.mapping(StagingTable::id, Collectors.toSet())));
+              .collect(
+                  Collectors.groupingBy(
+                      StagingTable::target,
+                      Collectors.mapping(StagingTable::id, Collectors.toSet())));
     }
     long nowMillis = gatewayContext.nowMillis();
     holds.entrySet().removeIf(entry -> ends(entry.getKey(), entry.getValue(), nowMillis));
@@ -82,7 +85,8 @@ final class ExpiryTurns {
             .filter(hold -> hold != null && nowMillis < hold.turnEndsAtMillis)
             .map(hold -> {
               CompletableFuture<Boolean> turn = new CompletableFuture<>();
-              gatewayContext.eventLoop.execute(() -> poll(hold, 2 * nowMillis - hold.sinceMillis, turn));
+              gatewayContext.eventLoop.execute(
+                  () -> poll(hold, 2 * nowMillis - hold.sinceMillis, turn));
               return turn;
             })
             .toArray(CompletableFuture<?>[]::new));

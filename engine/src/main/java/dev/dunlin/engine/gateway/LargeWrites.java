@@ -46,7 +46,11 @@ final class LargeWrites {
   private final WriteRequests requests;
   private final ExpiryTurns expiryTurns;
 
-  LargeWrites(GatewayContext gatewayContext, Database database, WriteRequests requests, ExpiryTurns expiryTurns) {
+  LargeWrites(
+      GatewayContext gatewayContext,
+      Database database,
+      WriteRequests requests,
+      ExpiryTurns expiryTurns) {
     this.expiryTurns = expiryTurns;
     this.gatewayContext = gatewayContext;
     this.database = database;

@@ -1,9 +1,9 @@
 package dev.dunlin.engine.rules;
 
 import dev.dunlin.core.RelationId;
-import dev.dunlin.expr.value.Timestamps;
 import dev.dunlin.dataflow.TableHorizon;
 import dev.dunlin.engine.message.Command;
+import dev.dunlin.expr.value.Timestamps;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.TableOptions;
 import java.util.List;
@@ -56,7 +56,9 @@ public final class Horizons {
 
   /** Whether a horizon lags so far that it is to move even if no row is due. */
   public static boolean isStale(long horizon, TableOptions.Retention retention, long nowMicros) {
-    return horizon < retention.horizon(nowMicros) - Math.min(IDLE_LAG_MICROS_MAX, retention.micros() / IDLE_LAG_PART);
+    return horizon
+        < retention.horizon(nowMicros)
+            - Math.min(IDLE_LAG_MICROS_MAX, retention.micros() / IDLE_LAG_PART);
   }
 
   /** Not to be changed. */
