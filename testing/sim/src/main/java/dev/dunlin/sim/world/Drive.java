@@ -137,7 +137,7 @@ public final class Drive extends ForwardingDisk {
         return reader.read(offset, length);
       }
 
-      /** Half of the files are, so that runs have reads both with and without a prefetch. */
+      // Half of the files are, so that runs have reads both with and without a prefetch.
       @Override
       public boolean isCold() {
         return file.hashCode() % 2 == 0;
