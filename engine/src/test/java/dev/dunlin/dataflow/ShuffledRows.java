@@ -7,10 +7,13 @@ import java.util.List;
 public final class ShuffledRows {
   private ShuffledRows() {}
 
-  /** The same sections, with each shuffled row replaced by the partials that it stands for. */
+  /**
+   * The same sections, with each shuffled row replaced by the partials that it stands for. Bundles
+   * are unpacked, since the steps of a scan, which follow the files, decide what they hold.
+   */
   public static List<Section> asPartials(List<Section> sections, Plan plan) {
     Outbox all = new Outbox();
-    for (Section section : sections) {
+    for (Section section : Bundles.unpack(sections)) {
       if (Shuffle.hasLane(section.lane())) {
         Shuffle shuffle = Shuffle.of(section.lane(), ((SharedPlan) plan).nodes());
         Edge.fanout(shuffle.edges()).send(shuffle.widen(section.rows()), all::add);
