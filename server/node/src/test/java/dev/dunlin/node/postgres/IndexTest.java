@@ -175,7 +175,7 @@ class IndexTest {
   }
 
   @Test
-  void leavesThatTakeManyStepsAreReadWhole() throws SQLException {
+  void largeLeavesAreReadWhole() throws SQLException {
 
     both(
         "INSERT INTO pay (id, card, big) SELECT i, 50, i % 2 * (i % 2000) FROM generate_series(1000, 200000) i");

@@ -130,7 +130,7 @@ class UserFunctionsTest {
         INSERT INTO shops (id, fees) VALUES (3, '{x}')
         INSERT INTO shops (id, ip) VALUES (3, '10.0.0.256')
         CREATE MATERIALIZED VIEW tagged AS SELECT tag, array_agg(id ORDER BY id) AS ids FROM shops, unnest(tags) tag GROUP BY 1
-        SELECT ARRAY['2027-01-04 10:00:00.7'::timestamp]::timestamp(0)[], concat(seen) FROM shops
+        SELECT ARRAY['2027-01-04 10:00:00.7'::timestamp]::timestamp(0)[], concat(seen), array_to_string(seen, '/'), array_to_string('{a,b}'::char(2)[], '/') FROM shops
         UPDATE shops SET tags = tags || 'crypto'::text
         TABLE tagged
         SELECT *, seen::text, seen[1] FROM shops WHERE 'crypto' = ANY (tags)

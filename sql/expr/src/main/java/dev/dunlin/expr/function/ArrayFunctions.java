@@ -144,12 +144,9 @@ public final class ArrayFunctions {
       }
       converted.add(Casts.implicit(argument, wanted));
     }
-    if (name.equals("array_to_string")) {
-      converted.set(
-          0,
-          element.equals(BOOLEAN)
-              ? converted.getFirst()
-              : Casts.explicit(converted.getFirst(), Type.arrayOf(TEXT)));
+    if (name.equals("array_to_string") && element.kind() == Type.Kind.TIMESTAMPTZ) {
+      // The cast shows them in the session's zone.
+      converted.set(0, Casts.explicit(converted.getFirst(), Type.arrayOf(TEXT)));
     }
     return Optional.of(
         new Expr.Call(
