@@ -6,4 +6,4 @@
 
 **Fix.** It keeps the hashes.
 
-**Test.** `KeyCursorTest`. A test through SQL with 200,000 fresh rows passed without the fix, and so did 30 seeds of the simulator.
+**Test.** `KeyCursorTest`. A test through SQL with 200,000 fresh rows passed without the fix, and so did 30 seeds of the simulator, though two other seeds of `--windows` then failed on it.
