@@ -25,7 +25,7 @@ What the real tool needed, none of which was foreseen: the true OID of `pg_names
 ## Left to do
 
 - Temporary tables, which dbt's incremental models and snapshots need.
-- dbt, Grafana, Metabase and DBeaver could not be installed. Their kinds of statement were written from their source, and compared with PostgreSQL.
+- dbt and Grafana could not be installed. Metabase and DBeaver were not tried. Their kinds of statement were written from their source, and compared with PostgreSQL.
 - `information_schema.columns` has materialized views, for Grafana's sake. Metabase's query adds them itself, and so gets their columns twice.
 - A dump does not load into Dunlin, since it adds keys and sequences by `ALTER`.
 - `ALTER SCHEMA`, default privileges, and a subscription that keeps the database's schemas.
