@@ -34,9 +34,19 @@ public enum Option {
   DECIMALS(Use.SOURCE, "base64", "text"),
   TIMESTAMPS(Use.SOURCE),
   PARTIAL(Use.SOURCE, "reject", "replace"),
+  /**
+   * Lets a source take records whose unknown fields may be meant for a column. It is empty because
+   * a renamed field's values would be lost in silence. Name the fields that no column is to get.
+   * See journal/bugs/source-misreads-values.md.
+   */
   IGNORE_FIELDS(Use.SOURCE),
   EXTRA_DECIMALS(Use.SOURCE, "reject", "round"),
   SKIP_CORRECTIONS(Use.SOURCE),
+  /**
+   * Keeps a source running though keys have moved between partitions. It is unset because an old
+   * value may then replace a newer one. Set it if no row ever changes. See
+   * journal/bugs/source-reorders-a-grown-topic.md.
+   */
   ACCEPT_PARTITIONS(Use.SOURCE),
   CONNECTOR(Use.SOURCE),
   CONNECTOR_USERNAME(Use.SOURCE),
@@ -61,6 +71,11 @@ public enum Option {
   URL(Use.STATEMENT),
   AUTHORIZATION(Use.STATEMENT),
   START_VERSION(Use.LEARNED),
+  /**
+   * Lets a drop or refresh succeed without dropping the old slot. It is off because a slot that is
+   * left behind makes PostgreSQL keep its log. Turn it on if the database is gone. See
+   * journal/postgresql-subscriptions.md.
+   */
   KEEP_SLOT(Use.STATEMENT, "true", "false"),
   /** It is logged empty, and its parts as the options of a database. */
   CONNECTION_STRING(Use.STATEMENT),
