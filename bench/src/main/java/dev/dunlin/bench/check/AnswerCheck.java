@@ -41,9 +41,9 @@ public final class AnswerCheck {
     }
   }
 
-  /** What the cluster gave for a view at the last position. */
   private static final String NOW = "now()";
 
+  /** What the cluster gave for a view at the last position. */
   private record Selected(KeySample sample, long size, Answer answer) {}
 
   /** Where a subscriber was taken from one query version to the next. */
@@ -245,8 +245,12 @@ public final class AnswerCheck {
                       sample.view().name(),
                       select.replace(NOW, "TIMESTAMP " + time),
                       withTime(time, sample)));
-      return Finding.of(
-          sample, expected, "by SELECT", expected.differenceOf(given.answer().rows()));
+      Finding finding =
+          Finding.of(sample, expected, "by SELECT", expected.differenceOf(given.answer().rows()));
+      // The row that only carries the time must not count as one that was compared.
+      return given.size() == 0
+          ? new Finding(sample, 0, finding.isInexact(), finding.problem())
+          : finding;
     }
   }
 

@@ -228,13 +228,11 @@ class PlacementTest {
     if (nodes > LargeLayout.SMALL_CLUSTER_MEMBERS_MAX) {
       // As many as these nodes of four cores would have been founded with.
       assertThat(roster.shards()).hasSize(nodes);
-      // Some keep a fourth replica.
-      assertNoneOverloaded(roster, 1.4);
     } else {
       assertThat((double) roster.shards().size() / nodes)
           .isBetween(0.75 * shardsPerNode, Math.max(1.5 * shardsPerNode, 8));
-      assertNoneOverloaded(roster);
     }
+    assertNoneOverloaded(roster);
 
     Set<NodeId> leaving =
         IntStream.range(5, nodes).mapToObj(NodeId::new).collect(Collectors.toSet());

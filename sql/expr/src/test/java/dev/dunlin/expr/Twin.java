@@ -26,7 +26,6 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Random;
 import java.util.function.BiPredicate;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -34,19 +33,13 @@ import java.util.stream.IntStream;
  * on both, and gathers every difference in type, text or SQLSTATE.
  */
 final class Twin implements AutoCloseable {
-  /**
-   * As the manual says, we convert json to jsonb and time to interval wherever those are needed.
-   */
-  private static final Pattern TAKEN_HERE_ALONE =
-      Pattern.compile(
-          "json_\\d|::json\\b|time_\\d+, interval_|interval_\\d+, time_|char_length\\(bytea");
-
   /** Another seed can be tried with {@code -Dseed=N}. */
   static final long SEED = Long.getLong("seed", 1);
 
   private static final int ROWS = 40;
   private static final int DIFFERENCES_SHOWN = 300;
   private static final String NULL = "NULL";
+  private static final String JSON_VALUE = "\\bjson_\\d+|::json\\b";
   private static final String SETUP =
       """
       CREATE TABLE sample (id INT PRIMARY KEY);
@@ -154,8 +147,8 @@ final class Twin implements AutoCloseable {
       note(term.sql(), "!" + e.state(), theirs.getFirst(), excused);
       return;
     }
-    if (theirs.getFirst().startsWith("!42") && TAKEN_HERE_ALONE.matcher(term.sql()).find()) {
-      return;
+    if (theirs.getFirst().startsWith("!42")) {
+      theirs = postgres(withExplicitConversions(term.sql()));
     }
     Batch batch = Batch.inserts(columns, ROWS);
     Column result = Evaluator.compile(expression).evaluate(batch);
@@ -192,6 +185,22 @@ final class Twin implements AutoCloseable {
                 "\n", differences.subList(0, Math.min(differences.size(), DIFFERENCES_SHOWN))))
         .isZero();
     assertThat(values).as("values compared").isPositive();
+  }
+
+  /**
+   * Spells out what only we accept, so that its values are still compared. We convert json to jsonb
+   * and time to interval wherever those are needed, and char_length is another name for length.
+   */
+  private static String withExplicitConversions(String sql) {
+    if (sql.matches("\\((greatest|least)\\(json_.*") && !sql.contains("jsonb")) {
+      // We sort json by its text.
+      return sql.replaceAll(JSON_VALUE, "$0::text COLLATE \"C\"") + "::json";
+    }
+    String converted =
+        sql.replaceAll(JSON_VALUE, "$0::jsonb").replace("char_length(bytea", "length(bytea");
+    return sql.contains("interval_")
+        ? converted.replaceAll("\\btime_\\d+", "$0::interval")
+        : converted;
   }
 
   /** What planners and operators rely on, whatever the answer is. */

@@ -96,6 +96,7 @@ TABLE ONLY a -- ONLY
 SELECT N'a', U&"a" -- quotes after N or U&
 SELECT U&'a' UESCAPE '!' -- UESCAPE
 SELECT concat(VARIADIC ARRAY['a']) -- VARIADIC
+SELECT OPERATOR(pg_catalog.-) 1 -- OPERATOR()
 SELECT collation for ('a') -- COLLATION FOR
 SELECT 'a'::national character varying -- national character
 SELECT 1 FOR READ ONLY -- FOR READ ONLY

@@ -71,6 +71,9 @@ current_setting('TimeZone'), current_date = now()::date, localtimestamp = now():
         "5.5",
         "0",
         "'+03:30'",
+        "INTERVAL '+05:30' HOUR TO MINUTE",
+        "INTERVAL '-04:10' HOUR TO MINUTE",
+        "INTERVAL '+04:06' HOUR TO MINUTE",
         "'GMT-2'"
       })
   void giveWhatPostgresGives(String zone) throws Exception {
