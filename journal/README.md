@@ -54,6 +54,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [failover-cold-or-warm](failover-cold-or-warm.md) | Failover from a checkpoint or from a standby | All, by [warm-replicas](warm-replicas.md) |
 | [warm-replicas](warm-replicas.md) | Keeping a second replica's caches warm | |
 | [standbys-and-eviction](standbys-and-eviction.md) | Memory for standbys, and what is evicted first | |
+| [returns-and-overload](returns-and-overload.md) | Returned nodes, overloads that kept themselves going, and late corrections | |
 | [planned-stops](planned-stops.md) | Handing shards over before a stop | How a successor takes over, by [shadows](shadows.md) |
 | [shadows](shadows.md) | Moving a shard with nothing to replay | |
 | [gateways-through-faults](gateways-through-faults.md) | Keeping subscribers and writers going through a failure | |

@@ -67,9 +67,6 @@ On one store alone, `StoreHorizonTest` holds the peak under 1.3 times the live b
 | | how to go on |
 |---|---|
 | The goals | Run `hour-six` at full size, in turns with `8a6c6b5f`, and the long run whose windows outlast its retention |
-| Seeds 525 and 526 of `--windows` | A subscriber that resumes across the rebuild after a reset gets `72000`. It may be the known limit for a first subscriber just before a switch. That is not shown |
 | A join or an alert whose readers need no time stores none, and gets retractions | Carry the time for them once the table has a retention |
-| `ExpiringRows` reads a whole run in one turn | With tens of millions of rows in a run that will show in the p99. Read ahead in steps |
-| Large updates that always overlap hold the horizon | Hold it only at the oldest row that they have read |
 | One message for "all before T has gone" | Not built |
 | A source's row between the clock's limit and a horizon that a longer retention has left ahead | It is dropped as expired, and not listed as a bad record |

@@ -99,7 +99,7 @@ class RetentionTest {
     assertThat(Collections.max(expiredByVersion.values())).isLessThan(1500 * shardCount);
   }
 
-  /** The retention grows while the rows leave, which must not leave the rest of them behind. */
+  /** While the rows leave, the retention grows and shards change owners. No row may stay behind. */
   @Test
   void aWindowThatStartsWithVeryManyRowsOfOneTimeLeavesWhole() {
     String windows = "SELECT count(*), date_trunc('second', at) FROM t WHERE %s GROUP BY 2";
@@ -124,6 +124,9 @@ class RetentionTest {
 
     console.define(database, "ALTER TABLE t SET (retention = '100 years')");
     assertThat(console.countRows(database, "TABLE t")).isGreaterThan(1);
+    List<Machine> others = console.cluster.machines().subList(1, 3);
+    others.forEach(machine -> console.cluster.stop(machine, Cluster.Ending.POWER_OFF));
+    others.forEach(console.cluster::start);
     String recomputed = windows.formatted("date_trunc('second', at) >= retention_horizon('t')");
     for (int round = 0; round < 40; round++) {
       assertThat(console.countRows(database, recomputed + " UNION ALL TABLE c")).isZero();
