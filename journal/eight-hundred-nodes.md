@@ -72,3 +72,5 @@ We then killed that machine's ten nodes, with the load 110 s behind. Versions st
 The limits were chosen from that run's rows, and are not tuned. A marked node is still one of three replicas, so its shard's writes still wait for it.
 
 **The next question:** does that let the same 80 machines sustain the load?
+
+**And for 30 large nodes on 120 cores,** beside the third question: what is their highest rate, on the way to a peak day's 4.5 million?
