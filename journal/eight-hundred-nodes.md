@@ -73,4 +73,24 @@ The limits were chosen from that run's rows, and are not tuned. A marked node is
 
 **The next question:** does that let the same 80 machines sustain the load?
 
+## 800 nodes hold the load
+
+One run of `5e7b9a2c` on 80 new machines, with five generators. Its ramp was twice as long as before, and it had other changes too, so the gain cannot be given to one of them.
+
+```sh
+dunlin bench --rate 1500000 --writers 800 --batch 50ms --history 0 --ramp 240s --warm-up 30s --for 130s --seed 81409 --expect-faults
+```
+
+| | |
+|---|---|
+| 3,000 views made, snapshots taken | 26 s, 2.9 s |
+| cores for a node, at 1.2 million events/s | 0.15 |
+| last subscriber, in the 12 stretches of 10 s at the full rate | p50 356 to 615 ms, p99 573 to 1,122 |
+| acknowledgment p50 | 248 to 372 ms |
+| 40 nodes killed, and started 5 s later | p99 5.0 s in that stretch, then 2.5 and 1.5. No live node was voted out. The clients counted 14 refusals |
+
+One machine, which lost 40% of its CPU, stood aside 40 s after the founding. It came back after its two minutes, and left again within 5 s. Each of those cost a few dozen refusals in the ramp. So 790 nodes took input.
+
+**The answers are unchecked.** One generator gave its check of 440 million inputs up, and printed no cause, which it now does. Its disk had about as much room as the check needs. So the run is repeated, with the ramp in a run of its own.
+
 **And for 30 large nodes on 120 cores,** beside the third question: what is their highest rate, on the way to a peak day's 4.5 million?

@@ -255,7 +255,12 @@ public final class Testbed implements AutoCloseable {
                 positions,
                 scratch,
                 () -> log.accept("read the answers: the cluster is no longer needed"));
-    report(startNanos, "recomputed the answers from %,d inputs with DuckDB", rowsSaved);
+    if (result.views() > 0) {
+      report(startNanos, "recomputed the answers from %,d inputs with DuckDB", rowsSaved);
+    } else {
+      // Only the first generator prints a report, and it does not hear why another gave up.
+      result.problems().forEach(why -> log.accept("could not check the answers: " + why));
+    }
     return result;
   }
 
