@@ -195,6 +195,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [fixed-costs](fixed-costs.md) | What an event and an epoch cost besides their queries | |
 | [cost-of-groups](cost-of-groups.md) | Where aggregates and ranks spent their time | |
 | [one-row-for-each-key](one-row-for-each-key.md) | Joins that keep only totals, counters for full windows, and why the other rows stay | |
+| [cost-of-the-plan](cost-of-the-plan.md) | Matching, folding, writing behind, and why the plan still costs what it does | |
 | [unlike-queries](unlike-queries.md) | What queries cost that share nothing | |
 | [unlike-views](unlike-views.md) | What 3,000 views cost that share no condition, and builds under a stream of changes | |
 | [waiting-in-an-epoch](waiting-in-an-epoch.md) | What a result waits for | |
