@@ -117,6 +117,7 @@ The last column says what of an entry has been replaced, and where to read on.
 |---|---|---|
 | [sql-front-end](sql-front-end.md) | Parsing and binding PostgreSQL's SQL | |
 | [value-representation](value-representation.md) | How values are held and computed | |
+| [text-as-codes](text-as-codes.md) | One dictionary of short texts for each process | |
 | [errors-as-values](errors-as-values.md) | A failing row does not stop its view | |
 | [plain-views-and-zones](plain-views-and-zones.md) | Plain views as text, and the session's time zone | The zone of a plain view, by [plain-view-ignored-its-readers-zone](bugs/plain-view-ignored-its-readers-zone.md) |
 | [inner-order](inner-order.md) | Keeping the `ORDER BY` of a view or subquery | |
@@ -132,6 +133,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [shared-plan](shared-plan.md) | One plan that thousands of views share | Its builds, and how rows reach aggregates, by [paced-builds](paced-builds.md) and [rows-or-partials](rows-or-partials.md) |
 | [kernels-or-generated-code](kernels-or-generated-code.md) | Vectorized kernels against generated code | |
 | [rows-or-partials](rows-or-partials.md) | Sending rows or partial aggregates | |
+| [scatter-once](scatter-once.md) | Fewer copies of a row in the exchange and on the way to subscribers | |
 | [thresholds](thresholds.md) | Not storing the groups below a `HAVING` bound | Walks of full cells, and the limit of 64 rows: [one-row-for-each-key](one-row-for-each-key.md) |
 | [filters-before-joins](filters-before-joins.md) | Filtering before a many-to-many join | |
 | [top-n-in-two-levels](top-n-in-two-levels.md) | Spreading a hot top-N | |
