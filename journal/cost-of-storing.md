@@ -80,7 +80,8 @@ So three copies of the live rows alone take 325 B. The payment's random id is in
 ## Costs, and what is left
 
 - A merged segment has about three times as many runs, at 60 B of heap each. Heaps under 2.7 GB copy fewer. A query of a view that nobody follows reads more runs, until that has paid for a join. It was not timed.
-- Runs that an owner reads are joined as before, on every replica, except long runs of sums. Three kills in a small `hour-six` gave right answers, at most 2.8 s late. That was not compared with the code before.
+- Runs that an owner reads are joined as before, on every replica, except long runs of sums. Three kills in a small `hour-six` gave right answers, at most 2.8 s late.
+  `8093d11b` and `043d9910` ran side by side once, with 600 views, 8,000 events/s and four kills. The latest revision took 2,000 and 2,013 ms, and the worst kill's p99 was 1,464 and 1,896. On so busy a machine that neither shows a loss nor rules one out.
 - With windows longer than the retention, side by side at 9,000 events/s, merges took 10.2 µs before and 9.0 after. The checkpoints' samples peaked at 628 and 505 MB.
 - **The model hides the second level of merges.** In 7 minutes of `steady` at 20,000 events/s, unchecked, it took 30 CPU-seconds, or 4 µs for each event: as much as the first.
 - **A remembered outcome takes 59 B** if 800 producers write, in a synthetic run, since each block spells out their names. With a writer on each of 800 nodes there is about one for each row, for 24 hours. By arithmetic that is 700 B for each kept payment. Sorted by producer it took 17 B.
