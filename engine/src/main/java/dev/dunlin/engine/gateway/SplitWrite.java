@@ -6,6 +6,7 @@ import dev.dunlin.core.Column;
 import dev.dunlin.core.Grouping;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
@@ -81,7 +82,7 @@ record SplitWrite(
     boolean isPartial = mutation instanceof Mutation.Put put && put.isPartial();
     try {
       // No time-out could stop a slow CHECK here.
-      return new TrialMeter(rows.size())
+      return new TrialMeter(rows.size(), () -> RowBytes.of(rows))
           .during(() -> {
             Violations.checkCells(write.table(), rows, findsItsKeys(mutation) || isPartial);
             return Optional.empty();

@@ -71,10 +71,14 @@ final class KeyByKey {
    */
   Outcome foresee(long epoch) {
     Batch rows = write.mutation().rows();
-    return rows.isEmpty()
-        ? untouched(epoch)
-        : applied(
-            rows, table.judgeFor(rows).effectsOf(write.mutation(), clockMicros).puts(), epoch);
+    if (rows.isEmpty()) {
+      return untouched(epoch);
+    }
+    TableRows.Read read = table.read(rows, Long.MAX_VALUE);
+    Effects effects =
+        new TrialMeter(rows.size(), read::bytes)
+            .during(() -> table.judgeFor(read).effectsOf(write.mutation(), clockMicros));
+    return applied(rows, effects.puts(), epoch);
   }
 
   long[] keyHashes() {

@@ -264,10 +264,7 @@ final class TableWrites {
           return new Outcome.Postponed();
         }
         return new Outcome.Prepared(
-            earlier != null
-                ? earlier
-                : new TrialMeter(write.mutation().rows().size())
-                    .during(() -> piece.foresee(prepare.epoch())),
+            earlier != null ? earlier : piece.foresee(prepare.epoch()),
             prepared.rivalsOf(prepare, piece.keyHashes()));
       }
       if (earlier != null) {

@@ -55,7 +55,7 @@ final class Trial {
       return new Outcome.Passed(count, read.bytes(), write.report().hasRows() ? read.bytes() : 0);
     }
     Effects effects =
-        new TrialMeter(count)
+        new TrialMeter(count, read::bytes)
             .during(() ->
                 table
                     .judgeFor(read)

@@ -4,9 +4,11 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.meter.Meter;
 import dev.dunlin.core.meter.MeterHost;
+import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.OpenEnded;
 import java.util.IdentityHashMap;
+import java.util.function.LongSupplier;
 
 /**
  * Refuses a piece of a write whose expressions would hold the worker for long. Once logged, it must
@@ -17,6 +19,12 @@ public final class TrialMeter extends Meter {
 
   /** All function calls together may always take this long for a row. */
   private static final long ROW_NANOS = 40_000;
+
+  /**
+   * A wide row has the time of one row for this many of its bytes. A piece that is full by its
+   * bytes then has as long as one that is full by its count of rows, and no longer.
+   */
+  private static final long ROW_BYTES = 256;
 
   /** What the long values of one piece may always take. */
   private static final long ALWAYS_BYTES = 16 << 20;
@@ -29,6 +37,7 @@ public final class TrialMeter extends Meter {
   private final Meter outer = Meter.current();
 
   private final int pieceRows;
+  private final LongSupplier pieceBytes;
   private final IdentityHashMap<Object, Integer> rowsByCall = new IdentityHashMap<>(4);
 
   /** The most rows that any call has computed. */
@@ -41,8 +50,15 @@ public final class TrialMeter extends Meter {
   private long madeBytes;
   private long heldBytes;
 
-  public TrialMeter(int rowCount) {
+  /** What the piece has in addition for the width of its rows, or -1 until that is needed. */
+  private long widthNanos = -1;
+
+  /**
+   * @param bytes the size of the rows that the expressions read, asked only of a slow piece
+   */
+  public TrialMeter(int rowCount, LongSupplier bytes) {
     pieceRows = rowCount;
+    pieceBytes = bytes;
   }
 
   public static boolean isRefusal(SqlException error) {
@@ -71,12 +87,13 @@ public final class TrialMeter extends Meter {
     valueStartNanos = Long.MAX_VALUE;
     // Plain arithmetic is slow only before the JVM has compiled it, or on huge numbers.
     checkTime(
-        spentNanos > 10 * NANOS_MAX || (spentNanos > NANOS_MAX && OpenEnded.isIn((Expr) call)));
+        isOver(spentNanos, 10 * NANOS_MAX)
+            || (isOver(spentNanos, NANOS_MAX) && OpenEnded.isIn((Expr) call)));
   }
 
   @Override
   public void computedLarge(Object call, int rowCount, long nanos) {
-    checkTime(nanos - ROW_NANOS * rowCount > 10 * NANOS_MAX);
+    checkTime(isOver(nanos - ROW_NANOS * rowCount, 10 * NANOS_MAX));
   }
 
   @Override
@@ -84,7 +101,7 @@ public final class TrialMeter extends Meter {
     outer.checkWithinValue();
     long nanos = host.cpuNanos();
     valueStartNanos = Math.min(valueStartNanos, nanos);
-    checkTime(spentNanos + nanos - valueStartNanos > NANOS_MAX);
+    checkTime(isOver(spentNanos + nanos - valueStartNanos, NANOS_MAX));
   }
 
   @Override
@@ -100,6 +117,17 @@ public final class TrialMeter extends Meter {
       throw new SqlException(SqlState.LIMIT_EXCEEDED, REFUSED + "copy too many long values")
           .withDetail("Simplify them, or write fewer rows at a time.");
     }
+  }
+
+  private boolean isOver(long nanos, long nanosMax) {
+    if (nanos <= nanosMax) {
+      return false;
+    }
+    if (widthNanos < 0) {
+      long bytes = Math.min(pieceBytes.getAsLong(), Outcome.Passed.BYTES_MAX);
+      widthNanos = ROW_NANOS * Math.max(0, bytes / ROW_BYTES - pieceRows);
+    }
+    return nanos - widthNanos * creditedRows / Math.max(1, pieceRows) > nanosMax;
   }
 
   private static void checkTime(boolean isOver) {

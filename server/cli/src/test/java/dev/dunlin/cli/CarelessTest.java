@@ -462,6 +462,7 @@ class CarelessTest {
       sql.execute(statement);
       return DONE;
     } catch (SQLException error) {
+      System.out.printf("%s from %.150s: %s%n", error.getSQLState(), statement, error.getMessage());
       return error.getSQLState();
     }
   }
