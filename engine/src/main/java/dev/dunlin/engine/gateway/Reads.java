@@ -439,8 +439,15 @@ final class Reads {
     var _ =
         new ReadPlanner(epochCatalog, relation -> indexes.getOrDefault(relation, List.of()), prober)
             .plan(read.query)
-            .thenAccept(planned ->
-                ask(read, read.query.withRows(planned.rows()), epoch, stale, epochCatalog))
+            .thenAccept(planned -> {
+              // The term may have ended while a probe was finished in the pool.
+              if (gatewayContext.readable() == null) {
+                asked.remove(read);
+                retry(read);
+              } else {
+                ask(read, read.query.withRows(planned.rows()), epoch, stale, epochCatalog);
+              }
+            })
             .exceptionally(failure -> {
               failed(
                   read,
@@ -572,7 +579,10 @@ final class Reads {
         error.state().equals(SqlState.SUSPENDED)
             && (!ViewStates.readsSuspended(read.query, gatewayContext.epochCatalog())
                 || ViewStates.awaitsRebuild(read.query, gatewayContext.epochCatalog()));
-    if (mayBeBack || error.state().equals(SqlState.VERSION_TOO_OLD)) {
+    boolean mayLackIndex =
+        error.state().equals(SqlState.UNDEFINED_TABLE)
+            && !read.indexes.orElse(List.of()).isEmpty();
+    if (mayBeBack || mayLackIndex || error.state().equals(SqlState.VERSION_TOO_OLD)) {
       asked.remove(read);
       retry(read);
     } else {

@@ -1,0 +1,52 @@
+package dev.dunlin.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.engine.Settings;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.sim.world.Delay;
+import dev.dunlin.sim.world.Layout;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Relation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class IndexReadsTest {
+  /** So many of one value are read in several steps. */
+  private static final int ROWS = 30_000;
+
+  private final Delay uneven = new Delay(500, 10, 20_000);
+  private final Console console =
+      new Console(
+          new Layout(4, 2, 2, 2, false, Settings.DEFAULT, uneven, uneven, uneven, 100, 1),
+          new SplittableRandom(1));
+  private final Database database = console.cluster.processes().getFirst().database();
+
+  @Test
+  void aReadWhoseIndexIsDroppedUnderItDoesWithout() {
+    console.define(database, "CREATE TABLE t (id BIGINT PRIMARY KEY, n BIGINT)");
+    Relation.Table table = (Relation.Table) database.catalog().find("t").orElseThrow();
+    LongColumn numbers = new LongColumn(LongStream.range(0, ROWS).toArray());
+    Mutation put = new Mutation.Put(Batch.inserts(List.of(numbers, new LongColumn(new long[ROWS])), ROWS));
+    console.await(database.write(new Database.Write(Optional.empty(), table, put, false)));
+    List<CompletableFuture<Database.Answer>> reads = new ArrayList<>();
+    for (int round = 0; round < 3; round++) {
+      console.define(database, "CREATE INDEX by_n ON t (n)");
+      console.scheduler.runFor(3_000_000);
+      CompletableFuture<?> dropped = console.startDefine(database, "DROP INDEX by_n");
+      while (!dropped.isDone()) {
+        reads.add(console.startRead(database, "SELECT * FROM t WHERE n = 0 AND id % 10000 = 0", 0));
+        console.scheduler.runFor(2_000);
+      }
+    }
+    assertThat(console.outcomes(reads)).containsOnly(Console.DONE);
+    assertThat(reads).allMatch(read -> read.join().rows().size() == 3);
+  }
+}
