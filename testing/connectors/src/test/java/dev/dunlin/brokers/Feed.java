@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
 
 /** A topic, a source and a table that share a name. The table's key is {@code id}. */
 record Feed(Rig rig, String name) {
@@ -43,11 +45,15 @@ record Feed(Rig rig, String name) {
   /** Waits for the first partition to stall, and gives the statement that its error advises. */
   String awaitStallAt(long offset, String cause) throws Exception {
     String first = "FROM dunlin.sources WHERE kafka_partition = 0 AND name = '" + name + "'";
-    rig.awaitRows(
-        "SELECT state, next_offset, CASE WHEN strpos(last_error, '%1$s') > 0 THEN '%1$s' ELSE last_error END %2$s"
-            .formatted(cause, first),
+    // One read has all three, since a reader that is being replaced may yet report over them.
+    AtomicReference<String> row = new AtomicReference<>("");
+    Rig.await(
+        () -> {
+          row.set(String.join("\n", rig.sql("SELECT state, next_offset, last_error " + first)));
+          return row.get().replaceFirst("(?s)^(\\w+\\|\\d+\\|).*(" + Pattern.quote(cause) + ").*", "$1$2");
+        },
         "stalled|%d|%s".formatted(offset, cause));
-    String error = rig.sql("SELECT last_error " + first).getFirst();
+    String error = row.get();
     assertThat(error).contains("ALTER SOURCE");
     return error.substring(error.lastIndexOf("ALTER SOURCE"));
   }
