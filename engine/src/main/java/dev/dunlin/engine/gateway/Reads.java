@@ -580,8 +580,7 @@ final class Reads {
             && (!ViewStates.readsSuspended(read.query, gatewayContext.epochCatalog())
                 || ViewStates.awaitsRebuild(read.query, gatewayContext.epochCatalog()));
     boolean mayLackIndex =
-        error.state().equals(SqlState.UNDEFINED_TABLE)
-            && !read.indexes.orElse(List.of()).isEmpty();
+        error.state().equals(SqlState.UNDEFINED_TABLE) && !read.indexes.orElse(List.of()).isEmpty();
     if (mayBeBack || mayLackIndex || error.state().equals(SqlState.VERSION_TOO_OLD)) {
       asked.remove(read);
       retry(read);

@@ -50,7 +50,8 @@ record Feed(Rig rig, String name) {
     Rig.await(
         () -> {
           row.set(String.join("\n", rig.sql("SELECT state, next_offset, last_error " + first)));
-          return row.get().replaceFirst("(?s)^(\\w+\\|\\d+\\|).*(" + Pattern.quote(cause) + ").*", "$1$2");
+          return row.get()
+              .replaceFirst("(?s)^(\\w+\\|\\d+\\|).*(" + Pattern.quote(cause) + ").*", "$1$2");
         },
         "stalled|%d|%s".formatted(offset, cause));
     String error = row.get();

@@ -2,14 +2,14 @@ package dev.dunlin.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dunlin.engine.Settings;
-import dev.dunlin.engine.api.Database;
-import dev.dunlin.sim.world.Delay;
-import dev.dunlin.sim.world.Layout;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
+import dev.dunlin.engine.Settings;
+import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.sim.world.Delay;
+import dev.dunlin.sim.world.Layout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -34,7 +34,8 @@ class IndexReadsTest {
     console.define(database, "CREATE TABLE t (id BIGINT PRIMARY KEY, n BIGINT)");
     Relation.Table table = (Relation.Table) database.catalog().find("t").orElseThrow();
     LongColumn numbers = new LongColumn(LongStream.range(0, ROWS).toArray());
-    Mutation put = new Mutation.Put(Batch.inserts(List.of(numbers, new LongColumn(new long[ROWS])), ROWS));
+    Mutation put =
+        new Mutation.Put(Batch.inserts(List.of(numbers, new LongColumn(new long[ROWS])), ROWS));
     console.await(database.write(new Database.Write(Optional.empty(), table, put, false)));
     List<CompletableFuture<Database.Answer>> reads = new ArrayList<>();
     for (int round = 0; round < 3; round++) {

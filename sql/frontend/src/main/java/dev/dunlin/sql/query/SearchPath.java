@@ -21,6 +21,10 @@ public record SearchPath(List<String> schemas, Catalog catalog) {
 
   /** The relation for a name, which may follow that of its schema. */
   public Optional<Relation> find(List<String> parts) {
+    // Some system tables answer in an outage, when a node may have no catalog to ask.
+    if (parts.size() > 1 && Schemas.isReserved(parts.get(parts.size() - 2))) {
+      return Optional.empty();
+    }
     for (String schema : parts.size() == 1 ? schemas : List.of(parts.get(parts.size() - 2))) {
       Optional<Relation> found =
           catalog

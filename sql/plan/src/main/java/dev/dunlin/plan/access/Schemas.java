@@ -63,7 +63,7 @@ public record Schemas(SortedMap<String, Schema> byName, SortedSet<String> droppe
   }
 
   Schemas creating(String name, long owner) {
-    if (name.startsWith("pg_") || List.of("information_schema", "dunlin").contains(name)) {
+    if (isReserved(name)) {
       throw new SqlException("42939", "unacceptable schema name \"%s\"".formatted(name));
     }
     if (name.contains(".")) {
@@ -109,5 +109,10 @@ public record Schemas(SortedMap<String, Schema> byName, SortedSet<String> droppe
         new TreeMap<>(in.readMap(WireReader::readString, Schema::read)),
         new TreeSet<>(in.readList(WireReader::readString)),
         in.readInt());
+  }
+
+  /** Whether a schema of this name is the system's, and so has no relation of a user. */
+  public static boolean isReserved(String name) {
+    return name.startsWith("pg_") || List.of("information_schema", "dunlin").contains(name);
   }
 }
