@@ -227,6 +227,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [a-writer-for-each-node-on-real-machines](a-writer-for-each-node-on-real-machines.md) | That benchmark on separate machines | |
 | [stalls-among-300-nodes](stalls-among-300-nodes.md) | What 300 small nodes and 30 large ones waited for | |
 | [owners-and-collectors-on-real-machines](owners-and-collectors-on-real-machines.md) | A shard on every node or on every third, and G1 or ZGC, on 120 and 300 nodes | |
+| [scale-of-earlier-engines](scale-of-earlier-engines.md) | Runs of 4 to 1,000 nodes that kept all state in memory | [eight-hundred-nodes](eight-hundred-nodes.md) |
 | [eight-hundred-nodes](eight-hundred-nodes.md) | The full load on 800 nodes: false alarms, starved machines, and a start of 1,000 | |
 | [fewer-owners](fewer-owners.md) | A third of the nodes own shards, and the others serve clients through them | |
 | [write-route](write-route.md) | Small writes share one round and one log record for each epoch | |

@@ -91,6 +91,26 @@ dunlin bench --rate 1500000 --writers 800 --batch 50ms --history 0 --ramp 240s -
 
 One machine, which lost 40% of its CPU, stood aside 40 s after the founding. It came back after its two minutes, and left again within 5 s. Each of those cost a few dozen refusals in the ramp. So 790 nodes took input.
 
-**The answers are unchecked.** One generator gave its check of 440 million inputs up, and printed no cause, which it now does. Its disk had about as much room as the check needs. So the run is repeated, with the ramp in a run of its own.
+**The answers are unchecked.** One generator gave its check of 440 million inputs up, and printed no cause, which it now does. It may have lacked disk or memory.
 
-**And for 30 large nodes on 120 cores,** beside the third question: what is their highest rate, on the way to a peak day's 4.5 million?
+## The run with checked answers
+
+One run of `3431b1fb` on 80 other machines, with no fault. A run of its own warmed the nodes for 220 s, so this one had `--ramp 16s --warm-up 10s --for 125s --seed 81413`, and generators' heaps of 18 GB.
+
+**The answers were right,** with 2.3 million rows compared, and nothing was refused. A node used 0.15 cores. **But it was not sustained:** the revision p50 was 607 ms, and the p99 7,504.
+One machine lost 57% of its CPU to its host, and had the longest step of most versions. For 10 s its nodes paused for up to 2.3 s at a time, which made that p99. In the stretches of 10 s away from that, the last subscriber's p99 was 0.9 to 1.4 s.
+
+No node stood aside. That machine's usual steps were `workers`, which the rule does not count, and its long pauses were too few.
+Untried: counting all of a node's own steps, and judging by machine. A hot key's root must not then pass for a starved node.
+
+## 30 large nodes on 120 cores
+
+Beside the third question, we asked for their highest rate, on the way to a peak day's 4.5 million. Both are single runs of `66712336`, on the same nodes, with `--batch 20ms --history 0`.
+
+| run | result |
+|---|---|
+| `hot-root` at 1.5 million/s for 125 s, seed 81410 | Nothing refused. The last subscriber's p99 was 0.6 to 0.8 s in about half of the stretches of 10 s, and 1.1 to 1.9 s in the others. **Unchecked:** a generator gave up as above |
+| `steady` at 3.5 million/s for 50 s, seed 81411 | Not sustained: 1.1% refused, p50 1,065 ms and p99 2,390. 53,507 events a CPU-second, and right answers |
+| its ramp, for 15 s at each rate | p99 617 ms at 2.1 million/s, and 832 ms at 2.8 million |
+
+A join or a drain every minute was not run, nor was the start of 1,000 repeated.
