@@ -160,11 +160,13 @@ class GrowthTest {
   }
 
   /** A new producer knows the topic's partitions, and its partitioner places the keys. */
-  private static void fill(Rig rig, String topic, int value, int keyCount) {
+  private static void fill(Rig rig, String topic, int value, int keyCount) throws Exception {
+    long endBefore = rig.end(topic);
     try (KafkaProducer<String, String> producer = rig.producer(Map.of())) {
       for (int id = 0; id < keyCount; id++) {
         var _ = producer.send(new ProducerRecord<>(topic, "" + id, "{\"n\":" + value + "}"));
       }
     }
+    assertThat(rig.end(topic) - endBefore).as("records that Kafka took").isEqualTo(keyCount);
   }
 }

@@ -116,6 +116,9 @@ final class Rig implements AutoCloseable {
         .all()
         .get();
     await(() -> !producer.partitionsFor(name).isEmpty(), true);
+    // Only a leader gives offsets. A producer whose first batch comes before the partition has one,
+    // and whose second comes after, can never deliver the first.
+    assertThat(ends(name)).hasSize(partitions);
   }
 
   /** Returns once the broker goes by the topic's new setting. */
