@@ -13,3 +13,6 @@ The same 4 runs then passed. The meter of views still allows a fixed time for a 
 **Test.** `TrialMeterTest`, of which two cases fail without the fix.
 
 **Also tried.** Ten plain runs side by side did not show it.
+
+**The first allowance was too small.** At 40 µs for each 256 bytes, the test failed again on a busy machine, now with that message. It is 40 µs for each 96 bytes, so a piece of wide rows may hold a worker for 1 s, where it had 0.4.
+`TrialMeterTest`'s refused cases moved with the limit. The meter still cannot tell cold code from slow code.

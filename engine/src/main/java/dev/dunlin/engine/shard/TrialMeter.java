@@ -21,10 +21,10 @@ public final class TrialMeter extends Meter {
   private static final long ROW_NANOS = 40_000;
 
   /**
-   * A wide row has the time of one row for this many of its bytes. A piece that is full by its
-   * bytes then has as long as one that is full by its count of rows, and no longer.
+   * A wide row has the time of one row for this many of its bytes. That is three times what the
+   * JVM's interpreter takes to pass over them, and a full piece still has under a second.
    */
-  private static final long ROW_BYTES = 256;
+  private static final long ROW_BYTES = 96;
 
   /** What the long values of one piece may always take. */
   private static final long ALWAYS_BYTES = 16 << 20;

@@ -15,13 +15,13 @@ class TrialMeterTest {
 
   /** The JVM's interpreter takes about 140 ns for a character. */
   @ParameterizedTest
-  @CsvSource({"1800, 1024, 140", "56, 32768, 4500"})
+  @CsvSource({"1800, 1024, 140", "1800, 1024, 400", "56, 32768, 4500"})
   void wideRowsPassBeforeTheJvmHasCompiledTheirFunction(int rowCount, long width, long micros) {
     assertThatCode(() -> compute(rowCount, width, micros)).doesNotThrowAnyException();
   }
 
   @ParameterizedTest
-  @CsvSource({"1800, 32, 140", "1800, 1024, 250", "1, 16000000, 450000"})
+  @CsvSource({"1800, 32, 140", "1800, 1024, 550", "1, 16000000, 1000000"})
   void slowerWorkIsRefused(int rowCount, long width, long micros) {
     assertThatThrownBy(() -> compute(rowCount, width, micros))
         .hasMessageContaining("take too long");
