@@ -3,7 +3,6 @@ package dev.dunlin.bench.load;
 import dev.dunlin.bench.support.BenchException;
 import dev.dunlin.bench.support.Crew;
 import dev.dunlin.bench.tollgate.Generator;
-import dev.dunlin.bench.tollgate.Model;
 import dev.dunlin.bench.tollgate.Scenario;
 import dev.dunlin.bench.tollgate.Storms;
 import dev.dunlin.bench.tollgate.Stretch;
@@ -109,11 +108,10 @@ public final class Driver {
       throws InterruptedException {
     beginStep();
     Stretch stretch =
-        new Stretch(crew.max(nextSlot), trial.rate(), crew.max(nowMicros()), lastStretch);
+        new Stretch(
+            crew.max(nextSlot), trial.rate(), crew.max(nowMicros()), lastStretch, rig.burst());
     lastStretch = stretch;
-    OpenLoop loop =
-        new OpenLoop(
-            trial, workload.scale().model().map(Model::period), rig, sender, audience, trace, log);
+    OpenLoop loop = new OpenLoop(trial, workload.scale(), rig, sender, audience, trace, log);
     nextSlot =
         loop.offer(
             stretch,

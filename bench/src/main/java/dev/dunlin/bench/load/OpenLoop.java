@@ -3,6 +3,7 @@ package dev.dunlin.bench.load;
 import dev.dunlin.bench.support.Crew;
 import dev.dunlin.bench.tollgate.Generator;
 import dev.dunlin.bench.tollgate.Inputs;
+import dev.dunlin.bench.tollgate.Scale;
 import dev.dunlin.bench.tollgate.Storms;
 import dev.dunlin.bench.tollgate.Stretch;
 import dev.dunlin.client.WriteCounts;
@@ -49,6 +50,7 @@ final class OpenLoop {
   private final long rowsSavedBefore;
   private final Timeline timeline;
   private final Optional<MinuteWatch> minutes;
+  private final Optional<ClockWatch> clock;
   private final StormWatch stormWatch = new StormWatch();
   private final Deque<Unseen> unseen = new ArrayDeque<>();
   private final List<String> misses = new ArrayList<>();
@@ -57,10 +59,10 @@ final class OpenLoop {
   private long watchAtNanos;
   private long reportAtNanos = Driver.REPORT_GAP.toNanos();
 
-  /** With a {@code minute}, it also measures each span of that length from the start. */
+  /** In hour-six it also measures each minute from the start. */
   OpenLoop(
       Trial trial,
-      Optional<Duration> minute,
+      Scale scale,
       Rig rig,
       Sender sender,
       Audience audience,
@@ -76,7 +78,8 @@ final class OpenLoop {
     this.log = log;
     rowsSavedBefore = sender.rowsSaved();
     timeline = new Timeline(startNanos, trial.warmUp(), crew);
-    minutes = minute.map(length -> new MinuteWatch(length, this::measure));
+    minutes = scale.model().map(model -> new MinuteWatch(model.period(), this::measure));
+    clock = scale.retention().map(_ -> new ClockWatch(System::currentTimeMillis, System::nanoTime));
   }
 
   /** Gives the first slot that was not sent. */
@@ -92,7 +95,11 @@ final class OpenLoop {
             + (long)
                 Math.ceil(
                     (double) trial.rate()
-                        * (double) trial.warmUp().plus(trial.length()).toMillis()
+                        * (double)
+                            stretch
+                                .burst()
+                                .evenLength(trial.warmUp().plus(trial.length()))
+                                .toMillis()
                         / 1000);
     Schedule schedule = new Schedule(rig, stretch, end);
     long stormAtNanos = Storms.GAP.toNanos();
@@ -142,6 +149,7 @@ final class OpenLoop {
     failure.filter(why -> !misses.contains(why)).ifPresent(misses::add);
     Timeline.Freshness freshness = timeline.freshness(audience.arrivals(), System.nanoTime());
     long refused = crew.sum(timeline.refused());
+    clock.flatMap(ClockWatch::failure).ifPresent(misses::addFirst);
     judge(freshness, refused);
     Optional<SteadyState> steadyState =
         minutes.map(watch -> watch.finish(timeline, audience.arrivals()));

@@ -1,6 +1,7 @@
 package dev.dunlin.bench.load;
 
 import dev.dunlin.bench.support.Crew;
+import dev.dunlin.bench.tollgate.Burst;
 import java.time.Duration;
 
 /**
@@ -13,9 +14,10 @@ import java.time.Duration;
  * @param writers how many writers there are in all, each with its own batches and node. With 0,
  *     each generator is one writer that uses all its nodes
  */
-public record Rig(Crew crew, Duration batch, Duration ramp, boolean expectsFaults, int writers) {
+public record Rig(
+    Crew crew, Duration batch, Duration ramp, boolean expectsFaults, int writers, Burst burst) {
   public static final Rig DEFAULT =
-      new Rig(Crew.ALONE, Duration.ofMillis(10), Duration.ZERO, false, 0);
+      new Rig(Crew.ALONE, Duration.ofMillis(10), Duration.ZERO, false, 0, Burst.NONE);
 
   private static final long BATCH_MILLIS_MAX = 1_000;
 
@@ -26,11 +28,11 @@ public record Rig(Crew crew, Duration batch, Duration ramp, boolean expectsFault
   }
 
   public Rig with(Crew others) {
-    return new Rig(others, batch, ramp, expectsFaults, writers);
+    return new Rig(others, batch, ramp, expectsFaults, writers, burst);
   }
 
   public Rig expectingFaults() {
-    return new Rig(crew, batch, ramp, true, writers);
+    return new Rig(crew, batch, ramp, true, writers, burst);
   }
 
   /** The most rows in one generator's write. A longer batch may have more. */

@@ -3,6 +3,7 @@ package dev.dunlin.bench.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.bench.support.Crew;
+import dev.dunlin.bench.tollgate.Burst;
 import dev.dunlin.bench.tollgate.Generator;
 import dev.dunlin.bench.tollgate.Inputs;
 import dev.dunlin.bench.tollgate.QuerySet;
@@ -27,6 +28,19 @@ class ScheduleTest {
 
   private final Generator generator =
       new Generator(new Workload(QuerySet.named("core"), Scenario.STEADY, SCALE, 1), 0);
+
+  @Test
+  void aBurstHasItsRateAndTheFormerOneFollows() {
+    Burst burst = new Burst(Duration.ofSeconds(2), Duration.ofSeconds(3), 2.5);
+    Stretch stretch = new Stretch(0, 100, 0, null, burst);
+    long[] bySecond = new long[7];
+
+    LongStream.range(0, burst.evenLength(Duration.ofSeconds(7)).toMillis() / 10)
+        .forEach(
+            slot -> bySecond[(int) Duration.ofNanos(stretch.plannedNanos(slot)).toSeconds()]++);
+
+    assertThat(bySecond).containsExactly(100, 100, 250, 250, 250, 100, 100);
+  }
 
   @Test
   void everyInputLeavesOnceWithinABatchOfItsTimeAndFromItsKeysWriter() {
@@ -69,7 +83,10 @@ class ScheduleTest {
 
   private List<Schedule.Write> writes(int writers, Stretch stretch) {
     Schedule schedule =
-        new Schedule(new Rig(Crew.ALONE, BATCH, Duration.ZERO, false, writers), stretch, END_SLOT);
+        new Schedule(
+            new Rig(Crew.ALONE, BATCH, Duration.ZERO, false, writers, Burst.NONE),
+            stretch,
+            END_SLOT);
     return LongStream.range(0, schedule.parts())
         .boxed()
         .flatMap(part -> schedule.writes(part, generator).stream())

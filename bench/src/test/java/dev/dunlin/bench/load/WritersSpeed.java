@@ -2,6 +2,7 @@ package dev.dunlin.bench.load;
 
 import dev.dunlin.bench.check.InputRecord;
 import dev.dunlin.bench.support.Crew;
+import dev.dunlin.bench.tollgate.Burst;
 import dev.dunlin.bench.tollgate.QuerySet;
 import dev.dunlin.bench.tollgate.Scale;
 import dev.dunlin.bench.tollgate.Scenario;
@@ -64,7 +65,7 @@ final class WritersSpeed {
       Driver driver =
           new Driver(
               new Workload(QuerySet.named("core"), Scenario.STEADY, Scale.FULL, 1),
-              new Rig(Crew.ALONE, batch, Duration.ZERO, true, writers),
+              new Rig(Crew.ALONE, batch, Duration.ZERO, true, writers, Burst.NONE),
               sender,
               _ -> {});
       Trial trial = new Trial(rate, Duration.ZERO, LENGTH, LENGTH, false);

@@ -2,6 +2,7 @@ package dev.dunlin.cli;
 
 import dev.dunlin.bench.load.Rig;
 import dev.dunlin.bench.support.Crew;
+import dev.dunlin.bench.tollgate.Burst;
 import dev.dunlin.node.Address;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -13,6 +14,7 @@ import picocli.CommandLine.Option;
 /** The benchmark's options for a large cluster. */
 final class RigOptions {
   private static final Duration PATIENCE = Duration.ofMinutes(5);
+  private static final Duration BURST_LENGTH = Duration.ofSeconds(30);
   private static final int WRITERS_MAX = 10_000;
 
   @Option(
@@ -66,6 +68,20 @@ final class RigOptions {
       description = "Go on through any lag, and report each time that members were down.")
   boolean expectsFaults;
 
+  @Option(
+      names = "--burst-at",
+      paramLabel = "TIME",
+      converter = DurationConverter.class,
+      description =
+          "Send faster for 30 s, from this long after the warm-up begins. --trace shows the recovery.")
+  @Nullable Duration burstAt;
+
+  @Option(
+      names = "--burst-factor",
+      paramLabel = "X",
+      description = "The rate of that burst, over --rate. Default: 2.5.")
+  double burstFactor = 2.5;
+
   /** Throws an {@link IllegalArgumentException} if the options do not fit together. */
   Rig read(boolean connects, boolean findsRate) {
     if (place < 0 || place >= Math.max(1, generators.size())) {
@@ -81,7 +97,20 @@ final class RigOptions {
       throw new IllegalArgumentException(
           "--writers must be from one for each generator to " + WRITERS_MAX);
     }
-    return new Rig(Crew.ALONE, batch, ramp, expectsFaults, writers == null ? 0 : writers);
+    if (burstAt != null && (findsRate || ramp.isPositive())) {
+      throw new IllegalArgumentException("--burst-at needs a fixed --rate, and no --ramp");
+    }
+    return new Rig(
+        Crew.ALONE,
+        batch,
+        ramp,
+        expectsFaults || burstAt != null,
+        writers == null ? 0 : writers,
+        burst());
+  }
+
+  private Burst burst() {
+    return burstAt == null ? Burst.NONE : new Burst(burstAt, BURST_LENGTH, burstFactor);
   }
 
   /** Waits for the other generators, which must have the same {@code terms}. */
@@ -93,7 +122,7 @@ final class RigOptions {
         : Crew.gather(
             all,
             place,
-            "%s, batch %s, ramp %s, writers %s".formatted(terms, batch, ramp, writers),
+            "%s, batch %s, ramp %s, writers %s, %s".formatted(terms, batch, ramp, writers, burst()),
             PATIENCE);
   }
 }
