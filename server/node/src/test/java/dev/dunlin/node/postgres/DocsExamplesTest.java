@@ -47,7 +47,7 @@ class DocsExamplesTest {
   private record Example(String sql, List<String> expected) {}
 
   static List<Path> pages() throws IOException {
-    try (Stream<Path> docs = Files.list(Path.of("../..", "docs"))) {
+    try (Stream<Path> docs = Files.walk(Path.of("../..", "docs"))) {
       List<Path> pages = new ArrayList<>();
       for (Path page :
           Stream.concat(Stream.of(Path.of("../..", "README.md")), docs.sorted()).toList()) {
