@@ -1,7 +1,7 @@
 # The journal
 
 Each entry records one design decision as it was made: the problem, the options with their numbers, and the wrong guesses.
-Its figures are of the code of that time, and [the manual](../docs/architecture.md) describes today's. [bugs/](bugs/) has an entry for each bug.
+Its figures are of the code of that time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs/) has an entry for each bug.
 
 The last column says what of an entry has been replaced, and where to read on.
 
@@ -45,6 +45,8 @@ The last column says what of an entry has been replaced, and where to read on.
 | [quiet-nodes](quiet-nodes.md) | Where a large cluster's CPU goes: pings, timers, hops and the collector | |
 | [fewer-frames-and-wake-ups](fewer-frames-and-wake-ups.md) | Batching frames, replies and hand-offs, and the search for stalls | |
 | [one-full-node](one-full-node.md) | Moving the shards of a node whose disk or heap is full | |
+| [fewer-owners](fewer-owners.md) | A third of the nodes own shards, and the others serve clients through them | |
+| [write-route](write-route.md) | Small writes share one round and one log record for each epoch | |
 
 ## Failover and moves
 
@@ -77,7 +79,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [checkpoints-as-deltas](checkpoints-as-deltas.md) | Checkpoints as chains of deltas | Its replay and compaction, by [state-tree](state-tree.md) |
 | [state-on-disk](state-on-disk.md) | A private disk tier under each container, and RocksDB against it | All, by [state-tree](state-tree.md) |
 | [state-tree](state-tree.md) | State as an LSM tree of replicated files | Its copying of merges, by [who-merges](who-merges.md) |
-| [tables-in-the-tree](tables-in-the-tree.md) | Tables in the tree, and expiry by a scan | |
+| [tables-in-the-tree](tables-in-the-tree.md) | Tables in the tree, and expiry by a scan | Its expiry of rows, by [expiry-by-slices](expiry-by-slices.md) |
 | [operators-as-caches](operators-as-caches.md) | Aggregates and ranks as caches of the tree | |
 | [joins-in-the-tree](joins-in-the-tree.md) | Joins that store only their rows | |
 | [blocks-and-filters](blocks-and-filters.md) | Blocks that are read in place, and one key filter for a store | |
@@ -89,8 +91,8 @@ The last column says what of an entry has been replaced, and where to read on.
 
 | entry | subject | replaced |
 |---|---|---|
-| [retention](retention.md) | Whose clock expires a row, and at which version | |
-| [expiry-under-load](expiry-under-load.md) | What expiry costs when as many rows leave as arrive | superseded by [expiry-by-slices](expiry-by-slices.md) |
+| [retention](retention.md) | Whose clock expires a row, and at which version | How rows are found and removed, by [expiry-by-slices](expiry-by-slices.md) |
+| [expiry-under-load](expiry-under-load.md) | What expiry costs when as many rows leave as arrive | All, by [expiry-by-slices](expiry-by-slices.md) |
 | [expiry-by-slices](expiry-by-slices.md) | One horizon for each table, windows that leave whole, and files that are dropped unread | |
 | [cause-of-changes](cause-of-changes.md) | Telling subscribers whether a write or expiry caused a change | |
 | [now-in-views](now-in-views.md) | Materialized views that read `now()` | |
@@ -109,7 +111,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [staged-writes](staged-writes.md) | Writes too large for one epoch | Their showing in parts, by [whole-versions](whole-versions.md) |
 | [whole-versions](whole-versions.md) | Showing a large write in one version | |
 | [whole-posts](whole-posts.md) | Saving the rows of a `POST` as one commit | |
-| [definitions-in-transactions](definitions-in-transactions.md) | Rolling back `CREATE`, `DROP` and `GRANT` | |
+| [definitions-in-transactions](definitions-in-transactions.md) | Rolling back `CREATE`, `DROP` and `GRANT` | Its commit in steps, by [failed-commit-keeps-earlier-steps](bugs/failed-commit-keeps-earlier-steps.md) |
 
 ## SQL
 
@@ -125,6 +127,11 @@ The last column says what of an entry has been replaced, and where to read on.
 | [time-as-plan-rewrites](time-as-plan-rewrites.md) | Sliding windows, sessions and time joins as rewrites of the plan | |
 | [regex-groups](regex-groups.md) | Where RE2's groups differ from PostgreSQL's | |
 | [catalog-queries](catalog-queries.md) | Answering tools' queries of `pg_catalog` | |
+| [migrations-under-live-views](migrations-under-live-views.md) | Renames, dropped columns and wider types, with only the views that use them built again | |
+| [time-precision](time-precision.md) | `timestamp(p)` as a property of columns and casts, which no expression has | |
+| [more-column-types](more-column-types.md) | `char(n)`, `time`, `json` and `bytea`, with no new kind of cell | |
+| [identity-columns](identity-columns.md) | Numbering rows by a counter in a hidden table | |
+| [schemas](schemas.md) | A schema as a part of the name, and what `pg_dump` can be promised | |
 
 ## Plans and operators
 
@@ -136,6 +143,8 @@ The last column says what of an entry has been replaced, and where to read on.
 | [scatter-once](scatter-once.md) | Fewer copies of a row in the exchange and on the way to subscribers | |
 | [thresholds](thresholds.md) | Not storing the groups below a `HAVING` bound | Walks of full cells, and the limit of 64 rows: [one-row-for-each-key](one-row-for-each-key.md) |
 | [filters-before-joins](filters-before-joins.md) | Filtering before a many-to-many join | |
+| [as-of-joins](as-of-joins.md) | Joining a row to the one that was current at its time | |
+| [indexes](indexes.md) | Lookups by columns other than the key | |
 | [top-n-in-two-levels](top-n-in-two-levels.md) | Spreading a hot top-N | |
 | [hot-roots](hot-roots.md) | Spreading an operator that has a hot key | |
 | [storms](storms.md) | Letting other views pass a large fan-out | |
@@ -181,11 +190,6 @@ The last column says what of an entry has been replaced, and where to read on.
 | [sources-that-read-their-table](sources-that-read-their-table.md) | Records that depend on a stored row | |
 | [rejected-corrections](rejected-corrections.md) | When a source may skip a bad record | |
 | [debezium-checks](debezium-checks.md) | What a source checks of its connector and database | |
-| [migrations-under-live-views](migrations-under-live-views.md) | Renames, dropped columns and wider types, with only the views that use them built again | |
-| [time-precision](time-precision.md) | `timestamp(p)` as a property of columns and casts, which no expression has | |
-| [more-column-types](more-column-types.md) | `char(n)`, `time`, `json` and `bytea`, with no new kind of cell | |
-| [identity-columns](identity-columns.md) | Numbering rows by a counter in a hidden table | |
-| [schemas](schemas.md) | A schema as a part of the name, and what `pg_dump` can be promised | |
 | [sinks-beyond-kafka](sinks-beyond-kafka.md) | Sinks to PostgreSQL and webhooks, and keys that are not unique | |
 | [avro-and-registries](avro-and-registries.md) | Avro by way of JSON, a stall for a missing schema, and the keys of an Avro sink | |
 | [postgresql-subscriptions](postgresql-subscriptions.md) | Following PostgreSQL by logical replication, with its transactions whole | |
@@ -227,10 +231,8 @@ The last column says what of an entry has been replaced, and where to read on.
 | [a-writer-for-each-node-on-real-machines](a-writer-for-each-node-on-real-machines.md) | That benchmark on separate machines | |
 | [stalls-among-300-nodes](stalls-among-300-nodes.md) | What 300 small nodes and 30 large ones waited for | |
 | [owners-and-collectors-on-real-machines](owners-and-collectors-on-real-machines.md) | A shard on every node or on every third, and G1 or ZGC, on 120 and 300 nodes | |
-| [scale-of-earlier-engines](scale-of-earlier-engines.md) | Runs of 4 to 1,000 nodes that kept all state in memory | [eight-hundred-nodes](eight-hundred-nodes.md) |
+| [scale-of-earlier-engines](scale-of-earlier-engines.md) | Runs of 4 to 1,000 nodes that kept all state in memory | Its figures, by [eight-hundred-nodes](eight-hundred-nodes.md) |
 | [eight-hundred-nodes](eight-hundred-nodes.md) | The full load on 800 nodes: false alarms, starved machines, and a start of 1,000 | |
-| [fewer-owners](fewer-owners.md) | A third of the nodes own shards, and the others serve clients through them | |
-| [write-route](write-route.md) | Small writes share one round and one log record for each epoch | |
 
 ## Testing
 

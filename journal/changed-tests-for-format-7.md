@@ -20,7 +20,7 @@ This was mostly a reading. The fixes were not taken out again to see the tests f
 |---|---|---|
 | `WideRowsTest` | That the first try gets `54000`. Up to 19 may get `53200` | [Which limit comes first is a race](bugs/a-query-that-is-too-large-may-first-be-told-to-try-again.md). One account for each statement would remove half of it |
 | `RealDebeziumTest` | That the example's connector and a source with default options carry every column type. Its sources now have `unchecked = 'all'` | Its tables include kinds that the checks refuse. `UpstreamChecksTest` has the defaults, with fewer types |
-| `KeptRowsTest`, for views that read the time | That views come back while a restarted node has no limit and the others have tiny ones. It now limits every process first. Without that wait, all three seeds time out | A build's steps are sized by one node's limit, and the manual [asks for equal heaps](../docs/memory.md) |
+| `KeptRowsTest`, for views that read the time | That views come back while a restarted node has no limit and the others have tiny ones. It now limits every process first. Without that wait, all three seeds time out | A build's steps are sized by one node's limit, and the manual [asks for equal heaps](../docs/operations/size.md#memory) |
 | `PastFailuresTest` | Nothing that its seeds still asked | [Ten of eleven cases passed without their fix](past-failures-as-scripts.md). Two scripts do so too, and so guard only an outcome |
 
 ## As strict as before

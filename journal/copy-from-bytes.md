@@ -3,7 +3,7 @@
 ## The problem
 
 `COPY` of CSV should reach half the Java client's rate. It read a byte at a time through a method, and made a `String` of every cell for
-the type's parser. [`dunlin interfaces`](../docs/interfaces.md) was written to see that, and all other ways beside it.
+the type's parser. [`dunlin interfaces`](../docs/performance.md) was written to see that, and all other ways beside it.
 
 ## Options for COPY
 

@@ -1,7 +1,7 @@
 # Fewer owners
 
 With a shard and a writer on each, [120 real nodes](a-writer-for-each-node-on-real-machines.md) used 0.3 cores each, where the goal is 0.2. The event loop did more than the worker, because
-every node sends a frame on each of its links in every round, with rows or without. Now a third of the nodes own a shard, and the others serve clients through them. [The manual](../docs/architecture.md#guests-and-hosts) has the protocol.
+every node sends a frame on each of its links in every round, with rows or without. Now a third of the nodes own a shard, and the others serve clients through them. [The manual](../docs/internals/membership.md#guests-and-hosts) has the protocol.
 
 ## What it gains
 

@@ -77,7 +77,7 @@ Default nodes on set C, each at the highest rate tried there. Three thousand que
 | 3,000 | 400 | `--set full --seed 111` | [above](#latency-against-load) | | | 29 |
 
 All were sustained. Heap in use is the sum over the nodes at the end, with uncollected garbage. State grows with every payment, so a longer run needs retention or
-[goes to disk](../docs/memory.md).
+[goes to disk](../docs/operations/size.md#memory).
 
 ### Single statements and query changes
 
@@ -190,7 +190,7 @@ writes planned from that change until the next, 25 to 32 s later, to their last 
 |---|---|---|---|---|
 | drain, which took 7 s | 8 million | 0 | 0.59 | 0.83 |
 | join | 13 million | 0 | 0.28 | 0.51 |
-| [rolling restart](../docs/operations.md), first node | 19 million | 0 | 0.53 | 0.74 |
+| [rolling restart](../docs/operations/recover.md), first node | 19 million | 0 | 0.53 | 0.74 |
 | second node | 23 million | 0 | 0.55 | 0.70 |
 | third node | 27 million | 0 | 0.80 | 1.01 |
 
@@ -216,7 +216,7 @@ More is saved than is "sustained", since a sustained rate allows no refusal at a
 
 Two runs on nine such machines, at commit `2b01be6`. No promise was broken, and no log that was kept shows an exception. A power loss dropped all
 unsynced writes. The first run had default settings and both loads below, and ended with 15 million inputs. The second had only the first load, on nodes that
-[spill and spread hot keys](../docs/testing.md), with `--grid-width 3`.
+[spill and spread hot keys](../docs/internals/testing.md), with `--grid-width 3`.
 
 ```sh
 ./dunlin chaos --connect "$NODES" --rate 5000

@@ -1,7 +1,7 @@
 # Floods and rebuilds
 
 Nine inputs ran every node out of heap, and again in each replay. All had one cause: a pass holds what it sends, and the bound on that covered only
-some joins, in some epochs, for some views. [Builds](../docs/builds.md#floods) has the rule that replaced it.
+some joins, in some epochs, for some views. [Builds](../docs/internals/backfill.md#halts-and-rebuilds) has the rule that replaced it.
 
 | option | result |
 |---|---|

@@ -43,5 +43,5 @@ Its p99 was 716 ms with it and 185 ms without, on a machine whose other load swu
 
 ## What the runs taught
 
-The [figures](../docs/hot-keys.md#hot-roots) hold them all. The first three runs at 1.5 million events/s fell seconds behind, and I suspected a root. Per-thread CPU showed the workers even on every node,
+The [figures](../docs/performance.md) hold them all. The first three runs at 1.5 million events/s fell seconds behind, and I suspected a root. Per-thread CPU showed the workers even on every node,
 and one machine in the kernel as its heap grew. Acknowledgments were as late as results, which should have told me. With touched heaps both sets kept up. No run at that rate had spreading turned off.

@@ -1,7 +1,7 @@
 # Levels and upgrades
 
 A start runs old commands and definitions through today's code. So every fix to the catalog's rules, to the planner or to a function could change what an old folder holds.
-The log now says which release's rules govern each epoch. [The formats](../docs/formats.md#levels) have the design. These options were weighed by reading, and only the last of each was built.
+The log now says which release's rules govern each epoch. [The formats](../docs/internals/formats.md#levels) have the design. These options were weighed by reading, and only the last of each was built.
 
 | question | option | why not |
 |---|---|---|

@@ -19,4 +19,4 @@ by two for each. Each epoch waits for syncs on three nodes and a word from every
 | The node starts the next views of a text while it waits. **Chosen** | They are bound in order, so a mistake still stops the rest, and a view over an earlier one simply does not bind until its turn |
 
 The price is that a build which fails cannot stop a later view that is live already. The client is told which those are.
-The present figure is in [builds](../docs/builds.md#figures).
+The present figure is in [builds](../docs/performance.md).

@@ -16,7 +16,7 @@ Only the last way was built. The others were argued.
 | Let each half replay with the whole shard's tables | Twice the memory, and it must know the epoch of the fork after any crash |
 | **Fork at any moment, and filter by hash** | No new recovery path, and no state in which a fault needs special care |
 
-[The architecture](../docs/architecture.md#splits) has the rule that makes a fork safe. The log's manifest and the checkpoints' file
+[The architecture](../docs/internals/membership.md#splits) has the rule that makes a fork safe. The log's manifest and the checkpoints' file
 counts let both halves share the old bytes, so the fork itself copies nothing. Shards double as a whole, so at rest all are equal, and a
 count of shards is a load.
 

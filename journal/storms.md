@@ -23,7 +23,7 @@ Five nodes of 4 cores, 300 views, 150,000 events/s, at 2ba54d0. One run each, in
 | `steady`, on, second run | 122 | 240 | 357 | 141 | |
 
 So it did nothing for p99 there, and the great storm took twice as long. It shortened the longest waits of untouched views. I first read 264 against 122 as the storms' cost, but seconds with no
-storm were as slow: a first run on new processes is much worse than a second. Later pairs are in the [figures](../docs/hot-keys.md#storms-1). The gain is certain only in the simulator. It stays because
+storm were as slow: a first run on new processes is much worse than a second. Later pairs are in the [figures](../docs/performance.md). The gain is certain only in the simulator. It stays because
 a storm grows with history, and without it every view waits for all of one.
 
 ## Shorter turns (fd3a36c)
@@ -47,7 +47,7 @@ if currency joined the key, or 48 if not, and every event would pay for them. A 
 ## A p99 of 5 s that was no storm
 
 One run at 150,000 events/s had a p99 of 5 s. Its seconds and its log showed the great storms passing in 0.7 s, and each long wait beginning with a roster: a node had been marked as slow, and its shards moved
-away and back. With no such mark, at 220,000 events/s, untouched views had a p99 of 423 ms and the others 630. [At 280,000](../docs/hot-keys.md#storms-1) both were over a second, and the median had doubled too.
+away and back. With no such mark, at 220,000 events/s, untouched views had a p99 of 423 ms and the others 630. [At 280,000](../docs/performance.md) both were over a second, and the median had doubled too.
 I did not find why: the storms' own work should be over long before the next begins.
 
 Giving a stage that lags only the turns that the others leave was argued again, and not built. Great storms are 2% of a run, so they set the touched views' p99, which would pass its second.

@@ -2,7 +2,7 @@
 
 Where every node of a large cluster takes input, a write has about one row for each shard. Each such piece had its own message on every hop, its own log record and its own answer.
 The acknowledgment then waited for two barriers, to show a majority. [100 nodes with 100 writers](a-writer-for-each-node.md) saved 85,000 of 187,500 events/s.
-Now an epoch's small writes share one round of the trees. [The manual](../docs/architecture.md#the-write-route) has the protocol.
+Now an epoch's small writes share one round of the trees. [The manual](../docs/internals/write-route.md) has the protocol.
 
 ## What it gains
 

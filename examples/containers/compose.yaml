@@ -1,4 +1,4 @@
-# Three nodes on one machine, to try Dunlin out. docs/deployment.md has the steps.
+# Three nodes on one machine, to try Dunlin out. docs/operations/deploy.md has the steps.
 name: dunlin
 
 x-node: &node

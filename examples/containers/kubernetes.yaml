@@ -1,4 +1,4 @@
-# Four nodes on four machines, so that writes go on while one restarts. docs/deployment.md has the steps.
+# Four nodes on four machines, so that writes go on while one restarts. docs/operations/deploy.md has the steps.
 apiVersion: v1
 kind: Service
 metadata:

@@ -18,7 +18,7 @@ groups:
         for: 2m
         labels: { severity: page }
         annotations:
-          summary: "Writes fail as {{ $labels.outcome }}. docs/monitoring.md says what to do for each outcome."
+          summary: "Writes fail as {{ $labels.outcome }}. docs/operations/monitor.md says what to do for each outcome."
       - alert: DunlinResultsAreLate
         expr: histogram_quantile(0.99, sum by (job, le) (rate(dunlin_freshness_seconds_bucket[5m]))) > 2
         for: 5m

@@ -5,7 +5,7 @@ Found by a full run of the tests, under other load.
 **How it showed.** `CarelessTest.aCubeOfUniqueColumnsIsRefused` waited three minutes for a suspension that never came. No node stopped, and others waited 591 ms at most.
 
 **Cause.** The test. Three tests before it, a view compares each payment with the average. That join has one key, so its table is moved, and marked for builds in steps. A trace of the marks showed that.
-The meter judges a rate, and a busy machine takes small steps, which stay under it. The view then goes live, as [the manual](../../docs/meters.md) allows.
+The meter judges a rate, and a busy machine takes small steps, which stay under it. The view then goes live, as [the manual](../../docs/operations/size.md#limits-on-views) allows.
 
 | the test's statements, on three real nodes that shared four cores | outcome, in one run each |
 |---|---|

@@ -4,7 +4,7 @@
 
 **How it showed.** A join gave each of 16,000 new rows a text of 7,500 Chinese characters, and the view had a subscriber. A node of 512 MB ran out of heap in five runs of six. ASCII text passed.
 
-**Cause.** A text weighed one byte for each character. These take two on the heap, and three once they are encoded for subscribers and checkpoints. So a stage could hold three times its [bound](../../docs/builds.md#floods).
+**Cause.** A text weighed one byte for each character. These take two on the heap, and three once they are encoded for subscribers and checkpoints. So a stage could hold three times its [bound](../../docs/internals/backfill.md#halts-and-rebuilds).
 
 **Fix.** That bound counts a text by the larger of those two sizes, and the estimates of the heap by the first. Both go by the widest of eight characters, since Java does not tell a string's size and a scan of every text would be slow.
 

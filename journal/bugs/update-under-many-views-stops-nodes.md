@@ -8,7 +8,7 @@ After the first run, one node did so again in its replay. The next start replaye
 
 **Cause.** A committed write's rows move in steps of 32,768 keys. A step was let in by the size of its keys and rows, but twelve views made two rows of each. Heap dumps showed 30 to 45 MB in parcels that are kept to be sent again, and as much in memtables, where both together may take 32 MB.
 
-**Fix.** The steps are sized by what they cause. Each shard counts the bytes of all changes that it makes, sends and receives. It offers the next arc so that this comes to half of its [bound for a stage](../../docs/builds.md#floods), and the shortest offer holds for all.
+**Fix.** The steps are sized by what they cause. Each shard counts the bytes of all changes that it makes, sends and receives. It offers the next arc so that this comes to half of its [bound for a stage](../../docs/internals/backfill.md#halts-and-rebuilds), and the shortest offer holds for all.
 Other writes' part is left out by their share of the shard's input, with a moved byte counted 16 times.
 The first step is a few rows, and none has over four times the keys of the last. The next is read only at a version that has the last.
 

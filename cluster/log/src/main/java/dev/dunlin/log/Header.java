@@ -7,7 +7,7 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All of a record but its payload. docs/formats.md has the layout.
+ * All of a record but its payload. docs/internals/formats.md has the layout.
  *
  * @param stamp the number of the roster under which the owner made it
  * @param previousStamp the stamp of the record that it follows

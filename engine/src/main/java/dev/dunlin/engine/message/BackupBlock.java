@@ -9,7 +9,7 @@ import dev.dunlin.core.WireWriter;
 import java.util.List;
 
 /**
- * Some rows of a backup. This is a stored format: see docs/formats.md.
+ * Some rows of a backup. This is a stored format: see docs/internals/formats.md.
  *
  * @param owner the id of the table or source that they belong to, or else 0
  */

@@ -4,7 +4,7 @@ import java.util.List;
 
 /**
  * The list of a backup's files, which is written last. This is a stored format: see
- * docs/formats.md.
+ * docs/internals/formats.md.
  *
  * @param id random, and the same in a restore's messages
  * @param cluster the id of the cluster that was saved

@@ -3,7 +3,7 @@ package dev.dunlin.chaos.fault;
 import java.util.Arrays;
 import java.util.Locale;
 
-/** The faults that a run may draw. docs/commands.md says what each does. */
+/** The faults that a run may draw. docs/internals/testing.md says what each does. */
 public enum FaultKind {
   KILL,
   RESTART,

@@ -24,7 +24,7 @@ import java.util.TreeSet;
 /**
  * Compares what operators have stored between two cuts, on a shard's owner, its shadows, its
  * replays and its two halves. Each store must add up to the same rows, unless its operator has
- * halted. The numbers of stores follow docs/formats.md.
+ * halted. The numbers of stores follow docs/internals/formats.md.
  */
 public final class CutAudit {
   private static final int KIND_SHIFT = 56;

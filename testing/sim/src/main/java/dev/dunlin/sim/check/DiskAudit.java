@@ -20,7 +20,7 @@ import java.util.zip.CRC32C;
 
 /**
  * The written rows that one disk has had in its synced bytes, whether or not they were trimmed or
- * wiped since. It follows docs/formats.md, and shares no code with the log.
+ * wiped since. It follows docs/internals/formats.md, and shares no code with the log.
  */
 final class DiskAudit {
   private static final int HEADER_BYTES = 64;
