@@ -66,7 +66,7 @@ The tester read the repairs, and did not run them.
 
 | check | what it no longer asks | why |
 |---|---|---|
-| `Kept` and `Reference`, and promise R2 | That a short window across the horizon holds its remaining rows | [Windows leave whole](../docs/tables.md#windows-leave-whole). It must now be absent |
+| `Kept` and `Reference`, and promise R2 | That a short window across the horizon holds its remaining rows | [Windows leave whole](../docs/reference/tables.md#windows-leave-whole). It must now be absent |
 | `TombstonesTest` | That `planExpiry` finds what is due. It moves the horizon itself, and asserts the same outcomes | A table no longer expires by itself. The simulator's `RetentionTest` has the whole path |
 | Three cases of `HotKeysTest` | That a join under sums is spread. They use a query that needs every row, with the same bounds | Such joins are pre-aggregated, which `PreaggregationTest` checks |
 | `CorrectionsTest` | That a flattened delete with an older revision is passed over | It now stalls, and a new case checks that |

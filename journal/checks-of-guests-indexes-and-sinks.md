@@ -1,6 +1,6 @@
 # Checks of guests, indexes, sinks and the rewritten hot paths
 
-An independent tester (a model), who wrote none of the code, checked builds from `dfed0135` to `7f3834fd` against [the promises](../docs/promises.md).
+An independent tester (a model), who wrote none of the code, checked builds from `dfed0135` to `7f3834fd` against [the promises](../docs/guarantees.md).
 The runs cover B1 to B7, B10 to B12, the guarantees for named writes, fresh reads, resumes and recovery, and those for retention, backups and upgrades.
 Nodes were real processes on four shared cores, with heaps of 192 to 384 MB. PostgreSQL 15 was the reference.
 

@@ -1,6 +1,6 @@
 # Checks of the redesigns
 
-An independent tester (a model), who wrote none of the code, checked the changes after `72740a5b` against the [promises](../docs/promises.md) as they landed.
+An independent tester (a model), who wrote none of the code, checked the changes after `72740a5b` against the [promises](../docs/guarantees.md) as they landed.
 All runs had 3 to 8 node processes with heaps of 256 to 768 MB, on four busy cores. So they say nothing about speed.
 A *fault* is a `kill -9` of one, two or all nodes with a restart, or a pause of up to 7 s.
 

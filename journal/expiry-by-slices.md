@@ -8,7 +8,7 @@ Each shard swept its old rows back through every operator, and each retraction w
 ## The design
 
 A control record gives each version one horizon for each table. Stores hide what is before it, merges drop it, and only readers that mix times get retractions.
-[The manual](../docs/tables.md#retention) has the rule, and [the architecture](../docs/internals/expiry.md) the steps. The options that lost were argued, and not built.
+[The manual](../docs/reference/tables.md#retention) has the rule, and [the architecture](../docs/internals/expiry.md) the steps. The options that lost were argued, and not built.
 
 | how time rides with rows | |
 |---|---|

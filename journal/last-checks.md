@@ -36,7 +36,7 @@ An independent tester (a model) recorded clients while nodes failed, on eight co
 | Views against PostgreSQL | 1,049,988 rows, 304 comparisons, through three growths, two kills and a cold start | Held |
 | Named `UPDATE`s of 320,000 rows | Six, through four kills and two pauses | Each counted once |
 
-| [promises](../docs/promises.md) | |
+| [promises](../docs/guarantees.md) | |
 |---|---|
 | checked | B2 to B11, G1 to G6, G9, G12 to G14, G16 to G20, W1 to W3, W5, T1 to T9, S1, S2, O1, A2, A3 |
 | only in part | B1, B12, B13, G7, G10, G11, G21, W4, Q1, Q2, R1 to R3, O2, O5 |

@@ -38,7 +38,7 @@ and does not use the second rule. Without it a revised row would be missed, and 
 - Reading a view computes its results again. Over a million rows, a read of one row by a column that is not the partition took 1.9 s.
 - A window whose results depend on ties keeps all its input's columns, since their values break the ties.
 
-The current figures are in [windows.md](../docs/windows.md#what-a-change-costs).
+The current figures are in [windows.md](../docs/reference/windows.md#what-a-change-costs).
 
 ## How we know that it is right
 

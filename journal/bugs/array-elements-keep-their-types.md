@@ -10,4 +10,4 @@ Found by an independent tester (a model) of the clients, whose random expression
 
 **Cost.** None is known. A `CHECK` from an earlier release keeps its meaning.
 
-**Left as they are.** The tester's other differences are now in [the list](../../docs/functions.md#differences-from-postgresql). Two are overflows in PostgreSQL. The third is a malformed `LIKE` pattern, which it reports only for some texts. `like_refuses_a_last_escape` shows that one. No fix was tried, since such a pattern matches nothing.
+**Left as they are.** The tester's other differences are now in [the list](../../docs/reference/functions.md#differences-from-postgresql). Two are overflows in PostgreSQL. The third is a malformed `LIKE` pattern, which it reports only for some texts. `like_refuses_a_last_escape` shows that one. No fix was tried, since such a pattern matches nothing.

@@ -9,8 +9,8 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * The copy of a view that a subscriber builds, by the rules of docs/clients.md. Each change must
- * make sense against it.
+ * The copy of a view that a subscriber builds, by the rules of docs/guides/clients.md. Each change
+ * must make sense against it.
  */
 final class Replica {
   private final Optional<List<Integer>> key;
