@@ -220,7 +220,10 @@ The last column says what of an entry has been replaced, and where to read on.
 |---|---|---|
 | [baseline](baseline.md) | The first version that ran the whole benchmark | Its figures, by [figures-before-the-state-tree](figures-before-the-state-tree.md) |
 | [figures-before-the-state-tree](figures-before-the-state-tree.md) | Figures from when state was on the heap | Its figures, by [measuring-the-state-tree](measuring-the-state-tree.md) |
-| [measuring-the-state-tree](measuring-the-state-tree.md) | The state tree's first runs on separate machines | Its figures, by [performance](../docs/performance.md) |
+| [measuring-the-state-tree](measuring-the-state-tree.md) | The state tree's first runs on separate machines | Its figures, by [figures-of-format-6](figures-of-format-6.md) |
+| [figures-of-format-6](figures-of-format-6.md) | Rates, long runs, backups and Flink, before the redesigns of format 7 | Its figures, by [performance](../docs/performance.md) |
+| [failovers-of-format-6](failovers-of-format-6.md) | Faults on five machines at that time | Its figures, by [performance](../docs/performance.md) |
+| [figures-of-single-features](figures-of-single-features.md) | Earlier figures of interfaces, operators, backfills, hot keys, small heaps and idle nodes | In part, by [performance](../docs/performance.md) |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes of format 6 cost in throughput | |
 | [cost-of-the-wrong-answer-fixes](cost-of-the-wrong-answer-fixes.md) | The same for the fixes of format 7 | |
 | [first-redesigns-against-the-release](first-redesigns-against-the-release.md) | The first redesigns beside the release: steady load, the sixth hour and kills | |

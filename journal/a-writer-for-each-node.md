@@ -1,7 +1,7 @@
 # A writer for each node
 
 Large clusters were measured with one generator, whose writes had about 190 rows for each shard. At the customer every node takes input, and a write has one or two.
-`dunlin bench --writers N` sends like that. [The manual](../docs/benchmark.md#a-writer-for-each-node) has the method.
+`dunlin bench --writers N` sends like that. [The manual](../docs/reference/benchmark.md#large-clusters) has the method.
 
 ## What `8a6c6b5f` does
 

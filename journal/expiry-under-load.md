@@ -63,7 +63,7 @@ One cause was not expiry at all. A threshold gave up after some minutes at any h
 
 ## What came of it
 
-[The runs](../docs/performance.md#long-runs): 150,000 events/s now hold for 30 minutes, on level disks. A kill during expiry, in one run, stalled acknowledgments for 0.9 s.
+[The runs](figures-of-format-6.md#long-runs): 150,000 events/s now hold for 30 minutes, on level disks. A kill during expiry, in one run, stalled acknowledgments for 0.9 s.
 **The goal was missed.** It was 60% of the sustained rate, which meanwhile rose to 400,000, with p99 under 1 s in every minute.
 
 At 200,000 the nodes fell behind after ten minutes, while each used 2.2 to 2.9 of its 4 cores. Thresholds renew their caches at about that time, and the caches reach their budget.

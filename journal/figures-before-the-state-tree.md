@@ -1,11 +1,11 @@
 # Figures from before the state tree
 
 These runs are of the release `5bce8da`, or of commits shortly before it. Its checkpoints were replayed into memory, and each roster stopped every shard.
-Defaults and goals are those of that time. [Performance](../docs/performance.md) and [failover figures](../docs/failover-figures.md) have the current ones.
+Defaults and goals are those of that time. [Performance](../docs/performance.md) and [failover figures](failovers-of-format-6.md) have the current ones.
 
 ## Performance
 
-What five nodes with 20 cores between them sustain on the [Tollgate workload](../docs/benchmark.md), at full scale: 10 million cards,
+What five nodes with 20 cores between them sustain on the [Tollgate workload](../docs/reference/benchmark.md), at full scale: 10 million cards,
 as many devices, and 5 million payments of history. The log and the checkpoints are on three nodes each. Each row is one run on a fresh
 cluster, and its checked answers were right, also where the rate was not sustained. **The rates are those tried, and not maxima.**
 
@@ -24,7 +24,7 @@ they name `dcf8218f`. That later commit starts the heap at its full size, and [k
 
 The load is an open loop, and every wait counts from an input's planned time. A rate is sustained if, for 120 s after the warm-up, nothing
 is refused, p99 freshness is within 2 s, and the lag grows by at most 200 ms. CPU-seconds are those of the nodes, without the tunnels.
-[The benchmark](../docs/benchmark.md) has the details.
+[The benchmark](../docs/reference/benchmark.md) has the details.
 
 **Freshness is that of views with a subscriber:** 400 of the 3,000. A view with no subscriber applies its input in batches, up to about 5 s late, or at once
 when it is read. A read gives the same answer either way, and the work is in the CPU figures.
@@ -126,7 +126,7 @@ first run, and it waited longer for its host than in the others, so go by the ot
 | goal | measured | |
 |---|---|---|
 | 3,000 queries: 25,000 events/s for each core, with p99 of 500 ms | 15,000, or 17,500 tuned, at `dcf8218f` | **missed** |
-| 300 queries: 15 times Flink, or about 50,000 for each core | 9 times [Flink](../docs/peers.md). 22,500 for each core, though 50,000 for each CPU-second. [Tuned nodes with more memory](shared-plan.md#on-a-cluster), and other cores for the tunnel, reached the rate | **missed** on these machines |
+| 300 queries: 15 times Flink, or about 50,000 for each core | 9 times [Flink](../docs/reference/benchmark.md#beside-flink-and-kafka). 22,500 for each core, though 50,000 for each CPU-second. [Tuned nodes with more memory](shared-plan.md#on-a-cluster), and other cores for the tunnel, reached the rate | **missed** on these machines |
 | core set: twice Flink with Kafka, or about 105,000 for each core | 1.2 times. 98,000 for each CPU-second | **missed** |
 | one query: twice Flink with Kafka | 1.2 times | **missed** |
 | p99.9 within 1 s at a steady load | In all sustained runs but one, which had 1,055 ms | **met** at `dcf8218f`, and missed once before it |
@@ -145,7 +145,7 @@ after a pause, acknowledgments take 2 to 4 s to resume.
 
 - Nine virtual machines, each with one node, 2 cores (AMD EPYC) and 8 GiB, with TLS. The client had 8 cores of its own. Round trips take about 2 ms,
   through tunnels that use the nodes' cores. A sync takes under 1 ms. Such machines can differ in speed by a factor of two.
-- The core set of [the benchmark](../docs/benchmark.md), with default settings. Larger sets were not measured.
+- The core set of [the benchmark](../docs/reference/benchmark.md), with default settings. Larger sets were not measured.
 - The data is scaled down to fit: 1 million cards, as many devices, and 1 million payments of history.
 - 170,000 events/s. That is 60% of 280,000, the highest rate that these machines were seen to hold, for 35 s and with an earlier build.
 

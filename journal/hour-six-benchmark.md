@@ -1,7 +1,7 @@
 # A benchmark for the sixth hour
 
 Every headline figure came from a run's first two minutes, and the customer lives in the sixth hour: 32.4 billion payments, as many leaving as arriving.
-`dunlin bench --scenario hour-six` is a model of that. [The manual](../docs/benchmark.md#the-sixth-hour) has the method.
+`dunlin bench --scenario hour-six` is a model of that. [The manual](../docs/reference/benchmark.md#the-sixth-hour) has the method.
 
 ## What `8a6c6b5f` does
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The largest cluster had been 64 processes on one machine. The figures of the runs below are in [scale](../docs/scale.md). This page has what we changed, and why.
+The largest cluster had been 64 processes on one machine. The figures of the runs below are in [scale](../docs/performance.md#large-clusters). This page has what we changed, and why.
 
 ## What reading found
 

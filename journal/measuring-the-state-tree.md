@@ -111,7 +111,7 @@ At commit `1a378cd4`, with 500,000 cards. All rows are from one machine.
 ./dunlin peers full --count 300 --rate 8000 --dunlin-rate 100000 --warm-up-seconds 90 --seconds 60 --heap-gib 18 --seed 112
 ```
 
-Flink was not run with 3,000 queries. [Performance](../docs/performance.md#goals) sets these ratios beside the goals.
+Flink was not run with 3,000 queries. [Performance](figures-of-format-6.md#goals) sets these ratios beside the goals.
 
 ### Nexmark
 

@@ -67,7 +67,7 @@ These are of three nodes of one core, with the generator and the command on four
 | 1 | 1.3 to 1.5 | 84 ms |
 
 So a backup now has one read under way for each 8 cores of the cluster, and more threads that only write. On those four cores, that one read gave 1.4 to 1.6 million rows/s, and a p99 of 104 ms against 61.
-On 32 cores it is three reads, and [the figures](../docs/performance.md#backup-and-restore) pass the goal of a million rows a second each way. The goal of a p99 within 1.5 times the usual was met in two runs of three.
+On 32 cores it is three reads, and [the figures](figures-of-format-6.md#backup-and-restore) pass the goal of a million rows a second each way. The goal of a p99 within 1.5 times the usual was met in two runs of three.
 The miss was not looked into. Its backup was also the slowest, and the p99 between backups varied from 185 to 538 ms among the runs. The next thing to try is to rest between reads while the node's epochs are late.
 
 Loading 72 million rows took 17 s, but the 3,000 views over them were not built 233 s later. Over 175,000 rows, on four cores, they took 25 s. They go through the ordinary rebuild, in steps that are paced for a cluster with live work. That is now the limit of a restore.

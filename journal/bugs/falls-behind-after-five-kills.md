@@ -69,7 +69,7 @@ A cell that nears a bound now counts each of its groups, so a row looks at one c
 
 - The runs above were not repeated.
 - Rules still leave in two scans once most rows are in cells of over 512, or of fewer under few rules.
-- This does not explain [the earlier run](../../docs/failover-figures.md#one-node-fails) that never caught up after a fourth fault, nor [the one](../../docs/performance.md#long-runs) that fell behind while rows expired. Their cells were far from full.
+- This does not explain [the earlier run](../failovers-of-format-6.md#one-node-fails) that never caught up after a fourth fault, nor [the one](../figures-of-format-6.md#long-runs) that fell behind while rows expired. Their cells were far from full.
 
 **Test.** `PrefilterTest.aRowCostsNoMoreAsItsWindowFills` counts the rows that are walked. It replaces `full_windows_cost_more`, which passed twice after the fix, and failed at `8a6c6b5f` in a run between those. That gave 20,000 cards ten payments a minute under 120 rules, and compared the nodes' CPU time for each minute's rows. In one longer run of it, that went from 6 s for the first minute to 26 s for the tenth,
 and was 2 to 5 s from the twenty-second on.

@@ -1,12 +1,14 @@
-# Failover figures
+# Failovers up to format 6
+
+These figures stood in the manual until the redesigns of format 7, and are kept as they were written.
 
 How long failures and planned changes hold up five nodes under the 3,000 queries, with 400 subscribers. The checked answers were right in every run.
-**After a kill, writes are acknowledged again within a second, and results are fresh within 3 s, if the [standbys are warm](architecture.md#warm-replicas).** With cold standbys it takes 10 s or more. They were cold
+**After a kill, writes are acknowledged again within a second, and results are fresh within 3 s, if the standbys are warm.** With cold standbys it takes 10 s or more. They were cold
 with 200 million payments, and when faults followed each other at 60% of the sustained rate. A cold start misses its goal.
 
 ## Setup
 
-The machines, settings and queries are those of [the performance figures](performance.md#machines-and-method), and the nodes had their [code caches](commands.md#warm), but for one node in two of the runs. There were 10 million cards.
+The machines, settings and queries are those of [the performance figures](figures-of-format-6.md#machines-and-method), and the nodes had their code caches, but for one node in two of the runs. There were 10 million cards.
 Faults came 65 to 80 s apart, as signals from a script. A killed or paused node came back after 15 s.
 
 ```sh
@@ -14,7 +16,7 @@ Faults came 65 to 80 s apart, as signals from a script. A killed or paused node 
   --scenario faults --fault-times times.txt --seed 302
 ```
 
-*Acknowledged* is the longest wait for an acknowledgment. *Fresh* is the time from the fault until the last write that took over 2 s is shown, and is 0 if none took so long. [The benchmark](benchmark.md#faults) has the details.
+*Acknowledged* is the longest wait for an acknowledgment. *Fresh* is the time from the fault until the last write that took over 2 s is shown, and is 0 if none took so long. The benchmark has the details.
 Times are in seconds.
 
 ## One node fails
@@ -84,7 +86,7 @@ The goal is a p99 under 1, with nothing refused. The p99 is of the writes from a
 | events/s | commit | event | p99 | inputs refused | |
 |---|---|---|---|---|---|
 | 180,000 | `02412be5` | a killed node returns | 0.4 | 0 | met |
-| | | [rolling restart](operations.md#a-rolling-restart) of three nodes, 65 apart. Each ended 4 to 5 after its signal | 0.8 | 0 | met |
+| | | rolling restart of three nodes, 65 apart. Each ended 4 to 5 after its signal | 0.8 | 0 | met |
 | | `59da387b` | a sixth node joins | 0.2 | 0 | met |
 | | | a node is drained, in 35 | 0.4 | 0 | met |
 | 240,000 | `291224ac` | rolling restart of all five, 60 apart | 14.0 | 0 | **missed** |
@@ -104,11 +106,11 @@ Growth was measured with nodes of 2 cores, two on each of ten machines, at 60,00
 | events/s | commit | event | measured | goal | |
 |---|---|---|---|---|---|
 | 240,000 | `66ef775b` | a node's connections are reset | p99 of 0.8, with no roster | p99 under 1 | met |
-| | | a node is stopped for 40 ms of each 60 | [Marked as slow](operations.md#slow-nodes), and fresh after 18. Until then the p99 was 9.1, with 499,000 inputs refused. After 30 it was 0.4 | p99 under 2 within 30 | met |
+| | | a node is stopped for 40 ms of each 60 | Marked as slow, and fresh after 18. Until then the p99 was 9.1, with 499,000 inputs refused. After 30 it was 0.4 | p99 under 2 within 30 | met |
 | | | a majority is paused for 30 | The backlog was saved at 426,000 events/s. Fresh 39 after the end | 90% of the sustained rate, from the first second | met on average. Single seconds were not measured |
 | 180,000 | `59da387b` | each sync of a node takes 400 ms longer | Fresh after 5, with 1,800 inputs refused. After 30 the p99 was 0.2 | p99 under 2 within 30 | met |
 
-The run at 240,000 had no code caches. The earlier release has [figures for power losses](../journal/figures-before-the-state-tree.md#failover-figures), under three queries.
+The run at 240,000 had no code caches. The earlier release has [figures for power losses](figures-before-the-state-tree.md#failover-figures), under three queries.
 
 ## Overload
 
