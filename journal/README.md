@@ -253,6 +253,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [last-checks](last-checks.md) | The checks of the promises after a release's last fix | |
 | [checks-of-the-redesigns](checks-of-the-redesigns.md) | Checks of routed writes, horizons, pre-aggregated joins and prepared commits on real nodes | |
 | [checks-of-guests-indexes-and-sinks](checks-of-guests-indexes-and-sinks.md) | Checks of guests, new SQL, sinks and the rewritten hot paths against PostgreSQL | |
+| [promises-checked-for-format-7](promises-checked-for-format-7.md) | The promises under faults on up to 36 real nodes, and an index read that gave rows twice | |
 | [changed-tests-for-format-7](changed-tests-for-format-7.md) | Whether the tests that changed with format 7 are as strict as before | |
 | [changed-tests-after-the-redesigns](changed-tests-after-the-redesigns.md) | Whether later changes to tests are as strict, and the switches that are off by default | |
 | [test-tiers](test-tiers.md) | The quick tier, and suites that run side by side | |
