@@ -351,6 +351,8 @@ SELECT sum((item ->> 'qty')::int) FROM jsonb_array_elements('[{"qty": 3}, {"qty"
 SELECT id, nth_value(t, 2) OVER (PARTITION BY y ORDER BY id), nth_value(x, 3) OVER (ORDER BY id ROWS BETWEEN 1 PRECEDING AND 2 FOLLOWING) FROM a
 SELECT id, sum(x) OVER w, count(*) OVER w, min(t) OVER w, round(avg(n) OVER w, 3) FROM (SELECT * FROM a ORDER BY t DESC) s WINDOW w AS (ORDER BY y RANGE UNBOUNDED PRECEDING EXCLUDE CURRENT ROW)
 SELECT id, sum(id) OVER (ORDER BY x RANGE BETWEEN 1 PRECEDING AND 1 FOLLOWING EXCLUDE CURRENT ROW), max(n) OVER (ORDER BY id ROWS BETWEEN 1 PRECEDING AND 2 FOLLOWING EXCLUDE CURRENT ROW) FROM a
+SELECT concat(max(v::cidr)), min(v::cidr) FROM unnest('{10.0.0.1,10.0.0.2}'::text[]) AS v
+SELECT concat(max(v::cidr) OVER (ORDER BY v)) FROM unnest('{10.0.0.1,10.0.0.2}'::text[]) AS v
 SELECT v, v::text, v::cidr, host(v), masklen(v), family(v), network(v), set_masklen(v, 12), v <<= '10.7.0.0/16', v << cidr '10.7/16', v >>= '10.7.3.4', v && '::/0' FROM unnest('{10.7.3.4,10.7.0.0/16,10.70.3.4/8,9.0.0.1,::,::1,1::,::ffff:1.2.3.4,::1.2.3.4,2001:DB8:0:0:1:0:0:1/64,1:0:2:3:4:5:6:7}'::inet[]) v ORDER BY 1
 SELECT qualify, ignore FROM (SELECT x qualify, y ignore FROM a qualify WHERE x > 0) s WHERE qualify NOT IN (7) ORDER BY ignore NULLS FIRST, qualify
 SELECT x OPERATOR(pg_catalog.=) ANY ('{1}') FROM a

@@ -187,6 +187,7 @@ final class AggregateFormula {
     return switch (value.type().kind()) {
       case BOOLEAN, UUID, JSON, JSONB -> throw undefined(name, List.of(value));
       case VARCHAR, UNKNOWN -> binding.coerce(value, Type.TEXT);
+      case CIDR -> binding.coerce(value, Type.INET);
       default -> value;
     };
   }
