@@ -26,11 +26,7 @@ The first fix sampled 500 records at each end of each partition. It missed a key
 |---|---|
 | Stall at any record that no standard partitioner would have put there | A proof with no second read, but it stops every producer that chooses partitions itself |
 | Remember all keys of the backlog | Exact, but its memory has no bound |
-| Store each key's partition in its shard | Exact, for later moves too. It adds a read and a write to each record, and an entry that must outlive a delete. Not built |
+| Store each key's partition in its shard | Exact, for later moves too. It adds a read and a write to each record, and an entry that must outlive a delete. [Built later](old-record-of-another-partition-wins.md), for moves after the scan |
 | **Scan the backlog with the first two rules together, and stall if neither proves it** | `BacklogScan` and `KeyPlacement`. `BacklogBarrier` then holds later records until the backlog is saved |
 
 The cost is that one node fetches the backlog once more, without parsing it, before the first row is saved. That was not timed. A source on an empty topic, one partition or a table with no key does not scan.
-
-## What is left
-
-A key may move after the scan with no growth that the source sees, while the reader of its old partition lags. Kafka gives those two records no order. The third rule above could at least stall there.

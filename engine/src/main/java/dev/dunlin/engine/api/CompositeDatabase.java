@@ -85,7 +85,12 @@ public abstract class CompositeDatabase implements Database {
   }
 
   @Override
-  public CompletableFuture<Long> nextSourcePlace(int source, long partition) {
+  public CompletableFuture<Optional<Batch>> sourceTie(int source, RelationId table) {
+return writePart().sourceTie(source, table);
+}
+
+@Override
+public CompletableFuture<Long> nextSourcePlace(int source, long partition) {
     return writePart().nextSourcePlace(source, partition);
   }
 

@@ -85,6 +85,12 @@ public interface DatabaseWrites {
    */
   CompletableFuture<Long> nextSourcePlace(int source, long partition);
 
+  /**
+   * A key whose last records from a source are in two partitions and have one timestamp. The row
+   * has the key's columns, one of the partitions and that timestamp.
+   */
+  CompletableFuture<Optional<Batch>> sourceTie(int source, RelationId table);
+
   /** Whom {@link #write(Write)} writes for. */
   default Caller caller() {
     return Caller.staying(tenure());

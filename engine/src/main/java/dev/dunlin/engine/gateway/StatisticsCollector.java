@@ -1,5 +1,6 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.NodeId;
@@ -75,6 +76,10 @@ final class StatisticsCollector {
         true,
         result,
         answers -> answers.stream().map(Tagged::rows).toList());
+  }
+
+  void sourceTie(Question.SourceTie question, CompletableFuture<Optional<Batch>> result) {
+    ask(question, Optional.empty(), true, result, answers -> answers.stream().map(Tagged::rows).findFirst());
   }
 
   void nextSourcePlace(Question.SourcePlace question, CompletableFuture<Long> result) {

@@ -111,6 +111,9 @@ public sealed interface Question {
   /** The first place of a source's partition that a shard would take now, as its tag. */
   record SourcePlace(int source, long partition) implements Question {}
 
+  /** Asks for a key whose last records from a source are in no known order. */
+  record SourceTie(int source, RelationId table) implements Question {}
+
   /** What each operator costs. */
   record Uses() implements Question {}
 
@@ -134,6 +137,7 @@ public sealed interface Question {
               .writeInt(keys.rowsMax());
       case Tombstones graves ->
           graves.keys().write(out.writeByte(41).writeInt(graves.table().number()));
+      case SourceTie tie -> out.writeByte(90).writeInt(tie.source()).writeInt(tie.table().number());
       case SourcePlace place ->
           out.writeByte(81).writeInt(place.source()).writeLong(place.partition());
       case Uses _ -> out.writeByte(21);
@@ -162,6 +166,7 @@ public sealed interface Question {
               in.readLong(),
               in.readInt());
       case 41 -> new Tombstones(new RelationId(in.readInt()), Tagged.read(in));
+      case 90 -> new SourceTie(in.readInt(), new RelationId(in.readInt()));
       case 81 -> new SourcePlace(in.readInt(), in.readLong());
       case 21 -> new Uses();
       case 22 -> new Withdrawal();

@@ -58,7 +58,7 @@ final class RestoredPlaces {
   /**
    * The piece without the rows that the backup had. Once a source is past those, it hashes none.
    */
-  Mutation sift(Mutation.Sourced piece, List<Integer> key) {
+  Mutation.Sourced sift(Mutation.Sourced piece, List<Integer> key) {
     Map<Integer, Set<Place>> known = placesOf(piece.source());
     long[] partitions = piece.partitions();
     long[] places = piece.places();
@@ -66,7 +66,7 @@ final class RestoredPlaces {
       return piece;
     }
     long[] hashes = Hashing.hash(piece.rows().columns(key), places.length);
-    return piece.withRows(
+    return (Mutation.Sourced) piece.withRows(
         piece
             .rows()
             .where(row ->

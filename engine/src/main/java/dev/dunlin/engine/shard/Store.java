@@ -46,6 +46,10 @@ enum Store {
   WIDTHS(13),
   /** The outcomes of named writes that have returned rows. The id is their table's number. */
   ANSWERS(14),
+  /** Each key's last record from a source. The id is the table's number, below the source's id. */
+  KEY_ORDER(24),
+  /** Those of {@link #KEY_ORDER} that nothing orders, with the same id. */
+  KEY_TIES(25),
   /** How far the shards of a backed-up cluster had come in a source. The id is the source's. */
   RESTORED_PLACES(20);
 
@@ -90,6 +94,7 @@ enum Store {
           case OUTCOMES, FORGOTTEN, CLOCK, HISTORY, CHANGES, DATES, SPILLED_TRACES -> true;
           case TABLE, TOMBSTONES, OVERTAKEN, WIDTHS, ANSWERS ->
               !epochCatalog.catalog().isDropped(tableOf(number));
+          case KEY_ORDER, KEY_TIES -> !epochCatalog.catalog().isDropped(tableOf(number)) && !epochCatalog.catalog().connectors().isDropped(idOf(number) >>> Integer.SIZE);
           case OPERATOR -> !epochCatalog.plan().isDropped(idOf(number));
           case SOURCE_PLACES, RESTORED_PLACES ->
               !epochCatalog.catalog().connectors().isDropped(idOf(number));
@@ -114,6 +119,7 @@ enum Store {
           TableRows.layout(
               storedTable(number, epochCatalog), (int) (idOf(number) >>> Integer.SIZE));
       case TOMBSTONES -> Tombstones.layout(storedTable(number, epochCatalog));
+      case KEY_ORDER, KEY_TIES -> KeyOrder.layout(storedTable(number, epochCatalog));
       case OVERTAKEN -> StagedRows.overtakenLayout(storedTable(number, epochCatalog));
       case OPERATOR -> epochCatalog.plan().layoutOf(idOf(number));
       case OUTCOMES, ANSWERS -> DeduplicationStore.LAYOUT;

@@ -326,9 +326,7 @@ final class TableWrites {
             new KeyByKey(
                 table,
                 write.with(
-                    tables.restoredPlaces.sift(
-                        tables.sourcePlaces.sift(sourced.unguarded()),
-                        table.definition().primaryKey())),
+                    tables.sift(sourced.unguarded(), table.definition(), epoch, catalog.numbering().versionOf(epoch))),
                 tables.clockMicros()),
             write.table(),
             epoch);

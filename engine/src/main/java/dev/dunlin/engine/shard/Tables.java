@@ -2,6 +2,7 @@ package dev.dunlin.engine.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.plan.Mutation;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
@@ -62,7 +63,7 @@ final class Tables {
 
   private final Shard shard;
   private final LsmTree state;
-  final SourcePlaces sourcePlaces;
+  private final SourcePlaces sourcePlaces;
   final RestoredPlaces restoredPlaces;
 
   /** The weights of its rows add up to the shard's clock. */
@@ -148,6 +149,19 @@ final class Tables {
     Batch own = Hashing.within(all, all.columns(), shard::holds);
     return Optional.ofNullable(tables.get(question.table()))
         .map(table -> Tagged.of(0, table.tombstonesOf(own)));
+  }
+
+  /** Takes a source's piece, and gives the rows that are neither repeats nor outdated. */
+  Mutation.Sourced sift(Mutation.Sourced piece, Relation.Table table, long epoch, long version) {
+    Mutation.Sourced fresh = restoredPlaces.sift(sourcePlaces.sift(piece), table.primaryKey());
+    return fresh.settledVersion().isEmpty()
+        ? fresh
+        : new KeyOrder(piece.source(), table, state).sift(fresh, shard::holds, epoch, version);
+  }
+
+  List<Batch> anyTie(Question.SourceTie question) {
+    Table table = tables.get(question.table());
+    return table == null ? List.of() : new KeyOrder(question.source(), table.definition(), state).anyTie();
   }
 
   long nextPlace(Question.SourcePlace question) {

@@ -1,5 +1,6 @@
 package dev.dunlin.plan;
 
+import java.util.OptionalLong;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Lists;
@@ -149,9 +150,16 @@ public sealed interface Mutation {
    * @param isGuarded whether some rows were made from stored ones. After its place, each row then
    *     has NULL or its <em>guard</em>: a text with a mark for each of its first columns. All rows
    *     are saved only if every guard holds, and otherwise no place is passed
+   * @param settledVersion present if the rows have <em>stamps</em>, which order a key's records
+   *     across partitions. Every record that Kafka had when this version was finished is saved. A
+   *     stamp comes before the guard: the record's timestamp, and a version that was finished before
+   *     Kafka had the record
    */
-  record Sourced(Batch rows, int source, boolean passes, boolean winsTies, boolean isGuarded)
+  record Sourced(Batch rows, int source, boolean passes, boolean winsTies, boolean isGuarded, OptionalLong settledVersion)
       implements Mutation {
+    /** So many of the lowest bits of a row's partition are Kafka's number for it. */
+    public static final int PARTITION_BITS = 20;
+
     /** The row may replace any value in this column. */
     public static final char FREE = '+';
 
@@ -165,12 +173,16 @@ public sealed interface Mutation {
       this(rows, source, passes, winsTies, false);
     }
 
+    public Sourced(Batch rows, int source, boolean passes, boolean winsTies, boolean isGuarded) {
+      this(rows, source, passes, winsTies, isGuarded, OptionalLong.empty());
+    }
+
     public Column guards() {
-      return rows.column(width() + 2);
+      return rows.columns().getLast();
     }
 
     public Sourced unguarded() {
-      return new Sourced(rows.withColumns(0, width() + 2), source, passes, winsTies);
+      return isGuarded ? new Sourced(rows.withColumns(0, rows.width() - 1), source, passes, winsTies, false, settledVersion) : this;
     }
 
     public long[] partitions() {
@@ -181,9 +193,17 @@ public sealed interface Mutation {
       return ((LongColumn) rows.column(width() + 1)).values();
     }
 
+    public long[] timestamps() {
+      return ((LongColumn) rows.column(width() + 2)).values();
+    }
+
+    public long[] appendedAfterVersions() {
+      return ((LongColumn) rows.column(width() + 3)).values();
+    }
+
     @Override
     public int width() {
-      return rows.width() - (isGuarded ? 3 : 2);
+      return rows.width() - (isGuarded ? 3 : 2) - (settledVersion.isPresent() ? 2 : 0);
     }
   }
 
@@ -222,7 +242,7 @@ public sealed interface Mutation {
       case CompareAndSet _ -> new CompareAndSet(others);
       case Sourced sourced ->
           new Sourced(
-              others, sourced.source(), sourced.passes(), sourced.winsTies(), sourced.isGuarded());
+              others, sourced.source(), sourced.passes(), sourced.winsTies(), sourced.isGuarded(), sourced.settledVersion());
       case Insert insert -> new Insert(others, insert.skipConflicts());
       case Upsert upsert -> new Upsert(others, upsert.condition(), upsert.newRow());
       case Update update -> new Update(others, update.condition(), update.newRow());

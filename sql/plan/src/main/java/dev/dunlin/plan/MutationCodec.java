@@ -1,5 +1,6 @@
 package dev.dunlin.plan;
 
+import java.util.OptionalLong;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.MalformedException;
@@ -19,6 +20,7 @@ public final class MutationCodec {
   private static final byte MERGED_PUT = 8;
   private static final byte SOURCED_WINS_TIES = 9;
   private static final byte GUARDED_SOURCED = 10;
+  private static final byte STAMPED_SOURCED = 11;
   private static final byte COMPARE_AND_SET = 16;
   private static final byte JOINED_DELETE = 24;
 
@@ -35,6 +37,8 @@ public final class MutationCodec {
                 case MERGED -> MERGED_PUT;
               });
       case Mutation.CompareAndSet _ -> out.writeByte(COMPARE_AND_SET);
+      case Mutation.Sourced sourced when sourced.settledVersion().isPresent() ->
+          out.writeByte(STAMPED_SOURCED).writeInt(sourced.source()).writeBoolean(sourced.passes()).writeBoolean(sourced.winsTies()).writeBoolean(sourced.isGuarded()).writeLong(sourced.settledVersion().getAsLong());
       case Mutation.Sourced sourced when sourced.isGuarded() ->
           out.writeByte(GUARDED_SOURCED)
               .writeInt(sourced.source())
@@ -74,6 +78,7 @@ public final class MutationCodec {
           new Mutation.Sourced(rows, in.readInt(), in.readBoolean(), tag == SOURCED_WINS_TIES);
       case GUARDED_SOURCED ->
           new Mutation.Sourced(rows, in.readInt(), in.readBoolean(), in.readBoolean(), true);
+      case STAMPED_SOURCED -> new Mutation.Sourced(rows, in.readInt(), in.readBoolean(), in.readBoolean(), in.readBoolean(), OptionalLong.of(in.readLong()));
       case INSERT -> new Mutation.Insert(rows, in.readBoolean());
       case UPSERT -> new Mutation.Upsert(rows, ExprCodec.read(in), RelCodec.readExpressions(in));
       case UPDATE -> new Mutation.Update(rows, ExprCodec.read(in), RelCodec.readExpressions(in));

@@ -2,6 +2,7 @@ package dev.dunlin.brokers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -131,6 +132,47 @@ class GrowthTest {
       slow.commitTransaction();
       assertThat(feed.rows()).containsExactly("1|2", "2|1");
     }
+  }
+
+  @Test
+  void anOldRecordThatIsReadLastLosesToANewerOneOfAnotherPartition(Rig rig) throws Exception {
+    Feed feed = Feed.create(rig, "lagging", 2, PLAIN, UPSERT);
+long earlier = System.currentTimeMillis() - 1;
+    try (KafkaProducer<String, String> slow = rig.producer(Map.of("transactional.id", "lags"))) {
+      slow.initTransactions();
+      slow.beginTransaction();
+      for (String key : List.of("1", "2", "4")) {
+        slow.send(new ProducerRecord<>("lagging", 1, earlier, key, "{\"n\":1}")).get();
+      }
+      slow.send(new ProducerRecord<>("lagging", 1, earlier, "3", (String) null)).get();
+      rig.send("lagging", 0, "1", "{'n':2}");
+      rig.send("lagging", 0, "2", null);
+      rig.send("lagging", 0, "3", "{'n':2}");
+      rig.awaitRows("SELECT count(*) FROM lagging", "2");
+      slow.commitTransaction();
+    }
+    assertThat(feed.rows()).containsExactly("1|2", "3|2", "4|1");
+  }
+
+  @Test
+  void recordsOfTwoPartitionsWithOneTimestampStallTheSourceIfTheyDiffer(Rig rig) throws Exception {
+    Feed feed = Feed.create(rig, "tied", 2, PLAIN, UPSERT);
+long earlier = System.currentTimeMillis() - 1;
+    try (KafkaProducer<String, String> both = rig.producer(Map.of("transactional.id", "tied"))) {
+      both.initTransactions();
+      both.beginTransaction();
+      for (int partition = 0; partition < 2; partition++) {
+        both.send(new ProducerRecord<>("tied", partition, earlier, "1", "{\"n\":1}")).get();
+        both.send(new ProducerRecord<>("tied", partition, earlier, "7", "{\"n\":" + partition + "}")).get();
+      }
+      both.commitTransaction();
+    }
+    rig.awaitRows(
+        "SELECT DISTINCT state FROM dunlin.sources WHERE name = 'tied' AND last_error LIKE '%key (7) has different records%'",
+        "stalled");
+    rig.send("tied", 0, "7", "{'n':5}");
+    rig.sql("ALTER SOURCE tied SET (accept_partitions = '2')");
+    assertThat(feed.rows()).containsExactly("1|1", "7|5");
   }
 
   private static Feed follow(Rig rig, String topic) throws Exception {

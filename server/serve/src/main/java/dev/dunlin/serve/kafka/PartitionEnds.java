@@ -1,5 +1,7 @@
 package dev.dunlin.serve.kafka;
 
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import java.util.TreeMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -14,6 +16,9 @@ final class PartitionEnds {
   /** Most transactions are shorter, and are then no cause for alarm. */
   private static final long OPEN_MILLIS_MAX = 10_000;
 
+  /** For each partition. A reader that lags for longer then knows less of when records came. */
+  private static final int PAST_ENDS_MAX = 600;
+
   private record Open(long offset, long sinceMillis) {}
 
   private final Shift shift;
@@ -21,17 +26,28 @@ final class PartitionEnds {
   private final Map<Integer, Open> openTransactions = new HashMap<>();
   private Map<Integer, Long> readable = Map.of();
 
+  /** For each partition and each end that it has had, a version that was finished by then. */
+  private final Map<Integer, TreeMap<Long, Long>> pastEnds = new HashMap<>();
+
   PartitionEnds(Shift shift, Topic topic) {
     this.shift = shift;
     this.topic = topic;
   }
 
   void look() {
+    long version = shift.database.status().version();
     // In this order, records that come between the two answers do not pass for a transaction.
     Map<Integer, Long> written =
         topic.offsets(shift.parts, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
     readable = topic.offsets(shift.parts, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
     shift.sawEnds(written);
+    written.forEach((part, end) -> {
+      TreeMap<Long, Long> past = pastEnds.computeIfAbsent(part, _ -> new TreeMap<>());
+      past.put(end, version);
+      if (past.size() > PAST_ENDS_MAX) {
+        past.pollFirstEntry();
+      }
+    });
     readable.forEach((part, offset) -> {
       Open known = openTransactions.remove(part);
       if (offset < written.getOrDefault(part, 0L)) {
@@ -42,6 +58,13 @@ final class PartitionEnds {
                 : new Open(offset, Shift.nowMillis()));
       }
     });
+  }
+
+  /** A version that was finished before Kafka had this record, or 0. */
+  long appendedAfterVersion(ConsumerRecord<byte[], byte[]> record) {
+    TreeMap<Long, Long> past = pastEnds.get(record.partition());
+    Map.Entry<Long, Long> end = past == null ? null : past.floorEntry(record.offset());
+    return end == null ? 0 : end.getValue();
   }
 
   Map<Integer, Long> readable() {

@@ -42,6 +42,7 @@ final class SourceReader {
   private final NewPartitions newPartitions;
   private final BacklogBarrier backlog;
   private final MovedKeys movedKeys;
+  private final PartitionOrder order;
   private final SourceBudget.Account account;
   private final Continuity continuity;
   private final Compaction compaction;
@@ -67,7 +68,7 @@ final class SourceReader {
     this.account = account;
     source = shift.connector;
     ends = new PartitionEnds(shift, topic);
-    writes = new SourceWrites(shift, ends::look);
+    writes = new SourceWrites(shift, ends);
     decoder = new Decoder(source, writes.table());
     Map<Integer, Long> starts = Offsets.startsOf(source);
     consumer.assign(shift.parts.stream().map(topic::partition).toList());
@@ -84,6 +85,7 @@ final class SourceReader {
     newPartitions = new NewPartitions(shift, topic, consumer, writes.table());
     backlog = new BacklogBarrier(shift, consumer);
     movedKeys = new MovedKeys(source, writes.table());
+    order = new PartitionOrder(shift, topic, writes.table(), decoder.rows.stampsAreRevisions);
     partitionCount = topic.shape().partitions();
     compaction = new Compaction(source, topic);
     continuity = new Continuity(shift, topic, consumer, account);
@@ -152,7 +154,10 @@ final class SourceReader {
       shift.upstream.reviewAfresh(writes.table());
     }
     account.nextBatch();
-    if (!writes.start(batch, partitionCount == 1, decoder.rows.stampsAreRevisions)) {
+    if (!batch.events().isEmpty()) {
+order.rowsWereSent();
+}
+    if (!writes.start(batch, partitionCount == 1, decoder.rows.stampsAreRevisions, order.settledVersion())) {
       return false;
     }
     if (batch.stall().isPresent()) {
@@ -346,6 +351,7 @@ final class SourceReader {
       noteGrowth();
     }
     movedKeys.checkTable();
+    order.review(writes.isSettled());
     shift.upstream.review(writes.table());
     Map<Integer, Long> starts =
         topic.offsets(shift.parts, OffsetSpec.earliest(), IsolationLevel.READ_UNCOMMITTED);

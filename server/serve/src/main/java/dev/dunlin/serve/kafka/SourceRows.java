@@ -2,6 +2,8 @@ package dev.dunlin.serve.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Collections;
+import java.util.Optional;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Lists;
@@ -29,7 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows that some records come to, and the bad records with their reasons. */
 final class SourceRows {
-  private static final int PARTITION_BITS = 20;
   private static final int QUOTED_BYTES_MAX = 1 << 16;
 
   /** {@code rows} are as {@link Mutation.Sourced} has them, with guards or without. */
@@ -43,19 +44,24 @@ final class SourceRows {
   private final Map<ConsumerRecord<byte[], byte[]>, SqlException> reasons = new HashMap<>();
   private final Map<Integer, Long> rewinds;
   private final BiConsumer<ConsumerRecord<byte[], byte[]>, SqlException> onReject;
+  private final Optional<PartitionEnds> stamps;
   private boolean isGuarded;
 
+  /** {@code stamps} is present if the rows need those. */
   SourceRows(
       Connector source,
       Relation.Table table,
+      Optional<PartitionEnds> stamps,
       BiConsumer<ConsumerRecord<byte[], byte[]>, SqlException> onReject) {
     this.onReject = onReject;
     this.source = source;
     this.table = table;
+    this.stamps = stamps;
     rewinds = Offsets.rewindsOf(source);
-    rows =
-        new BatchBuilder(
-            Lists.concat(table.types(), List.of(Type.BIGINT, Type.BIGINT, Type.TEXT)), 0);
+    List<Type> types = new ArrayList<>(table.types());
+    types.addAll(Collections.nCopies(stamps.isPresent() ? 4 : 2, Type.BIGINT));
+    types.add(Type.TEXT);
+    rows = new BatchBuilder(types, 0);
     rejects = new BatchBuilder(ConnectorTables.rejects(source).types(), 0);
   }
 
@@ -67,7 +73,7 @@ final class SourceRows {
   /** A record's partition, as {@link Mutation.Sourced} has it. One that is rewound is another. */
   static long partition(ConsumerRecord<byte[], byte[]> record, Map<Integer, Long> rewinds) {
     return (record.leaderEpoch().orElse(-1) + 1L) << Integer.SIZE
-        | rewinds.getOrDefault(record.partition(), 0L) << PARTITION_BITS
+        | rewinds.getOrDefault(record.partition(), 0L) << Mutation.Sourced.PARTITION_BITS
         | record.partition();
   }
 
@@ -106,7 +112,12 @@ final class SourceRows {
     }
     rows.column(cells.length).addLong(partition(record, rewinds));
     rows.column(cells.length + 1).addLong(place(record.offset()) + (weight > 0 ? 1 : 0));
-    rows.column(cells.length + 2).add(guard);
+    int next = cells.length + 2;
+    if (stamps.isPresent()) {
+      rows.column(next++).addLong(record.timestamp());
+      rows.column(next++).addLong(stamps.get().appendedAfterVersion(record));
+    }
+    rows.column(next).add(guard);
     isGuarded |= guard != null;
     rows.endRow(weight);
     recordOfRow.add(record);

@@ -2,6 +2,7 @@ package dev.dunlin.serve.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.OptionalLong;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Field;
@@ -45,16 +46,15 @@ final class SourceWrites {
   private record Sent(Database.Write write, CompletableFuture<Database.Saved> result) {}
 
   private final Shift shift;
-  private final Runnable renewLag;
+  private final PartitionEnds ends;
   private final Relation.Table table;
   private final SettledReads reads;
   private final KeyLookup lookup;
   private Optional<Sent> sent = Optional.empty();
 
-  /** {@code renewLag} runs while the cluster refuses a batch. */
-  SourceWrites(Shift shift, Runnable renewLag) {
+  SourceWrites(Shift shift, PartitionEnds ends) {
     this.shift = shift;
-    this.renewLag = renewLag;
+    this.ends = ends;
     table = findTable();
     reads = SettledReads.of(shift, table);
     lookup = new KeyLookup(reads);
@@ -82,7 +82,8 @@ final class SourceWrites {
    *
    * @return false if the table has been altered, so that the batch must be read again
    */
-  boolean start(SourceBatch batch, boolean hasOnePartition, boolean winsTies) {
+  boolean start(SourceBatch batch, boolean hasOnePartition, boolean winsTies, OptionalLong settledVersion) {
+Optional<PartitionEnds> stamps = settledVersion.isPresent() ? Optional.of(ends) : Optional.empty();
     int source = shift.connector.id();
     RejectedValues rejected =
         new RejectedValues(shift.connector, table, batch.events(), this::rejectsOf);
@@ -91,7 +92,7 @@ final class SourceWrites {
         new RejectedCorrections(
             shift.connector, table, lookup, record -> wasPassed(record, nextPlaces));
     Waves waves =
-        new Waves(shift.connector, table, batch, hasOnePartition, lookup, rejected, corrections);
+        new Waves(shift.connector, table, batch, stamps, hasOnePartition, lookup, rejected, corrections);
     while (waves.hasNext()) {
       finish();
       if (isTableAltered()) {
@@ -111,11 +112,11 @@ final class SourceWrites {
         shift.rejects.add(shift.connector, wave.rejects().size());
       }
       if (!wave.ahead().isEmpty()) {
-        send(table, new Mutation.Sourced(wave.ahead(), source, false, winsTies));
+        send(table, new Mutation.Sourced(wave.ahead(), source, false, winsTies, false, settledVersion));
         finish();
       }
       if (!wave.rows().isEmpty()) {
-        send(table, new Mutation.Sourced(wave.rows(), source, true, winsTies, wave.isGuarded()));
+        send(table, new Mutation.Sourced(wave.rows(), source, true, winsTies, wave.isGuarded(), settledVersion));
       }
       if (wave.isGuarded() && !haveGuardsHeld()) {
         waves.takeBack();
@@ -161,7 +162,8 @@ final class SourceWrites {
         if (!mayPass(error)) {
           throw error;
         }
-        renewLag.run();
+        // The lag grows meanwhile.
+ends.look();
         shift.heldUp(Outcomes.describe(error));
         shift.pause(pauseMillis);
         send(write.table(), write.mutation());

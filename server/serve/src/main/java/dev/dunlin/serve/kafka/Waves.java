@@ -38,6 +38,7 @@ final class Waves {
   private final Connector source;
   private final Relation.Table table;
   private final SourceBatch batch;
+  private final Optional<PartitionEnds> stamps;
   private final List<SourceBatch.Event> events;
   private final RejectedCorrections corrections;
   private final StoredRows.Lookup lookup;
@@ -59,11 +60,13 @@ final class Waves {
       Connector source,
       Relation.Table table,
       SourceBatch batch,
+      Optional<PartitionEnds> stamps,
       boolean hasOnePartition,
       StoredRows.Lookup lookup,
       RejectedValues rejected,
       RejectedCorrections corrections) {
     this.batch = batch;
+    this.stamps = stamps;
     this.corrections = corrections;
     this.rejected = rejected;
     this.source = source;
@@ -92,7 +95,7 @@ final class Waves {
     firstOfWave = next;
     end = events.size();
     while (true) {
-      SourceRows rows = new SourceRows(source, table, rejected::add);
+      SourceRows rows = new SourceRows(source, table, stamps, rejected::add);
       Wave wave = make(rows);
       OptionalInt correction =
           corrections.findFirst(
@@ -110,7 +113,7 @@ final class Waves {
   }
 
   private Wave make(SourceRows rows) {
-    SourceRows ahead = new SourceRows(source, table, (_, _) -> {});
+    SourceRows ahead = new SourceRows(source, table, stamps, (_, _) -> {});
     if (needsStoredRows) {
       takeWithStoredRows(ahead, rows, new StoredRows(table));
     } else {

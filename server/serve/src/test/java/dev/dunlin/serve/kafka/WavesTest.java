@@ -3,6 +3,7 @@ package dev.dunlin.serve.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Optional;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Field;
@@ -285,7 +286,7 @@ class WavesTest {
     return new Waves(
         SOURCE,
         into,
-        batch,
+        batch, Optional.empty(),
         true,
         lookup,
         new RejectedValues(SOURCE, into, batch.events(), _ -> List.of()),

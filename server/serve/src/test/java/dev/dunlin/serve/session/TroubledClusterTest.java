@@ -241,7 +241,12 @@ class TroubledClusterTest {
     }
 
     @Override
-    public CompletableFuture<Long> nextSourcePlace(int source, long partition) {
+    public CompletableFuture<Optional<Batch>> sourceTie(int source, RelationId table) {
+throw new UnsupportedOperationException();
+}
+
+@Override
+public CompletableFuture<Long> nextSourcePlace(int source, long partition) {
       throw new UnsupportedOperationException();
     }
 

@@ -1,0 +1,175 @@
+package dev.dunlin.engine.shard;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.Grouping;
+import dev.dunlin.core.Hashing;
+import dev.dunlin.core.Lists;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.core.Arc;
+import dev.dunlin.segment.Layout;
+import dev.dunlin.segment.LsmTree;
+import dev.dunlin.segment.RowSet;
+import dev.dunlin.segment.Snapshot;
+import dev.dunlin.segment.TimeRange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Orders the records of one source that have the same key and come from different partitions.
+ * Partitions are read side by side, so the older record may arrive last.
+ *
+ * <p>It stores an <em>entry</em> for each key's last record. A record that reached Kafka after that
+ * one was saved is the newer. Otherwise their Kafka timestamps decide, and an older record is left
+ * out. Equal timestamps are a <em>tie</em>, for which the reader stalls. An entry is dropped once
+ * every record that was in Kafka when it was saved has been saved too.
+ */
+final class KeyOrder {
+  /** An entry's columns, after those of its key. */
+  private enum Field {
+    PARTITION,
+    TIMESTAMP,
+    SAVED_VERSION,
+    REVISION,
+    /** Of the row's values. Equal records need no order. */
+    DIGEST,
+    IS_TIE
+  }
+
+  private static final long NO_REVISION = Long.MIN_VALUE;
+  private static final int NONE = -1;
+
+  private final Relation.Table table;
+  private final int keyWidth;
+  private final RowSet entries;
+
+  /** A copy of the entries that are ties, so that finding one takes no scan of all. */
+  private final RowSet ties;
+
+  KeyOrder(int source, Relation.Table table, LsmTree state) {
+    this.table = table;
+    keyWidth = table.primaryKey().size();
+    long id = (long) source << Integer.SIZE | table.id().number();
+    entries = state.open(Store.KEY_ORDER.number(id), layout(table)).withoutPastVersions();
+    ties = state.open(Store.KEY_TIES.number(id), layout(table)).withoutPastVersions();
+  }
+
+  static Layout layout(Relation.Table table) {
+    int keyWidth = table.primaryKey().size();
+    return Layout.keyed(IntStream.range(0, keyWidth).boxed().toList())
+        .withTime(keyWidth + Field.SAVED_VERSION.ordinal());
+  }
+
+  /** Takes a stamped piece, and gives the shard's own rows but for the outdated ones. */
+  Mutation.Sourced sift(Mutation.Sourced whole, LongPredicate holds, long epoch, long version) {
+    long settled = whole.settledVersion().orElseThrow();
+    if (settled >= entries.discardedBefore()) {
+      entries.discardBefore(epoch, settled + 1);
+      ties.discardBefore(epoch, settled + 1);
+    }
+    Batch rows = Hashing.within(whole.rows(), whole.rows().columns(table.primaryKey()), holds);
+    Mutation.Sourced piece = (Mutation.Sourced) whole.withRows(rows);
+    Batch keys = KnownRows.distinctKeys(rows, table.primaryKey());
+    List<Batch> parts = new ArrayList<>();
+    live(entries).get(keys.columns(), keys.size(), parts::add);
+    parts.add(entriesOf(piece, version));
+    Batch all = Batch.concat(parts);
+    int storedCount = all.size() - rows.size();
+
+    int[] first = Grouping.firstRows(all.columns().subList(0, keyWidth), all.size());
+    // By each key's first entry: its newest so far.
+    int[] newest = new int[all.size()];
+    Arrays.setAll(newest, entry -> entry < storedCount ? entry : NONE);
+    BitSet outdated = new BitSet();
+    long[] revisions = values(all, Field.REVISION);
+    long[] timestamps = values(all, Field.TIMESTAMP);
+    long[] partitions = values(all, Field.PARTITION);
+    long[] savedVersions = values(all, Field.SAVED_VERSION);
+    long[] digests = values(all, Field.DIGEST);
+    long[] isTie = values(all, Field.IS_TIE);
+    long[] appendedAfter = piece.appendedAfterVersions();
+    for (int row = 0; row < rows.size(); row++) {
+      int entry = storedCount + row;
+      int last = newest[first[entry]];
+      if (last == NONE) {
+        newest[first[entry]] = entry;
+      } else if (revisions[entry] != revisions[last]
+          && Math.min(revisions[entry], revisions[last]) != NO_REVISION) {
+        // The table itself keeps the higher revision.
+        newest[first[entry]] = revisions[entry] > revisions[last] ? entry : last;
+      } else {
+        boolean mayBeOlder =
+            partitions[entry] != partitions[last] && appendedAfter[row] < savedVersions[last];
+        if (mayBeOlder && timestamps[entry] < timestamps[last]) {
+          outdated.set(row);
+          continue;
+        }
+        boolean isInDoubt = isTie[last] != 0 || (mayBeOlder && digests[entry] != digests[last]);
+        isTie[entry] = isInDoubt && timestamps[entry] == timestamps[last] ? 1 : 0;
+        newest[first[entry]] = entry;
+      }
+    }
+
+    long[] weights = new long[all.size()];
+    Arrays.setAll(
+        weights, entry -> (newest[first[entry]] == entry ? 1 : 0) - (entry < storedCount ? 1 : 0));
+    Batch weighted = all.withWeights(weights);
+    entries.add(epoch, weighted.where(entry -> weights[entry] != 0));
+    ties.add(epoch, weighted.where(entry -> weights[entry] != 0 && isTie[entry] != 0));
+    return (Mutation.Sourced) piece.withRows(rows.where(row -> !outdated.get(row)));
+  }
+
+  /** At most one row: a key whose last records are tied, the partition of one, and their timestamp. */
+  List<Batch> anyTie() {
+    List<Batch> found = new ArrayList<>();
+    live(ties)
+        .scan(
+            Arc.WHOLE,
+            rows -> {
+              if (found.isEmpty() && !rows.isEmpty()) {
+                found.add(rows.slice(0, 1).withColumns(0, keyWidth + 2));
+              }
+            });
+    return found;
+  }
+
+  private Batch entriesOf(Mutation.Sourced piece, long version) {
+    Batch rows = piece.rows();
+    long[][] fields = new long[Field.values().length][rows.size()];
+    long[] partitions = piece.partitions();
+    long[] digests = Hashing.hash(rows.columns().subList(0, piece.width()), rows.size());
+    OptionalInt revision = table.options().revision();
+    // A revision such as now() gives only the order of reading.
+    boolean hasRevisions =
+        revision.isPresent() && table.defaults().get(revision.getAsInt()) instanceof Expr.Literal;
+    fields[Field.TIMESTAMP.ordinal()] = piece.timestamps();
+    for (int row = 0; row < rows.size(); row++) {
+      fields[Field.PARTITION.ordinal()][row] =
+          partitions[row] & ((1L << Mutation.Sourced.PARTITION_BITS) - 1);
+      fields[Field.SAVED_VERSION.ordinal()][row] = version;
+      fields[Field.REVISION.ordinal()][row] =
+          hasRevisions && rows.column(revision.getAsInt()).cell(row) instanceof Long given
+              ? given
+              : NO_REVISION;
+      fields[Field.DIGEST.ordinal()][row] = rows.weights()[row] < 0 ? 0 : digests[row];
+    }
+    List<Column> columns = Arrays.stream(fields).<Column>map(LongColumn::new).toList();
+    return Batch.inserts(Lists.concat(rows.columns(table.primaryKey()), columns), rows.size());
+  }
+
+  private long[] values(Batch all, Field field) {
+    return ((LongColumn) all.column(keyWidth + field.ordinal())).values();
+  }
+
+  private static Snapshot live(RowSet store) {
+    return store.latest().within(new TimeRange(store.discardedBefore(), Long.MAX_VALUE));
+  }
+}

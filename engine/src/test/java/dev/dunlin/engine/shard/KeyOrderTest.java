@@ -1,0 +1,84 @@
+package dev.dunlin.engine.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.Field;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Relation;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+class KeyOrderTest {
+  private static final Expr.Literal ZERO = new Expr.Literal(Type.BIGINT, 0L);
+  private static final Relation.Table TABLE =
+      new Relation.Table(
+          new RelationId(1),
+          "t",
+          List.of(new Field("k", Type.BIGINT, false), new Field("v", Type.BIGINT, true)),
+          List.of(0),
+          List.of(ZERO, ZERO));
+
+  private final SavedTree saved = new SavedTree();
+  private long version;
+  private long settledVersion;
+
+  @Test
+  void timestampsOrderOnlyRecordsOfDifferentPartitions() {
+    assertThat(isTaken(0, 500, 0)).isTrue();
+    assertThat(isTaken(0, 400, 0)).isTrue();
+    assertThat(isTaken(1, 399, 0)).isFalse();
+    assertThat(isTaken(1, 401, 0)).isTrue();
+    assertThat(isTaken(0, 400, 0)).isFalse();
+    assertThat(isTaken(3L << 32 | 1, 1, 0)).as("under a new leader").isTrue();
+  }
+
+  @Test
+  void aRecordThatReachedKafkaAfterTheOtherWasSavedWinsWhateverItsTimestamp() {
+    assertThat(isTaken(0, 500, 0)).isTrue();
+    assertThat(isTaken(1, 400, version)).isTrue();
+    assertThat(isTaken(0, 400, version)).isTrue();
+    assertThat(order().anyTie()).isEmpty();
+  }
+
+  @Test
+  void aTieLastsUntilTheKeyHasALaterRecord() {
+    assertThat(isTaken(0, 500, 0)).isTrue();
+    assertThat(isTaken(1, 500, 0)).isTrue();
+    assertThat(order().anyTie().getFirst().row(0)).containsExactly(7L, 1L, 500L);
+    assertThat(isTaken(1, 501, 0)).isTrue();
+    assertThat(order().anyTie()).isEmpty();
+  }
+
+  @Test
+  void aKeyIsForgottenOnceItsVersionIsSettled() {
+    assertThat(isTaken(0, 500, 0)).isTrue();
+    assertThat(isTaken(0, 600, 0)).isTrue();
+    settledVersion = 1;
+    assertThat(isTaken(1, 400, 0)).isFalse();
+    settledVersion = 2;
+    assertThat(isTaken(1, 400, 0)).isTrue();
+    assertThat(isTaken(0, 300, 0)).isFalse();
+  }
+
+  /** Each record has another value, and is followed by a checkpoint and a restart. */
+  private boolean isTaken(long partition, long timestamp, long appendedAfter) {
+    version++;
+    BatchBuilder rows = new BatchBuilder(Collections.nCopies(6, Type.BIGINT), 1);
+    rows.add(1, 7L, version, partition, version, timestamp, appendedAfter);
+    Mutation.Sourced piece =
+        new Mutation.Sourced(rows.build(), 1, true, false, false, OptionalLong.of(settledVersion));
+    boolean isTaken = !order().sift(piece, _ -> true, version, version).rows().isEmpty();
+    var _ = saved.reopenAt(version);
+    return isTaken;
+  }
+
+  private KeyOrder order() {
+    return new KeyOrder(1, TABLE, saved.tree());
+  }
+}
