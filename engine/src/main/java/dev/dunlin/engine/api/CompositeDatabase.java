@@ -86,11 +86,11 @@ public abstract class CompositeDatabase implements Database {
 
   @Override
   public CompletableFuture<Optional<Batch>> sourceTie(int source, RelationId table) {
-return writePart().sourceTie(source, table);
-}
+    return writePart().sourceTie(source, table);
+  }
 
-@Override
-public CompletableFuture<Long> nextSourcePlace(int source, long partition) {
+  @Override
+  public CompletableFuture<Long> nextSourcePlace(int source, long partition) {
     return writePart().nextSourcePlace(source, partition);
   }
 

@@ -1,6 +1,5 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.NodeId;
@@ -79,7 +78,12 @@ final class StatisticsCollector {
   }
 
   void sourceTie(Question.SourceTie question, CompletableFuture<Optional<Batch>> result) {
-    ask(question, Optional.empty(), true, result, answers -> answers.stream().map(Tagged::rows).findFirst());
+    ask(
+        question,
+        Optional.empty(),
+        true,
+        result,
+        answers -> answers.stream().map(Tagged::rows).findFirst());
   }
 
   void nextSourcePlace(Question.SourcePlace question, CompletableFuture<Long> result) {

@@ -141,12 +141,13 @@ final class WriteGateway implements DatabaseWrites {
 
   @Override
   public CompletableFuture<Optional<Batch>> sourceTie(int source, RelationId table) {
-Question.SourceTie question = new Question.SourceTie(source, table);
-return request(result -> context.eventLoop.execute(() -> statisticsCollector.sourceTie(question, result)));
-}
+    Question.SourceTie question = new Question.SourceTie(source, table);
+    return request(
+        result -> context.eventLoop.execute(() -> statisticsCollector.sourceTie(question, result)));
+  }
 
-@Override
-public CompletableFuture<Long> nextSourcePlace(int source, long partition) {
+  @Override
+  public CompletableFuture<Long> nextSourcePlace(int source, long partition) {
     Question.SourcePlace question = new Question.SourcePlace(source, partition);
     return request(result ->
         context.eventLoop.execute(() -> statisticsCollector.nextSourcePlace(question, result)));

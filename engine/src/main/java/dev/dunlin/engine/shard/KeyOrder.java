@@ -1,5 +1,6 @@
 package dev.dunlin.engine.shard;
 
+import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Grouping;
@@ -9,7 +10,6 @@ import dev.dunlin.core.LongColumn;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.core.Arc;
 import dev.dunlin.segment.Layout;
 import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.RowSet;
@@ -127,7 +127,9 @@ final class KeyOrder {
     return (Mutation.Sourced) piece.withRows(rows.where(row -> !outdated.get(row)));
   }
 
-  /** At most one row: a key whose last records are tied, the partition of one, and their timestamp. */
+  /**
+   * At most one row: a key whose last records are tied, the partition of one, and their timestamp.
+   */
   List<Batch> anyTie() {
     List<Batch> found = new ArrayList<>();
     live(ties)

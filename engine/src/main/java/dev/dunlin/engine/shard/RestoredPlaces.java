@@ -66,13 +66,14 @@ final class RestoredPlaces {
       return piece;
     }
     long[] hashes = Hashing.hash(piece.rows().columns(key), places.length);
-    return (Mutation.Sourced) piece.withRows(
-        piece
-            .rows()
-            .where(row ->
-                known.getOrDefault((int) partitions[row], Set.of()).stream()
-                    .filter(place -> place.range().holds(hashes[row]))
-                    .noneMatch(place -> place.hasPassed(partitions[row], places[row]))));
+    return (Mutation.Sourced)
+        piece.withRows(
+            piece
+                .rows()
+                .where(row ->
+                    known.getOrDefault((int) partitions[row], Set.of()).stream()
+                        .filter(place -> place.range().holds(hashes[row]))
+                        .noneMatch(place -> place.hasPassed(partitions[row], places[row]))));
   }
 
   /** The first place that none of those shards had passed. */

@@ -105,7 +105,17 @@ public final class ShardExport {
       case FORGOTTEN, SPILLED_TRACES -> Optional.of(Kind.FORGOTTEN_WRITES);
       case SOURCE_PLACES, RESTORED_PLACES -> Optional.of(Kind.SOURCE_POSITIONS);
       // Answers are read along with their outcomes. A restored cluster makes the others anew.
-      case ANSWERS, OPERATOR, HISTORY, CHANGES, CLOCK, DATES, OVERTAKEN, WIDTHS, KEY_ORDER, KEY_TIES -> Optional.empty();
+      case ANSWERS,
+          OPERATOR,
+          HISTORY,
+          CHANGES,
+          CLOCK,
+          DATES,
+          OVERTAKEN,
+          WIDTHS,
+          KEY_ORDER,
+          KEY_TIES ->
+          Optional.empty();
     };
   }
 

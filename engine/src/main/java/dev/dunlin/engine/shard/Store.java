@@ -94,7 +94,9 @@ enum Store {
           case OUTCOMES, FORGOTTEN, CLOCK, HISTORY, CHANGES, DATES, SPILLED_TRACES -> true;
           case TABLE, TOMBSTONES, OVERTAKEN, WIDTHS, ANSWERS ->
               !epochCatalog.catalog().isDropped(tableOf(number));
-          case KEY_ORDER, KEY_TIES -> !epochCatalog.catalog().isDropped(tableOf(number)) && !epochCatalog.catalog().connectors().isDropped(idOf(number) >>> Integer.SIZE);
+          case KEY_ORDER, KEY_TIES ->
+              !epochCatalog.catalog().isDropped(tableOf(number))
+                  && !epochCatalog.catalog().connectors().isDropped(idOf(number) >>> Integer.SIZE);
           case OPERATOR -> !epochCatalog.plan().isDropped(idOf(number));
           case SOURCE_PLACES, RESTORED_PLACES ->
               !epochCatalog.catalog().connectors().isDropped(idOf(number));

@@ -326,7 +326,11 @@ final class TableWrites {
             new KeyByKey(
                 table,
                 write.with(
-                    tables.sift(sourced.unguarded(), table.definition(), epoch, catalog.numbering().versionOf(epoch))),
+                    tables.sift(
+                        sourced.unguarded(),
+                        table.definition(),
+                        epoch,
+                        catalog.numbering().versionOf(epoch))),
                 tables.clockMicros()),
             write.table(),
             epoch);

@@ -2,7 +2,6 @@ package dev.dunlin.engine.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.dunlin.plan.Mutation;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
@@ -24,6 +23,7 @@ import dev.dunlin.engine.rules.Horizons;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.HiddenTables;
+import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
@@ -161,7 +161,9 @@ final class Tables {
 
   List<Batch> anyTie(Question.SourceTie question) {
     Table table = tables.get(question.table());
-    return table == null ? List.of() : new KeyOrder(question.source(), table.definition(), state).anyTie();
+    return table == null
+        ? List.of()
+        : new KeyOrder(question.source(), table.definition(), state).anyTie();
   }
 
   long nextPlace(Question.SourcePlace question) {

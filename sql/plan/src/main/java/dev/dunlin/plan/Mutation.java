@@ -1,6 +1,5 @@
 package dev.dunlin.plan;
 
-import java.util.OptionalLong;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Lists;
@@ -9,6 +8,7 @@ import dev.dunlin.core.ObjectColumn;
 import dev.dunlin.expr.Expr;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * A change to one table, as a client asks for it. The owner of each key turns it into weighted
@@ -152,10 +152,16 @@ public sealed interface Mutation {
    *     are saved only if every guard holds, and otherwise no place is passed
    * @param settledVersion present if the rows have <em>stamps</em>, which order a key's records
    *     across partitions. Every record that Kafka had when this version was finished is saved. A
-   *     stamp comes before the guard: the record's timestamp, and a version that was finished before
-   *     Kafka had the record
+   *     stamp comes before the guard: the record's timestamp, and a version that was finished
+   *     before Kafka had the record
    */
-  record Sourced(Batch rows, int source, boolean passes, boolean winsTies, boolean isGuarded, OptionalLong settledVersion)
+  record Sourced(
+      Batch rows,
+      int source,
+      boolean passes,
+      boolean winsTies,
+      boolean isGuarded,
+      OptionalLong settledVersion)
       implements Mutation {
     /** So many of the lowest bits of a row's partition are Kafka's number for it. */
     public static final int PARTITION_BITS = 20;
@@ -182,7 +188,15 @@ public sealed interface Mutation {
     }
 
     public Sourced unguarded() {
-      return isGuarded ? new Sourced(rows.withColumns(0, rows.width() - 1), source, passes, winsTies, false, settledVersion) : this;
+      return isGuarded
+          ? new Sourced(
+              rows.withColumns(0, rows.width() - 1),
+              source,
+              passes,
+              winsTies,
+              false,
+              settledVersion)
+          : this;
     }
 
     public long[] partitions() {
@@ -242,7 +256,12 @@ public sealed interface Mutation {
       case CompareAndSet _ -> new CompareAndSet(others);
       case Sourced sourced ->
           new Sourced(
-              others, sourced.source(), sourced.passes(), sourced.winsTies(), sourced.isGuarded(), sourced.settledVersion());
+              others,
+              sourced.source(),
+              sourced.passes(),
+              sourced.winsTies(),
+              sourced.isGuarded(),
+              sourced.settledVersion());
       case Insert insert -> new Insert(others, insert.skipConflicts());
       case Upsert upsert -> new Upsert(others, upsert.condition(), upsert.newRow());
       case Update update -> new Update(others, update.condition(), update.newRow());

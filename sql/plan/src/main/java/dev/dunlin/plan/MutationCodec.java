@@ -1,12 +1,12 @@
 package dev.dunlin.plan;
 
-import java.util.OptionalLong;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.expr.ExprCodec;
+import java.util.OptionalLong;
 
 /** The logged form of mutations. */
 public final class MutationCodec {
@@ -38,7 +38,12 @@ public final class MutationCodec {
               });
       case Mutation.CompareAndSet _ -> out.writeByte(COMPARE_AND_SET);
       case Mutation.Sourced sourced when sourced.settledVersion().isPresent() ->
-          out.writeByte(STAMPED_SOURCED).writeInt(sourced.source()).writeBoolean(sourced.passes()).writeBoolean(sourced.winsTies()).writeBoolean(sourced.isGuarded()).writeLong(sourced.settledVersion().getAsLong());
+          out.writeByte(STAMPED_SOURCED)
+              .writeInt(sourced.source())
+              .writeBoolean(sourced.passes())
+              .writeBoolean(sourced.winsTies())
+              .writeBoolean(sourced.isGuarded())
+              .writeLong(sourced.settledVersion().getAsLong());
       case Mutation.Sourced sourced when sourced.isGuarded() ->
           out.writeByte(GUARDED_SOURCED)
               .writeInt(sourced.source())
@@ -78,7 +83,14 @@ public final class MutationCodec {
           new Mutation.Sourced(rows, in.readInt(), in.readBoolean(), tag == SOURCED_WINS_TIES);
       case GUARDED_SOURCED ->
           new Mutation.Sourced(rows, in.readInt(), in.readBoolean(), in.readBoolean(), true);
-      case STAMPED_SOURCED -> new Mutation.Sourced(rows, in.readInt(), in.readBoolean(), in.readBoolean(), in.readBoolean(), OptionalLong.of(in.readLong()));
+      case STAMPED_SOURCED ->
+          new Mutation.Sourced(
+              rows,
+              in.readInt(),
+              in.readBoolean(),
+              in.readBoolean(),
+              in.readBoolean(),
+              OptionalLong.of(in.readLong()));
       case INSERT -> new Mutation.Insert(rows, in.readBoolean());
       case UPSERT -> new Mutation.Upsert(rows, ExprCodec.read(in), RelCodec.readExpressions(in));
       case UPDATE -> new Mutation.Update(rows, ExprCodec.read(in), RelCodec.readExpressions(in));

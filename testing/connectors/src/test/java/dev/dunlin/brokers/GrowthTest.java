@@ -137,7 +137,7 @@ class GrowthTest {
   @Test
   void anOldRecordThatIsReadLastLosesToANewerOneOfAnotherPartition(Rig rig) throws Exception {
     Feed feed = Feed.create(rig, "lagging", 2, PLAIN, UPSERT);
-long earlier = System.currentTimeMillis() - 1;
+    long earlier = System.currentTimeMillis() - 1;
     try (KafkaProducer<String, String> slow = rig.producer(Map.of("transactional.id", "lags"))) {
       slow.initTransactions();
       slow.beginTransaction();
@@ -157,13 +157,15 @@ long earlier = System.currentTimeMillis() - 1;
   @Test
   void recordsOfTwoPartitionsWithOneTimestampStallTheSourceIfTheyDiffer(Rig rig) throws Exception {
     Feed feed = Feed.create(rig, "tied", 2, PLAIN, UPSERT);
-long earlier = System.currentTimeMillis() - 1;
+    long earlier = System.currentTimeMillis() - 1;
     try (KafkaProducer<String, String> both = rig.producer(Map.of("transactional.id", "tied"))) {
       both.initTransactions();
       both.beginTransaction();
       for (int partition = 0; partition < 2; partition++) {
         both.send(new ProducerRecord<>("tied", partition, earlier, "1", "{\"n\":1}")).get();
-        both.send(new ProducerRecord<>("tied", partition, earlier, "7", "{\"n\":" + partition + "}")).get();
+        both.send(
+                new ProducerRecord<>("tied", partition, earlier, "7", "{\"n\":" + partition + "}"))
+            .get();
       }
       both.commitTransaction();
     }

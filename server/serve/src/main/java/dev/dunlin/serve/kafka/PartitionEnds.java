@@ -1,11 +1,11 @@
 package dev.dunlin.serve.kafka;
 
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import java.util.TreeMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.IsolationLevel;
 
 /**

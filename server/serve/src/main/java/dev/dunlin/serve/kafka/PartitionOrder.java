@@ -53,12 +53,15 @@ final class PartitionOrder {
     hasUncheckedRows = true;
   }
 
-  /** Throws if the shards had a tie at the last review. So the reader seldom waits for an answer. */
+  /**
+   * Throws if the shards had a tie at the last review. So the reader seldom waits for an answer.
+   */
   void review(boolean isAllSaved) {
     if (tie.isPresent()) {
       Optional<Batch> found = shift.await(tie.get());
       tie = Optional.empty();
-      if (found.isPresent() && !MovedKeys.isAccepted(shift.connector, shift.connector.partitions())) {
+      if (found.isPresent()
+          && !MovedKeys.isAccepted(shift.connector, shift.connector.partitions())) {
         throw stall(found.get());
       }
       // Only after that check, since the shards forget settled ties too.

@@ -155,9 +155,10 @@ final class SourceReader {
     }
     account.nextBatch();
     if (!batch.events().isEmpty()) {
-order.rowsWereSent();
-}
-    if (!writes.start(batch, partitionCount == 1, decoder.rows.stampsAreRevisions, order.settledVersion())) {
+      order.rowsWereSent();
+    }
+    if (!writes.start(
+        batch, partitionCount == 1, decoder.rows.stampsAreRevisions, order.settledVersion())) {
       return false;
     }
     if (batch.stall().isPresent()) {

@@ -2,11 +2,8 @@ package dev.dunlin.serve.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Collections;
-import java.util.Optional;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
-import dev.dunlin.core.Lists;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.plan.AddedColumns;
@@ -19,11 +16,13 @@ import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.json.BadRows;
 import dev.dunlin.serve.session.RowDefaults;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;

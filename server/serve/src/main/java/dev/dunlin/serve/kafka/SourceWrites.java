@@ -2,7 +2,6 @@ package dev.dunlin.serve.kafka;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.OptionalLong;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Field;
@@ -29,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -82,8 +82,10 @@ final class SourceWrites {
    *
    * @return false if the table has been altered, so that the batch must be read again
    */
-  boolean start(SourceBatch batch, boolean hasOnePartition, boolean winsTies, OptionalLong settledVersion) {
-Optional<PartitionEnds> stamps = settledVersion.isPresent() ? Optional.of(ends) : Optional.empty();
+  boolean start(
+      SourceBatch batch, boolean hasOnePartition, boolean winsTies, OptionalLong settledVersion) {
+    Optional<PartitionEnds> stamps =
+        settledVersion.isPresent() ? Optional.of(ends) : Optional.empty();
     int source = shift.connector.id();
     RejectedValues rejected =
         new RejectedValues(shift.connector, table, batch.events(), this::rejectsOf);
@@ -92,7 +94,8 @@ Optional<PartitionEnds> stamps = settledVersion.isPresent() ? Optional.of(ends) 
         new RejectedCorrections(
             shift.connector, table, lookup, record -> wasPassed(record, nextPlaces));
     Waves waves =
-        new Waves(shift.connector, table, batch, stamps, hasOnePartition, lookup, rejected, corrections);
+        new Waves(
+            shift.connector, table, batch, stamps, hasOnePartition, lookup, rejected, corrections);
     while (waves.hasNext()) {
       finish();
       if (isTableAltered()) {
@@ -112,11 +115,16 @@ Optional<PartitionEnds> stamps = settledVersion.isPresent() ? Optional.of(ends) 
         shift.rejects.add(shift.connector, wave.rejects().size());
       }
       if (!wave.ahead().isEmpty()) {
-        send(table, new Mutation.Sourced(wave.ahead(), source, false, winsTies, false, settledVersion));
+        send(
+            table,
+            new Mutation.Sourced(wave.ahead(), source, false, winsTies, false, settledVersion));
         finish();
       }
       if (!wave.rows().isEmpty()) {
-        send(table, new Mutation.Sourced(wave.rows(), source, true, winsTies, wave.isGuarded(), settledVersion));
+        send(
+            table,
+            new Mutation.Sourced(
+                wave.rows(), source, true, winsTies, wave.isGuarded(), settledVersion));
       }
       if (wave.isGuarded() && !haveGuardsHeld()) {
         waves.takeBack();
@@ -163,7 +171,7 @@ Optional<PartitionEnds> stamps = settledVersion.isPresent() ? Optional.of(ends) 
           throw error;
         }
         // The lag grows meanwhile.
-ends.look();
+        ends.look();
         shift.heldUp(Outcomes.describe(error));
         shift.pause(pauseMillis);
         send(write.table(), write.mutation());

@@ -3,7 +3,6 @@ package dev.dunlin.serve.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Optional;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Field;
@@ -19,6 +18,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
@@ -286,7 +286,8 @@ class WavesTest {
     return new Waves(
         SOURCE,
         into,
-        batch, Optional.empty(),
+        batch,
+        Optional.empty(),
         true,
         lookup,
         new RejectedValues(SOURCE, into, batch.events(), _ -> List.of()),

@@ -242,11 +242,11 @@ class TroubledClusterTest {
 
     @Override
     public CompletableFuture<Optional<Batch>> sourceTie(int source, RelationId table) {
-throw new UnsupportedOperationException();
-}
+      throw new UnsupportedOperationException();
+    }
 
-@Override
-public CompletableFuture<Long> nextSourcePlace(int source, long partition) {
+    @Override
+    public CompletableFuture<Long> nextSourcePlace(int source, long partition) {
       throw new UnsupportedOperationException();
     }
 
