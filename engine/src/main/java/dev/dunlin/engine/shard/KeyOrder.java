@@ -33,16 +33,14 @@ import java.util.stream.IntStream;
  * every record that was in Kafka when it was saved has been saved too.
  */
 final class KeyOrder {
-  /** An entry's columns, after those of its key. */
-  private enum Field {
-    PARTITION,
-    TIMESTAMP,
-    SAVED_VERSION,
-    REVISION,
-    /** Of the row's values. Equal records need no order. */
-    DIGEST,
-    IS_TIE
-  }
+  // An entry's columns, after those of its key. The digest is of the row's values.
+  private static final int PARTITION = 0;
+  private static final int TIMESTAMP = 1;
+  private static final int SAVED_VERSION = 2;
+  private static final int REVISION = 3;
+  private static final int DIGEST = 4;
+  private static final int IS_TIE = 5;
+  private static final int FIELD_COUNT = 6;
 
   private static final long NO_REVISION = Long.MIN_VALUE;
   private static final int NONE = -1;
@@ -65,7 +63,7 @@ final class KeyOrder {
   static Layout layout(Relation.Table table) {
     int keyWidth = table.primaryKey().size();
     return Layout.keyed(IntStream.range(0, keyWidth).boxed().toList())
-        .withTime(keyWidth + Field.SAVED_VERSION.ordinal());
+        .withTime(keyWidth + SAVED_VERSION);
   }
 
   /** Takes a stamped piece, and gives the shard's own rows but for the outdated ones. */
@@ -89,12 +87,12 @@ final class KeyOrder {
     int[] newest = new int[all.size()];
     Arrays.setAll(newest, entry -> entry < storedCount ? entry : NONE);
     BitSet outdated = new BitSet();
-    long[] revisions = values(all, Field.REVISION);
-    long[] timestamps = values(all, Field.TIMESTAMP);
-    long[] partitions = values(all, Field.PARTITION);
-    long[] savedVersions = values(all, Field.SAVED_VERSION);
-    long[] digests = values(all, Field.DIGEST);
-    long[] isTie = values(all, Field.IS_TIE);
+    long[] revisions = values(all, REVISION);
+    long[] timestamps = values(all, TIMESTAMP);
+    long[] partitions = values(all, PARTITION);
+    long[] savedVersions = values(all, SAVED_VERSION);
+    long[] digests = values(all, DIGEST);
+    long[] isTie = values(all, IS_TIE);
     long[] appendedAfter = piece.appendedAfterVersions();
     for (int row = 0; row < rows.size(); row++) {
       int entry = storedCount + row;
@@ -145,30 +143,29 @@ final class KeyOrder {
 
   private Batch entriesOf(Mutation.Sourced piece, long version) {
     Batch rows = piece.rows();
-    long[][] fields = new long[Field.values().length][rows.size()];
+    long[][] fields = new long[FIELD_COUNT][rows.size()];
     long[] partitions = piece.partitions();
     long[] digests = Hashing.hash(rows.columns().subList(0, piece.width()), rows.size());
     OptionalInt revision = table.options().revision();
     // A revision such as now() gives only the order of reading.
     boolean hasRevisions =
         revision.isPresent() && table.defaults().get(revision.getAsInt()) instanceof Expr.Literal;
-    fields[Field.TIMESTAMP.ordinal()] = piece.timestamps();
+    fields[TIMESTAMP] = piece.timestamps();
     for (int row = 0; row < rows.size(); row++) {
-      fields[Field.PARTITION.ordinal()][row] =
-          partitions[row] & ((1L << Mutation.Sourced.PARTITION_BITS) - 1);
-      fields[Field.SAVED_VERSION.ordinal()][row] = version;
-      fields[Field.REVISION.ordinal()][row] =
+      fields[PARTITION][row] = partitions[row] & ((1L << Mutation.Sourced.PARTITION_BITS) - 1);
+      fields[SAVED_VERSION][row] = version;
+      fields[REVISION][row] =
           hasRevisions && rows.column(revision.getAsInt()).cell(row) instanceof Long given
               ? given
               : NO_REVISION;
-      fields[Field.DIGEST.ordinal()][row] = rows.weights()[row] < 0 ? 0 : digests[row];
+      fields[DIGEST][row] = rows.weights()[row] < 0 ? 0 : digests[row];
     }
     List<Column> columns = Arrays.stream(fields).<Column>map(LongColumn::new).toList();
     return Batch.inserts(Lists.concat(rows.columns(table.primaryKey()), columns), rows.size());
   }
 
-  private long[] values(Batch all, Field field) {
-    return ((LongColumn) all.column(keyWidth + field.ordinal())).values();
+  private long[] values(Batch all, int field) {
+    return ((LongColumn) all.column(keyWidth + field)).values();
   }
 
   private static Snapshot live(RowSet store) {
