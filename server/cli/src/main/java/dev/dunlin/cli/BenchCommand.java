@@ -72,10 +72,9 @@ final class BenchCommand implements Callable<Integer> {
   @Nullable Integer count;
 
   /**
-   * Measures the cost of subscribers, and gains no speed: 3,000 queries held 200,000 events/s with
-   * it, and 440,000 without (docs/performance.md). It is off because the standard workload follows
-   * only some views. Turn it on to size a cluster whose views are all followed. It has no journal
-   * entry.
+   * Measures the cost of subscribers, and gains no speed. It is off because the standard workload
+   * follows only some views. Turn it on to size a cluster whose views are all followed. See
+   * journal/last-comparisons-of-format-7.md.
    */
   @Option(names = "--subscribe-all", description = "Give every view a subscriber.")
   boolean subscribesAll;
