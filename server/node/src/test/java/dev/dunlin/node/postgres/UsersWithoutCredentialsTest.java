@@ -38,6 +38,7 @@ class UsersWithoutCredentialsTest {
       run(admin, "CREATE TABLE t (k INT PRIMARY KEY)");
       run(admin, "CREATE USER bob");
       run(admin, "CREATE USER eve");
+      run(admin, "CREATE USER ann");
     }
   }
 
@@ -52,6 +53,18 @@ class UsersWithoutCredentialsTest {
       assertThat(refusalOf(socket, 0)).isEqualTo("28000");
     }
     assertThat(statusOfSelect("bbo")).isEqualTo(403);
+  }
+
+  @Test
+  void anyoneMayCallAFunctionWhichReadsWithTheCallersRights() throws Exception {
+    try (Connection admin = CLUSTER.connect(0);
+        Connection ann = CLUSTER.connect(0, "&user=ann")) {
+      run(admin, "CREATE FUNCTION plus_one(x INT) RETURNS INT RETURN x + 1");
+      run(admin, "CREATE FUNCTION rows_of_t() RETURNS BIGINT RETURN (SELECT count(*) FROM t)");
+
+      assertThat(rows(ann, "SELECT plus_one(3)")).isEqualTo(rows(admin, "SELECT 4"));
+      assertThat(stateOf(ann, "SELECT rows_of_t()")).isEqualTo("42501");
+    }
   }
 
   @Test

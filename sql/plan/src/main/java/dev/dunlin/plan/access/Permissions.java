@@ -124,6 +124,10 @@ public final class Permissions {
 
   private LongStream holdingDates(Privilege privilege, Relation relation) {
     boolean reads = privilege == Privilege.SELECT;
+    if (reads && relation.kind() == Relation.Kind.FUNCTION) {
+      // Anyone may call it, and nothing revokes that.
+      return LongStream.of(0);
+    }
     return LongStream.concat(
         grantDates(privilege, relation),
         user.has(reads ? Power.READ_ALL : Power.WRITE_ALL)
