@@ -237,6 +237,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [owners-and-collectors-on-real-machines](owners-and-collectors-on-real-machines.md) | A shard on every node or on every third, and G1 or ZGC, on 120 and 300 nodes | |
 | [scale-of-earlier-engines](scale-of-earlier-engines.md) | Runs of 4 to 1,000 nodes that kept all state in memory | Its figures, by [eight-hundred-nodes](eight-hundred-nodes.md) |
 | [eight-hundred-nodes](eight-hundred-nodes.md) | The full load on 800 nodes: false alarms, starved machines, and a start of 1,000 | |
+| [last-runs-on-real-machines](last-runs-on-real-machines.md) | Checked runs on 30 and 800 nodes, with a hot root, joins, drains and kills | |
 
 ## Testing
 
