@@ -17,6 +17,7 @@ import dev.dunlin.engine.message.BackupBlock;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.message.Question;
+import dev.dunlin.engine.message.RoutedOutcome;
 import dev.dunlin.engine.shard.OutcomeStore.Piece;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.Violations;
@@ -63,6 +64,7 @@ final class DeduplicationStore {
 
   private final LsmTree state;
   private final OutcomeStore outcomes;
+  private final PlainOutcomes plainOutcomes;
 
   /** The outcomes with returned rows, by table, so that their disk goes with it. */
   private final Map<RelationId, OutcomeStore> answers = new TreeMap<>();
@@ -75,6 +77,7 @@ final class DeduplicationStore {
   DeduplicationStore(LsmTree state) {
     this.state = state;
     outcomes = new OutcomeStore(state, Store.OUTCOMES.number(0));
+    plainOutcomes = new PlainOutcomes(state);
     forgotten = new Forgotten(state);
   }
 
@@ -90,11 +93,11 @@ final class DeduplicationStore {
   }
 
   boolean isEmpty() {
-    return outcomes.rows().rowCount() == 0;
+    return outcomes.rows().rowCount() + plainOutcomes.rows().rowCount() == 0;
   }
 
   long bytes() {
-    return forgotten.bytes() + recent.bytes() + oldPosts.bytes();
+    return forgotten.bytes() + recent.bytes() + oldPosts.bytes() + plainOutcomes.bytes();
   }
 
   /** The answer for a piece that must not be applied now, or null if it is new. */
@@ -134,18 +137,29 @@ final class DeduplicationStore {
                 "If it is new, give it a higher sequence, or end its producer's name with @v and a recent version."));
   }
 
-  /** Those of some keys of which it has neither an outcome nor a trace. It takes one lookup. */
+  /**
+   * Those of some keys of which it has neither an outcome nor a trace. They share their lookups.
+   */
   Set<WriteId> unseenOf(List<WriteId> ids) {
     Set<WriteId> unseen = new LinkedHashSet<>(ids);
     outcomes.removeKnown(unseen);
+    plainOutcomes.removeKnown(unseen);
     unseen.removeIf(forgotten::mayInclude);
     return unseen;
   }
 
-  /** For the first pieces of several writes, which have ended alike and return no rows. */
-  void rememberAll(List<WriteId> ids, long epoch, Outcome outcome) {
-    Bytes encoded = encode(outcome);
-    ids.forEach(id -> outcomes.add(id, 0, epoch, encoded));
+  /** For a write's only piece, which has had the {@linkplain RoutedOutcome#usual usual outcome}. */
+  void rememberUsual(WriteId id, long epoch) {
+    if (PlainOutcomes.takes(id)) {
+      plainOutcomes.add(id, epoch);
+    } else {
+      remember(id, 0, epoch, RoutedOutcome.usual(epoch));
+    }
+  }
+
+  /** What a row of {@link PlainOutcomes} stands for. */
+  static Piece usualPiece(long epoch) {
+    return new Piece(0, encode(RoutedOutcome.usual(epoch)));
   }
 
   void remember(WriteId id, int from, long epoch, Outcome outcome) {
@@ -357,7 +371,7 @@ final class DeduplicationStore {
   ExpiryPlan.Progress sweepProgress() {
     long rowCount = 0;
     long bytes = 0;
-    for (OutcomeStore store : stores()) {
+    for (OutcomeRows store : stores()) {
       long weight = store.rows().estimatedWeight();
       rowCount += weight;
       bytes += weight * store.rows().meanRowBytes();
@@ -371,13 +385,13 @@ final class DeduplicationStore {
     flush(epoch);
     // The replay of an earlier release's record must leave just the traces that it left.
     long postsBefore = forget.spills() ? upgraded : 0;
-    // A name has the same hash in every store, so an outcome and its answer go together.
+    // An outcome and its answer have the same hash, so they go together.
     var _ =
         sweep.take(
             forget.arc(),
             forget.through() + 1,
             (arc, times, out) -> {
-              for (OutcomeStore store : stores()) {
+              for (OutcomeRows store : stores()) {
                 List<Batch> found = new ArrayList<>();
                 store
                     .rows()
@@ -398,9 +412,10 @@ final class DeduplicationStore {
 
   /** A trace is only a hash of its producer, so the key of an old {@code POST} needs its own. */
   private void remove(
-      OutcomeStore store, Batch old, long epoch, Numbering numbering, long postsBefore) {
-    for (int row = 0; store.equals(outcomes) && row < old.size(); row++) {
-      WriteId name = OutcomeStore.nameOf(old, row);
+      OutcomeRows store, Batch old, long epoch, Numbering numbering, long postsBefore) {
+    boolean isPlain = store.equals(plainOutcomes);
+    for (int row = 0; (isPlain || store.equals(outcomes)) && row < old.size(); row++) {
+      WriteId name = isPlain ? PlainOutcomes.nameOf(old, row) : OutcomeStore.nameOf(old, row);
       long version = numbering.versionOf(longs(old, 0)[row]);
       forgotten.add(name, version);
       if (longs(old, 0)[row] < postsBefore) {
@@ -413,7 +428,7 @@ final class DeduplicationStore {
 
   /** Ends an epoch, and says whether it settled any piece. */
   boolean close(long epoch) {
-    boolean hasPieces = outcomes.hasOpenPieces();
+    boolean hasPieces = outcomes.hasOpenPieces() || plainOutcomes.hasOpenPieces();
     flush(epoch);
     recent.trim(epoch);
     return hasPieces;
@@ -423,11 +438,13 @@ final class DeduplicationStore {
     stores().forEach(store -> store.flush(epoch, sweep));
   }
 
-  private List<OutcomeStore> stores() {
-    return Lists.concat(List.of(outcomes), List.copyOf(answers.values()));
+  private List<OutcomeRows> stores() {
+    return Lists.concat(List.of(outcomes, plainOutcomes), List.copyOf(answers.values()));
   }
 
   private List<Piece> piecesOf(WriteId id) {
-    return outcomes.piecesOf(id, forgotten.through());
+    List<Piece> pieces = outcomes.piecesOf(id, forgotten.through());
+    plainOutcomes.epochOf(id).ifPresent(epoch -> pieces.add(usualPiece(epoch)));
+    return pieces;
   }
 }

@@ -24,7 +24,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** A store of encoded outcomes, by the name of their write and the start of their piece. */
-final class OutcomeStore {
+final class OutcomeStore implements OutcomeRows {
   /** Epoch, producer, sequence, the piece's start, and the outcome as bytes. */
   private static final List<Type> TYPES =
       List.of(Type.BIGINT, Type.TEXT, Type.BIGINT, Type.BIGINT, Type.UNKNOWN);
@@ -50,12 +50,13 @@ final class OutcomeStore {
     stored = state.open(number, DeduplicationStore.LAYOUT).withoutPastVersions();
   }
 
-  /** Without the pieces that are yet to be flushed. */
-  Snapshot rows() {
+  @Override
+  public Snapshot rows() {
     return stored.latest();
   }
 
-  boolean hasOpenPieces() {
+  @Override
+  public boolean hasOpenPieces() {
     return !open.isEmpty();
   }
 
@@ -75,11 +76,13 @@ final class OutcomeStore {
     }
   }
 
-  void remove(long epoch, Batch rows) {
+  @Override
+  public void remove(long epoch, Batch rows) {
     stored.add(epoch, rows.negate());
   }
 
-  void flush(long epoch, Sweep sweep) {
+  @Override
+  public void flush(long epoch, Sweep sweep) {
     if (hasOpenPieces()) {
       Batch rows = changes.build();
       stored.add(epoch, rows);

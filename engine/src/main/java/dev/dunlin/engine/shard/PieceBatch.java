@@ -95,7 +95,7 @@ final class PieceBatch {
       return false;
     }
     target.table().apply(epoch, judge, effects);
-    target.outcomes().rememberAll(ids.subList(from, to), epoch, RoutedOutcome.usual(epoch));
+    ids.subList(from, to).forEach(id -> target.outcomes().rememberUsual(id, epoch));
     return true;
   }
 

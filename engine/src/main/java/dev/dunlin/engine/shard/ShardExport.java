@@ -81,7 +81,7 @@ public final class ShardExport {
     Batch rows =
         switch (kind) {
           case ROWS, TOMBSTONES -> stored;
-          case WRITES -> writes(stored);
+          case WRITES -> Store.PLAIN_OUTCOMES.has(store) ? plainWrites(stored) : writes(stored);
           case FORGOTTEN_WRITES -> traces(stored, Store.of(store));
           case SOURCE_POSITIONS -> positions(stored, Store.of(store));
         };
@@ -101,7 +101,7 @@ public final class ShardExport {
     return switch (Store.of(store)) {
       case TABLE -> Optional.of(Kind.ROWS);
       case TOMBSTONES -> Optional.of(Kind.TOMBSTONES);
-      case OUTCOMES -> Optional.of(Kind.WRITES);
+      case OUTCOMES, PLAIN_OUTCOMES -> Optional.of(Kind.WRITES);
       case FORGOTTEN, SPILLED_TRACES -> Optional.of(Kind.FORGOTTEN_WRITES);
       case SOURCE_PLACES, RESTORED_PLACES -> Optional.of(Kind.SOURCE_POSITIONS);
       // Answers are read along with their outcomes. A restored cluster makes the others anew.
@@ -127,7 +127,7 @@ public final class ShardExport {
     Set<WriteId> names = new LinkedHashSet<>();
     for (int row = 0; row < stored.size(); row++) {
       WriteId name = OutcomeStore.nameOf(stored, row);
-      if (!name.isOfGateway() && !StagingTables.isOwnName(name)) {
+      if (mayBeRepeated(name)) {
         names.add(name);
       }
     }
@@ -135,6 +135,21 @@ public final class ShardExport {
     BatchBuilder rows = new BatchBuilder(BackupBlock.WRITE_TYPES, names.size());
     names.forEach(name -> addWrite(name, outcomes.piecesOf(name, 0), rows));
     return rows.build();
+  }
+
+  private Batch plainWrites(Batch stored) {
+    BatchBuilder rows = new BatchBuilder(BackupBlock.WRITE_TYPES, stored.size());
+    for (int row = 0; row < stored.size(); row++) {
+      WriteId name = PlainOutcomes.nameOf(stored, row);
+      if (mayBeRepeated(name)) {
+        addWrite(name, List.of(DeduplicationStore.usualPiece(longs(stored, 0)[row])), rows);
+      }
+    }
+    return rows.build();
+  }
+
+  private static boolean mayBeRepeated(WriteId name) {
+    return !name.isOfGateway() && !StagingTables.isOwnName(name);
   }
 
   /** Claims are left out: they only fence tries that ran in this cluster. */

@@ -51,7 +51,9 @@ enum Store {
   /** Those of {@link #KEY_ORDER} that nothing orders, with the same id. */
   KEY_TIES(25),
   /** How far the shards of a backed-up cluster had come in a source. The id is the source's. */
-  RESTORED_PLACES(20);
+  RESTORED_PLACES(20),
+  /** The usual outcomes of dated producers' writes, from level 7 on. */
+  PLAIN_OUTCOMES(21);
 
   /** Of a store that is read whole, and that both halves of a shard keep. */
   static final Layout SMALL = Layout.unkeyed(Placement.everywhere());
@@ -91,7 +93,15 @@ enum Store {
     return CatalogHistory.isOfNotices(number)
         ? CatalogHistory.isLive(number, epochCatalog)
         : switch (of(number)) {
-          case OUTCOMES, FORGOTTEN, CLOCK, HISTORY, CHANGES, DATES, SPILLED_TRACES -> true;
+          case OUTCOMES,
+              PLAIN_OUTCOMES,
+              FORGOTTEN,
+              CLOCK,
+              HISTORY,
+              CHANGES,
+              DATES,
+              SPILLED_TRACES ->
+              true;
           case TABLE, TOMBSTONES, OVERTAKEN, WIDTHS, ANSWERS ->
               !epochCatalog.catalog().isDropped(tableOf(number));
           case KEY_ORDER, KEY_TIES ->
@@ -124,7 +134,7 @@ enum Store {
       case KEY_ORDER, KEY_TIES -> KeyOrder.layout(storedTable(number, epochCatalog));
       case OVERTAKEN -> StagedRows.overtakenLayout(storedTable(number, epochCatalog));
       case OPERATOR -> epochCatalog.plan().layoutOf(idOf(number));
-      case OUTCOMES, ANSWERS -> DeduplicationStore.LAYOUT;
+      case OUTCOMES, PLAIN_OUTCOMES, ANSWERS -> DeduplicationStore.LAYOUT;
       case SPILLED_TRACES -> SpilledTraces.LAYOUT;
       case HISTORY, CHANGES -> ChangeHistory.LAYOUT;
       case FORGOTTEN, CLOCK, SOURCE_PLACES, RESTORED_PLACES, DATES, WIDTHS -> SMALL;

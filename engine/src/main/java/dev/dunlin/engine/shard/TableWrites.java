@@ -180,6 +180,10 @@ final class TableWrites {
     // Rejections are remembered too: a late copy must not succeed after the client was told no.
     if (!(command instanceof Command.Write write) || catalog.level() == Level.V5) {
       tables.deduplicationStore().remember(command.id(), command.from(), epoch, outcome);
+    } else if (catalog.level().isAtLeast(Level.V7)
+        && write.from() == 0
+        && outcome.equals(RoutedOutcome.usual(epoch))) {
+      tables.deduplicationStore().rememberUsual(write.id(), epoch);
     } else if (write.id().isOfGateway()) {
       tables
           .deduplicationStore()

@@ -10,7 +10,15 @@ import java.util.List;
 /** An LSM tree whose checkpoints are kept in memory, and which can be opened again from them. */
 final class SavedTree {
   private final List<Segment> segments = new ArrayList<>();
-  private LsmTree tree = empty();
+  private LsmTree tree;
+
+  SavedTree() {
+    this(SegmentSettings.DEFAULT);
+  }
+
+  SavedTree(SegmentSettings settings) {
+    tree = new LsmTree(_ -> true, settings);
+  }
 
   static LsmTree empty() {
     return new LsmTree(_ -> true, SegmentSettings.DEFAULT);
@@ -18,6 +26,11 @@ final class SavedTree {
 
   LsmTree tree() {
     return tree;
+  }
+
+  /** The length of its checkpoints. */
+  long bytes() {
+    return segments.stream().mapToLong(Segment::length).sum();
   }
 
   /** Makes an epoch a cut, and gives a new tree that starts from it. */
@@ -29,7 +42,7 @@ final class SavedTree {
     }
     segments.add(Segment.inMemory(tree.takeCheckpoints().getFirst().runs()));
 
-    tree = empty();
+    tree = new LsmTree(_ -> true, tree.settings());
     tree.startFrom(new SegmentManifest(cut, List.copyOf(segments), () -> {}));
     return tree;
   }

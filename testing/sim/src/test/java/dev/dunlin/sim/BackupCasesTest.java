@@ -34,6 +34,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * What shards keep about their keys as a whole, restored into a ring that is cut in another way.
@@ -70,9 +72,10 @@ class BackupCasesTest {
         .isZero();
   }
 
-  @Test
-  void aRepeatOfAWriteThatWasSavedInPartSavesNoRowTwice() {
-    Optional<WriteId> name = Optional.of(new WriteId("till", 1));
+  @ParameterizedTest
+  @CsvSource({"till, 1", "till@v0, 5000"})
+  void aRepeatOfAWriteThatWasSavedInPartSavesNoRowTwice(String producer, long sequence) {
+    Optional<WriteId> name = Optional.of(new WriteId(producer, sequence));
     Batch all = records().withColumns(0, 2);
     Batch early = onFirstShard(all);
     original.await(write(database, name, new Mutation.Put(early)));
@@ -86,6 +89,23 @@ class BackupCasesTest {
     assertThat(
             restored.countRows(there, "SELECT k FROM t WHERE k IN (%s)".formatted(keysOf(early))))
         .isZero();
+  }
+
+  @Test
+  void aJavaClientsWriteIsRememberedAndThenTooOldInBothClusters() {
+    Optional<WriteId> name = Optional.of(new WriteId(WriteId.dated("java", 0), 5000));
+    Mutation put = new Mutation.Put(records().withColumns(0, 2));
+    original.await(write(database, name, put));
+    original.write(database, 1, "DELETE FROM t WHERE k IN (%s)".formatted(keysOf(put.rows())));
+    Console early = copy(original, 3);
+    early.await(write(databaseOf(early), name, put));
+    assertThat(early.countRows(databaseOf(early), "SELECT k FROM t")).isZero();
+
+    original.scheduler.runFor(150_000_000);
+    for (Console late : List.of(original, copy(original, 3))) {
+      assertThat(late.outcome(write(databaseOf(late), name, put)))
+          .isEqualTo(SqlState.VERSION_TOO_OLD);
+    }
   }
 
   @Test
