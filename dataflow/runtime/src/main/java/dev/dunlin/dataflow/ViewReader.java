@@ -46,9 +46,7 @@ final class ViewReader {
 
   SlicedScan scanInSlices(RelationId view, int width, long version) {
     ViewPlan viewPlan = operators.plan().views().get(view.number()).forScanOf(width);
-    // Otherwise rows that the scan takes for waiting could be stored under its version meanwhile.
-    deferredInput.closeIfEndsBy(operators.get(viewPlan.tail().source()), version);
-    Steps steps = read(viewPlan, version, (all, _) -> all).inSteps();
+    Steps steps = readInSlices(viewPlan, version, (all, _) -> all).inSteps();
     return new SlicedScan(rows -> {
       // A suspended view is read at no version, so nothing keeps its rows once its operator is
       // gone.
@@ -70,7 +68,7 @@ final class ViewReader {
     }
     List<Arc> arcs = new ArrayList<>();
     keys.forEachArc(arcs::add);
-    ViewRead read = read(viewPlan, version, keys::select);
+    ViewRead read = readInSlices(viewPlan, version, keys::select);
     return Optional.of(
         new SlicedScan(
             hasLargeKeys ? read.keptRowsInSteps(keys.hashes()) : read.partitionsInSteps(arcs)));
@@ -95,6 +93,14 @@ final class ViewReader {
   boolean isLive(RelationId view) {
     return operators.plan().views().find(view.number()) != null
         && operators.plan().suspension(view).isEmpty();
+  }
+
+  private ViewRead readInSlices(
+      ViewPlan viewPlan, long version, BiFunction<Batch, List<Integer>, Batch> select) {
+    // Otherwise rows that the read takes as deferred could be stored under its version between two
+    // slices, and count twice.
+    deferredInput.closeIfEndsBy(operators.get(viewPlan.tail().source()), version);
+    return read(viewPlan, version, select);
   }
 
   private ViewRead read(

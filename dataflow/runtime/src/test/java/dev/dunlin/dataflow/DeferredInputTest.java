@@ -2,6 +2,11 @@ package dev.dunlin.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.store.Probe;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.Hashing;
+import java.util.stream.LongStream;
+import java.util.Arrays;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
@@ -69,6 +74,26 @@ class DeferredInputTest implements FakeCluster.Observer {
             cluster.scan(counts, FakeCluster.CUT_EPOCHS).orElseThrow().getFirst().getFirst().row(0))
         .last()
         .isEqualTo(nextId / 2);
+  }
+
+  @Test
+  void aLookupGivesRowsOnceThoughTheyAreStoredBetweenItsSteps() {
+    RelationId kept = add("SELECT id, shop FROM t");
+    while (cluster.finishedEverywhere() < FakeCluster.CUT_EPOCHS) {
+      run(ROWS);
+    }
+    run(ROWS);
+    long[] ids = LongStream.range(0, nextId).toArray();
+    Probe all = new Probe(Arrays.stream(Hashing.hash(List.of(new LongColumn(ids)), ids.length)));
+    List<Batch> found = new ArrayList<>();
+    SlicedScan lookup = cluster.lookUp(kept, 2, cluster.finishedEverywhere(), all);
+    // A view that gets a subscriber stores its waiting input.
+    watched = Set.of(kept);
+    run(ROWS);
+    while (!lookup.isDone()) {
+      lookup.advance(found::add);
+    }
+    assertThat(Arrays.stream(Batch.concat(found).weights()).sum()).isEqualTo(ids.length);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.dunlin.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.store.Probe;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Buckets;
@@ -182,6 +183,11 @@ final class FakeCluster {
       }
     }
     return rows;
+  }
+
+  /** Begins a read of the first shard's part of a view, as if that were an index. */
+  SlicedScan lookUp(RelationId view, int width, long version, Probe keys) {
+    return shards.getFirst().flow.lookUpInSlices(view, width, version, keys, true).orElseThrow();
   }
 
   List<Survey> surveys() {
