@@ -21,10 +21,10 @@ public final class OldChecks {
     return map(table, OldChecks::inC);
   }
 
-  private static Expr inC(Expr stored) {
+  static Expr inC(Expr stored) {
     return stored instanceof Expr.Call(String function, List<Expr> arguments, Type type)
         ? new Expr.Call(
-            FunctionTable.inC(function), arguments.stream().map(OldChecks::inC).toList(), type)
+            FunctionTable.inC(function, arguments), arguments.stream().map(OldChecks::inC).toList(), type)
         : stored;
   }
 
