@@ -2,24 +2,24 @@ package dev.dunlin.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dunlin.store.Probe;
-import dev.dunlin.core.LongColumn;
-import dev.dunlin.core.Hashing;
-import java.util.stream.LongStream;
-import java.util.Arrays;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.Hashing;
+import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.SegmentSettings;
+import dev.dunlin.store.Probe;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** What views that nobody follows cost. No answer shows whether their input really waits. */

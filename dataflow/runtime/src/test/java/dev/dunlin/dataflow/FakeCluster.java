@@ -2,7 +2,6 @@ package dev.dunlin.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dunlin.store.Probe;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Buckets;
@@ -14,6 +13,7 @@ import dev.dunlin.core.Section;
 import dev.dunlin.operators.state.Steps;
 import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.SegmentSettings;
+import dev.dunlin.store.Probe;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

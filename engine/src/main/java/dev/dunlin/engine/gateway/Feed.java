@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One relation's changes as they reach this node, put in order for its subscribers here. */
 final class Feed {
+  /** How long a finished version may be missing while a later one is here. */
+  private static final long GAP_MILLIS_MAX = 10_000;
+
   final RelationId origin;
 
   /** Names the notice that asks for this feed. */
@@ -39,6 +42,11 @@ final class Feed {
   private SqlException whyEnded = Violations.dropped();
   private long version;
   private long lastVersion = Long.MAX_VALUE;
+
+  /** The version after which a gap was last found, and when. */
+  private long gapAfter = -1;
+
+  private long gapSinceMillis;
 
   Feed(RelationId origin, long openedAtMillis) {
     this.origin = origin;
@@ -146,6 +154,23 @@ final class Feed {
     if (flowing && version < Math.min(lost, lastVersion)) {
       skipThrough(Math.min(lost, lastVersion));
       giveEarly();
+    }
+  }
+
+  /**
+   * A version can also be lost with no new roster, as when a host cannot send it to its guest. Its
+   * subscribers must not wait for ever.
+   */
+  void giveUpOverdue(long finished, long nowMillis) {
+    long gapEnd = early.isEmpty() ? lastVersion : early.firstKey() - 1;
+    if (!flowing || gapEnd >= finished) {
+      return;
+    }
+    if (gapAfter != version) {
+      gapAfter = version;
+      gapSinceMillis = nowMillis;
+    } else if (nowMillis - gapSinceMillis > GAP_MILLIS_MAX) {
+      giveUpThrough(gapEnd);
     }
   }
 

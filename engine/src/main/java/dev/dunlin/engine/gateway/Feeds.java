@@ -188,6 +188,7 @@ final class Feeds {
         if (isResendOver) {
           feed.giveUpThrough(unsureThrough);
         }
+        feed.giveUpOverdue(cluster.finished(), gatewayContext.nowMillis());
         feed.attachAll();
       }
       keptSinceMillis

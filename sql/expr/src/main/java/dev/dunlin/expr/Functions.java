@@ -107,7 +107,9 @@ public final class Functions {
     }
     Expr resolved = resolve(function, arguments);
     if (ctype == Ctype.C && resolved instanceof Expr.Call made) {
-      resolved = new Expr.Call(FunctionTable.inC(made.function(), made.arguments()), made.arguments(), made.type());
+      resolved =
+          new Expr.Call(
+              FunctionTable.inC(made.function(), made.arguments()), made.arguments(), made.type());
     }
     Expr call = resolved instanceof Expr.Call made ? Zoned.call(made) : resolved;
     return call instanceof Expr.Call made ? Constants.fold(made) : call;

@@ -24,7 +24,9 @@ public final class OldChecks {
   static Expr inC(Expr stored) {
     return stored instanceof Expr.Call(String function, List<Expr> arguments, Type type)
         ? new Expr.Call(
-            FunctionTable.inC(function, arguments), arguments.stream().map(OldChecks::inC).toList(), type)
+            FunctionTable.inC(function, arguments),
+            arguments.stream().map(OldChecks::inC).toList(),
+            type)
         : stored;
   }
 

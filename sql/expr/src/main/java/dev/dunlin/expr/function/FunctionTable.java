@@ -58,8 +58,14 @@ public final class FunctionTable {
   /** The name of a function's form in which only ASCII has letters, or else its own. */
   public static String inC(String function, List<Expr> arguments) {
     // The bitwise ~ and the substring by position only share their names with pattern functions.
-    boolean takesNumber = arguments.stream().limit(2).map(Expr::type).anyMatch(List.of(Type.SMALLINT, Type.INTEGER, Type.BIGINT)::contains);
-    return takesNumber || named(Ctype.C.name(function)).isEmpty() ? function : Ctype.C.name(function);
+    boolean takesNumber =
+        arguments.stream()
+            .limit(2)
+            .map(Expr::type)
+            .anyMatch(List.of(Type.SMALLINT, Type.INTEGER, Type.BIGINT)::contains);
+    return takesNumber || named(Ctype.C.name(function)).isEmpty()
+        ? function
+        : Ctype.C.name(function);
   }
 
   static List<Overload> named(String name) {
