@@ -22,3 +22,15 @@ By a comparison of the binders' refusals, those that are new hit texts that fail
 The exception is the limit on a parse's complexity, which is newer than format 4. A view past it is suspended, since its old plan may hold a mistake of its binder.
 
 A replace that is under way [waits for the rebuild, and starts over](bugs/upgrade-costs-a-view-or-its-last-rows.md).
+
+## How long the rebuild takes
+
+Three nodes of 8a6c6b5f, with one core and 2 GB each, were loaded by `dunlin bench --connect NODE --set full --history N --cards 200000 --rate 1000 --for 3s --warm-up 1s --seed 7411`.
+They were stopped, and started with format 7 and no load. Each row is one run on four shared cores of a busy machine. The count of payments was checked, but not the views' rows.
+
+| payments | until all 3,000 views were live |
+|---|---|
+| 1 million | 75 s, of which `cluster start` took 12 |
+| 5 million | 239 s after `cluster start` returned |
+
+In the second run, `cluster start` took 157 s, since it first compiled the checkout. Other builds also shared its cores. A [restore](online-backup.md) uses the same backfill, and has a figure for 72 million rows.
