@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -184,12 +185,13 @@ class GrowthTest {
   }
 
   /** As a producer with a partitioner of its own does. */
-  private static void place(Rig rig, String topic, int partition, int firstKey, int keyCount) {
-    try (KafkaProducer<String, String> producer = rig.producer(Map.of())) {
-      for (int id = firstKey; id < firstKey + keyCount; id++) {
-        var _ = producer.send(new ProducerRecord<>(topic, partition, "" + id, "{\"n\":1}"));
-      }
-    }
+  private static void place(Rig rig, String topic, int partition, int firstKey, int keyCount)
+      throws Exception {
+    sendAll(
+        rig,
+        topic,
+        keyCount,
+        i -> new ProducerRecord<>(topic, partition, "" + (firstKey + i), "{\"n\":1}"));
   }
 
   private static void grow(Rig rig, String topic, int count) throws Exception {
@@ -205,12 +207,19 @@ class GrowthTest {
 
   /** A new producer knows the topic's partitions, and its partitioner places the keys. */
   private static void fill(Rig rig, String topic, int value, int keyCount) throws Exception {
+    sendAll(
+        rig, topic, keyCount, id -> new ProducerRecord<>(topic, "" + id, "{\"n\":" + value + "}"));
+  }
+
+  private static void sendAll(
+      Rig rig, String topic, int count, IntFunction<ProducerRecord<String, String>> records)
+      throws Exception {
     long endBefore = rig.end(topic);
     try (KafkaProducer<String, String> producer = rig.producer(Map.of())) {
-      for (int id = 0; id < keyCount; id++) {
-        var _ = producer.send(new ProducerRecord<>(topic, "" + id, "{\"n\":" + value + "}"));
+      for (int i = 0; i < count; i++) {
+        var _ = producer.send(records.apply(i));
       }
     }
-    assertThat(rig.end(topic) - endBefore).as("records that Kafka took").isEqualTo(keyCount);
+    assertThat(rig.end(topic) - endBefore).as("records that Kafka took").isEqualTo(count);
   }
 }
