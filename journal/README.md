@@ -57,6 +57,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [warm-replicas](warm-replicas.md) | Keeping a second replica's caches warm | |
 | [standbys-and-eviction](standbys-and-eviction.md) | Memory for standbys, and what is evicted first | |
 | [returns-and-overload](returns-and-overload.md) | Returned nodes, overloads that kept themselves going, and late corrections | |
+| [sixth-hour-goals](sixth-hour-goals.md) | The sixth hour at 500,000 events/s, with five kills, a burst and half of the caches | |
 | [planned-stops](planned-stops.md) | Handing shards over before a stop | How a successor takes over, by [shadows](shadows.md) |
 | [shadows](shadows.md) | Moving a shard with nothing to replay | |
 | [gateways-through-faults](gateways-through-faults.md) | Keeping subscribers and writers going through a failure | |

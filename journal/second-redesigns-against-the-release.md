@@ -36,7 +36,7 @@ One guess is that the machine's wall clock jumped ahead, so that payments were t
 - Timed from outside, the run took 28 s longer than run 2, and its check found half as many rows.
 - The machine failed next.
 
-That run's clocks were not recorded. In runs 5 and 6 the wall clock kept step with the monotonic one. To test the guess, move the wall clock ahead by 28 s during a run.
+That run's clocks were not recorded. In runs 5 and 6 the wall clock kept step with the monotonic one. A later run with such a step [showed the same signs](bugs/clock-step-looks-like-refusals.md).
 
 ## Steady load and single statements
 
