@@ -99,7 +99,7 @@ public interface Backups {
       return all.stream()
           .filter(section ->
               switch (section.kind) {
-                case ROWS, TOMBSTONES -> tables.contains(new RelationId(section.owner));
+                case ROWS, TOMBSTONES, KEY_ORDER -> tables.contains(new RelationId(section.owner));
                 case SOURCE_POSITIONS -> !catalog.connectors().isDropped(section.owner);
                 case WRITES, FORGOTTEN_WRITES -> true;
               })

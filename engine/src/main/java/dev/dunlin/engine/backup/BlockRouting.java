@@ -45,10 +45,9 @@ public final class BlockRouting {
       case TOMBSTONES -> {
         Relation.Table table = tableOf(block, catalog);
         require(table.options().revision().isPresent(), "the table has no revision column");
-        List<Type> key = table.primaryKey().stream().map(table.types()::get).toList();
-        checkColumns(rows, Lists.concat(key, List.of(Type.BIGINT, Type.BIGINT)));
-        yield byKey(rows, rows.columns().subList(0, key.size()), ring);
+        yield byLeadingKey(rows, table, List.of(Type.BIGINT, Type.BIGINT), ring);
       }
+      case KEY_ORDER -> byLeadingKey(rows, tableOf(block, catalog), BackupBlock.KEY_ORDER_TYPES, ring);
       case WRITES -> {
         checkColumns(rows, BackupBlock.WRITE_TYPES);
         for (int row = 0; row < rows.size(); row++) {
@@ -109,5 +108,11 @@ public final class BlockRouting {
       }
     }
     return parts;
+  }
+
+  private static Map<ShardId, Batch> byLeadingKey(Batch rows, Relation.Table table, List<Type> afterKey, Ring ring) {
+    List<Type> key = table.primaryKey().stream().map(table.types()::get).toList();
+    checkColumns(rows, Lists.concat(key, afterKey));
+    return byKey(rows, rows.columns().subList(0, key.size()), ring);
   }
 }

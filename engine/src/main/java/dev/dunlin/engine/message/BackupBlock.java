@@ -1,5 +1,6 @@
 package dev.dunlin.engine.message;
 
+import java.util.Collections;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.Bytes;
@@ -28,13 +29,19 @@ public record BackupBlock(Kind kind, int owner, int rowCount, Bytes encodedRows)
     /** Range, what is limited (a producer's sequence, or a floor), its hash, and the limit. */
     FORGOTTEN_WRITES,
     /** Range, partition, and the place after the last record that the range has taken. */
-    SOURCE_POSITIONS
+    SOURCE_POSITIONS,
+    /**
+     * A key, and of its last record from a source the partition, timestamp, version, revision,
+     * digest, whether it is tied, and the source's id. The owner is the table.
+     */
+    KEY_ORDER
   }
 
   public static final List<Type> WRITE_TYPES =
       List.of(Type.BIGINT, Type.BIGINT, Type.TEXT, Type.BIGINT, Type.BIGINT, Type.UNKNOWN);
   public static final List<Type> FORGOTTEN_TYPES =
       List.of(Type.BIGINT, Type.BIGINT, Type.BIGINT, Type.BIGINT, Type.BIGINT);
+  public static final List<Type> KEY_ORDER_TYPES = Collections.nCopies(7, Type.BIGINT);
   public static final List<Type> POSITION_TYPES =
       List.of(Type.BIGINT, Type.BIGINT, Type.BIGINT, Type.BIGINT);
 

@@ -119,9 +119,7 @@ final class KeyOrder {
     long[] weights = new long[all.size()];
     Arrays.setAll(
         weights, entry -> (newest[first[entry]] == entry ? 1 : 0) - (entry < storedCount ? 1 : 0));
-    Batch weighted = all.withWeights(weights);
-    entries.add(epoch, weighted.where(entry -> weights[entry] != 0));
-    ties.add(epoch, weighted.where(entry -> weights[entry] != 0 && isTie[entry] != 0));
+    add(all.withWeights(weights).where(entry -> weights[entry] != 0), epoch);
     return (Mutation.Sourced) piece.withRows(rows.where(row -> !outdated.get(row)));
   }
 
@@ -139,6 +137,30 @@ final class KeyOrder {
               }
             });
     return found;
+  }
+
+  /** Those of a store's entries that are still needed, each followed by its source's id. */
+  static Batch forBackup(Batch stored, long store, RowSet entries) {
+    long[] versions = ((LongColumn) stored.column(entries.layout().timeColumn())).values();
+    long firstLive = entries.discardedBefore();
+    Batch live = stored.where(entry -> versions[entry] >= firstLive);
+    long[] sources = new long[live.size()];
+    Arrays.fill(sources, Store.idOf(store) >>> Integer.SIZE);
+    return live.withColumns(Lists.concat(live.columns(), List.of(new LongColumn(sources))));
+  }
+
+  /** Adds a backup's entries. A block may come twice. */
+  void load(Batch restored, long epoch) {
+    List<Batch> found = new ArrayList<>(List.of(restored.slice(0, 0)));
+    live(entries).get(restored.columns().subList(0, keyWidth), restored.size(), found::add);
+    Batch missing = new KnownRows(entries.layout().key(), Batch.concat(found)).lookup(restored).missingOf(restored);
+    add(missing, epoch);
+  }
+
+  private void add(Batch changes, long epoch) {
+    long[] isTie = values(changes, IS_TIE);
+    entries.add(epoch, changes);
+    ties.add(epoch, changes.where(entry -> isTie[entry] != 0));
   }
 
   private Batch entriesOf(Mutation.Sourced piece, long version) {

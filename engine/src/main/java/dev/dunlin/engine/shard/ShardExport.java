@@ -81,6 +81,7 @@ public final class ShardExport {
     Batch rows =
         switch (kind) {
           case ROWS, TOMBSTONES -> stored;
+          case KEY_ORDER -> KeyOrder.forBackup(stored, store, state.open(store, files.layoutOf(store).orElseThrow()));
           case WRITES -> Store.PLAIN_OUTCOMES.has(store) ? plainWrites(stored) : writes(stored);
           case FORGOTTEN_WRITES -> traces(stored, Store.of(store));
           case SOURCE_POSITIONS -> positions(stored, Store.of(store));
@@ -104,6 +105,7 @@ public final class ShardExport {
       case OUTCOMES, PLAIN_OUTCOMES -> Optional.of(Kind.WRITES);
       case FORGOTTEN, SPILLED_TRACES -> Optional.of(Kind.FORGOTTEN_WRITES);
       case SOURCE_PLACES, RESTORED_PLACES -> Optional.of(Kind.SOURCE_POSITIONS);
+      case KEY_ORDER -> Optional.of(Kind.KEY_ORDER);
       // Answers are read along with their outcomes. A restored cluster makes the others anew.
       case ANSWERS,
           OPERATOR,
@@ -113,7 +115,6 @@ public final class ShardExport {
           DATES,
           OVERTAKEN,
           WIDTHS,
-          KEY_ORDER,
           KEY_TIES ->
           Optional.empty();
     };

@@ -236,6 +236,7 @@ final class TableWrites {
       }
       case WRITES -> tables.deduplicationStore().loadWrites(rows, epoch);
       case FORGOTTEN_WRITES -> tables.deduplicationStore().loadTraces(rows, epoch);
+      case KEY_ORDER -> tables.loadKeyOrder(rows, tables.table(owner, catalog).definition(), epoch);
       case SOURCE_POSITIONS -> tables.restoredPlaces.load(block.owner(), rows, epoch);
     }
     return new Outcome.Applied(epoch, Command.Write.END, Optional.empty(), Optional.empty());

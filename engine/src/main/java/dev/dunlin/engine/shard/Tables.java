@@ -2,6 +2,7 @@ package dev.dunlin.engine.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
@@ -157,6 +158,14 @@ final class Tables {
     return fresh.settledVersion().isEmpty()
         ? fresh
         : new KeyOrder(piece.source(), table, state).sift(fresh, shard::holds, epoch, version);
+  }
+
+  void loadKeyOrder(Batch rows, Relation.Table table, long epoch) {
+    Batch own = Hashing.within(rows, rows.columns().subList(0, table.primaryKey().size()), shard::holds);
+    long[] sources = ((LongColumn) own.columns().getLast()).values();
+    for (long source : Arrays.stream(sources).distinct().toArray()) {
+      new KeyOrder((int) source, table, state).load(own.where(row -> sources[row] == source).withColumns(0, own.width() - 1), epoch);
+    }
   }
 
   List<Batch> anyTie(Question.SourceTie question) {

@@ -2,6 +2,7 @@ package dev.dunlin.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.OptionalLong;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
@@ -70,6 +71,25 @@ class BackupCasesTest {
     assertThat(
             restored.countRows(there, "SELECT k FROM t WHERE k IN (%s)".formatted(keysOf(early))))
         .isZero();
+  }
+
+  @Test
+  void anOldRecordOfAPartitionThatLaggedAtTheBackupStillLoses() {
+    original.await(write(database, Optional.empty(), stamped(0, 500, KEYS / 2)));
+
+    Console restored = copy(copy(original, 4), 3);
+    Database there = databaseOf(restored);
+    restored.await(write(there, Optional.empty(), stamped(1, 400, KEYS)));
+
+    assertThat(restored.countRows(there, "SELECT k FROM t WHERE n = 500")).isEqualTo(KEYS / 2);
+    assertThat(restored.countRows(there, "SELECT k FROM t WHERE n = 400")).isEqualTo(KEYS / 2);
+  }
+
+  /** Each row's value is its timestamp. */
+  private static Mutation stamped(long partition, long timestamp, int keyCount) {
+    BatchBuilder rows = new BatchBuilder(Collections.nCopies(6, Type.BIGINT), keyCount);
+    LongStream.range(0, keyCount).forEach(key -> rows.add(1, key, timestamp, partition, key, timestamp, 0L));
+    return new Mutation.Sourced(rows.build(), SOURCE, true, false, false, OptionalLong.of(0));
   }
 
   @ParameterizedTest
