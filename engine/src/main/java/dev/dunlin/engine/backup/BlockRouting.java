@@ -47,7 +47,8 @@ public final class BlockRouting {
         require(table.options().revision().isPresent(), "the table has no revision column");
         yield byLeadingKey(rows, table, List.of(Type.BIGINT, Type.BIGINT), ring);
       }
-      case KEY_ORDER -> byLeadingKey(rows, tableOf(block, catalog), BackupBlock.KEY_ORDER_TYPES, ring);
+      case KEY_ORDER ->
+          byLeadingKey(rows, tableOf(block, catalog), BackupBlock.KEY_ORDER_TYPES, ring);
       case WRITES -> {
         checkColumns(rows, BackupBlock.WRITE_TYPES);
         for (int row = 0; row < rows.size(); row++) {
@@ -110,7 +111,8 @@ public final class BlockRouting {
     return parts;
   }
 
-  private static Map<ShardId, Batch> byLeadingKey(Batch rows, Relation.Table table, List<Type> afterKey, Ring ring) {
+  private static Map<ShardId, Batch> byLeadingKey(
+      Batch rows, Relation.Table table, List<Type> afterKey, Ring ring) {
     List<Type> key = table.primaryKey().stream().map(table.types()::get).toList();
     checkColumns(rows, Lists.concat(key, afterKey));
     return byKey(rows, rows.columns().subList(0, key.size()), ring);

@@ -1,12 +1,12 @@
 package dev.dunlin.engine.message;
 
-import java.util.Collections;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import java.util.Collections;
 import java.util.List;
 
 /**

@@ -153,7 +153,10 @@ final class KeyOrder {
   void load(Batch restored, long epoch) {
     List<Batch> found = new ArrayList<>(List.of(restored.slice(0, 0)));
     live(entries).get(restored.columns().subList(0, keyWidth), restored.size(), found::add);
-    Batch missing = new KnownRows(entries.layout().key(), Batch.concat(found)).lookup(restored).missingOf(restored);
+    Batch missing =
+        new KnownRows(entries.layout().key(), Batch.concat(found))
+            .lookup(restored)
+            .missingOf(restored);
     add(missing, epoch);
   }
 

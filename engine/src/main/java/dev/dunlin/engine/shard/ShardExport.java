@@ -81,7 +81,9 @@ public final class ShardExport {
     Batch rows =
         switch (kind) {
           case ROWS, TOMBSTONES -> stored;
-          case KEY_ORDER -> KeyOrder.forBackup(stored, store, state.open(store, files.layoutOf(store).orElseThrow()));
+          case KEY_ORDER ->
+              KeyOrder.forBackup(
+                  stored, store, state.open(store, files.layoutOf(store).orElseThrow()));
           case WRITES -> Store.PLAIN_OUTCOMES.has(store) ? plainWrites(stored) : writes(stored);
           case FORGOTTEN_WRITES -> traces(stored, Store.of(store));
           case SOURCE_POSITIONS -> positions(stored, Store.of(store));
@@ -107,15 +109,7 @@ public final class ShardExport {
       case SOURCE_PLACES, RESTORED_PLACES -> Optional.of(Kind.SOURCE_POSITIONS);
       case KEY_ORDER -> Optional.of(Kind.KEY_ORDER);
       // Answers are read along with their outcomes. A restored cluster makes the others anew.
-      case ANSWERS,
-          OPERATOR,
-          HISTORY,
-          CHANGES,
-          CLOCK,
-          DATES,
-          OVERTAKEN,
-          WIDTHS,
-          KEY_TIES ->
+      case ANSWERS, OPERATOR, HISTORY, CHANGES, CLOCK, DATES, OVERTAKEN, WIDTHS, KEY_TIES ->
           Optional.empty();
     };
   }

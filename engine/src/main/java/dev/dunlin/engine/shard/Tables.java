@@ -2,13 +2,13 @@ package dev.dunlin.engine.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.Lists;
+import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -161,10 +161,12 @@ final class Tables {
   }
 
   void loadKeyOrder(Batch rows, Relation.Table table, long epoch) {
-    Batch own = Hashing.within(rows, rows.columns().subList(0, table.primaryKey().size()), shard::holds);
+    Batch own =
+        Hashing.within(rows, rows.columns().subList(0, table.primaryKey().size()), shard::holds);
     long[] sources = ((LongColumn) own.columns().getLast()).values();
     for (long source : Arrays.stream(sources).distinct().toArray()) {
-      new KeyOrder((int) source, table, state).load(own.where(row -> sources[row] == source).withColumns(0, own.width() - 1), epoch);
+      new KeyOrder((int) source, table, state)
+          .load(own.where(row -> sources[row] == source).withColumns(0, own.width() - 1), epoch);
     }
   }
 

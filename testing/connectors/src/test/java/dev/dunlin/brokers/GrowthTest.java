@@ -157,24 +157,26 @@ class GrowthTest {
 
   @Test
   void recordsOfTwoPartitionsWithOneTimestampStallTheSourceIfTheyDiffer(Rig rig) throws Exception {
-    Feed feed = Feed.create(rig, "tied", 2, PLAIN, UPSERT);
+    Feed feed = Feed.create(rig, "unordered", 2, PLAIN, UPSERT);
     long earlier = System.currentTimeMillis() - 1;
-    try (KafkaProducer<String, String> both = rig.producer(Map.of("transactional.id", "tied"))) {
+    try (KafkaProducer<String, String> both =
+        rig.producer(Map.of("transactional.id", "unordered"))) {
       both.initTransactions();
       both.beginTransaction();
       for (int partition = 0; partition < 2; partition++) {
-        both.send(new ProducerRecord<>("tied", partition, earlier, "1", "{\"n\":1}")).get();
+        both.send(new ProducerRecord<>("unordered", partition, earlier, "1", "{\"n\":1}")).get();
         both.send(
-                new ProducerRecord<>("tied", partition, earlier, "7", "{\"n\":" + partition + "}"))
+                new ProducerRecord<>(
+                    "unordered", partition, earlier, "7", "{\"n\":" + partition + "}"))
             .get();
       }
       both.commitTransaction();
     }
     rig.awaitRows(
-        "SELECT DISTINCT state FROM dunlin.sources WHERE name = 'tied' AND last_error LIKE '%key (7) has different records%'",
+        "SELECT DISTINCT state FROM dunlin.sources WHERE name = 'unordered' AND last_error LIKE '%key (7) has different records%'",
         "stalled");
-    rig.send("tied", 0, "7", "{'n':5}");
-    rig.sql("ALTER SOURCE tied SET (accept_partitions = '2')");
+    rig.send("unordered", 0, "7", "{'n':5}");
+    rig.sql("ALTER SOURCE unordered SET (accept_partitions = '2')");
     assertThat(feed.rows()).containsExactly("1|1", "7|5");
   }
 

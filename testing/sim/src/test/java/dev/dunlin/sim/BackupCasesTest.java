@@ -2,7 +2,6 @@ package dev.dunlin.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.OptionalLong;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
@@ -28,6 +27,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -88,7 +88,8 @@ class BackupCasesTest {
   /** Each row's value is its timestamp. */
   private static Mutation stamped(long partition, long timestamp, int keyCount) {
     BatchBuilder rows = new BatchBuilder(Collections.nCopies(6, Type.BIGINT), keyCount);
-    LongStream.range(0, keyCount).forEach(key -> rows.add(1, key, timestamp, partition, key, timestamp, 0L));
+    LongStream.range(0, keyCount)
+        .forEach(key -> rows.add(1, key, timestamp, partition, key, timestamp, 0L));
     return new Mutation.Sourced(rows.build(), SOURCE, true, false, false, OptionalLong.of(0));
   }
 
