@@ -12,10 +12,8 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.expr.value.Meaning;
 import dev.dunlin.plan.Definition;
-import dev.dunlin.plan.DefinitionCodec;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Mutation;
-import dev.dunlin.plan.MutationCodec;
 import dev.dunlin.plan.access.User;
 import java.util.List;
 import java.util.Optional;
@@ -136,6 +134,10 @@ public sealed interface Command {
 
     Report(int code) {
       this.code = code;
+    }
+
+    int code() {
+      return code;
     }
 
     public boolean hasRows() {
@@ -459,243 +461,10 @@ public sealed interface Command {
   }
 
   default byte[] encode() {
-    WireWriter out =
-        new WireWriter(
-            this instanceof Write write
-                ? (int) (write.mutation().rows().estimatedBytes() / 2)
-                : 128);
-    switch (this) {
-      case Write write -> {
-        write
-            .id()
-            .write(
-                out.writeByte(WRITE).writeInt(write.gateway().number()).writeLong(write.ticket()));
-        out.writeInt(write.from())
-            .writeInt(write.to())
-            .writeInt(write.shard().number())
-            .writeInt(write.table().number())
-            .writeByte(write.report().code);
-        if (write.report() == Report.COLUMNS) {
-          out.writeInts(write.unreturned());
-        }
-        MutationCodec.write(write.mutation(), out);
-      }
-      case Refusal refusal -> {
-        out.writeByte(REFUSAL).writeInt(refusal.gateway().number()).writeLong(refusal.ticket());
-        refusal.id().write(out);
-        refusal.error().write(out.writeInt(refusal.shard().number()));
-      }
-      case Register register -> {
-        out.writeByte(REGISTER).writeInt(register.gateway().number()).writeLong(register.ticket());
-        register.id().write(out);
-        out.writeInt(register.shard().number()).writeBytes(register.description().array());
-      }
-      case Claim claim -> {
-        out.writeByte(CLAIM).writeInt(claim.gateway().number()).writeLong(claim.ticket());
-        claim.id().write(out);
-        out.writeInt(claim.shard().number()).writeLong(claim.token());
-      }
-      case Prepare(long ticket, long attempt, long epoch, OptionalLong token, OfPiece piece) -> {
-        return Prepare.encode(ticket, attempt, epoch, token, piece.encode()).array();
-      }
-      case StagedWrite(RelationId stage, Write piece) -> {
-        return StagedWrite.encode(stage, piece.encode()).array();
-      }
-      case Seal seal -> {
-        out.writeByte(SEAL).writeInt(seal.gateway().number()).writeLong(seal.ticket());
-        seal.id().write(out);
-        out.writeInt(seal.shard().number())
-            .writeList(seal.stages(), (stage, to) -> to.writeInt(stage.number()))
-            .writeList(seal.targets(), (table, to) -> to.writeInt(table.number()));
-      }
-      case Load load ->
-          load.block()
-              .write(
-                  out.writeByte(LOAD)
-                      .writeInt(load.gateway().number())
-                      .writeLong(load.ticket())
-                      .writeInt(load.shard().number())
-                      .writeLong(load.backup()));
-      case Decide decide ->
-          out.writeByte(DECIDE)
-              .writeLong(decide.attempt())
-              .writeLong(decide.epoch())
-              .writeLong(decide.since())
-              .writeList(decide.rivals(), (rival, to) -> to.writeLong(rival))
-              .writeList(
-                  decide.definition().stream().toList(), (define, to) -> writeDefine(define, to));
-      case Define define -> writeDefine(define, out.writeByte(DEFINE));
-      case Forget forget ->
-          out.writeByte(forget.spills() ? FORGET : FORMAT_5_FORGET)
-              .writeLong(forget.through())
-              .writeInt(forget.producersMax())
-              .writeLong(forget.arc().from())
-              .writeLong(forget.arc().to());
-      case RoutedWrites routed ->
-          out.writeByte(ROUTED_WRITES)
-              .writeInt(routed.shard().number())
-              .writeList(routed.tables(), RoutedRows::write);
-      case Cut _ -> out.writeByte(CUT);
-      case CatalogSnapshot _ -> out.writeByte(RECAP);
-      case Horizon horizon -> {
-        horizon.table().write(out.writeByte(HORIZON));
-        out.writeLong(horizon.micros())
-            .writeLong(horizon.retentionMicros())
-            .writeLong(horizon.now().earliestMicros())
-            .writeLong(horizon.now().latestMicros())
-            .writeBoolean(horizon.isDraining());
-      }
-      case RestartHorizon restart -> restart.table().write(out.writeByte(RESTART_HORIZON));
-      case Clock clock -> out.writeByte(CLOCK).writeLong(clock.micros());
-      case Settle settle ->
-          out.writeByte(SETTLE).writeLong(settle.ticket()).writeLong(settle.sinceVersion());
-      case Upgrade upgrade -> upgrade.level().write(out.writeByte(UPGRADE));
-      case Renumber renumber ->
-          out.writeByte(RENUMBER)
-              .writeLong(renumber.roster())
-              .writeLong(renumber.lastSharedEpoch())
-              .writeLong(renumber.firstVersion());
-      case Build build -> build.order().write(out.writeByte(BUILD));
-      case Tick tick ->
-          out.writeByte(TICK)
-              .writeLong(tick.time().earliestMicros())
-              .writeLong(tick.time().latestMicros())
-              .writeList(tick.slices(), (slice, to) -> ((Slice.OnArc) slice).write(to));
-      case Watch watch ->
-          out.writeByte(WATCH)
-              .writeInt(watch.node().number())
-              .writeLong(watch.ticket())
-              .writeInt(watch.relation().number())
-              .writeEnum(watch.interest());
-    }
-    return out.toBytes();
+    return CommandCodec.encode(this);
   }
 
   static Command decode(byte[] encoded) {
-    return read(new WireReader(encoded));
-  }
-
-  private static void writeDefine(Define define, WireWriter out) {
-    DefinitionCodec.write(
-        define.definition(), out.writeLong(define.ticket()).writeLong(define.author()));
-  }
-
-  private static Define readDefine(WireReader in) {
-    return new Define(in.readLong(), in.readLong(), DefinitionCodec.read(in));
-  }
-
-  private static Write readWrite(WireReader in) {
-    NodeId gateway = new NodeId(in.readInt());
-    long ticket = in.readLong();
-    WriteId id = WriteId.read(in);
-    int from = in.readInt();
-    int to = in.readInt();
-    ShardId shard = new ShardId(in.readInt());
-    RelationId table = new RelationId(in.readInt());
-    Report report = Report.read(in);
-    List<Integer> unreturned = report == Report.COLUMNS ? in.readInts() : List.of();
-    return new Write(
-        gateway, ticket, id, from, to, shard, table, report, unreturned, MutationCodec.read(in));
-  }
-
-  /** Reads the command within another, which has one of these tags. */
-  private static OfPiece readInner(WireReader in, Byte... tags) {
-    byte tag = in.fork().readByte();
-    if (!List.of(tags).contains(tag)) {
-      throw new MalformedException("a command of kind " + tag + " cannot be within that one");
-    }
-    return (OfPiece) read(in);
-  }
-
-  private static Command read(WireReader in) {
-    byte tag = in.readByte();
-    return switch (tag) {
-      case WRITE, FORMAT_4_WRITE -> readWrite(in);
-      case REFUSAL ->
-          new Refusal(
-              new NodeId(in.readInt()),
-              in.readLong(),
-              WriteId.read(in),
-              new ShardId(in.readInt()),
-              SqlException.read(in));
-      case REGISTER ->
-          new Register(
-              new NodeId(in.readInt()),
-              in.readLong(),
-              WriteId.read(in),
-              new ShardId(in.readInt()),
-              new Bytes(in.readBytes()));
-      case CLAIM ->
-          new Claim(
-              new NodeId(in.readInt()),
-              in.readLong(),
-              WriteId.read(in),
-              new ShardId(in.readInt()),
-              in.readLong());
-      case PREPARE ->
-          new Prepare(
-              in.readLong(),
-              in.readLong(),
-              in.readLong(),
-              in.readBoolean() ? OptionalLong.of(in.readLong()) : OptionalLong.empty(),
-              readInner(in, WRITE, REGISTER, SEAL));
-      case STAGE -> new StagedWrite(new RelationId(in.readInt()), (Write) readInner(in, WRITE));
-      case SEAL ->
-          new Seal(
-              new NodeId(in.readInt()),
-              in.readLong(),
-              WriteId.read(in),
-              new ShardId(in.readInt()),
-              in.readList(from -> new RelationId(from.readInt())),
-              in.readList(from -> new RelationId(from.readInt())));
-      case LOAD ->
-          new Load(
-              new NodeId(in.readInt()),
-              in.readLong(),
-              new ShardId(in.readInt()),
-              in.readLong(),
-              BackupBlock.read(in));
-      case DECIDE ->
-          new Decide(
-              in.readLong(),
-              in.readLong(),
-              in.readLong(),
-              in.readList(WireReader::readLong),
-              in.readList(Command::readDefine).stream().findFirst());
-      case DEFINE -> readDefine(in);
-      case FORGET, FORMAT_5_FORGET ->
-          new Forget(
-              in.readLong(), in.readInt(), new Arc(in.readLong(), in.readLong()), tag == FORGET);
-      case FORMAT_4_FORGET -> new Forget(in.readLong(), in.readInt(), Arc.WHOLE, false);
-      case ROUTED_WRITES ->
-          new RoutedWrites(new ShardId(in.readInt()), in.readList(RoutedRows::read));
-      case CUT -> new Cut();
-      case HORIZON ->
-          new Horizon(
-              RelationId.read(in),
-              in.readLong(),
-              in.readLong(),
-              new ClusterTime(in.readLong(), in.readLong()),
-              in.readBoolean());
-      case RESTART_HORIZON -> new RestartHorizon(RelationId.read(in));
-      case CLOCK -> new Clock(in.readLong());
-      case RECAP -> new CatalogSnapshot();
-      case UPGRADE -> new Upgrade(Level.read(in));
-      case SETTLE -> new Settle(in.readLong(), in.readLong());
-      case RENUMBER -> new Renumber(in.readLong(), in.readLong(), in.readLong());
-      case BUILD -> new Build(BuildOrder.read(in));
-      case TICK, FORMAT_4_TICK ->
-          new Tick(
-              new ClusterTime(in.readLong(), in.readLong()),
-              tag == TICK ? in.readList(Slice.OnArc::read) : in.readList(Slice.Oldest::read));
-
-      case WATCH ->
-          new Watch(
-              new NodeId(in.readInt()),
-              in.readLong(),
-              new RelationId(in.readInt()),
-              in.readEnum(Interest.class));
-      default -> throw new MalformedException("unknown kind of command " + tag);
-    };
+    return CommandCodec.read(new WireReader(encoded));
   }
 }
