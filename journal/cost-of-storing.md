@@ -84,4 +84,22 @@ So three copies of the live rows alone take 325 B. The payment's random id is in
   `8093d11b` and `043d9910` ran side by side once, with 600 views, 8,000 events/s and four kills. The latest revision took 2,000 and 2,013 ms, and the worst kill's p99 was 1,464 and 1,896. On so busy a machine that neither shows a loss nor rules one out.
 - With windows longer than the retention, side by side at 9,000 events/s, merges took 10.2 µs before and 9.0 after. The checkpoints' samples peaked at 628 and 505 MB.
 - **The model hides the second level of merges.** In 7 minutes of `steady` at 20,000 events/s, unchecked, it took 30 CPU-seconds, or 4 µs for each event: as much as the first.
-- **A remembered outcome takes 59 B** if 800 producers write, in a synthetic run, since each block spells out their names. With a writer on each of 800 nodes there is about one for each row, for 24 hours. By arithmetic that is 700 B for each kept payment. Sorted by producer it took 17 B.
+- **A remembered outcome takes 59 B** if 800 producers write, in a synthetic run, since each block spells out their names. With a writer on each of 800 nodes there is about one for each row, for 24 hours. By arithmetic that is 700 B for each kept payment. Sorted by producer it took 17 B. It has [since been cut to 6](remembered-outcomes.md).
+
+## A second attempt
+
+Two constants were changed together, in the small model at 20,000 events/s, with right answers. Each side is one run, and the second ran on a busier machine. **Neither was kept, and both goals stay missed.** They are on `try/store-models`.
+
+| change | `4aaf78eb` | changed | verdict |
+|---|---|---|---|
+| slices of half the size, so that expired rows go sooner | a peak of 473 B, and 2.6 µs of merges | 485 B, and 2.9 µs | No gain. The model's slices were a thirteenth of the disk already. It was not run at full size |
+| a cache drops expired keys once it has grown by half, not by an eighth | 0.79 µs in `KeyTable.retain` | 0.38 µs | Half a percent of an event, for caches that may be a third larger |
+| all storage | 14.5 of 72 µs | 15.9 of 77 µs | |
+
+One shard's files had 133 B for each kept payment, and 110 when merged whole. Of those, the table had 23 and the three joins' left sides 41. Dead kept changes were 5 of the other 23.
+
+Argued, and not built:
+
+- **The joins' left sides.** A row has 13 to 17 B, of which the random id is 8 and the time about 3. So no encoding halves it. A join would have to store only the rows that match, and scan the table when a card changes.
+- **Dead kept changes.** Dropping them early copies each slice once more on every replica, for 4% of the disk.
+- **Second-level merges** are not reached by this model, and were not tried.
