@@ -29,5 +29,7 @@ The mark `running` tells a copy of a running node from one of a stopped node. A 
 ## What is left
 
 A snapshot of a block device or a virtual machine keeps inode numbers and birth times. So does a copy over the present files. Three of those are still the same as a power cut, to any system.
+Snapshots of different moments cannot be told either, if all fall within one epoch. A shard whose snapshot lacks a write has the very disks of a shard to which that write was never sent, and no other node has a record of it.
+A node that refused those disks would refuse every power cut. To record each write on all shards before its answer would tell, but is one log for the whole cluster, and snapshots of one moment would still lose the write.
 A folder that was copied before its first start under format 7 has no mark.
 On a file system whose inode numbers change from one mount to the next, a cold start needs `accept-copy`. None was tried.

@@ -16,9 +16,9 @@
 
 Every 10 s a reader notes a version and all partitions' ends. Once those ends are saved, the shards drop the entries up to that version, by a cutoff that needs no read. So the state grows with the lag, and not with the table. No calendar is involved.
 
-A source with one partition, no primary key, or a `timestamp_column` for a revision does none of this. Nor does any other write.
+A source with one partition, no primary key, or a `timestamp_column` for a revision does none of this. Nor does any other write. The others pay a lookup and a write for each key of a piece, which was not timed. Backups have the entries too.
 
-**Tests.** `KeyOrderTest`, and two cases in `GrowthTest`.
+**Tests.** `KeyOrderTest`, two cases in `GrowthTest`, and one in `BackupCasesTest`.
 
 **What else was weighed.**
 
@@ -32,3 +32,4 @@ A source with one partition, no primary key, or a `timestamp_column` for a revis
 ## What is left
 
 Timestamps are the only evidence for two records that were in Kafka at the same time, or within about a second of that. If they lie, nothing can tell.
+Rows that an earlier release saved have no entries, so let sources catch up before an upgrade.

@@ -20,6 +20,8 @@ def test(cluster):
         careless = threads.submit(cluster.ask, f"CREATE MATERIALIZED VIEW v AS SELECT {COLUMNS} FROM t")
         longest, end = 0.0, time.monotonic() + 10
         while (start := time.monotonic()) < end or not careless.done():
-            other.must("INSERT INTO ticks VALUES (1)", "SELECT * FROM counted")
+            other.must("INSERT INTO ticks VALUES (1)")
+            # A read that has waited for too long gives up.
+            assert other.ask("SELECT * FROM counted").error in ("", "57P03")
             longest = max(longest, time.monotonic() - start)
     expect(longest <= 2, f"another client waited {longest:.1f} s")

@@ -1,10 +1,12 @@
 """A correction floods a view that joins a table with itself on a hot key. The view must come back."""
 
+import pytest
 from rig import expect, until
 
 ROWS = 240_000
 
 
+@pytest.mark.race
 def test(cluster):
     cluster.found()
     cluster.must(

@@ -27,5 +27,7 @@ def test(cluster):
         shutil.copytree(old / f"node-{node}", new / f"node-{node}")
     for name in "identity", "identity.copy":
         (new / "node-3" / name).write_bytes(bytes(64))
+    for node in range(3):
+        assert not cluster.command("accept-copy", "--dir", new / f"node-{node}").returncode
     result = start(new)
     expect(not result.returncode, f"the start ends with: {result.stdout[-200:]}")

@@ -2,9 +2,11 @@
 
 import time
 
+import pytest
 from rig import expect, until
 
 
+@pytest.mark.race
 def test(cluster):
     cluster.founders = 4
     cluster.start(0, 1, 2, 3)
