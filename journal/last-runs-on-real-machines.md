@@ -40,3 +40,25 @@ The launch took about 45 s, the first founder's questions 35, the first vote 65,
 2. Are the answers right when 5% are killed while queries change? That run was unchecked, and had no changes.
 
 **Why fewer machines cannot tell.** [Forty did not hold the load](eight-hundred-nodes.md#the-true-load-on-40-machines). So it takes 80, and five for the generators.
+
+## What the 800 showed
+
+Two runs of `fa16f939` on the same nodes, with queries of seed 72311, and `--rate 1500000 --writers 800 --batch 50ms --history 0`. The nodes of the machine that we timed took writes 53 s after their launch, and nobody was voted out.
+So the first vote took 4 s here, against 65 among 1,005 on a fifth of the cores.
+
+| | `steady` | `churn`, with kills |
+|---|---|---|
+| options | `--ramp 140s --warm-up 15s --for 120s --seed 72312` | `--change-every 5s --ramp 16s --warm-up 10s --for 140s --seed 72313` |
+| views made, snapshots taken | 38 s, 4.4 s | 21 s, 2.6 s |
+| revision p50, p99, max, ms | 711, 2,136, 4,184 | 542, 3,562, 23,248 |
+| acknowledgment p50, ms | 467 | 355 |
+| refused | nothing | 0.035% |
+| cores for a node | 0.15 | not known |
+| answers | right, 3.2 million rows | right, 2.3 million rows |
+
+**Neither was sustained,** as both missed the p99 of 2 s. The steady run's warm-up also had a lag of 10 s, which we did not trace. In each run one starved machine stood aside, so 790 nodes took input for most of it.
+
+In the second run 40 nodes were killed during a replace, and started 5 s later. Just those were voted out, within 1.7 s, and all were up 16 s after the kill. The report gives results up to 5.5 s late in that outage, and within 2 s again 35 s after the return.
+One write waited 23 s for its acknowledgment, for a cause that we did not find. It had 17 views added, 4 replaced and 8 dropped. A new view was live after 10 s at p50.
+
+**Not run:** `hot-root` and `storm` at this size, and any retention on more than one machine. The cluster was also kept for eight minutes after it was needed, by our delay.
