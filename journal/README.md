@@ -239,6 +239,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [scale-of-earlier-engines](scale-of-earlier-engines.md) | Runs of 4 to 1,000 nodes that kept all state in memory | Its figures, by [eight-hundred-nodes](eight-hundred-nodes.md) |
 | [eight-hundred-nodes](eight-hundred-nodes.md) | The full load on 800 nodes: false alarms, starved machines, and a start of 1,000 | |
 | [last-runs-on-real-machines](last-runs-on-real-machines.md) | Checked runs on 30 and 800 nodes, with a hot root, joins, drains and kills | |
+| [a-long-run-in-real-time](a-long-run-in-real-time.md) | 92 minutes with real windows, expiry and faults, whose answers are unchecked | |
 
 ## Testing
 
@@ -257,6 +258,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [checks-of-the-redesigns](checks-of-the-redesigns.md) | Checks of routed writes, horizons, pre-aggregated joins and prepared commits on real nodes | |
 | [checks-of-guests-indexes-and-sinks](checks-of-guests-indexes-and-sinks.md) | Checks of guests, new SQL, sinks and the rewritten hot paths against PostgreSQL | |
 | [promises-checked-for-format-7](promises-checked-for-format-7.md) | The promises under faults on up to 36 real nodes, and an index read that gave rows twice | |
+| [known-issues-and-seeds-for-format-7](known-issues-and-seeds-for-format-7.md) | A run of all expected failures, and of 510 simulator seeds | |
 | [changed-tests-for-format-7](changed-tests-for-format-7.md) | Whether the tests that changed with format 7 are as strict as before | |
 | [changed-tests-after-the-redesigns](changed-tests-after-the-redesigns.md) | Whether later changes to tests are as strict, and the switches that are off by default | |
 | [test-tiers](test-tiers.md) | The quick tier, and suites that run side by side | |
