@@ -4,6 +4,51 @@ Where does the code stand against its goals, the release `8a6c6b5f` and [the bas
 
 The large machine, the method and the terms are those of the [first comparison](first-redesigns-against-the-release.md). Seeds were new, and waits are in ms.
 
+## The sixth hour and steady load
+
+`15ac686f` and the release ran in turns, with queries of seed 38501. A few fixes and [smaller remembered outcomes](remembered-outcomes.md) came after that commit, and were not timed here.
+The host was quiet, with at most 8 s of wait. All answers were right, and nothing was refused.
+
+```sh
+./dunlin bench --node-jars JARS --queries q.sql --seed SEED --nodes 5 --cores-per-node 6 \
+  --scenario hour-six --rate 150000 --retention 60s --for 60s
+# and: --probe --rate 420000 --history 2000000 --ramp 12s --warm-up 15s --for 30s
+```
+
+| seed | commit | sixth hour: p50, p99 | CPU µs: second minute, full | disk, B | steady: p50, p99 | `INSERT` p99 | lookup p99: table, view | events a CPU-second |
+|---|---|---|---|---|---|---|---|---|
+| 38511 | `8a6c6b5f` | 111, 378 | 73.3, 95.9 | 1,332 | 123, 291 | 87 | 41, 144 | 28,684 |
+| | `15ac686f` | 45, 111 | 70.2, 72.0 | 498 | 52, 134 | 43 | 29, 30 | 25,840 |
+| 38512 | `8a6c6b5f` | 103, 210 | 53.6, 85.1 | 1,556 | 123, 237 | 61 | 33, 59 | 28,311 |
+| | `15ac686f` | 45, 113 | 66.8, 73.5 | 492 | 50, 135 | 46 | 30, 27 | 26,316 |
+| 38513 | `8a6c6b5f` | 102, 207 | 52.8, 85.8 | 1,407 | 121, 232 | 66 | 34, 62 | 29,272 |
+| | `15ac686f` | 46, 109 | 64.8, 73.6 | 500 | 51, 218 | 47 | 32, 27 | 26,194 |
+
+The release's first sixth hour was not sustained: its second minute had a p99 of 2,096. The other eleven runs were.
+Results come over twice as soon at p50. **Under steady load the new code handles 9% fewer events for each CPU-second,** and under a retention 17% more. The cause of its p99 of 218 is not known.
+
+One run of `6b9556d7` with `--rate 1000000 --history 2000000 --ramp 20s --warm-up 12s --for 25s` was sustained with right answers: p50 236, p99 474, and 42,992 events a CPU-second.
+
+## Every other scenario
+
+Single runs of `15ac686f` with seed 38402, on nodes of one core that shared four cores of a busy machine. **All answers were right,** with 9,000 to 202,000 rows compared. The machine's load varied, so the waits do not compare.
+
+| scenario | nodes, views | events/s | p50, p99 | remark |
+|---|---|---|---|---|
+| `steady` | 3, 3,000 | 10,000 | 38, 125 | Untouched views' p99 was 124 |
+| `hot-root` | 3, 3,000 | 10,000 | 115, 255 | |
+| `drift` | 3, 3,000 | 10,000 | 121, 303 | |
+| `storm` | 3, 3,000 | 10,000 | 183, 746 | Untouched views' p99 was 674. The great storm took 2,414 |
+| `churn`, with two kills | 5, 3,000 | 5,000 | 239, 2,084 | **Not sustained,** for that p99. The slowest replace took 34 s |
+| `churn` of unlike views, five changes a second | 3, 3,000 | 5,000 | 444, 1,523 | 143 of 206 changes were skipped. Creates took 3.6 s at p50, and up to 30 |
+| `make_rules.py` | 3, 100 | 5,000 | 33, 96 | |
+| `kill,pause,cut,link,slow,disk` | 5, 300 | 5,000 | 115, 1,322 | Fresh within 2.5 s, but 4.7 s and 200 refusals for the slow disk |
+| `join,rolling,outage` | 5, 300 | 5,000 | 176, 30,528 | Only the outage of 30 s refused inputs. Fresh 3.1 s after it |
+| `grow`, on eight cores | 3 to 12, 300 | 5,000 | | A p99 of 2,682 while growing, and 922 while shrinking |
+
+A first `grow`, at `4aaf78eb` on four cores with heaps of 350 MB, **failed**: "the cluster did not mend: node 0 is not ready". Its answers were not checked, and its logs are gone.
+Twelve nodes probably lacked CPU or heap. The run above had twice as much of both, so it does not explain that failure.
+
 ## All views subscribed, the bespoke set, and storms
 
 These ran at `4aaf78eb`, in turns with the release. The new code spends spare CPU on shorter epochs, so both had epochs of 100 ms. Neither was at its highest rate.
@@ -48,6 +93,15 @@ Single runs of `4aaf78eb` with seed 38121. Four ran at once, each pinned to 8 co
 | q7 | 200,000 | 228,238 | 367,309 | 140,768 | |
 
 My time limit ended the Nexmark runs before Dunlin's side had reported. Under three queries the ratio [was 1.39](figures-of-format-6.md#tollgate). Dunlin's figure is about as it was, and Flink's is 40% higher on this machine.
+
+Nexmark then ran on four cores of the busy machine, at 100,000 events/s with seed 38122 and right answers. The last column is from two shorter runs of `dunlin nexmark`, ten minutes apart.
+
+| query | Flink | Kafka | together | Dunlin | new code over the release |
+|---|---|---|---|---|---|
+| q4 | 229,341 | 223,714 | 113,246 | 43,403 | 0.79 |
+| q5 | 415,498 | 230,681 | 148,329 | 52,493 | 0.83 |
+| q6 | 222,607 | 237,530 | 114,913 | 56,883 | 0.94 |
+| q7 | 351,824 | 370,370 | 180,430 | 69,565 | 1.10 |
 
 ## Interfaces
 
