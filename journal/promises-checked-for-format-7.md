@@ -2,7 +2,7 @@
 
 An independent tester (a model), who wrote none of the code, checked `4aaf78eb` and `791a7f3b` against the brief and [the guarantees](../docs/guarantees.md).
 Nodes were real processes with heaps of 96 to 384 MB. Two or three clusters mostly shared four cores, so the runs say nothing about speed.
-*Guests* means `--nodes-per-shard 3`, under which two nodes in three own no shard. Later commits are not covered.
+*Guests* means `--nodes-per-shard 3`, under which two nodes in three own no shard. The [last section](#repeated-after-the-last-fixes) covers a later commit.
 
 ## What was found
 
@@ -52,3 +52,26 @@ The followed sums were recomputed in Python from their table's subscriber, and t
 Power cuts, wrong clocks, Kafka, Debezium, upgrades, `salvage`, runaway views, hot keys and storms at full size, and freshness under load.
 Clusters of over 32 nodes met no partition, and guests no full disk. It was not confirmed that the throttled node stood aside.
 Masks were not checked through another user's function, since such calls were refused.
+
+## Repeated after the last fixes
+
+Another independent tester (a model) ran 20 cases on `5e8b8736`, once each, six or seven at a time on 16 busy cores. **19 passed, and one failed by an error of its script.**
+They were the 16 runs above, the two findings, transactions among guests, and large writes with a restore. The index read and the call of a function are now right. The index case still failed on `fa16f939`, before its fix.
+Most runs did less work than above: 5,157 versions on 36 nodes, 143 view reads under a changing retention, and 830 relative to `now()`. The slowest write on 36 nodes took 56 s.
+
+**The failure** was in the two backups and restores. Two transactions got `40001`, one before the backups and one among the repeats. The script did not retry them, and counted the first as saved.
+Those two explain each difference exactly: -920 in a weighted sum after the first restore, and 20 rows and 9,520 after the second.
+
+A subscription that ran again still showed its old `last_error`. What the first two lines of "Not checked" name was not checked now either.
+
+**Changed tests,** from `36102cef` to `5e8b8736`:
+
+| test | verdict |
+|---|---|
+| `GrowthTest` and its rig | Stricter. `place` still ignored its sends, and now checks that Kafka took them, as `fill` does |
+| `TrialMeterTest` | The product's limit is looser, and two cases that were refused would now pass. The new ones are 14% and 3% over the limit, where the old were 16% and 5% over theirs |
+| `DocsExamplesTest` | It reads every page, but the shorter manual had 57 expected rows at `15ac686f`, where there were 80. They were not restored |
+| Two deleted known issues | Cases in `GrowthTest` and `queries.sql` replace them |
+| The others | Only new cases, helpers, signatures and comments |
+
+In a fresh clone of `15ac686f`, the README's `demo`, `package`, `cluster` and SQL worked, on other ports. So did the package's `bin/dunlin demo` with the checkout moved away.
