@@ -61,10 +61,11 @@ Most runs did less work than above: 5,157 versions on 36 nodes, 143 view reads u
 
 **The failure** was in the two backups and restores. Two transactions got `40001`, one before the backups and one among the repeats. The script did not retry them, and counted the first as saved.
 Those two explain each difference exactly: -920 in a weighted sum after the first restore, and 20 rows and 9,520 after the second.
+A copy of the script that retries a transaction after `40001`, under the same key, ran once. It met one, and both restores were equal. Nobody else has reviewed that change.
 
 A subscription that ran again still showed its old `last_error`. What the first two lines of "Not checked" name was not checked now either.
 
-**Changed tests,** from `36102cef` to `5e8b8736`:
+**Changed tests,** from `36102cef` to `aeb805b8`:
 
 | test | verdict |
 |---|---|
@@ -72,6 +73,7 @@ A subscription that ran again still showed its old `last_error`. What the first 
 | `TrialMeterTest` | The product's limit is looser, and two cases that were refused would now pass. The new ones are 14% and 3% over the limit, where the old were 16% and 5% over theirs |
 | `DocsExamplesTest` | It reads every page, but the shorter manual had 57 expected rows at `15ac686f`, where there were 80. They were not restored |
 | Two deleted known issues | Cases in `GrowthTest` and `queries.sql` replace them |
+| Four tests of open known issues | Two are now marked as races. One accepts `57P03` from a read, under the same 2 s. One has a new step in its set-up |
 | The others | Only new cases, helpers, signatures and comments |
 
 In a fresh clone of `15ac686f`, the README's `demo`, `package`, `cluster` and SQL worked, on other ports. So did the package's `bin/dunlin demo` with the checkout moved away.
