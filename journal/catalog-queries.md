@@ -34,3 +34,14 @@ publications. Those tables are empty, so their functions need not exist.
 
 We expected SQLAlchemy to need only the catalog. It could not even connect: psycopg looks a type up inside a savepoint. So
 savepoints exist. They undo errors and settings, and refuse to undo a write, as `ROLLBACK` does.
+
+## The real tools
+
+None of dbt, Grafana, Metabase and DBeaver has run against Dunlin, since none could be installed.
+
+| tool | where it was looked for |
+|---|---|
+| dbt-postgres | Not in Debian 12, nor in the part of conda-forge that was at hand. `pip install dbt-postgres` could not fetch it |
+| Grafana, Metabase, DBeaver | Not in Debian 12, nor in that part of conda-forge |
+
+Only statements like theirs have run: `SchemasTest` sends `dbt.sql` and `browsers.sql`, which were [written from the tools' source](schemas.md#left-to-do). A real tool may well send others, as `pg_dump` did.

@@ -25,7 +25,11 @@ What the real tool needed, none of which was foreseen: the true OID of `pg_names
 ## Left to do
 
 - Temporary tables, which dbt's incremental models and snapshots need.
-- dbt and Grafana could not be installed. Metabase and DBeaver were not tried. Their kinds of statement were written from their source, and compared with PostgreSQL.
+- dbt, Grafana, Metabase and DBeaver [could not be installed](catalog-queries.md#the-real-tools). Their kinds of statement were written from their source, and compared with PostgreSQL.
 - `information_schema.columns` has materialized views, for Grafana's sake. Metabase's query adds them itself, and so gets their columns twice.
 - A dump does not load into Dunlin, since it adds keys and sequences by `ALTER`.
 - `ALTER SCHEMA`, default privileges, and a subscription that keeps the database's schemas.
+
+Of the other work to fit a company's stack, [Protobuf and Debezium over Avro](avro-and-registries.md#left-to-do) are not built.
+Nor are four changes to the console: hot keys with their columns' names and their age, cost by CPU, the line of an error in a script, and a draft that survives a reload.
+The files in `examples/containers` were linted, but have never run under Docker or Kubernetes.
