@@ -29,6 +29,22 @@ Results come over twice as soon at p50. **Under steady load the new code handles
 
 One run of `6b9556d7` with `--rate 1000000 --history 2000000 --ramp 20s --warm-up 12s --for 25s` was sustained with right answers: p50 236, p99 474, and 42,992 events a CPU-second.
 
+## The baseline
+
+Each commit ran its own `dunlin bench`, in turns, with queries of seed 38601. All answers were right.
+
+```sh
+./dunlin bench --queries q.sql --seed SEED --rate 180000 --nodes 5 --cores-per-node 6 --cards 500000 --history 500000 --warm-up 20s --for 15s
+```
+
+| seed | `2d14ecd`: p50, p99 | events a CPU-second | `dacd44b6`: p50, p99 | events a CPU-second |
+|---|---|---|---|---|
+| 38611 | ended in the warm-up, 10 s behind | | 47, 227 | 13,717 |
+| 38612 | 134, 282 | 13,048 | 44, 83 | 16,567 |
+| 38613 | 135, 261 | 13,500 | 43, 84 | 19,605 |
+
+These runs are short and small, and the new code's figures for CPU differ by 43%. Its first had the most wait for the host, 13 s.
+
 ## Every other scenario
 
 Single runs of `15ac686f` with seed 38402, on nodes of one core that shared four cores of a busy machine. **All answers were right,** with 9,000 to 202,000 rows compared. The machine's load varied, so the waits do not compare.
