@@ -3,7 +3,7 @@
 **Problem.** After the redesigns these goals were open: 1,000,000 events/s with a p99 under 500 ms, 55,000 events a CPU-second, a lookup's p99 of 15 ms, 5,000 for the unlike set under constant change,
 and twice the release's figure with all views subscribed and under the bespoke set.
 
-The first was met, in two short runs. **The others are missed.** Two small changes were kept: G1 no longer refines cards concurrently, and the event loop no longer deflates a catalog snapshot.
+The first was met, in two short runs. **The others are missed.** Two small changes won, but **are not merged,** as they came too late for the full tests. On `try/no-refinement` (`841541cb`), G1 no longer refines cards concurrently, and the event loop no longer deflates a catalog snapshot.
 
 ## Method
 
