@@ -86,6 +86,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [blocks-and-filters](blocks-and-filters.md) | Blocks that are read in place, and one key filter for a store | |
 | [who-merges](who-merges.md) | Each replica compacts its own files | |
 | [cost-of-storing](cost-of-storing.md) | Where the CPU time and the disk of stored rows go, and the goals that it missed | |
+| [remembered-outcomes](remembered-outcomes.md) | Remembering a write in a few bytes, where each has one row for a shard | |
 | [beyond-memory](beyond-memory.md) | State of several times the memory, and the goal that it missed | |
 
 ## Retention and time

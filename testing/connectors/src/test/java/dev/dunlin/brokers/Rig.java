@@ -30,6 +30,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -111,10 +112,10 @@ final class Rig implements AutoCloseable {
   }
 
   void createTopic(String name, int partitions, Map<String, String> settings) throws Exception {
-    admin
-        .createTopics(List.of(new NewTopic(name, partitions, (short) 1).configs(settings)))
-        .all()
-        .get();
+    NewTopic topic = new NewTopic(name, partitions, (short) 1).configs(settings);
+    Uuid id = admin.createTopics(List.of(topic)).topicId(name).get();
+    // By its id, since the broker and the producer may still know a deleted topic of that name.
+    await(() -> admin.listTopics().listings().get().stream().anyMatch(one -> one.topicId().equals(id)), true);
     await(() -> !producer.partitionsFor(name).isEmpty(), true);
     // Only a leader gives offsets. A producer whose first batch comes before the partition has one,
     // and whose second comes after, can never deliver the first.
