@@ -40,5 +40,23 @@ Nodes of one core shared four cores of a busy machine with the generator.
 |---|---|---|
 | half of the cache budget for a minute | `hour-six`, 1,500 views, 80,000 cards, heaps of 600 MB, 25,000/s | A p99 of 200 to 292 ms in the periods that it touched, and 192 and 228 on either side. Nothing was refused once full. I did not record how much was evicted |
 | storms | 3,000 views, 10,000 cards with 540 payments on average, 10,000/s | Revisions, which include late corrections and changes of such cards, had a p50 of 52 ms and a p99 of 164. A fleet card took 86 ms, or 225 at worst, and the two great storms 353 and 542. **Not checked:** DuckDB ran out of memory |
+| four kills with 10 million cards | four nodes of 2 GB, 300 views whose windows outlast a retention of 60 s, 15,000/s | It caught up after each. The latest result took 1.8 s, and nothing was refused |
+| small heaps | 450 MB, 900,000 cards, 1,000 views, 22,000/s | 5.4% were refused, all in the first 40 s. The compiler then took 31% of a node's CPU, and the collector 13%. Three nodes had one full collection in all, so cold code is the likelier cause |
+| the same with 3,000 views | 900 MB, 1.8 million cards, 30,000/s | It saved 25,000/s, and was ended 10 s behind |
 
 The switch that halves the budget is on `try/sixth-hour-runs` (`6ba0f067`), with the scripts. A prefilter or a join that must shrink still drops its whole cache at once.
+
+**Three runs collapsed, and say nothing.** The long run, side by side with `8a6c6b5f` at 10,000/s, fell three minutes behind on both commits. Small heaps with a ramp came next, and were 25 s late at 4,400/s, with 0.6 cores busy.
+The machine was probably overloaded by other work, but its load was not recorded. None was repeated.
+
+## A shorter replay
+
+A checkpoint every second should halve the replay. Each run had three kills, on four small nodes with 1,000 views at 25,000 events/s.
+
+| `--checkpoint-millis` | from the roster until caught up, in ms | worst p99 in ms: kill, return, no fault | peak of disk for a payment |
+|---|---|---|---|
+| 2000 | 962, 842, 943 | 1,335, 1,159, 242 | 532 B |
+| 1000 | 675, 899, 493 | 1,221, 1,169, 397 | 634 B |
+
+It gained about 0.2 s at a kill and nothing at a return, and it took more disk. So the default stays. Try it at full size, where the replay is longer.
+An earlier run with a profiler, 1,500 views and 30,000/s had a p99 of 7.9 s at its last kill, which another cluster overlapped by mistake. The compiler took a third of the CPU just after its kills, so small runs overstate cold code.

@@ -115,7 +115,10 @@ final class Rig implements AutoCloseable {
     NewTopic topic = new NewTopic(name, partitions, (short) 1).configs(settings);
     Uuid id = admin.createTopics(List.of(topic)).topicId(name).get();
     // By its id, since the broker and the producer may still know a deleted topic of that name.
-    await(() -> admin.listTopics().listings().get().stream().anyMatch(one -> one.topicId().equals(id)), true);
+    await(
+        () ->
+            admin.listTopics().listings().get().stream().anyMatch(one -> one.topicId().equals(id)),
+        true);
     await(() -> !producer.partitionsFor(name).isEmpty(), true);
     // Only a leader gives offsets. A producer whose first batch comes before the partition has one,
     // and whose second comes after, can never deliver the first.
