@@ -282,13 +282,14 @@ public final class CatalogStateMachine {
       return;
     }
     boolean isFromLevel5 = catalog.level() == Level.V5;
+    boolean reachesLevel7 = !catalog.level().isAtLeast(Level.V7) && level.isAtLeast(Level.V7);
     catalog = viewChanges.distrustAll(catalog, version).with(level);
     recapped = version;
     for (Relation relation : catalog.relations()) {
       if (relation instanceof Relation.Table table) {
         Relation.Table kept =
             isFromLevel5 ? OldDefaults.keptWhole(OldChecks.keptWorking(table)) : table;
-        kept = level == Level.V7 ? OldChecks.keptInC(kept) : kept;
+        kept = reachesLevel7 ? OldChecks.keptInC(kept) : kept;
         catalog = kept.equals(table) ? catalog : catalog.altered(kept, version);
       }
     }

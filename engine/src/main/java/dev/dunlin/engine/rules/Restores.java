@@ -88,7 +88,7 @@ public final class Restores {
   private static boolean isAsOfToday(Level level) {
     return switch (level) {
       case V5, V6 -> false;
-      case V7 -> true;
+      case V7, V8 -> true;
     };
   }
 

@@ -333,9 +333,12 @@ final class ViewChanges implements CatalogEdit.Builds {
     CatalogVersion next = catalog;
     for (long ticket : List.copyOf(byTicket.keySet())) {
       ViewChange change = requireNonNull(byTicket.get(ticket));
-      // The tickets below zero are those of rebuilds. No subscriber crosses an upgrade, so the
-      // replaced versions leave no rows for one.
-      if (ticket < 0 || change.replaced().isEmpty()) {
+      if (prepared.has(ticket)) {
+        // Its session ended with the old release, so its commit will be rolled back.
+        abandon(ticket, canceled());
+      } else if (ticket < 0 || change.replaced().isEmpty()) {
+        // The tickets below zero are those of rebuilds. No subscriber crosses an upgrade, so the
+        // replaced versions leave no rows for one.
         next = switchOn(ticket, Set.of(), next, version);
       } else {
         abandon(ticket, Violations.replaced(change.name()));

@@ -16,9 +16,10 @@ public enum Level {
   /** Formats 4 and 5, which logged no level. */
   V5(5),
   V6(6),
-  V7(7);
+  V7(7),
+  V8(8);
 
-  public static final Level NEWEST = V7;
+  public static final Level NEWEST = V8;
 
   private final int number;
 

@@ -141,7 +141,7 @@ public sealed interface Relation {
     public static final int FIRST_PLAN_VERSION = 4;
 
     /** Of the views that are defined now. */
-    public static final int PLAN_VERSION = 7;
+    public static final int PLAN_VERSION = 8;
 
     /**
      * What it takes to bind the query again, when a view that it reads is replaced.

@@ -8,6 +8,7 @@ public enum Meaning {
   FORMAT_4,
   FORMAT_5,
   FORMAT_6,
+  FORMAT_7,
   NEWEST;
 
   private static final ScopedValue<Meaning> CURRENT = ScopedValue.newInstance();
