@@ -145,7 +145,7 @@ export async function execute(text, giveUp, { output, status, signal }, locate) 
  * @param {import("./api.js").Answer} answer
  * @param {number} place
  */
-function caveat({ results = [], warnings = [], error }, place) {
+function caveat({ results = [], error }, place) {
   const commands = results.map(({ command }) => command);
   const rest = commands.slice(place);
   if (!error && rest.every((command) => /^(?:SET|RESET)\b/.test(command))) {
@@ -160,10 +160,7 @@ function caveat({ results = [], warnings = [], error }, place) {
   // ROLLBACK TO has the same tag as ROLLBACK.
   if (rest.slice(0, Math.max(0, end)).includes("SAVEPOINT")) return "a ROLLBACK may have undone it";
   // Some statements commit those before them.
-  const isPartSaved =
-    error?.code === "40003" ||
-    error?.message === "rolling back statements that are saved is not supported" ||
-    warnings.some(({ message }) => message.endsWith("and not undone"));
+  const isPartSaved = error?.code === "40003";
   return isPartSaved || (error && end >= 0) ? "may or may not be saved" : "undone";
 }
 

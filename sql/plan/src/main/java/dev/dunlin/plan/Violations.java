@@ -93,6 +93,11 @@ public final class Violations {
             .formatted(field.name(), table.name()));
   }
 
+  /** For a transaction that another has overtaken. Only its client can run it again. */
+  public static SqlException conflict(String detail) {
+    return new SqlException(SqlState.OUTDATED_PLAN, Marks.CONFLICT).withDetail(detail);
+  }
+
   /** Its author tries again until that transaction has ended. */
   public static SqlException heldUp() {
     return new SqlException(

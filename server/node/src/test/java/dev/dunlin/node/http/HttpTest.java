@@ -297,7 +297,8 @@ class HttpTest {
         .isEqualTo("[{\"command\":\"CREATE TABLE\"}]");
     first.sql("CREATE TABLE half (id INT PRIMARY KEY)");
     failed = first.attempt("INSERT INTO half VALUES (1) RETURNING _version; SELECT nope");
-    assertThat(json(failed).at("/warnings/0/message").asString()).contains("are saved");
+    assertThat(json(failed).at("/error/code").asString()).isEqualTo("40003");
+    assertThat(json(failed).at("/error/message").asString()).contains("are saved", "42703");
     for (String sql : List.of("SUBSCRIBE half", "COPY half FROM STDIN", "COPY half TO STDOUT")) {
       assertThat(json(first.attempt(sql)).at("/error/code").asString()).isEqualTo("0A000");
     }

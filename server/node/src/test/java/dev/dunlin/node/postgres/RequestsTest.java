@@ -82,7 +82,7 @@ class RequestsTest {
                 "SET write_id = 'v:2';"
                     + DEBIT
                     + "; SHOW last_version; INSERT INTO a VALUES (3, 1)"))
-        .isEqualTo("0A000");
+        .isEqualTo("40003");
     assertThat(balances()).containsExactly("95", "0");
   }
 
@@ -95,11 +95,11 @@ class RequestsTest {
       })
   void noWriteFollowsTheEndOfItsTextsName(String before) throws SQLException {
     for (Connection client : List.of(db, other)) {
-      assertThat(
-              stateOf(
-                  client,
-                  "SET write_id = 'text:%d'; %s; %s".formatted(before.length(), before, CREDIT)))
-          .isEqualTo("0A000");
+      String request =
+          "SET write_id = 'text:%d'; %s; %s".formatted(before.length(), before, CREDIT);
+      var error = SqlCluster.error(() -> run(client, request));
+      assertThat(error.getSQLState()).isEqualTo(before.contains("SELECT 1") ? "0A000" : "40003");
+      assertThat(error.getMessage()).contains("has used up the write_id");
       run(client, "ROLLBACK");
     }
     assertThat(balances()).endsWith("0");

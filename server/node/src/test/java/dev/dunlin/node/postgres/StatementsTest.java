@@ -154,7 +154,7 @@ class StatementsTest {
       assertThat(rows(db, "SELECT * FROM kept")).containsExactly("1");
       db.setAutoCommit(true);
       assertThat(stateOf(db, "INSERT INTO kept VALUES (4); SHOW last_version; ROLLBACK"))
-          .isEqualTo("0A000");
+          .isEqualTo("40003");
       db.setAutoCommit(false);
 
       db.setReadOnly(true);

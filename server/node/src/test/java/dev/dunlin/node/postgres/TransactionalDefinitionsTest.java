@@ -1,6 +1,7 @@
 package dev.dunlin.node.postgres;
 
 import static dev.dunlin.node.postgres.SqlCluster.number;
+import static dev.dunlin.node.postgres.SqlCluster.outcome;
 import static dev.dunlin.node.postgres.SqlCluster.rows;
 import static dev.dunlin.node.postgres.SqlCluster.run;
 import static dev.dunlin.node.postgres.SqlCluster.stateOf;
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No table or row is lost to a transaction that does not commit. */
 class TransactionalDefinitionsTest {
@@ -198,5 +201,22 @@ class TransactionalDefinitionsTest {
         dropped.join();
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO b VALUES (3); SHOW last_version; SELECT 1 / 0",
+        "INSERT INTO b VALUES (3); SHOW last_version; ROLLBACK",
+        "INSERT INTO b VALUES (3); INSERT INTO a VALUES (1) RETURNING _version",
+        "INSERT INTO b VALUES (3); SET write_id = 'late:1'; INSERT INTO a VALUES (1)",
+        "BEGIN; INSERT INTO b VALUES (3); COMMIT; SELECT 1 / 0",
+        "INSERT INTO b VALUES (3); SHOW last_version; BEGIN; SELECT 1 / 0"
+      })
+  void aRequestThatHasCommittedIsNeverRefused(String request) throws SQLException {
+    assertThat(stateOf(db, request)).isEqualTo("40003");
+    assertThat(saved()).containsExactly("1", "2", "3");
+    outcome(db, "ROLLBACK");
+    assertThat(stateOf(db, "SELECT 1 / 0")).isEqualTo("22012");
   }
 }

@@ -6,7 +6,6 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.ArrayText;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.TextFormat;
-import dev.dunlin.plan.Violations;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.session.Attempt;
 import dev.dunlin.serve.session.Command;
@@ -64,13 +63,6 @@ final class SqlEndpoint {
                   run(call, session);
                   session.checkNoBlockIsOpen();
                 })
-            // These errors say that nothing was saved, and that all may be sent again.
-            .map(error ->
-                session.hasWritten()
-                        && (Failures.isPassing(error)
-                            || error.state().equals(SqlState.LIMIT_EXCEEDED))
-                    ? Violations.unknownOutcome("a write was saved, and then " + error.getMessage())
-                    : error)
             .ifPresent(session::fail);
         results.respond(exchange, session.version());
       }

@@ -7,6 +7,7 @@ import dev.dunlin.serve.session.Command;
 import dev.dunlin.serve.session.Session;
 import dev.dunlin.serve.session.SimpleQuery;
 import dev.dunlin.serve.wire.Backend;
+import dev.dunlin.serve.wire.FatalException;
 import dev.dunlin.serve.wire.Frontend;
 import dev.dunlin.serve.wire.Message;
 import java.io.IOException;
@@ -32,8 +33,12 @@ final class Conversation {
   }
 
   void run() throws IOException {
-    while (takeNext()) {
-      // No message may stay in this frame, since it is not counted while the client is idle.
+    try {
+      while (takeNext()) {
+        // No message may stay in this frame, since it is not counted while the client is idle.
+      }
+    } catch (FatalException fatal) {
+      throw new FatalException(session.asAnswer(fatal.error()));
     }
   }
 

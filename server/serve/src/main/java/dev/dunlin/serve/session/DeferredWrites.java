@@ -66,6 +66,8 @@ final class DeferredWrites {
   /** The request's name, if that has turned out to stand for its first write alone. */
   private Optional<WriteId> nameOfLoneWrite = Optional.empty();
 
+  private boolean hasSavedBeforeLoneWrite;
+
   DeferredWrites(Session session) {
     this.session = session;
     definitions = new DeferredDefinitions(session);
@@ -142,6 +144,10 @@ final class DeferredWrites {
         writes || statement instanceof Statement.CreateAs || statement instanceof Statement.Define;
     boolean hasName = session.versions().nextWriteId().isPresent();
     if (writes && nameOfLoneWrite.isPresent()) {
+      if (!hasSavedBeforeLoneWrite) {
+        // It is no repeat after all, so the write that is saved is another request's.
+        session.transaction().endRequest();
+      }
       throw NamedWrite.usedForAnother(nameOfLoneWrite.get());
     }
     if (writes && hasUsedName()) {
@@ -163,7 +169,7 @@ final class DeferredWrites {
     }
 
     if (asksForVersion(statement) || subscribed(statement).isPresent()) {
-      boolean wasBoundByDraft = definitions.hasSteps();
+      boolean wasBoundByDraft = definitions.hasSteps() && !(statement instanceof Statement.Show);
       commit();
       isDeferring = false;
       if (wasBoundByDraft) {
@@ -225,6 +231,7 @@ final class DeferredWrites {
         transaction.close();
         isDeferring = false;
         nameOfLoneWrite = name;
+        hasSavedBeforeLoneWrite = session.transaction().hasRequestWritten();
         return write.run();
       }
       naming = new Naming(name, Optional.of(transaction));

@@ -8,6 +8,7 @@ import dev.dunlin.engine.api.Ticket;
 import dev.dunlin.engine.shard.Conflicts;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.StagedName;
+import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.serve.transaction.PendingDefinitions;
 import java.io.IOException;
@@ -55,10 +56,13 @@ final class DefinitionCommit {
           tryOnce(written, saveRows);
           return;
         } catch (SqlException error) {
-          if (hasSentRows
-              || !error.state().equals(SqlState.OUTDATED_PLAN)
-              || Conflicts.isConflict(error)) {
+          if (!error.state().equals(SqlState.OUTDATED_PLAN) || Conflicts.isConflict(error)) {
             throw error;
+          }
+          if (hasSentRows) {
+            // The statement that has caused this commit would else be run again, with nothing to
+            // commit.
+            throw Violations.conflict(error.getMessage());
           }
           session.deferred().definitions().checkMayWaitAgain(error, attempt);
         }

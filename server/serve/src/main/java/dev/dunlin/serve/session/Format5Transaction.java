@@ -131,6 +131,7 @@ final class Format5Transaction {
         Database.Saved first =
             Waiter.outcome(session.database().recall(session.principal().scoped(id), table));
         session.versions().wrote(first.version());
+        session.transaction().noteWrite();
         hasOtherAnswers |= !hasFirstCounts(parts.get(part), first.rowCount());
       } catch (SqlException error) {
         // Format 5 sent a table only once those before it were saved.

@@ -122,6 +122,7 @@ final class NamedDefinition {
 
   private Result give(DefinitionTries.Answer answer) {
     session.versions().wrote(answer.version());
+    session.transaction().noteWrite();
     return Result.done(answer.tag());
   }
 }

@@ -165,6 +165,7 @@ final class NamedTransaction implements AutoCloseable {
           .withDetail("Send it again with all its writes and savepoints.");
     } else {
       session.versions().wrote(first.get().version());
+      session.transaction().noteWrite();
       first.get().record().staging().ifPresent(commit::finish);
     }
   }

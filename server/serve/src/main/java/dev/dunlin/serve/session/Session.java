@@ -137,6 +137,7 @@ public final class Session implements AutoCloseable {
       endTransaction(true);
     }
     deferred.endRequest();
+    transaction.endRequest();
     constants.close();
     activity.rest(transaction.inBlock());
     Backend backend = backend();
@@ -213,17 +214,14 @@ public final class Session implements AutoCloseable {
     } catch (SqlException earlier) {
       error = earlier;
     }
+    error = asAnswer(error);
 
     portals.forEach(Portal::endIfInFetch);
     if (transaction.inBlock()) {
-      if (!hasBackend()) {
-        // No ROLLBACK can follow, which would say so.
-        warnOfSaved(error);
-      }
+
       transaction.fail();
       portals.removeIf(portal -> !portal.endTransaction(false));
     } else {
-      warnOfSaved(error);
       // The name was for a write that has not happened, and must not pass to another. But a driver
       // sends a statement again by itself, with no SET, if it only has to be prepared anew.
       Optional<WriteId> name = versions.nextWriteId();
@@ -233,12 +231,21 @@ public final class Session implements AutoCloseable {
     replies.error(error);
   }
 
-  /** No setting hides it, since the error alone would say that nothing is saved. */
-  private void warnOfSaved(SqlException error) {
-    if (transaction.hasWritten() && !error.state().equals(SqlState.OUTCOME_UNKNOWN)) {
-      replies.warning(
-          new SqlException(WARNING, "some statements before this error are saved, and not undone"));
+  /**
+   * What the client is told of an error in its request. Every SQLSTATE but 40003 says that nothing
+   * of the request is saved, so that it may be sent again.
+   */
+  public SqlException asAnswer(SqlException error) {
+    if (!transaction.hasRequestWritten() || error.state().equals(SqlState.OUTCOME_UNKNOWN)) {
+      return error;
     }
+    return new SqlException(
+            SqlState.OUTCOME_UNKNOWN,
+            "some statements of this request are saved, and not undone. It then failed with %s: %s"
+                .formatted(error.state(), error.getMessage()))
+        .withDetail(error.detail())
+        .withContext(error.context())
+        .at(error.position());
   }
 
   /** Stops the statement that is running, if there is one. */
@@ -275,11 +282,6 @@ public final class Session implements AutoCloseable {
   /** Whether its next write has a name. */
   public boolean hasWriteId() {
     return versions.nextWriteId().isPresent();
-  }
-
-  /** Whether any of its statements has saved something. */
-  public boolean hasWritten() {
-    return versions.lastWrite() > 0;
   }
 
   /** Shows a statement as the one that is running. */

@@ -43,6 +43,10 @@ final class Transaction {
   private boolean hasReadRows;
   private @Nullable Catalog listed;
   private long writes;
+
+  /** Unlike the rest, this outlasts a COMMIT: it ends with the client's request. */
+  private boolean hasRequestWritten;
+
   private long cursorCount;
   private @Nullable Instant start;
 
@@ -151,10 +155,19 @@ final class Transaction {
   /** Notes a definition or a write that is saved, or may be. */
   void noteWrite() {
     writes++;
+    hasRequestWritten = true;
   }
 
   boolean hasWritten() {
     return writes > 0;
+  }
+
+  boolean hasRequestWritten() {
+    return hasRequestWritten;
+  }
+
+  void endRequest() {
+    hasRequestWritten = false;
   }
 
   long numberCursor() {
