@@ -75,7 +75,7 @@ class SinksBeyondKafkaTest {
     String insert =
         "INSERT INTO @ VALUES ('%s', E'a''\\\\''; {fn x} ? \\n é', 1.5, 'NaN', '2027-01-01Z', '01:02', '1 mon', '{\"a\":  1}', '\\x005c27', true)";
     pair.here(insert.formatted("a"));
-    sinkToTable("@", "");
+    pair.sinkToTable("@", "");
     pair.here(insert.formatted("b") + "; INSERT INTO @ (id) VALUES ('c'), ('d')");
     awaitSameThere("SELECT * FROM @ ORDER BY id");
     pair.here("UPDATE @ SET n = 2 WHERE id < 'd'; DELETE FROM @ WHERE id = 'd'");
@@ -93,9 +93,9 @@ class SinksBeyondKafkaTest {
         "CREATE TABLE @ (id INT PRIMARY KEY, n INT); INSERT INTO @ VALUES (1, 10), (2, 20); CREATE MATERIALIZED VIEW @_v AS SELECT id, 100 / n AS q FROM @");
     pair.there(
         "CREATE TABLE @_v (id INT PRIMARY KEY, q INT CHECK (q < 100)); INSERT INTO @_v VALUES (9, 9)");
-    assertThatThrownBy(() -> sinkToTable("@_v", "")).hasMessageContaining("Empty it first");
+    assertThatThrownBy(() -> pair.sinkToTable("@_v", "")).hasMessageContaining("Empty it first");
     assertThat(pair.there("DELETE FROM @_v RETURNING id")).containsExactly("9");
-    sinkToTable("@_v", "");
+    pair.sinkToTable("@_v", "");
     String all = "SELECT * FROM @_v ORDER BY id";
     awaitSameThere(all);
 
@@ -113,12 +113,75 @@ class SinksBeyondKafkaTest {
   }
 
   @Test
+  void aRefillLeavesTheRowsThatOtherTablesReferTo() throws Exception {
+    pair.here(
+        "CREATE TABLE @ (id INT PRIMARY KEY, n INT); INSERT INTO @ VALUES (1, 10), (2, 20), (3, 25); CREATE MATERIALIZED VIEW @_v AS SELECT id, 100 / n AS q FROM @");
+    pair.sinkToTable("@_v", "");
+    String all = "SELECT * FROM @_v ORDER BY id";
+    awaitSameThere(all);
+    pair.there(
+        "CREATE TABLE notes (id INT REFERENCES @_v (id) ON DELETE CASCADE); INSERT INTO notes VALUES (1), (2), (3)");
+    pair.here("UPDATE @ SET n = 0 WHERE id = 2");
+    awaitStall("is in error");
+    assertThat(pair.there("SELECT version > 0 FROM dunlin_sinks")).containsExactly("t");
+    pair.here(
+        "DELETE FROM @ WHERE id = 3; INSERT INTO @ VALUES (4, 25); UPDATE @ SET n = 50 WHERE id = 2");
+    awaitSameThere(all);
+    assertThat(pair.there("TABLE notes")).containsExactly("1", "2");
+  }
+
+  @Test
+  void aRefillSwapsUniqueValuesAndPassesARowThatATriggerRefused() throws Exception {
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY, n INT); INSERT INTO @ VALUES (1, 1), (2, 2)");
+    pair.there(
+        """
+        CREATE TABLE @ (id INT PRIMARY KEY, n NUMERIC(5, 2) UNIQUE);
+        CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''too much''; END';
+        CREATE TRIGGER refuse BEFORE INSERT OR UPDATE ON @ FOR EACH ROW WHEN (new.n > 9) EXECUTE FUNCTION refuse()\
+        """);
+    pair.sinkToTable("@", "");
+    String all = "SELECT id, n::int FROM @ ORDER BY id";
+    awaitSameThere(all);
+    pair.here("UPDATE @ SET n = 3 - n");
+    awaitSameThere(all);
+    pair.here("UPDATE @ SET n = 10 WHERE id = 1");
+    awaitStall("too much");
+    pair.here("UPDATE @ SET n = 9 WHERE id = 1");
+    awaitSameThere(all);
+  }
+
+  @Test
+  void aTableThatWasEmptiedOrChangedIsFilledAgain() throws Exception {
+    pair.here(ALERTS + "; INSERT INTO @ VALUES (3, 7, 500), (4, 7, 500)");
+    pair.sinkToTable("@_v", ", key = 'rule'");
+    awaitSameThere(ALL_ALERTS);
+    pair.there(
+        "TRUNCATE @_v; INSERT INTO @_v VALUES ('large', 7, 500), ('large', NULL, 500), ('large', NULL, 500)");
+    pair.here("INSERT INTO @ VALUES (5, 8, 500)");
+    awaitSameThere(ALL_ALERTS);
+  }
+
+  @Test
+  void onlyASinkThatIsCommittedTakesAnothersTable() throws Exception {
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY)");
+    pair.sinkToTable("@", "");
+    pair.awaitSink("@_s", "running", "");
+    String swap = "BEGIN; DROP SINK @_s; " + pair.sinkStatement("@_next", "@", "");
+    pair.here(swap + "; ROLLBACK");
+    assertThat(pair.there("SELECT sink FROM dunlin_sinks")).containsExactly(pair.named("@_s"));
+    pair.here(swap + "; COMMIT");
+    pair.here("INSERT INTO @ VALUES (1)");
+    pair.awaitSink("@_next", "running", "");
+    awaitSameThere("TABLE @");
+  }
+
+  @Test
   void aUnionOfRulesKeepsItsDuplicatesAndNulls() throws Exception {
     pair.here(ALERTS);
-    assertThatThrownBy(() -> sinkToTable("@_v", "")).hasMessageContaining("no key");
-    assertThatThrownBy(() -> sinkToTable("@_v", ", key = 'rule, nothing'"))
+    assertThatThrownBy(() -> pair.sinkToTable("@_v", "")).hasMessageContaining("no key");
+    assertThatThrownBy(() -> pair.sinkToTable("@_v", ", key = 'rule, nothing'"))
         .hasMessageContaining("must name columns");
-    sinkToTable("@_v", ", key = 'rule, card'");
+    pair.sinkToTable("@_v", ", key = 'rule, card'");
     pair.here("INSERT INTO @ VALUES (3, 7, 500), (4, NULL, 500), (5, 7, 500)");
     awaitSameThere(ALL_ALERTS);
     pair.here("DELETE FROM @ WHERE id < 3");
@@ -130,7 +193,7 @@ class SinksBeyondKafkaTest {
     pair.here(
         "CREATE TABLE @ (id INT PRIMARY KEY, n NUMERIC, i INTERVAL, j JSON); CREATE MATERIALIZED VIEW @_v AS SELECT n, i, j FROM @");
     pair.here("INSERT INTO @ VALUES (1, 1.0, '1 mon', '[1]')");
-    sinkToTable("@_v", ", key = 'n'");
+    pair.sinkToTable("@_v", ", key = 'n'");
     String all = "SELECT n::text, i::text, j::text FROM @_v";
     awaitSameThere(all);
     pair.here(
@@ -167,7 +230,7 @@ class SinksBeyondKafkaTest {
     pair.here(
         "CREATE TABLE @ (id INT PRIMARY KEY, amount INT); INSERT INTO @ SELECT i, 0 FROM generate_series(0, 19999) i; CREATE MATERIALIZED VIEW @_v AS SELECT id % 5000 AS part, amount AS n FROM @");
     try (Receiver receiver = new Receiver()) {
-      sinkToTable("@_v", ", key = 'part'");
+      pair.sinkToTable("@_v", ", key = 'part'");
       sinkTo(receiver, "@_v", "");
       for (String sink : List.of("@_s", "@_w")) {
         transfer();
@@ -194,19 +257,6 @@ class SinksBeyondKafkaTest {
       assertThat(pair.there("SELECT coalesce(sum(n), 0), count(*) % 20000 FROM @_v"))
           .containsExactly("0|0");
     }
-  }
-
-  private void sinkToTable(String relation, String more) throws Exception {
-    pair.here(
-        "CREATE SINK @_s FROM %s WITH (database = '%s:%s/%s', database_username = '%s', database_password = '%s', database_table = '%1$s'%s)"
-            .formatted(
-                relation,
-                pair.login("PGHOST"),
-                pair.login("PGPORT"),
-                pair.login("PGDATABASE"),
-                pair.login("PGUSER"),
-                pair.login("PGPASSWORD"),
-                more));
   }
 
   private void sinkTo(Receiver receiver, String relation, String more) throws Exception {

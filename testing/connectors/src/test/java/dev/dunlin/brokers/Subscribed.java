@@ -130,6 +130,32 @@ final class Subscribed {
             .formatted(login("PGHOST"), login("PGPORT"), login("PGDATABASE")));
   }
 
+  /** Into the table of the relation's name. */
+  void sinkToTable(String relation, String more) throws SQLException {
+    here(sinkStatement("@_s", relation, more));
+  }
+
+  String sinkStatement(String sink, String relation, String more) {
+    return "CREATE SINK %s FROM %s WITH (database = '%s:%s/%s', database_username = '%s', database_password = '%s', database_table = '%2$s'%s)"
+        .formatted(
+            sink,
+            relation,
+            login("PGHOST"),
+            login("PGPORT"),
+            login("PGDATABASE"),
+            login("PGUSER"),
+            login("PGPASSWORD"),
+            more);
+  }
+
+  /** {@code error} is a part of the last error. */
+  void awaitSink(String sink, String state, String error) throws Exception {
+    String query =
+        "SELECT CASE WHEN state = '%s' AND coalesce(last_error, '') LIKE '%%%s%%' THEN state ELSE concat(state, ': ', last_error) END FROM dunlin.sinks WHERE name = '%s'"
+            .formatted(state, error, sink);
+    Rig.await(() -> here(query), List.of(state));
+  }
+
   /** A failure shows the subscription's last error too. */
   void awaitSame(String query) throws Exception {
     List<String> expected = there(query);

@@ -3,8 +3,10 @@ package dev.dunlin.serve.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.Field;
+import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.serve.json.JsonCells;
@@ -12,13 +14,17 @@ import dev.dunlin.serve.json.JsonRow;
 import dev.dunlin.serve.sink.SinkKeys;
 import java.io.ByteArrayOutputStream;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 
 /** A sink's keys and values as JSON objects. */
 final class JsonEncoding implements SinkEncoding {
+  private static final String JSON_NULL = "_json_null:";
+
   private final List<Field> fields;
   private final List<Integer> key;
   private final List<Integer> all;
@@ -44,6 +50,32 @@ final class JsonEncoding implements SinkEncoding {
     return new byte[] {'{'};
   }
 
+  /** It has today's form if it comes out the same when it is read and written again. */
+  @Override
+  public KeyForm formOf(byte[] keyBytes) {
+    JsonRow given = new JsonRow(key.stream().map(fields::get).toList());
+    @Nullable Object[] cells = new Object[fields.size()];
+    try (Encoder encoder = newEncoder()) {
+      JsonRow.parse(keyBytes, 0, keyBytes.length, given::read);
+      if (given.isEmpty()) {
+        // An error's key has only metadata, and the one row of a view may have no key columns.
+        return given.unknownFields().isEmpty() ? KeyForm.SAME : KeyForm.UNRELATED;
+      }
+      for (int k = 0; k < key.size(); k++) {
+        boolean isJsonNull = !given.metadata(JSON_NULL + fields.get(key.get(k)).name()).isEmpty();
+        cells[key.get(k)] =
+            isJsonNull && fields.get(key.get(k)).type().isJson()
+                ? "null"
+                : given.cell(k, JsonRow.Spelling.PLAIN);
+      }
+      Batch row = new BatchBuilder(Field.types(fields), 1).add(1, cells).build();
+      return Arrays.equals(keyBytes, encoder.key(row, 0)) ? KeyForm.SAME : KeyForm.ALIKE;
+    } catch (SqlException _) {
+      // A consumer may still take 1.0 for the integer 1.
+      return KeyForm.ALIKE;
+    }
+  }
+
   @Override
   public String layout() {
     return "";
@@ -61,7 +93,7 @@ final class JsonEncoding implements SinkEncoding {
       // JSON's null and SQL's NULL are written alike, and are two keys.
       for (int c : key) {
         if (fields.get(c).type().isJson() && "null".equals(rows.column(c).cell(row))) {
-          json.writeBooleanProperty("_json_null:" + fields.get(c).name(), true);
+          json.writeBooleanProperty(JSON_NULL + fields.get(c).name(), true);
         }
       }
       return end();

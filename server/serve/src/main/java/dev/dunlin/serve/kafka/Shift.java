@@ -16,6 +16,7 @@ import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.sink.PostgresSink;
 import dev.dunlin.serve.sink.SinkHost;
+import dev.dunlin.serve.sink.SinkLayout;
 import dev.dunlin.serve.sink.WebhookSink;
 import dev.dunlin.serve.subscription.ReaderHost;
 import dev.dunlin.serve.subscription.SubscriptionDatabase;
@@ -318,6 +319,8 @@ final class Shift implements ReaderHost, SinkHost {
     while (!Outcomes.await(stopped, pauseMillis)) {
       try {
         work();
+      } catch (SinkLayout.Changed _) {
+        // Nothing has failed. The next try has the new layout.
       } catch (VirtualMachineError | AssertionError fatal) {
         throw fatal;
       } catch (RuntimeException | Error failure) {

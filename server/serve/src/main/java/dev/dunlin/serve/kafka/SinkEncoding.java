@@ -26,6 +26,14 @@ interface SinkEncoding {
     void close();
   }
 
+  /** How a key in the topic stands to those that are written now. */
+  enum KeyForm {
+    SAME,
+    /** A consumer that decodes it may get the key of a row which has other bytes now. */
+    ALIKE,
+    UNRELATED
+  }
+
   /** For Avro this registers the schemas, and so blocks. */
   static SinkEncoding of(Connector sink, Relation relation) {
     Relation shown = DroppedColumns.hiddenIn(relation);
@@ -45,6 +53,11 @@ interface SinkEncoding {
 
   /** Every row's key begins so. Under another prefix, the same key would have other bytes. */
   byte[] keyPrefix();
+
+  /** For a key that has the {@link #keyPrefix}, which may tell all. */
+  default KeyForm formOf(byte[] keyBytes) {
+    return KeyForm.SAME;
+  }
 
   /** What decides the bytes of the keys, besides the relation's columns. */
   String layout();

@@ -14,6 +14,7 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.sink.SinkKeys;
+import dev.dunlin.serve.sink.SinkLayout;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -72,6 +73,11 @@ final class SinkRecords {
 
   /** A name for all that decides the form of a relation's records. */
   static String layout(Connector sink, Relation relation, SinkEncoding encoding) {
+    return SinkLayout.name(sink, relation) + encoding.layout();
+  }
+
+  /** As a bookmark of formats 6 and 7 has it, so that an upgrade writes no snapshot. */
+  static String layoutOfFormat7(Connector sink, Relation relation, SinkEncoding encoding) {
     List<String> columns =
         relation.fields().stream().map(field -> field.name() + "\0" + field.type().kind()).toList();
     return Long.toHexString(
@@ -160,31 +166,37 @@ final class SinkRecords {
                     partition,
                     keyBytes,
                     value,
-                    headersByOp.computeIfAbsent(word, _ -> headers(word, cause, changes))),
+                    headersByOp.computeIfAbsent(
+                        word, _ -> headers(word, cause, changes.version(), changes))),
                 standsAlone));
       }
     }
     return records;
   }
 
-  ProducerRecord<byte[], byte[]> tombstone(int partition, byte[] keyBytes, Changes at) {
+  ProducerRecord<byte[], byte[]> tombstone(
+      int partition, byte[] keyBytes, long version, Changes at) {
     return new ProducerRecord<>(
-        topic, partition, keyBytes, null, headers("delete", ChangeCause.SNAPSHOT, at));
+        topic, partition, keyBytes, null, headers("delete", ChangeCause.SNAPSHOT, version, at));
   }
 
   /** Says that all the partition's rows follow, and that no other key is left. */
   ProducerRecord<byte[], byte[]> reset(int partition, Changes at) {
     return new ProducerRecord<>(
-        topic, partition, encoding.resetKey(), null, headers(RESET, ChangeCause.SNAPSHOT, at));
+        topic,
+        partition,
+        encoding.resetKey(),
+        null,
+        headers(RESET, ChangeCause.SNAPSHOT, at.version(), at));
   }
 
   private boolean hasNullKey(Batch rows, int row) {
     return key.stream().anyMatch(c -> rows.column(c).mark(row) != Marks.VALUE);
   }
 
-  private List<Header> headers(String op, ChangeCause cause, Changes at) {
+  private List<Header> headers(String op, ChangeCause cause, long version, Changes at) {
     return List.of(
-        header(VERSION, at.version()),
+        header(VERSION, version),
         header(QUERY_VERSION, at.queryVersion()),
         header(OP, op),
         header(SINK, sink.name()),

@@ -11,6 +11,7 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.serve.json.JsonCells;
+import dev.dunlin.serve.sink.SinkLayout;
 import dev.dunlin.serve.sink.SinkStatements;
 import java.time.Duration;
 import java.util.List;
@@ -159,9 +160,14 @@ final class SinkWriter {
     Bookmark bookmark = readBookmark();
     Set<Integer> lost = tail.start(bookmark.marks());
     Optional<StandingErrors> errors = StandingErrors.parse(bookmark.errors());
+    boolean isSameLayout =
+        List.of(
+                SinkRecords.layout(shift.connector, relation, encoding),
+                SinkRecords.layoutOfFormat7(shift.connector, relation, encoding))
+            .contains(bookmark.layout());
     if (lost.isEmpty()
         && errors.isPresent()
-        && bookmark.layout().equals(SinkRecords.layout(shift.connector, relation, encoding))
+        && isSameLayout
         && followAfter(
             bookmark.version(),
             new SinkRecords(
@@ -190,6 +196,9 @@ final class SinkWriter {
       } else {
         old.read(topic, shape.partitions());
         old.checkAllBeginWith(encoding.keyPrefix());
+        if (!isSameLayout) {
+          old.separateOtherForms(encoding, shape.partitions());
+        }
       }
       old.incomplete().addAll(lost);
       int preferred =
@@ -199,12 +208,12 @@ final class SinkWriter {
       SinkRecords records =
           new SinkRecords(
               shift.connector, relation, encoding, partitionCount, new StandingErrors());
-      // The snapshot must be later than any version in the topic.
+      // The snapshot must be later than any version in the topic, and than its first tombstones.
       try (Subscription subscription =
           LiveColumns.of(
               relation,
               shift.database.subscribe(
-                  relation, OptionalLong.empty(), true, bookmark.version() + 1))) {
+                  relation, OptionalLong.empty(), true, bookmark.version() + 2))) {
         writeAfter(writeSnapshot(subscription, records, old), subscription, records);
       }
     }
@@ -239,7 +248,7 @@ final class SinkWriter {
         if (shift.oversized.isOutdated(version, shift, relation, encoding)) {
           return false;
         }
-        changes = shift.await(subscription.next());
+        changes = take(subscription.next());
       } catch (SqlException error) {
         if (SinkStatements.needsSnapshot(error)) {
           return false;
@@ -254,21 +263,29 @@ final class SinkWriter {
 
   /** Makes the topic say what the snapshot does, whatever it said before. Gives the last part. */
   private Changes writeSnapshot(Subscription subscription, SinkRecords records, TopicKeys old) {
-    Changes first = shift.await(subscription.next());
+    Changes first = take(subscription.next());
     begin();
-    old.incomplete().forEach(partition -> send(records.reset(partition, first), first));
+    shift.sinkBudget.write(
+        shift,
+        producer,
+        () ->
+            old.forEachOfOtherForm((partition, key) ->
+                send(
+                    records.tombstone(partition, key, first.version() - 1, first),
+                    first.version() - 1)));
+    old.incomplete().forEach(partition -> send(records.reset(partition, first), first.version()));
     Changes changes = first;
     write(changes, records, old::keep);
     while (!changes.complete()) {
-      changes = shift.await(subscription.next());
+      changes = take(subscription.next());
       write(changes, records, old::keep);
     }
     shift.sinkBudget.write(
         shift,
         producer,
         () ->
-            old.forEachLeft(
-                (partition, key) -> send(records.tombstone(partition, key, first), first)));
+            old.forEachLeft((partition, key) ->
+                send(records.tombstone(partition, key, first.version(), first), first.version())));
     return changes;
   }
 
@@ -281,34 +298,37 @@ final class SinkWriter {
             isOpen
                 ? changes.version() >= lastVersionToTake || !Outcomes.await(next, GAP_MILLIS)
                 : Shift.nowMillis() - committedAtMillis > IDLE_COMMIT_MILLIS;
-        if (isDue && (!commit(changes.version(), records) || isOutdated())) {
+        if (isDue && (!commit(changes.version(), records) || hasOtherShare())) {
           return;
         }
       }
       shift.checkRunning();
       shift.report();
       try {
-        changes = shift.await(next);
-      } catch (SqlException error) {
+        changes = take(next);
+      } catch (SqlException | SinkLayout.Changed end) {
         if (changes.complete()) {
           // The next start then meets a gap at once, or not at all.
           var _ = commit(changes.version(), records);
         }
-        if (isGap(error) || error.state().equals(SqlState.OVERLOADED)) {
+        if (end instanceof SqlException error
+            && (isGap(error) || error.state().equals(SqlState.OVERLOADED))) {
           return;
         }
-        throw error;
+        throw end;
       }
       write(changes, records, _ -> {});
     }
   }
 
-  /** A table's subscription carries on with its old columns, where a view's would end. */
-  private boolean isOutdated() {
-    Catalog catalog = shift.database.catalog();
-    return batchBytes != SinkBudget.batchBytes(catalog.connectors())
-        || (catalog.find(relation.name()).orElse(relation) instanceof Relation.Table table
-            && !table.fields().equals(relation.fields()));
+  private Changes take(Future<Changes> next) {
+    Changes changes = shift.await(next);
+    SinkLayout.check(relation, shift.database.catalog());
+    return changes;
+  }
+
+  private boolean hasOtherShare() {
+    return batchBytes != SinkBudget.batchBytes(shift.database.catalog().connectors());
   }
 
   private void write(
@@ -320,16 +340,15 @@ final class SinkWriter {
                 record -> {
                   begin();
                   seen.accept(record);
-                  send(record, changes);
+                  send(record, changes.version());
                 });
     shift.sinkBudget.write(shift, producer, sends);
   }
 
-  private void send(ProducerRecord<byte[], byte[]> record, Changes of) {
+  private void send(ProducerRecord<byte[], byte[]> record, long version) {
     Future<?> sent =
         producer.send(
-            record,
-            shift.oversized.onRefusal(of.version(), record.key(), tail.onWritten(of.version())));
+            record, shift.oversized.onRefusal(version, record.key(), tail.onWritten(version)));
     // A send that fails at once has waited for room, and so would each one after it.
     if (sent.isDone()) {
       Outcomes.of(sent);

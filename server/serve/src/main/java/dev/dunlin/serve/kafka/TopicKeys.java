@@ -4,9 +4,11 @@ import dev.dunlin.core.Bytes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -25,6 +27,7 @@ final class TopicKeys implements AutoCloseable {
 
   private final Shift shift;
   private final Set<Key> keys = new HashSet<>();
+  private final List<Key> ofOtherForms = new ArrayList<>();
   private final Set<Integer> incomplete = new TreeSet<>();
 
   /** The counts of partitions that would put each record of the topic where it is. */
@@ -111,6 +114,35 @@ final class TopicKeys implements AutoCloseable {
             .withDetail("Undo the change, or create the sink again with a new topic.");
       }
     }
+  }
+
+  /**
+   * Sets apart the keys that are not written so any more, whose tombstones must precede the
+   * snapshot. Only within one partition does a consumer get them in that order.
+   */
+  void separateOtherForms(SinkEncoding encoding, int partitionCount) {
+    for (Key key : keys) {
+      SinkEncoding.KeyForm form = encoding.formOf(key.bytes().array());
+      if (form == SinkEncoding.KeyForm.ALIKE && partitionCount > 1) {
+        throw new SqlException(
+                SqlState.DATATYPE_MISMATCH,
+                "the topic has this sink's keys in another form, whose tombstones could delete the new rows at a consumer")
+            .withDetail(
+                "Undo the change of the key's columns, or create the sink again with a new topic.");
+      }
+      if (form != SinkEncoding.KeyForm.SAME) {
+        ofOtherForms.add(key);
+      }
+    }
+  }
+
+  /** Gives up those that {@link #separateOtherForms} has found. */
+  void forEachOfOtherForm(BiConsumer<Integer, byte[]> out) {
+    for (Key key : ofOtherForms) {
+      out.accept(key.partition(), key.bytes().array());
+      remove(key);
+    }
+    ofOtherForms.clear();
   }
 
   /** The partitions that have lost records, whose keys a consumer may still hold. */

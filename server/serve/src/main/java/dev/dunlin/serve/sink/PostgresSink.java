@@ -11,7 +11,6 @@ import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.upstream.UpstreamDatabase;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.Optional;
 
@@ -23,8 +22,12 @@ import java.util.Optional;
 public final class PostgresSink {
   private static final int ANSWER_MILLIS = 600_000;
 
+  /** The classes of error that say nothing of the rows: connections, locks and resources. */
+  private static final String PASSING_STATES = "(08|25|40|53|55|57|58)...";
+
   private final Connector sink;
   private final Connection connection;
+  private final TargetDatabase database;
   private final TargetTable target;
   private final String bookmarks;
 
@@ -32,7 +35,8 @@ public final class PostgresSink {
       throws SQLException {
     this.sink = sink;
     this.connection = connection;
-    target = new TargetTable(sink, relation, connection);
+    database = new TargetDatabase(connection);
+    target = new TargetTable(sink, relation, database);
     bookmarks = target.beside("dunlin_sinks");
     connection.setAutoCommit(false);
   }
@@ -44,14 +48,14 @@ public final class PostgresSink {
     try (Connection connection = new UpstreamDatabase(sink).connect()) {
       PostgresSink writer = new PostgresSink(sink, relation, connection);
       if (isNew) {
-        writer.takeTable();
+        writer.prepareTable();
       }
     } catch (SQLException failure) {
       throw failed(failure);
     }
   }
 
-  /** Ends by throwing, or if the relation has other columns now. */
+  /** Ends by throwing. */
   public static void run(SinkHost host) {
     Connector sink = host.connector();
     Catalog catalog = host.database().catalog();
@@ -65,29 +69,26 @@ public final class PostgresSink {
     }
   }
 
-  private void takeTable() throws SQLException {
+  /** The statement may yet be rolled back, so a sink that has the table keeps it for now. */
+  private void prepareTable() throws SQLException {
     if (!exists(bookmarks)) {
-      run(
+      database.run(
           "CREATE TABLE %s (target text PRIMARY KEY, sink text NOT NULL, stream text NOT NULL, version bigint NOT NULL)"
               .formatted(bookmarks));
     }
     if (!exists(target.quotedName)) {
       target.create();
     }
-    if (run("SELECT 1 FROM %s LIMIT 1".formatted(target.quotedName)).isPresent()
-        && run(
-                "SELECT 1 FROM %s WHERE target = ? AND sink = ?".formatted(bookmarks),
-                target.name,
-                sink.name())
-            .isEmpty()) {
+    if (database.hasRows(target.quotedName) && readBookmark().isEmpty()) {
       throw Option.DATABASE_TABLE.invalid(
           "The table has rows, which the sink would delete. Empty it first.");
     }
-    run(
-        "INSERT INTO %s VALUES (?, ?, '', 0) ON CONFLICT (target) DO UPDATE SET sink = excluded.sink, stream = ''"
+    database.run(
+        "INSERT INTO %s AS b VALUES (?, ?, '', 0) ON CONFLICT (target) DO UPDATE SET stream = ? || b.stream"
             .formatted(bookmarks),
         target.name,
-        sink.name());
+        sink.name(),
+        TableBookmark.OUTDATED);
     connection.commit();
   }
 
@@ -95,95 +96,107 @@ public final class PostgresSink {
     String writerName =
         "dunlin-%016x-%d".formatted(host.database().status().roster().cluster(), sink.id());
     // A node that stands still in a transaction would keep its locks for good.
-    run(
+    database.run(
         "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity WHERE application_name = ? AND usename = current_user AND pid <> pg_backend_pid()",
         writerName);
-    // A bookmark counts only for this sink, these columns, and the table as long as nobody
-    // truncates it.
-    String stream =
-        "%s %s %s"
-            .formatted(
-                writerName,
-                target.layout(),
-                run(
-                        "SELECT coalesce(pg_relation_filenode(?::regclass), ?::regclass::oid)",
-                        target.quotedName,
-                        target.quotedName)
-                    .orElseThrow());
-    long saved =
-        run(
-                "UPDATE %s SET version = CASE stream WHEN ? THEN version ELSE 0 END, stream = ? WHERE target = ? AND sink = ? RETURNING version"
-                    .formatted(bookmarks),
-                stream,
-                stream,
-                target.name,
-                sink.name())
-            .map(Long::parseLong)
+    beginAs(writerName);
+    if (host.reportedVersion() == 0) {
+      takeEmptyTable();
+    }
+    TableBookmark saved =
+        readBookmark()
             .orElseThrow(() ->
                 new SqlException(
                         SqlState.SUSPENDED, "dunlin_sinks no longer gives the table to this sink")
                     .withDetail("Drop the sink, and create it again."));
+    String layout = writerName + " " + SinkLayout.name(sink, relation);
+    String stream = target.lock(layout);
     connection.commit();
-    try (SinkFeed feed = SinkFeed.after(saved, relation, host)) {
-      do {
+    long after = saved.stream().equals(stream) ? saved.version() : 0;
+    try (SinkFeed feed = SinkFeed.after(after, relation, host)) {
+      while (true) {
         Changes first = feed.begin();
-        run("SELECT set_config('application_name', ?, true)", writerName);
+        beginAs(writerName);
         // This takes the row's lock before any of the table's.
-        moveBookmark(stream, saved, saved);
-        write(first, feed, host);
-        moveBookmark(stream, saved, feed.version());
+        moveBookmark(saved, saved);
+        if (!target.lock(layout).equals(stream)) {
+          throw new SinkLayout.Changed();
+        }
+        write(first, feed, saved, host);
+        TableBookmark next = new TableBookmark(stream, feed.version());
+        moveBookmark(saved, next);
         connection.commit();
-        saved = feed.version();
-      } while (feed.noteDelivered());
-    } catch (TargetTable.CannotApply stuck) {
-      // Those changes would fail at every try. A snapshot succeeds once the rows are right.
-      connection.rollback();
-      moveBookmark(stream, saved, 0);
-      connection.commit();
-      throw stuck;
+        saved = next;
+        feed.noteDelivered();
+      }
+    } catch (SQLException failure) {
+      if (!String.valueOf(failure.getSQLState()).matches(PASSING_STATES)) {
+        // Those changes may fail at every try. A snapshot succeeds once the rows are right.
+        connection.rollback();
+        beginAs(writerName);
+        moveBookmark(saved, saved.outdated());
+        connection.commit();
+      }
+      throw failure;
     }
   }
 
-  private void write(Changes first, SinkFeed feed, SinkHost host) throws SQLException {
+  private void beginAs(String writerName) throws SQLException {
+    database.run("SELECT set_config('application_name', ?, true)", writerName);
+  }
+
+  /** With the row's lock, no delivery of the sink that has the table is under way. */
+  private void takeEmptyTable() throws SQLException {
+    database.run("SELECT 1 FROM %s WHERE target = ? FOR UPDATE".formatted(bookmarks), target.name);
+    if (!database.hasRows(target.quotedName)) {
+      database.run(
+          "UPDATE %s SET sink = ? WHERE target = ?".formatted(bookmarks), sink.name(), target.name);
+    }
+  }
+
+  private void write(Changes first, SinkFeed feed, TableBookmark saved, SinkHost host)
+      throws SQLException {
     if (feed.isAtSnapshot()) {
-      // Unlike a TRUNCATE, this lets readers see the old rows until the commit.
-      run("DELETE FROM " + target.quotedName);
+      target.beginSnapshot();
     }
     try (Spool inserts = host.database().newSpool()) {
       for (Optional<Changes> part = Optional.of(first); part.isPresent(); part = feed.more(false)) {
         target.apply(part.get(), inserts);
       }
     }
-    target.flush();
+    target.finish(saved.columns());
   }
 
-  private void moveBookmark(String stream, long from, long to) throws SQLException {
-    if (run(
-            "UPDATE %s SET version = ? WHERE target = ? AND stream = ? AND version = ? RETURNING 1"
+  /** Empty unless the table is this sink's. */
+  private Optional<TableBookmark> readBookmark() throws SQLException {
+    return database
+        .run(
+            "SELECT version || ' ' || stream FROM %s WHERE target = ? AND sink = ?"
                 .formatted(bookmarks),
-            to,
             target.name,
-            stream,
-            from)
+            sink.name())
+        .map(text -> text.split(" ", 2))
+        .map(words -> new TableBookmark(words[1], Long.parseLong(words[0])));
+  }
+
+  private void moveBookmark(TableBookmark from, TableBookmark to) throws SQLException {
+    if (database
+        .run(
+            "UPDATE %s SET stream = ?, version = ? WHERE target = ? AND sink = ? AND stream = ? AND version = ? RETURNING 1"
+                .formatted(bookmarks),
+            to.stream(),
+            to.version(),
+            target.name,
+            sink.name(),
+            from.stream(),
+            from.version())
         .isEmpty()) {
       throw new SqlException(SqlState.OUTDATED_PLAN, "another writer has moved the table on");
     }
   }
 
   private boolean exists(String quotedName) throws SQLException {
-    return run("SELECT to_regclass(?)", quotedName).isPresent();
-  }
-
-  /** Gives the first cell, if there is one. */
-  private Optional<String> run(String sql, Object... values) throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      for (int at = 0; at < values.length; at++) {
-        statement.setObject(at + 1, values[at]);
-      }
-      return statement.execute() && statement.getResultSet().next()
-          ? Optional.ofNullable(statement.getResultSet().getString(1))
-          : Optional.empty();
-    }
+    return database.run("SELECT to_regclass(?)", quotedName).isPresent();
   }
 
   private static SqlException failed(SQLException failure) {

@@ -44,13 +44,11 @@ final class SinkFeed implements AutoCloseable {
   private long snapshotWaitNanos;
   private long deliveredAtNanos = System.nanoTime() - IDLE_NANOS;
 
-  private SinkFeed(SinkHost host, Relation stored, OptionalLong after) {
+  private SinkFeed(SinkHost host, Relation stored, OptionalLong after, long versionMin) {
     this.host = host;
     this.stored = stored;
     relation = DroppedColumns.hiddenIn(stored);
     isAtSnapshot = after.isEmpty();
-    // A snapshot must be no older than any version that the destination may have.
-    long versionMin = isAtSnapshot ? host.database().status().version() : 0;
     subscription =
         LiveColumns.of(stored, host.database().subscribe(stored, after, isAtSnapshot, versionMin));
     next = subscription.next();
@@ -60,11 +58,16 @@ final class SinkFeed implements AutoCloseable {
    * It begins with a snapshot if {@code version} is 0, or the changes after it are not to be had.
    */
   static SinkFeed after(long version, Relation relation, SinkHost host) {
+    return resumed(version, relation, host).orElseGet(() -> snapshot(0, relation, host));
+  }
+
+  /** Empty if {@code version} is 0, or the changes after it are not to be had. */
+  static Optional<SinkFeed> resumed(long version, Relation relation, SinkHost host) {
     if (version > 0) {
-      SinkFeed resumed = new SinkFeed(host, relation, OptionalLong.of(version));
+      SinkFeed resumed = new SinkFeed(host, relation, OptionalLong.of(version), 0);
       try {
-        var _ = host.await(resumed.next);
-        return resumed;
+        var _ = resumed.nextVersion();
+        return Optional.of(resumed);
       } catch (RuntimeException failure) {
         resumed.close();
         if (!(failure instanceof SqlException error && SinkStatements.needsSnapshot(error))) {
@@ -72,7 +75,13 @@ final class SinkFeed implements AutoCloseable {
         }
       }
     }
-    return new SinkFeed(host, relation, OptionalLong.empty());
+    return Optional.empty();
+  }
+
+  static SinkFeed snapshot(long versionMin, Relation relation, SinkHost host) {
+    // It must be no older than any version that the destination may have.
+    long newest = host.database().status().version();
+    return new SinkFeed(host, relation, OptionalLong.empty(), Math.max(versionMin, newest));
   }
 
   /** Whether this delivery begins with all the relation's rows. */
@@ -105,14 +114,10 @@ final class SinkFeed implements AutoCloseable {
         : Optional.empty();
   }
 
-  /** Says false if the table has other columns now, so that the sink must start again. */
-  boolean noteDelivered() {
+  void noteDelivered() {
     isAtSnapshot = false;
     deliveredAtNanos = System.nanoTime();
     host.reportDelivered(version);
-    return !(host.database().catalog().find(stored.id()).orElse(stored)
-            instanceof Relation.Table table)
-        || table.fields().equals(stored.fields());
   }
 
   private boolean comesSoon() {
@@ -121,13 +126,21 @@ final class SinkFeed implements AutoCloseable {
             .completeOnTimeout(false, GAP_MILLIS, TimeUnit.MILLISECONDS));
   }
 
-  private Changes take() {
+  /** Waits for the next changes, and leaves them to be taken. */
+  long nextVersion() {
     host.checkRunning();
     long startNanos = System.nanoTime();
     Changes changes = host.await(next);
     snapshotWaitNanos += isAtSnapshot ? System.nanoTime() - startNanos : 0;
+    return changes.version();
+  }
+
+  /** In place of {@link #begin}, it begins a delivery of one version. */
+  Changes take() {
+    version = nextVersion();
+    SinkLayout.check(stored, host.database().catalog());
+    Changes changes = next.resultNow();
     next = subscription.next();
-    version = changes.version();
     isComplete = changes.complete();
     return changes;
   }

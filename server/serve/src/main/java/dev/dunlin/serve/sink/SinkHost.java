@@ -2,7 +2,9 @@ package dev.dunlin.serve.sink;
 
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.Option;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.Future;
 
 /** What the node that runs a sink does for its writer. */
@@ -20,6 +22,9 @@ public interface SinkHost {
    * The last version that any writer has reported, or 0. Later ones may have been delivered too.
    */
   long reportedVersion();
+
+  /** Logs what the writer has found out. The writer is then replaced. */
+  void alter(Map<Option, String> learned);
 
   /** If this try fails, the next waits at least so long. */
   void delayNextTry(Duration pause);

@@ -13,6 +13,7 @@ import dev.dunlin.plan.connect.ConnectorChange;
 import dev.dunlin.plan.connect.Destination;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.transaction.Commit;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,26 +34,40 @@ public final class SinkStatements {
   }
 
   /**
-   * Gives a new sink that skips its snapshot the version after which it starts. To have subscribed
-   * makes the shards keep the changes from there on, so none is missed while its writer starts.
+   * Gives a new webhook its layout, and a new sink that skips its snapshot the version after which
+   * it starts.
    */
   public static ConnectorChange withStart(
       ConnectorChange change, Database database, Catalog catalog, Commit.Waiting waiting) {
     if (!(change instanceof ConnectorChange.Create(Connector sink, boolean ifNotExists))
-        || !sink.option(Option.SNAPSHOT).equals(Optional.of("false"))) {
+        || sink.kind() != Connector.Kind.SINK) {
       return change;
     }
     Relation relation = catalog.find(sink.relation()).orElseThrow(Violations::dropped);
-    if (database.catalog().committed().find(relation.id()).isEmpty()) {
-      throw Option.SNAPSHOT.invalid("Commit the relation first.");
+    Map<Option, String> learned = new EnumMap<>(Option.class);
+    if (Destination.of(sink.options()) == Destination.WEBHOOK) {
+      learned.putAll(new WebhookLayout(SinkLayout.name(sink, relation), 0).asOptions());
     }
+    if (sink.option(Option.SNAPSHOT).equals(Optional.of("false"))) {
+      if (database.catalog().committed().find(relation.id()).isEmpty()) {
+        throw Option.SNAPSHOT.invalid("Commit the relation first.");
+      }
+      learned.put(Option.START_VERSION, Long.toString(newestVersion(relation, database, waiting)));
+    }
+    return new ConnectorChange.Create(sink.with(learned), ifNotExists);
+  }
+
+  /**
+   * To have subscribed makes the shards keep the changes from there on, so none is missed while a
+   * writer starts.
+   */
+  static long newestVersion(Relation relation, Database database, Commit.Waiting waiting) {
     try (Subscription probe = database.subscribe(relation, OptionalLong.empty(), false, 0)) {
       Changes first = waiting.outcome(probe.next());
       while (!first.complete()) {
         first = waiting.outcome(probe.next());
       }
-      return new ConnectorChange.Create(
-          sink.with(Map.of(Option.START_VERSION, Long.toString(first.version()))), ifNotExists);
+      return first.version();
     }
   }
 

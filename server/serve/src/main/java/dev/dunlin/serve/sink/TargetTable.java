@@ -19,12 +19,12 @@ import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.wire.PgType;
 import dev.dunlin.sql.syntax.Literals;
 import java.sql.BatchUpdateException;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.StringJoiner;
@@ -32,7 +32,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.postgresql.PGConnection;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a relation's changes into statements on a table in PostgreSQL. Values go as quoted text,
@@ -42,20 +42,10 @@ import org.postgresql.PGConnection;
 final class TargetTable {
   private static final int BATCH_CHARACTERS = 256 << 10;
 
-  /** The changes hold an error, the table refuses their values, or it lacks a row of theirs. */
-  static final class CannotApply extends SQLException {
-    private static final long serialVersionUID = 1;
-
-    CannotApply(String reason) {
-      super(reason);
-    }
-  }
-
   final String name;
   final String quotedName;
 
-  private final Connection connection;
-  private final PGConnection quoting;
+  private final TargetDatabase database;
   private final String schema;
   private final List<Field> fields;
   private final List<String> columns = new ArrayList<>();
@@ -63,10 +53,12 @@ final class TargetTable {
   private final Optional<List<Integer>> key;
   private final List<String> batch = new ArrayList<>();
   private long batchCharacters;
+  private TargetShape shape = new TargetShape("", Map.of());
+  private List<RoundingCheck> roundings = List.of();
+  private @Nullable Refill refill;
 
-  TargetTable(Connector sink, Relation relation, Connection connection) throws SQLException {
-    this.connection = connection;
-    quoting = connection.unwrap(PGConnection.class);
+  TargetTable(Connector sink, Relation relation, TargetDatabase database) throws SQLException {
+    this.database = database;
     String given = sink.option(Option.DATABASE_TABLE).orElseThrow();
     schema = given.contains(".") ? given.substring(0, given.indexOf('.')) : "public";
     name = given.substring(given.indexOf('.') + 1);
@@ -76,18 +68,53 @@ final class TargetTable {
     key = shown.key();
     indexed = SinkKeys.of(sink, relation);
     for (Field field : fields) {
-      columns.add(quoting.escapeIdentifier(field.name()));
+      columns.add(database.quoted(field.name()));
     }
   }
 
   /** The quoted name of a table in the same schema. */
   String beside(String table) throws SQLException {
-    return quoting.escapeIdentifier(schema) + "." + quoting.escapeIdentifier(table);
+    return database.quoted(schema) + "." + database.quoted(table);
   }
 
-  /** A name for the columns that are written. */
-  String layout() {
-    return Long.toHexString(Hashing.word(columns.toString()));
+  /**
+   * Call before each delivery. It gives the {@linkplain TableBookmark#stream stream} of a layout,
+   * which is another once the table was emptied or rewritten, or a column replaced.
+   */
+  String lock(String layout) throws SQLException {
+    shape = TargetShape.lock(quotedName, database);
+    roundings = fields.stream().map(field -> new RoundingCheck(field, shape.of(field))).toList();
+    return TableBookmark.stream(
+        layout + " " + Long.toHexString(Hashing.word(shape.storage())), numbers());
+  }
+
+  /** All the relation's rows follow, and replace those that the table has. */
+  void beginSnapshot() throws SQLException {
+    if (database.hasRows(quotedName)) {
+      refill = new Refill(database, quotedName, columns);
+    }
+  }
+
+  /** Ends a delivery. {@code written} has the {@link TableBookmark#columns} of the last one. */
+  void finish(List<Integer> written) throws SQLException {
+    flush();
+    if (refill == null) {
+      return;
+    }
+    List<Integer> numbers = numbers();
+    List<Integer> known =
+        all().stream().filter(c -> written.isEmpty() || written.contains(numbers.get(c))).toList();
+    List<Integer> identity = key.filter(known::containsAll).orElse(known);
+    refill.apply(identity.stream().map(columns::get).toList());
+    refill = null;
+    // A column that the relation has lost must not keep its old values.
+    for (Map.Entry<String, TargetShape.Column> column : shape.columns().entrySet()) {
+      int number = column.getValue().number();
+      if (written.contains(number) && !numbers.contains(number)) {
+        database.run(
+            "UPDATE %s SET %s = DEFAULT".formatted(quotedName, database.quoted(column.getKey())));
+      }
+    }
   }
 
   /**
@@ -97,7 +124,7 @@ final class TargetTable {
     String definitions =
         list(
             all(), c -> columns.get(c) + " " + PgType.of(fields.get(c).type()).catalogName(), ", ");
-    try (Statement statement = connection.createStatement()) {
+    try (Statement statement = database.connection().createStatement()) {
       statement.execute("CREATE TABLE %s (%s)".formatted(quotedName, definitions));
       for (List<Integer> places :
           Stream.concat(key.stream(), Stream.of(indexed)).distinct().toList()) {
@@ -128,13 +155,13 @@ final class TargetTable {
             add(
                 "UPDATE %s SET %s WHERE %s"
                     .formatted(
-                        quotedName,
+                        destination(),
                         list(all(), c -> columns.get(c) + " = " + literal(rows, at, c), ", "),
                         finding(rows, row)));
         case DELETE, EXPIRE ->
-            add("DELETE FROM %s WHERE %s".formatted(quotedName, finding(rows, row)));
+            add("DELETE FROM %s WHERE %s".formatted(destination(), finding(rows, row)));
         case ERROR, CLEAR ->
-            throw new CannotApply(
+            throw new SQLException(
                 "A row of the view is in error. A SELECT from the view gives the cause.");
       }
     }
@@ -151,29 +178,38 @@ final class TargetTable {
     insert(added);
   }
 
-  void flush() throws SQLException {
-    try (Statement statement = connection.createStatement()) {
+  private String destination() {
+    return refill == null ? quotedName : Refill.SNAPSHOT;
+  }
+
+  private List<Integer> numbers() {
+    return fields.stream().map(field -> shape.of(field).number()).toList();
+  }
+
+  private void flush() throws SQLException {
+    for (RoundingCheck rounding : roundings) {
+      rounding.run(database);
+    }
+    try (Statement statement = database.connection().createStatement()) {
       statement.setEscapeProcessing(false);
       for (String sql : batch) {
         statement.addBatch(sql);
       }
       if (Arrays.stream(statement.executeBatch()).anyMatch(count -> count == 0)) {
-        throw new CannotApply(
+        throw new SQLException(
             "The table lacks a row that the sink has written, and is filled again.");
       }
     } catch (BatchUpdateException failure) {
       // Its own message has the whole statement.
-      SQLException cause = Objects.requireNonNullElse(failure.getNextException(), failure);
-      throw String.valueOf(cause.getSQLState()).matches("(22|23|54)...")
-          ? new CannotApply(String.valueOf(cause.getMessage()))
-          : cause;
+      throw Objects.requireNonNullElse(failure.getNextException(), failure);
     }
     batch.clear();
     batchCharacters = 0;
   }
 
   private void insert(Batch rows) throws SQLException {
-    String start = "INSERT INTO %s (%s) VALUES ".formatted(quotedName, String.join(", ", columns));
+    String start =
+        "INSERT INTO %s (%s) VALUES ".formatted(destination(), String.join(", ", columns));
     StringJoiner values = new StringJoiner(", ");
     for (int row = 0; row < rows.size(); row++) {
       int at = row;
@@ -202,7 +238,7 @@ final class TargetTable {
     return key.isPresent()
         ? equal
         : "%s AND (tableoid, ctid) = (SELECT tableoid, ctid FROM %s WHERE %1$s LIMIT 1)"
-            .formatted(equal, quotedName);
+            .formatted(equal, destination());
   }
 
   private String equality(Batch rows, int row, int column) {
@@ -223,9 +259,12 @@ final class TargetTable {
 
   private String literal(Batch rows, int row, int column) {
     Object cell = rows.column(column).cell(row);
-    return cell == null
-        ? "NULL"
-        : Literals.quote(TextFormat.format(fields.get(column).type(), cell));
+    if (cell == null) {
+      return "NULL";
+    }
+    String text = TextFormat.format(fields.get(column).type(), cell);
+    roundings.get(column).add(text);
+    return Literals.quote(text);
   }
 
   private List<Integer> all() {

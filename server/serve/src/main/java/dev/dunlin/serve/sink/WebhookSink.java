@@ -6,6 +6,7 @@ import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Spool;
+import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorTables;
@@ -59,21 +60,60 @@ public final class WebhookSink {
     JsonCells.checkNoColumn("_cause", "the cause", relation.fields());
   }
 
-  /** Ends by throwing, or if the relation has other columns now. */
+  /** Ends by throwing, or if it is to be called again. */
   public static void run(SinkHost host) {
     Connector sink = host.connector();
-    Relation relation = ConnectorTables.relationOf(sink, host.database().catalog());
+    Catalog catalog = host.database().catalog();
+    Relation relation = ConnectorTables.relationOf(sink, catalog);
+    if (!catalog.connectors().all().contains(sink)) {
+      // This writer is about to be replaced, and may not know the saved layout.
+      return;
+    }
     check(sink, relation);
+    String layout = SinkLayout.name(sink, relation);
+    WebhookLayout saved = WebhookLayout.of(sink).orElse(null);
+    if (saved == null || !saved.name().equals(layout)) {
+      long since =
+          saved != null || WebhookLayout.mayHaveChanged(relation, catalog)
+              ? SinkStatements.newestVersion(relation, host.database(), host::await) + 1
+              : 0;
+      host.alter(new WebhookLayout(layout, since).asOptions());
+      return;
+    }
     long after = Math.max(host.reportedVersion(), SinkStatements.startVersion(sink));
+    boolean owesSnapshot = after < saved.since();
     HttpClient client = clientOf(sink);
-    try (SinkFeed feed = SinkFeed.after(after, relation, host)) {
+    try (SinkFeed feed =
+        owesSnapshot
+            ? SinkFeed.snapshot(saved.since(), relation, host)
+            : SinkFeed.after(after, relation, host)) {
+      if (owesSnapshot && SinkStatements.startVersion(sink) > 0) {
+        long end = feed.nextVersion();
+        try (SinkFeed missed = SinkFeed.resumed(after, relation, host).orElse(null)) {
+          if (missed != null && !new WebhookSink(host, missed, client).deliverBefore(end)) {
+            return;
+          }
+        }
+      }
       WebhookSink writer = new WebhookSink(host, feed, client);
-      do {
+      while (true) {
         writer.deliver(feed.begin());
-      } while (feed.noteDelivered());
+        feed.noteDelivered();
+      }
     } finally {
       client.shutdownNow();
     }
+  }
+
+  /**
+   * A receiver that asked for no snapshot wants each change, also of rows that are gone by the
+   * snapshot's version. Says false if it had to go further, so that the snapshot would be old.
+   */
+  private boolean deliverBefore(long snapshotVersion) {
+    while (feed.nextVersion() < snapshotVersion) {
+      deliver(feed.take());
+    }
+    return feed.version() < snapshotVersion;
   }
 
   /** All but the end of a large body waits on the disk. */

@@ -71,6 +71,7 @@ public enum Option {
   URL(Use.STATEMENT),
   AUTHORIZATION(Use.STATEMENT),
   START_VERSION(Use.LEARNED),
+  LAYOUT(Use.LEARNED),
   /**
    * Lets a drop or refresh succeed without dropping the old slot. It is off because a slot that is
    * left behind makes PostgreSQL keep its log. Turn it on if the database is gone. See

@@ -1,0 +1,93 @@
+package dev.dunlin.serve.sink;
+
+import java.sql.SQLException;
+import java.util.List;
+
+/**
+ * Brings a table that has rows to a snapshot, by way of a temporary table. Only the difference is
+ * written, since other tables may refer to the rows that stay. All names here are quoted.
+ */
+final class Refill {
+  static final String SNAPSHOT = "pg_temp.dunlin_snapshot";
+  private static final List<String> CONFLICTS = List.of("23505", "23P01");
+
+  private final TargetDatabase database;
+  private final String table;
+  private final String columns;
+
+  /** Makes the table {@link #SNAPSHOT}, for the caller to fill. */
+  Refill(TargetDatabase database, String table, List<String> columns) throws SQLException {
+    this.database = database;
+    this.table = table;
+    this.columns = String.join(", ", columns);
+    database.run(
+        "CREATE TEMPORARY TABLE %s ON COMMIT DROP AS SELECT %s FROM %s WITH NO DATA"
+            .formatted(SNAPSHOT, this.columns, table));
+  }
+
+  /**
+   * An old and a new row are the same if they agree in the columns of {@code identity}. Texts are
+   * compared, since 1.0 equals 1.00, NULL equals nothing, and JSON has no equality.
+   */
+  void apply(List<String> identity) throws SQLException {
+    String rows =
+        """
+        SELECT tableoid, ctid, ROW(%s)::text COLLATE "C" AS cells, ROW(%s)::text COLLATE "C" AS id,
+          row_number() OVER (PARTITION BY ROW(%2$s)::text COLLATE "C") AS nth FROM\
+        """
+            .formatted(columns, String.join(", ", identity));
+    database.run(
+        """
+        CREATE TEMPORARY TABLE dunlin_difference ON COMMIT DROP AS
+        SELECT o.tableoid AS old_table, o.ctid AS old_row, n.ctid AS new_row
+        FROM (%s %s) o FULL JOIN (%1$s %3$s) n USING (id, nth) WHERE o.cells IS DISTINCT FROM n.cells\
+        """
+            .formatted(rows, table, SNAPSHOT));
+    database.run("ANALYZE pg_temp.dunlin_difference");
+    delete("new_row IS NULL");
+    boolean isUpdated = update();
+    if (!isUpdated) {
+      delete("new_row IS NOT NULL");
+    }
+    database.run(
+        "INSERT INTO %s (%s) SELECT %2$s FROM %3$s WHERE ctid IN (SELECT new_row FROM pg_temp.dunlin_difference WHERE %4$s)"
+            .formatted(table, columns, SNAPSHOT, isUpdated ? "old_row IS NULL" : "true"));
+  }
+
+  private void delete(String condition) throws SQLException {
+    database.run(
+        "DELETE FROM %s WHERE (tableoid, ctid) IN (SELECT old_table, old_row FROM pg_temp.dunlin_difference WHERE %s)"
+            .formatted(table, condition));
+  }
+
+  /**
+   * Rows that swap their values of a unique column cannot be updated. It then says false, if they
+   * can be deleted and inserted with no harm to another table.
+   */
+  private boolean update() throws SQLException {
+    database.run("SAVEPOINT refill");
+    try {
+      database.run(
+          """
+          UPDATE %s t SET (%s) = (SELECT %2$s FROM %3$s n WHERE n.ctid = d.new_row)
+          FROM pg_temp.dunlin_difference d WHERE t.tableoid = d.old_table AND t.ctid = d.old_row AND d.new_row IS NOT NULL\
+          """
+              .formatted(table, columns, SNAPSHOT));
+      return true;
+    } catch (SQLException failure) {
+      if (!CONFLICTS.contains(String.valueOf(failure.getSQLState()))) {
+        throw failure;
+      }
+      database.run("ROLLBACK TO refill");
+      if (database
+          .run(
+              "SELECT 1 FROM pg_constraint WHERE confrelid IN (SELECT ?::regclass UNION SELECT relid FROM pg_partition_tree(?::regclass))",
+              table,
+              table)
+          .isPresent()) {
+        throw failure;
+      }
+      return false;
+    }
+  }
+}

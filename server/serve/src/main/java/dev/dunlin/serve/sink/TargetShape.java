@@ -1,0 +1,52 @@
+package dev.dunlin.serve.sink;
+
+import dev.dunlin.core.Field;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import java.sql.SQLException;
+import java.util.Map;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * What PostgreSQL's catalog says of a sink's table.
+ *
+ * @param storage changes whenever the table may have lost its rows with no DELETE
+ */
+record TargetShape(String storage, Map<String, Column> columns) {
+  /** A crash empties an unlogged table in place. It also resets the server's statistics. */
+  private static final String QUERY =
+      """
+      SELECT json_build_object(
+        'storage', (
+          SELECT concat(array_agg(relfilenode ORDER BY oid), CASE WHEN bool_or(relpersistence = 'u') THEN (
+            SELECT concat(extract(epoch FROM pg_postmaster_start_time()), extract(epoch FROM stats_reset)) FROM pg_stat_bgwriter) END)
+          FROM pg_class WHERE oid = ANY (ARRAY(SELECT target UNION SELECT relid FROM pg_partition_tree(target)))),
+        'columns', (
+          SELECT coalesce(json_object_agg(attname, json_build_object(
+            'number', attnum, 'typeOid', atttypid::bigint, 'typeModifier', atttypmod,
+            'type', format_type(atttypid, atttypmod), 'isDomain', typtype = 'd')), '{}')
+          FROM pg_attribute JOIN pg_type ON oid = atttypid WHERE attrelid = target AND attnum > 0 AND NOT attisdropped))
+      FROM (SELECT ?::regclass) given (target)\
+      """;
+
+  /** {@code type} is as SQL has it, with its modifier. */
+  record Column(int number, long typeOid, int typeModifier, String type, boolean isDomain) {}
+
+  /** It holds until the transaction ends. The lock is that of any write. */
+  static TargetShape lock(String quotedName, TargetDatabase database) throws SQLException {
+    database.run("LOCK TABLE %s IN ROW EXCLUSIVE MODE".formatted(quotedName));
+    return JsonMapper.shared()
+        .readValue(database.run(QUERY, quotedName).orElseThrow(), TargetShape.class);
+  }
+
+  Column of(Field field) {
+    Column column = columns.get(field.name());
+    if (column == null) {
+      throw new SqlException(
+              SqlState.UNDEFINED_COLUMN,
+              "the table in PostgreSQL lacks the column \"%s\"".formatted(field.name()))
+          .withDetail("Add it there, or rename the old one.");
+    }
+    return column;
+  }
+}

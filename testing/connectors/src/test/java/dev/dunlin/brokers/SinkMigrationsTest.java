@@ -1,0 +1,249 @@
+package dev.dunlin.brokers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.dunlin.testkit.PostgresServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.cfg.JsonNodeFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Every kind of sink against every kind of migration and replace. Each ends with its target equal
+ * to the relation, or with a stall that names the cause.
+ */
+@ExtendWith(SharedRig.class)
+class SinkMigrationsTest {
+  private static final JsonMapper JSON =
+      JsonMapper.builder().enable(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS).build();
+  private static final String VIEW = "CREATE OR REPLACE MATERIALIZED VIEW @_v AS ";
+
+  /**
+   * A SELECT replaces the view, and any other change is of the table. If {@code mend} is given, the
+   * sink to PostgreSQL must stall and name {@code column}, until its table is altered so.
+   */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          added         | ALTER TABLE @ ADD tier INT DEFAULT 3                                        | id        | tier   | ADD tier INT            | false
+          dropped       | ALTER TABLE @ DROP card                                                     | id        |        |                         | false
+          added_again   | ALTER TABLE @ DROP state; ALTER TABLE @ ADD state VARCHAR(9) DEFAULT 'open' | id        |        |                         | false
+          renamed       | ALTER TABLE @ RENAME state TO phase                                         | id        | phase  | RENAME state TO phase   | false
+          swapped       | ALTER TABLE @ RENAME shop TO x; ALTER TABLE @ RENAME card TO shop; ALTER TABLE @ RENAME x TO card | id | |           | false
+          widened       | ALTER TABLE @ ALTER id TYPE BIGINT, ALTER state TYPE TEXT                   | id        |        |                         | false
+          finer         | ALTER TABLE @ ALTER at TYPE TIMESTAMP(3); UPDATE @ SET at = '2027-01-05 10:30:00.125' | id | at | ALTER at TYPE TIMESTAMP | false
+          key_renamed   | ALTER TABLE @ RENAME id TO number                                           | number    | number | RENAME id TO number     | false
+          key_respelled | ALTER TABLE @ RENAME id TO i_d                                              | i_d       | i_d    | RENAME id TO i_d        | true
+          other_rows    | SELECT shop, card, min(at)::date + 1 AS x FROM @ GROUP BY 1, 2              | shop card |        |                         | false
+          other_type    | SELECT shop, card, max(at) AS x FROM @ GROUP BY 1, 2                        | shop card | x      | ALTER x TYPE TIMESTAMP  | false
+          fewer_columns | SELECT shop, card FROM @ GROUP BY 1, 2                                      | shop card |        |                         | false
+          key_reordered | SELECT card, shop, max(at)::date AS x FROM @ GROUP BY 1, 2                  | shop card |        |                         | true
+          key_shortened | SELECT card, max(at)::date AS x FROM @ GROUP BY 1                           | card      |        |                         | true
+          key_retyped   | SELECT shop, card::text, max(at)::date AS x FROM @ GROUP BY 1, 2            | shop card |        |                         | true
+          """)
+  void eachSinkEndsEqualOrSaysWhyNot(
+      String name,
+      String change,
+      String key,
+      String column,
+      String mend,
+      boolean keysClash,
+      Rig rig)
+      throws Exception {
+    Subscribed pair = new Subscribed(PostgresServer.shared(), rig.cluster, "m_" + name);
+    boolean isReplace = change.startsWith("SELECT");
+    String relation = isReplace ? "@_v" : "@";
+    String table =
+        "CREATE TABLE @ (id INT PRIMARY KEY, shop INT, card INT, at TIMESTAMP(0), state VARCHAR(9))";
+    pair.there(table);
+    pair.here(table);
+    pair.here(
+        "INSERT INTO @ SELECT i, i % 3, 10 + i, '2027-01-05 10:30', 'blocked' FROM generate_series(1, 12) i");
+    if (isReplace) {
+      pair.here(VIEW + "SELECT shop, card, max(at)::date AS x FROM @ GROUP BY 1, 2");
+    }
+    rig.createTopic(pair.named("@_one"), 1);
+    rig.createTopic(pair.named("@_many"), 3);
+    try (Hook hook = new Hook();
+        SinkReader one = new SinkReader(rig, pair.named("@_one"), "read_committed");
+        SinkReader many = new SinkReader(rig, pair.named("@_many"), "read_committed")) {
+      pair.sinkToTable(relation, "");
+      pair.here("CREATE SINK @_w FROM %s WITH (url = '%s')".formatted(relation, hook.url()));
+      for (String topic : List.of("@_one", "@_many")) {
+        pair.here(
+            "CREATE SINK %s FROM %s WITH (%s)".formatted(topic, relation, rig.options(topic)));
+      }
+      for (String sink : List.of("@_s", "@_w", "@_one", "@_many")) {
+        pair.awaitSink(sink, "running", "");
+      }
+      List<String> before = columnsOf(relation, pair);
+
+      for (String statement : change.split(";", -1)) {
+        pair.here((isReplace ? VIEW : "") + statement);
+      }
+      pair.here("INSERT INTO @ VALUES (13, 1)");
+
+      List<String> names = columnsOf(relation, pair);
+      String query =
+          names.stream()
+              .map(each -> "'%s=' || coalesce(%1$s::text, 'null')".formatted(each))
+              .collect(Collectors.joining(", ", "SELECT ", " FROM " + relation));
+      List<String> expected = pair.here(query).stream().sorted().toList();
+      if (mend != null) {
+        pair.awaitSink("@_s", "stalled", "column \"%s\"".formatted(column));
+        pair.there("ALTER TABLE %s %s".formatted(relation, mend));
+      }
+      awaitEqual("PostgreSQL", () -> pair.there(query), expected);
+      for (String gone : before) {
+        if (mend == null && !names.contains(gone)) {
+          assertThat(pair.there("SELECT count(%s) FROM %s".formatted(gone, relation)))
+              .containsExactly("0");
+        }
+      }
+      awaitEqual("webhook", () -> hook.rows(List.of(key.split(" ", -1))), expected);
+      awaitEqual("one partition", () -> byParsedKeys(one), expected);
+      assertThat(one.rows()).hasSameSizeAs(expected);
+      assertThat(one.repeats).isZero();
+      if (keysClash) {
+        pair.awaitSink("@_many", "stalled", "keys in another form");
+        assertThat(byParsedKeys(many)).hasSize(12);
+      } else {
+        awaitEqual("three partitions", () -> byParsedKeys(many), expected);
+      }
+    } finally {
+      pair.here("DROP TABLE @ CASCADE");
+    }
+  }
+
+  @Test
+  void aWebhookOfEventsGetsThemAllBeforeTheSnapshotOfNewColumns(Rig rig) throws Exception {
+    Subscribed pair = new Subscribed(PostgresServer.shared(), rig.cluster, "m_events");
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY)");
+    try (Hook hook = new Hook()) {
+      pair.here(
+          "CREATE SINK @_w FROM @ WITH (url = '%s', snapshot = 'false')".formatted(hook.url()));
+      hook.isDown = true;
+      pair.here("INSERT INTO @ VALUES (1), (2)");
+      pair.here("DELETE FROM @ WHERE id = 1");
+      pair.here("ALTER TABLE @ ADD n INT DEFAULT 5");
+      pair.awaitSink("@_w", "stalled", "503");
+      hook.isDown = false;
+      Rig.await(
+          () -> hook.bodies.stream().anyMatch(body -> body.get("snapshot").asBoolean()), true);
+      assertThat(hook.rows(List.of("id"))).containsExactly("id=2|n=5");
+      assertThat(hook.bodies.stream().flatMap(body -> body.get("changes").valueStream()))
+          .filteredOn(each -> each.get("id").asInt() == 1)
+          .extracting(each -> each.get("_op").asString())
+          .containsSubsequence("insert", "delete");
+    } finally {
+      pair.here("DROP TABLE @ CASCADE");
+    }
+  }
+
+  private static List<String> columnsOf(String relation, Subscribed pair) throws Exception {
+    return pair.here(
+        "SELECT attname FROM pg_attribute a JOIN pg_class c ON c.oid = attrelid WHERE relname = '%s' AND attnum > 0 AND NOT attisdropped ORDER BY attnum"
+            .formatted(relation));
+  }
+
+  private static void awaitEqual(
+      String target, Callable<Collection<String>> rows, List<String> expected) throws Exception {
+    Rig.await(
+        () -> Map.of(target, rows.call().stream().sorted().toList()), Map.of(target, expected));
+  }
+
+  /** The copy of a consumer that goes by what keys mean, and reads one partition after another. */
+  private static Collection<String> byParsedKeys(SinkReader reader) {
+    while (reader.poll() > 0 || reader.changes.isEmpty()) {}
+    Map<Map<String, String>, String> rows = new HashMap<>();
+    reader.changes.stream()
+        .sorted(Comparator.comparing(SinkReader.Change::partition))
+        .forEach(change -> {
+          Map<String, String> key = new HashMap<>();
+          JSON.readTree(change.key())
+              .forEachEntry((name, cell) -> key.put(name.replace("_", ""), text(cell)));
+          rows.compute(
+              key, (_, _) -> change.value() == null ? null : row(JSON.readTree(change.value())));
+        });
+    return rows.values();
+  }
+
+  private static String row(JsonNode change) {
+    return change
+        .propertyStream()
+        .filter(field -> !field.getKey().startsWith("_"))
+        .map(field -> field.getKey() + "=" + text(field.getValue()))
+        .collect(Collectors.joining("|"));
+  }
+
+  private static String text(JsonNode cell) {
+    return cell.isNull() ? "null" : cell.asString().replace('T', ' ');
+  }
+
+  /** A webhook that keeps the requests which it has accepted. */
+  private static final class Hook implements AutoCloseable {
+    final List<JsonNode> bodies = new CopyOnWriteArrayList<>();
+    volatile boolean isDown;
+    private final HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+
+    Hook() throws IOException {
+      server.createContext(
+          "/",
+          exchange -> {
+            try (exchange) {
+              JsonNode body = JSON.readTree(exchange.getRequestBody().readAllBytes());
+              exchange.sendResponseHeaders(!isDown && bodies.add(body) ? 204 : 503, -1);
+            }
+          });
+      server.start();
+    }
+
+    String url() {
+      return "http://127.0.0.1:%d/".formatted(server.getAddress().getPort());
+    }
+
+    /** The copy that the manual's rules give. */
+    Collection<String> rows(List<String> key) {
+      Map<List<JsonNode>, String> rows = new HashMap<>();
+      long version = 0;
+      for (JsonNode body : bodies) {
+        if (body.get("snapshot").asBoolean() && body.get("version").asLong() > version) {
+          rows.clear();
+        }
+        for (JsonNode change : body.get("changes")) {
+          if (change.get("_version").asLong() > version) {
+            rows.compute(
+                key.stream().map(change::path).toList(),
+                (_, _) -> change.get("_op").asString().equals("delete") ? null : row(change));
+          }
+        }
+        version = Math.max(version, body.get("version").asLong());
+      }
+      return rows.values();
+    }
+
+    @Override
+    public void close() {
+      server.stop(0);
+    }
+  }
+}
