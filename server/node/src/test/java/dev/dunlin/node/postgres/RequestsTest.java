@@ -98,7 +98,7 @@ class RequestsTest {
       String request =
           "SET write_id = 'text:%d'; %s; %s".formatted(before.length(), before, CREDIT);
       var error = SqlCluster.error(() -> run(client, request));
-      assertThat(error.getSQLState()).isEqualTo(before.contains("SELECT 1") ? "0A000" : "40003");
+      assertThat(error.getSQLState()).isEqualTo(before.startsWith(DEBIT) ? "40003" : "0A000");
       assertThat(error.getMessage()).contains("has used up the write_id");
       run(client, "ROLLBACK");
     }
