@@ -1,6 +1,7 @@
 package dev.dunlin.node;
 
 import static dev.dunlin.node.ReleasedFolders.assertFails;
+import static dev.dunlin.node.ReleasedFolders.checkAnswers;
 import static dev.dunlin.node.ReleasedFolders.post;
 import static dev.dunlin.node.ReleasedFolders.rows;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,16 +13,15 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Opens the folders that {@code format-6/make.py} had the release of format 6 write, and compares
- * them with that release's answers. An interrupted upgrade has logged its level, and has the old
- * tail in no checkpoint yet.
+ * them with that release's answers.
  */
 @Timeout(240)
 final class Format6Test {
@@ -29,18 +29,23 @@ final class Format6Test {
 
   @TempDir Path directory;
 
+  /** The last folders have been upgraded once already, by the release of format 7. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void everyKindOfThingOpensWhole(boolean isInterrupted) throws Exception {
-    ReleasedFolders.unzip("format-6/every-kind.zip", directory);
+  @CsvSource({
+    "format-6/every-kind.zip, false",
+    "format-6/every-kind.zip, true",
+    "format-7/from-format-6.zip, false"
+  })
+  void everyKindOfThingOpensWhole(String folders, boolean isInterrupted) throws Exception {
+    ReleasedFolders.unzip(folders, directory);
     try (FileChannel _ = ReleasedFolders.lockPorts("format-6");
         TestCluster cluster = open(4, isInterrupted)) {
       try (Connection connection = cluster.connect(0);
           Statement sql = connection.createStatement()) {
-        checkAnswers(sql, "every-kind");
+        checkAnswers(sql, "format-6/every-kind.txt");
         repeatNamedWrites(cluster, sql, 1);
         repeatNamedWrites(cluster, sql, 2);
-        checkAnswers(sql, "every-kind");
+        checkAnswers(sql, "format-6/every-kind.txt");
         checkRulesStillHold(cluster, sql);
         awaitBuilds(sql);
         assertThat(rows(sql, "TABLE building")).containsExactlyInAnyOrder("1|18003000", "7|-3");
@@ -73,27 +78,13 @@ final class Format6Test {
       // A write waits for the rows that a large write holds.
       assertThat(sql.executeUpdate("UPDATE moving SET id = id WHERE id % 1000 = 0")).isEqualTo(60);
       assertThat(sql.executeUpdate("UPDATE staged SET n = n WHERE id % 1000 = 0")).isEqualTo(12);
-      checkAnswers(sql, "under-load");
+      checkAnswers(sql, "format-6/under-load.txt");
     }
   }
 
-  private TestCluster open(int nodes, boolean isInterrupted) {
-    TestCluster cluster = TestCluster.open(directory, Address.loopbackRange(FIRST_PORT, nodes));
-    if (isInterrupted) {
-      cluster.stopAll();
-      cluster.startStopped();
-    }
-    return cluster;
-  }
-
-  private static void checkAnswers(Statement sql, String name) throws Exception {
-    sql.execute("SET TIME ZONE 'UTC'");
-    Map<String, List<String>> answers = ReleasedFolders.answers("format-6/" + name + ".txt");
-    for (String query : answers.keySet()) {
-      assertThat(rows(sql, query))
-          .as(query)
-          .containsExactlyInAnyOrderElementsOf(answers.get(query));
-    }
+  private TestCluster open(int nodes, boolean isInterrupted) throws Exception {
+    return ReleasedFolders.upgrade(
+        directory, Address.loopbackRange(FIRST_PORT, nodes), isInterrupted);
   }
 
   /** The first are in the checkpoints, and the second only in the logs. */

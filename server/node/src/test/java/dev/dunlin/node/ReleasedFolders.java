@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 
@@ -54,6 +55,34 @@ final class ReleasedFolders {
           Files.copy(zip, path);
         }
       }
+    }
+  }
+
+  /** An interrupted upgrade has logged its level, and has the old tail in no checkpoint yet. */
+  static TestCluster upgrade(Path directory, List<Address> nodes, boolean isInterrupted)
+      throws IOException, InterruptedException {
+    try (Stream<Path> folders = Files.list(directory)) {
+      for (Path folder : folders.toList()) {
+        if (FolderCopies.isCopy(folder)) {
+          FolderCopies.accept(folder, true);
+        }
+      }
+    }
+    TestCluster cluster = TestCluster.open(directory, nodes);
+    if (isInterrupted) {
+      cluster.stopAll();
+      cluster.startStopped();
+    }
+    return cluster;
+  }
+
+  static void checkAnswers(Statement sql, String resource) throws IOException, SQLException {
+    sql.execute("SET TIME ZONE 'UTC'");
+    Map<String, List<String>> answers = answers(resource);
+    for (String query : answers.keySet()) {
+      assertThat(rows(sql, query))
+          .as(query)
+          .containsExactlyInAnyOrderElementsOf(answers.get(query));
     }
   }
 

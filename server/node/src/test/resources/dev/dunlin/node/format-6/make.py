@@ -8,84 +8,40 @@ It needs psql, and what `./dunlin known-issues` prepares.
 
 import itertools
 import shutil
-import signal
-import subprocess
 import sys
-import tempfile
 import time
-from contextlib import closing, contextmanager
+from contextlib import closing
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
-sys.path.insert(0, str(HERE.parents[8] / "testing/known-issues"))
+sys.path.insert(0, str(HERE.parent))
 
+from fixtures import (  # noqa: E402
+    NO_CHECKPOINTS,
+    TWO_CHECKPOINTS_SECONDS,
+    answers_to,
+    await_true,
+    cluster_of,
+    kill_all,
+    restart,
+    run_script,
+    save,
+)
 from rig import spawn, until  # noqa: E402
-from rig.cluster import Cluster  # noqa: E402
 from rig.kafka import Kafka  # noqa: E402
 
 PORT = 24461
 UPGRADES_PORT = 24441
-NO_CHECKPOINTS = ("--checkpoint-millis", "3600000")
-TWO_CHECKPOINTS_SECONDS = 10
 SOURCES = {"plain": "json", "upserted": "upsert", "captured": "debezium"}
 SUMMED = {"crowd": "id", "moving": "id", "staged": "n"}
 CATALOG = ["TABLE dunlin.grants", "TABLE dunlin.users"]
 
 
-@contextmanager
-def cluster_of(launcher, port=PORT):
-    with tempfile.TemporaryDirectory() as scratch, Cluster(launcher, Path(scratch), port) as cluster:
-        yield cluster
-
-
-def psql(cluster, *statements):
-    command = ["psql", "-XqAt", "-v", "ON_ERROR_STOP=1", "-h", "127.0.0.1", "-p", str(cluster.port), "-U", "admin"]
-    command += [part for statement in statements for part in ("-c", statement)]
-    return subprocess.run(command, capture_output=True, text=True)
-
-
-def run_script(cluster, name):
-    for line in (HERE / name).read_text().splitlines():
-        if line and not line.startswith("--"):
-            result = psql(cluster, line.removeprefix("!"))
-            assert bool(result.returncode) == line.startswith("!"), f"{line}: {result.stderr}"
-
-
-def await_true(cluster, query):
-    assert until(lambda: cluster.ask(query).rows == [(True,)], 120), query
-
-
-def kill_all(cluster):
-    nodes = list(cluster.processes)
-    cluster.pause(*nodes)
-    cluster.kill(*nodes, how=signal.SIGKILL)
-
-
-def restart(cluster, *options):
-    nodes = list(cluster.processes)
-    kill_all(cluster)
-    cluster.options = options
-    cluster.start(*nodes)
-    cluster.await_whole()
-
-
 def answers(cluster, more=()):
-    """What the release says of every table and of some other relations, as `psql -At` prints it."""
+    """What the release says of every table and of some other relations."""
     tables = sorted(name for (name,) in cluster.must("SELECT tablename FROM pg_tables WHERE schemaname = 'public'"))
     queries = [f"SELECT count(*), sum({SUMMED[t]}) FROM {t}" if t in SUMMED else f"TABLE {t}" for t in tables]
-    text = ""
-    for query in [*queries, *more]:
-        result = psql(cluster, "SET TIME ZONE 'UTC'", query)
-        assert not result.returncode, f"{query}: {result.stderr}"
-        text += f"# {query}\n{result.stdout}"
-    return text
-
-
-def save(name, cluster):
-    with tempfile.TemporaryDirectory() as scratch:
-        for folder in cluster.folder.glob("node-?"):
-            shutil.copytree(folder, Path(scratch, folder.name), ignore=shutil.ignore_patterns("ballast", "cold"))
-        shutil.make_archive(HERE / name, "zip", scratch)
+    return answers_to(cluster, [*queries, *more])
 
 
 def send_named_writes(cluster, sequence):
@@ -129,10 +85,10 @@ def send_records(kafka, first):
 
 def make_every_kind(launcher):
     """It has split its shards, and has a log tail, a build and a replace under way, and a suspended view."""
-    with cluster_of(launcher) as cluster:
+    with cluster_of(launcher, PORT) as cluster:
         kafka = Kafka(cluster)
         cluster.found(3, "--shards-per-node", "3", heap="600m")
-        run_script(cluster, "checkpointed.sql")
+        run_script(cluster, HERE / "checkpointed.sql")
         cluster.must(
             "CREATE MATERIALIZED VIEW anns AS SELECT merchant, count(*) AS n FROM large GROUP BY 1", user="ann"
         )
@@ -148,7 +104,7 @@ def make_every_kind(launcher):
         await_true(cluster, "SELECT count(*) = 7 FROM orders")
         time.sleep(TWO_CHECKPOINTS_SECONDS)
         restart(cluster, "--shards-per-node", "3", "--build-slices", "100000", *NO_CHECKPOINTS)
-        run_script(cluster, "tail.sql")
+        run_script(cluster, HERE / "tail.sql")
         send_records(kafka, 20)
         send_named_writes(cluster, 2)
         live = cluster.must("SELECT name FROM dunlin.queries WHERE state = 'live' AND name <> 'replaced' ORDER BY 1")
@@ -159,7 +115,7 @@ def make_every_kind(launcher):
         spawn(cluster.ask, "CREATE OR REPLACE MATERIALIZED VIEW replaced AS SELECT count(DISTINCT k) AS n FROM crowd")
         await_true(cluster, "SELECT count(*) = 2 FROM dunlin.queries WHERE state = 'building'")
         kill_all(cluster)
-        save("every-kind", cluster)
+        save(HERE / "every-kind", cluster)
 
 
 def transfer_until_killed(cluster, writer, saved):
@@ -181,7 +137,7 @@ def update_until_killed(cluster):
 def make_under_load(launcher):
     """All nodes are killed among commits and large updates, while a large insert shows in part."""
     rows = 60_000
-    with cluster_of(launcher) as cluster:
+    with cluster_of(launcher, PORT) as cluster:
         cluster.found(3, heap="160m")
         cluster.must(
             "CREATE TABLE accounts (id INT PRIMARY KEY, balance INT)",
@@ -204,7 +160,7 @@ def make_under_load(launcher):
             shown = until(lambda: session.must("SELECT count(*) FROM moving")[0][0], 60, pause=0)
         kill_all(cluster)
         assert 0 < shown < rows / 2, f"the kill came too late, at {shown} rows"
-        save("under-load", cluster)
+        save(HERE / "under-load", cluster)
         cluster.start(0, 1, 2)
         cluster.await_whole()
         await_true(cluster, f"SELECT count(*) = {rows} FROM moving")
@@ -228,7 +184,7 @@ def make_upgraded(launcher, older, options):
             cluster.must("TABLE building")
             time.sleep(TWO_CHECKPOINTS_SECONDS)
         kill_all(cluster)
-        save(f"from-{older}", cluster)
+        save(HERE / f"from-{older}", cluster)
 
 
 def main(launcher):

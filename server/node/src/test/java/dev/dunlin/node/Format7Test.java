@@ -1,0 +1,135 @@
+package dev.dunlin.node;
+
+import static dev.dunlin.node.ReleasedFolders.assertFails;
+import static dev.dunlin.node.ReleasedFolders.checkAnswers;
+import static dev.dunlin.node.ReleasedFolders.rows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Opens the folders that {@code format-7/make.py} had the release of format 7 write, and compares
+ * them with that release's answers.
+ */
+@Timeout(240)
+final class Format7Test {
+  private static final List<Address> NODES = Address.loopbackRange(24_481, 3);
+  private static final String ANSWERS = "format-7/every-kind.txt";
+
+  /** The first is in the checkpoints, and the second only in the logs. */
+  private static final List<String> SCHEMAS = List.of("saved", "logged");
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyKindOfThingOpensWhole(boolean isInterrupted) throws Exception {
+    ReleasedFolders.unzip("format-7/every-kind.zip", directory);
+    try (FileChannel _ = ReleasedFolders.lockPorts("format-7");
+        TestCluster cluster = ReleasedFolders.upgrade(directory, NODES, isInterrupted)) {
+      try (Connection connection = cluster.connect(0);
+          Statement sql = connection.createStatement()) {
+        checkAnswers(sql, ANSWERS);
+        for (String schema : SCHEMAS) {
+          repeatNamedWrites(sql, schema);
+        }
+        checkAnswers(sql, ANSWERS);
+      }
+      cluster.restart(0);
+      try (Connection connection = cluster.connect(1);
+          Statement sql = connection.createStatement()) {
+        checkAnswers(sql, ANSWERS);
+        for (String schema : SCHEMAS) {
+          sql.execute("SET search_path = " + schema);
+          checkRulesStillHold(sql);
+          checkViewsAndIndexesFollow(sql);
+          checkRights(cluster, schema);
+        }
+      }
+    }
+  }
+
+  /** The kill came while a transaction was open, and four statements waited for backfills. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatWasNotCommittedLeavesNothing(boolean isInterrupted) throws Exception {
+    ReleasedFolders.unzip("format-7/unfinished.zip", directory);
+    try (FileChannel _ = ReleasedFolders.lockPorts("format-7");
+        TestCluster cluster = ReleasedFolders.upgrade(directory, NODES, isInterrupted);
+        Connection connection = cluster.connect(0);
+        Statement sql = connection.createStatement()) {
+      for (String table : List.of("viewed", "replaced", "widened", "indexed")) {
+        assertThat(rows(sql, "SELECT count(*), sum(k) FROM " + table))
+            .containsExactly("6000|2997000");
+      }
+      assertFails(sql, "TABLE unseen", "42P01");
+      assertFails(sql, "TABLE uncommitted", "42P01");
+      assertFails(sql, "INSERT INTO widened VALUES (0, 5000000000)", "22003");
+      assertThat(rows(sql, "TABLE highest")).containsExactly("999");
+      assertThat(rows(sql, "SELECT id FROM indexed WHERE k = 7")).hasSize(6);
+
+      sql.execute("CREATE TABLE unseen (note TEXT)");
+      sql.execute("CREATE MATERIALIZED VIEW uncommitted AS SELECT count(*) FROM viewed");
+      sql.execute("ALTER TABLE widened ALTER k TYPE BIGINT");
+      sql.execute("INSERT INTO widened VALUES (0, 5000000000)");
+      assertThat(rows(sql, "TABLE highest")).containsExactly("5000000000");
+      assertThat(rows(sql, "TABLE total")).containsExactly("2997000");
+    }
+  }
+
+  private static void repeatNamedWrites(Statement sql, String schema) throws SQLException {
+    sql.execute("SET write_id = '%s:1'".formatted(schema));
+    assertThat(
+            rows(
+                sql, "INSERT INTO %s.cases (note) VALUES ('named') RETURNING id".formatted(schema)))
+        .containsExactly("103");
+    sql.execute("BEGIN");
+    sql.execute("SET write_id = '%s:2'".formatted(schema));
+    assertThat(sql.executeUpdate("UPDATE %s.wide SET n = n + 1".formatted(schema))).isEqualTo(2);
+    sql.execute("INSERT INTO %s.archive VALUES (9, 9)".formatted(schema));
+    sql.execute("COMMIT");
+  }
+
+  private static void checkRulesStillHold(Statement sql) throws SQLException {
+    assertThat(rows(sql, "INSERT INTO cases (note) VALUES ('new') RETURNING id > 103, step > 51"))
+        .containsExactly("t|t");
+    assertThat(sql.executeUpdate("INSERT INTO orders VALUES (3, 7, '2027-01-04')")).isZero();
+    assertFails(sql, "INSERT INTO orders VALUES (11, 1, '1950-01-01')", "23514");
+    // Only the checks of formats before 7 know no other letters than ASCII's.
+    assertFails(sql, "INSERT INTO people VALUES (2, 'mÜller', 0.5, '{0.5}')", "23514");
+    // This row passed its checks when it was saved, so it must stay open to corrections.
+    assertThat(sql.executeUpdate("UPDATE people SET name = 'meier' WHERE id = 1")).isOne();
+    assertThat(rows(sql, "SELECT euros(NULL), euros(250), last_rate('SEK')"))
+        .containsExactly("|2.50|11.00");
+  }
+
+  private static void checkViewsAndIndexesFollow(Statement sql) throws SQLException {
+    sql.execute("DELETE FROM payments WHERE id > 2");
+    sql.execute("UPDATE payments SET card_id = 9, cents = 60 WHERE id = 2");
+    assertThat(rows(sql, "SELECT n, cents FROM daily")).containsExactly("2|97");
+    assertThat(rows(sql, "TABLE converted")).containsExactlyInAnyOrder("1|", "2|10.00");
+    assertThat(rows(sql, "TABLE recent")).containsExactly("2");
+    String lookup = "SELECT id FROM payments WHERE card_id = 9";
+    assertThat(rows(sql, lookup)).containsExactly("2");
+    assertThat(String.join("\n", rows(sql, "EXPLAIN " + lookup))).contains("pay_by_card");
+  }
+
+  private static void checkRights(TestCluster cluster, String schema) throws SQLException {
+    try (Connection connection =
+            DriverManager.getConnection(cluster.jdbcUrl(2).replace("user=admin", "user=ann"));
+        Statement ann = connection.createStatement()) {
+      assertThat(rows(ann, "TABLE %s.daily".formatted(schema))).hasSize(1);
+      assertFails(ann, "TABLE %s.payments".formatted(schema), "42501");
+    }
+  }
+}
