@@ -98,8 +98,9 @@ class RequestsTest {
       String request =
           "SET write_id = 'text:%d'; %s; %s".formatted(before.length(), before, CREDIT);
       var error = SqlCluster.error(() -> run(client, request));
+
       assertThat(error.getSQLState()).isEqualTo(before.startsWith(DEBIT) ? "40003" : "0A000");
-      assertThat(error.getMessage()).contains("has used up the write_id");
+      assertThat(error.getMessage()).contains("write_id", "is not supported");
       run(client, "ROLLBACK");
     }
     assertThat(balances()).endsWith("0");
