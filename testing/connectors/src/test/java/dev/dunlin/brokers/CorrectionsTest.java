@@ -176,6 +176,45 @@ class CorrectionsTest {
   }
 
   @Test
+  void soDoesOneOfTheDefaultFormatWhereverItsKeyCanBeFound(Rig rig) throws Exception {
+    Feed feed = Feed.create(rig, "plainly", 1, CHECKED, "");
+    rig.send("plainly", 0, null, "{'id':1,'amount':5}");
+    // The record's key counts only if the value has none.
+    rig.send("plainly", 0, "1", "{'id':2,'amount':-5}");
+    rig.send("plainly", 0, null, "noise");
+    rig.send("plainly", 0, null, "{'id':1,'amount':-5}");
+    rig.send("plainly", 0, null, "{'id':1,'amount':0.5}");
+    rig.send("plainly", 0, null, "{'amount':NaN,'shop':{'id':7},'ID':1,'card':{'id':8}}");
+    rig.send("plainly", 0, "1", "{'amou");
+    rig.send("plainly", 0, "1", null);
+    for (int offset = 3; offset <= 7; offset++) {
+      rig.sql(feed.awaitStallAt(offset, "offset " + offset));
+    }
+    assertThat(feed.rows()).containsExactly("1|5");
+    assertThat(feed.rejects()).hasSize(7);
+  }
+
+  @Test
+  void soDoesADeleteWhoseKeyCannotBeRead(Rig rig) throws Exception {
+    Feed binary = Feed.create(rig, "binary_delete", 1, CHECKED, UPSERT);
+    binary.send(1, "{'amount':5}");
+    rig.send(binary.name(), 0, "\0\0\0\1", null);
+    Feed marked = Feed.create(rig, "nameless_delete", 1, CHECKED, "");
+    rig.send(marked.name(), 0, null, "{'_op':'delete','nr':1}");
+    marked.send(1, "{'id':1,'amount':5}");
+    rig.send(marked.name(), 0, null, "{'_op':'delete','nr':1}");
+    Feed event = Feed.create(rig, "unfit_delete", 1, CHECKED, DEBEZIUM);
+    event.event(0, 1, "c", null, "{'id':1,'amount':5}");
+    rig.send(event.name(), 0, null, "{'op':'d','before':{'id':'AQ=='}}");
+
+    var _ = marked.awaitStallAt(2, "old row");
+    var _ = event.awaitStallAt(1, "old row");
+    var _ = binary.awaitStallAt(1, "old row");
+    rig.sql("ALTER SOURCE binary_delete SET (key_format = 'integer')");
+    assertThat(binary.rows()).isEmpty();
+  }
+
+  @Test
   void soDoesOneOfDebeziumsWhateverIsWrongWithIt(Rig rig) throws Exception {
     Map<String, String> corrections =
         Map.of(

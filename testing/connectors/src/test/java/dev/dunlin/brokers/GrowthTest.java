@@ -136,6 +136,44 @@ class GrowthTest {
   }
 
   @Test
+  void aPartitionThatWaitsInVainShowsAsStalled(Rig rig) throws Exception {
+    rig.createTopic("waiting", 2);
+    try (KafkaProducer<String, String> slow = rig.producer(Map.of("transactional.id", "waits"))) {
+      slow.initTransactions();
+      slow.beginTransaction();
+      slow.send(new ProducerRecord<>("waiting", 1, "1", "{\"n\":1}")).get();
+      rig.send("waiting", 0, "2", "{'n':1}");
+      Feed feed = follow(rig, "waiting");
+      rig.awaitRows("SELECT id FROM waiting", "2");
+      rig.send("waiting", 0, "2", "{'n':2}");
+      String states = "SELECT DISTINCT state FROM dunlin.sources WHERE name = 'waiting'";
+      rig.awaitRows(states + " AND last_error LIKE '%waits for earlier records%'", "stalled");
+      slow.abortTransaction();
+      assertThat(feed.rows()).containsExactly("2|2");
+      rig.awaitRows(states, "running");
+    }
+  }
+
+  @Test
+  void aSourceThatIsBehindGoesOnAfterTwoDoublings(Rig rig) throws Exception {
+    Feed feed = Feed.create(rig, "redoubled", 1, PLAIN, UPSERT);
+    rig.send("redoubled", 0, "1", "{'n':0}");
+    rig.send("redoubled", 0, "1", "{'n':'bad'}");
+    String skip = feed.awaitStallAt(1, "old row");
+    fill(rig, "redoubled", 1, 60_000);
+    for (int count : List.of(2, 4)) {
+      grow(rig, "redoubled", count);
+      rig.awaitPartitions("redoubled", count);
+      rig.awaitRows("SELECT count(*) FROM dunlin.sources WHERE name = 'redoubled'", "" + count);
+      fill(rig, "redoubled", count, 100);
+    }
+    rig.sql(skip);
+    rig.awaitRead("redoubled");
+    assertThat(rig.sql("SELECT n, count(*) FROM redoubled GROUP BY n ORDER BY n"))
+        .containsExactly("1|59900", "4|100");
+  }
+
+  @Test
   void anOldRecordThatIsReadLastLosesToANewerOneOfAnotherPartition(Rig rig) throws Exception {
     Feed feed = Feed.create(rig, "lagging", 2, PLAIN, UPSERT);
     long earlier = System.currentTimeMillis() - 1;

@@ -125,6 +125,11 @@ final class Rig implements AutoCloseable {
     assertThat(ends(name)).hasSize(partitions);
   }
 
+  /** Returns once the topic has so many, each with its leader. */
+  void awaitPartitions(String topic, int count) throws Exception {
+    await(() -> ends(topic).size(), count);
+  }
+
   /** Returns once the broker goes by the topic's new setting. */
   void configure(String topic, String name, long value) throws Exception {
     ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);

@@ -32,6 +32,7 @@ final class BacklogScan {
 
   /** The first partition's reader scans, and logs the result. The host then replaces all. */
   static void runOrWait(Shift shift, int fetchBytes) {
+    shift.reportStarting();
     if (shift.parts.contains(0)) {
       Map<Option, String> learned;
       try (Topic topic = new Topic(shift.connector)) {
@@ -48,15 +49,19 @@ final class BacklogScan {
     int count = source.partitions();
     Map<Integer, Long> ends = topic.ends(count);
     ends.values().removeIf(end -> end == 0);
+    Map<Integer, Progress> saved = shift.saved();
+    // The partitions of an earlier growth may still be waiting too.
+    int firstNew =
+        Math.min(
+            Integer.parseInt(source.option(Option.SCAN_DUE).orElseThrow()),
+            NewPartitions.firstUnread(source, saved));
     KeyPlacement keys =
         new KeyPlacement(
-            Integer.parseInt(source.option(Option.SCAN_DUE).orElseThrow()),
-            count,
-            ends.keySet().stream().mapToInt(part -> part + 1).max().orElse(count));
+            firstNew, count, ends.keySet().stream().mapToInt(part -> part + 1).max().orElse(count));
 
     Map<Integer, Long> starts = topic.starts(count);
     Offsets.startsOf(source).forEach((part, start) -> starts.merge(part, start, Math::max));
-    shift.saved().forEach((part, row) -> starts.merge(part, row.position(), Math::max));
+    saved.forEach((part, row) -> starts.merge(part, row.position(), Math::max));
     ends.entrySet().removeIf(end -> end.getValue() <= starts.getOrDefault(end.getKey(), 0L));
     starts.keySet().retainAll(ends.keySet());
 
@@ -71,6 +76,7 @@ final class BacklogScan {
       consumer.assign(starts.keySet().stream().map(topic::partition).toList());
       starts.forEach((part, start) -> consumer.seek(topic.partition(part), start));
       while (consumer.paused().size() < ends.size() && !keys.isHopeless()) {
+        shift.reportStarting();
         account.awaitRoom(shift);
         ConsumerRecords<byte[], byte[]> records = account.poll(consumer, POLL);
         for (ConsumerRecord<byte[], byte[]> record : records) {

@@ -1,11 +1,13 @@
 package dev.dunlin.serve.kafka;
 
+import dev.dunlin.core.Lists;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 
 /**
@@ -33,35 +35,56 @@ final class KeyPlacement {
   /** The timestamps of one key's records in one partition. */
   private record Span(int partition, long firstMillis, long lastMillis) {}
 
+  /** A partitioner, and counts that the topic may have had. Each divides the one before. */
+  private record History(ToLongFunction<byte[]> partitioner, List<Integer> counts) {
+    boolean explains(byte[] key, int partition) {
+      long hash = partitioner.applyAsLong(key);
+      return counts.stream().anyMatch(count -> hash % count == partition);
+    }
+  }
+
   private final int formerCount;
   private final int count;
   private final int filledCount;
 
-  /** The partitioners that explain every record so far, by the former or the present count. */
-  private final List<ToLongFunction<byte[]>> fitting = new ArrayList<>(HASHES);
+  /** Those that explain every record so far. */
+  private final List<History> fitting = new ArrayList<>();
 
-  /** Those that do by the count of filled partitions. */
+  /** The partitioners that do by the count of filled partitions. */
   private final List<ToLongFunction<byte[]>> fittingFilled = new ArrayList<>(HASHES);
 
   /** By a digest of the key. */
   private final Map<Long, List<Span>> spans = new HashMap<>();
 
   /**
-   * @param formerCount the partitions from this one on are {@linkplain NewPartitions new}. It
-   *     divides {@code count}
+   * @param formerCount the partitions from this one on are {@linkplain NewPartitions new}
    * @param filledCount the partitions from this one on have never had a record
    */
   KeyPlacement(int formerCount, int count, int filledCount) {
     this.formerCount = formerCount;
     this.count = count;
     this.filledCount = filledCount;
+    addHistories(List.of(count));
+  }
+
+  /** Adds each longest chain of divisors that begins with these counts. */
+  private void addHistories(List<Integer> counts) {
+    int last = counts.getLast();
+    int[] primes =
+        IntStream.rangeClosed(2, last / formerCount)
+            .filter(factor -> last % factor == 0)
+            .filter(factor -> IntStream.range(2, factor).noneMatch(less -> factor % less == 0))
+            .toArray();
+    if (primes.length == 0) {
+      HASHES.forEach(partitioner -> fitting.add(new History(partitioner, counts)));
+    }
+    for (int prime : primes) {
+      addHistories(Lists.concat(counts, List.of(last / prime)));
+    }
   }
 
   void add(byte[] key, int partition, long timestampMillis) {
-    fitting.removeIf(partitioner -> {
-      long hash = partitioner.applyAsLong(key);
-      return hash % count != partition && hash % formerCount != partition;
-    });
+    fitting.removeIf(history -> !history.explains(key, partition));
     fittingFilled.removeIf(partitioner -> partitioner.applyAsLong(key) % filledCount != partition);
     if (spans.size() > KEYS_MAX) {
       return;

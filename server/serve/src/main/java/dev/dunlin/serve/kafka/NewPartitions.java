@@ -1,14 +1,12 @@
 package dev.dunlin.serve.kafka;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.dunlin.plan.Relation;
-import java.util.List;
+import dev.dunlin.plan.connect.Connector;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
+import java.util.stream.Stream;
 
 /**
  * Holds back a partition that was added to the topic. Keys move to it from the older ones, so their
@@ -17,16 +15,13 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 final class NewPartitions {
   private final Shift shift;
   private final Topic topic;
-  private final KafkaConsumer<byte[], byte[]> consumer;
 
   /** The offsets that each waits for, once it has a record. */
   private final Map<Integer, Optional<Map<Integer, Long>>> held = new TreeMap<>();
 
-  NewPartitions(
-      Shift shift, Topic topic, KafkaConsumer<byte[], byte[]> consumer, Relation.Table table) {
+  NewPartitions(Shift shift, Topic topic, Relation.Table table) {
     this.shift = shift;
     this.topic = topic;
-    this.consumer = consumer;
     Set<Integer> first = Offsets.startsOf(shift.connector).keySet();
     for (int part : shift.parts) {
       if (table.key().isPresent() && !first.contains(part) && shift.position(part) == 0) {
@@ -36,9 +31,22 @@ final class NewPartitions {
         held.put(
             part,
             backlog.containsKey(part) ? Optional.of(backlog.headMap(part)) : Optional.empty());
-        consumer.pause(List.of(topic.partition(part)));
       }
     }
+  }
+
+  /** The partitions from this one on are all new, and have not begun to be read. */
+  static int firstUnread(Connector source, Map<Integer, Progress> saved) {
+    Stream<Integer> begun =
+        saved.values().stream().filter(row -> row.position() > 0).map(Progress::part);
+    return Stream.concat(Offsets.startsOf(source).keySet().stream(), begun)
+        .mapToInt(part -> part + 1)
+        .max()
+        .orElse(1);
+  }
+
+  boolean holds(int part) {
+    return held.containsKey(part);
   }
 
   /** {@code ends} are those of the shift's partitions. */
@@ -47,11 +55,6 @@ final class NewPartitions {
         awaited.isEmpty() && ends.getOrDefault(part, 0L) > 0
             ? Optional.of(topic.ends(part))
             : awaited);
-    for (int part : List.copyOf(held.keySet())) {
-      if (requireNonNull(held.get(part)).filter(shift::hasSaved).isPresent()) {
-        held.remove(part);
-        consumer.resume(List.of(topic.partition(part)));
-      }
-    }
+    held.values().removeIf(awaited -> awaited.filter(shift::hasSaved).isPresent());
   }
 }

@@ -153,6 +153,22 @@ public record Progress(
         nowMicros());
   }
 
+  Progress unreported() {
+    return new Progress(
+        connector,
+        part,
+        rewinds,
+        position,
+        last,
+        exposure,
+        null,
+        node,
+        stalled,
+        error,
+        errorAtMicros,
+        null);
+  }
+
   private static Progress of(List<@Nullable Object> cells) {
     return new Progress(
         (int) number(cells.get(0)),

@@ -61,6 +61,8 @@ final class Shift implements ReaderHost, SinkHost {
   /** For {@link SourceReader}, whose tries share its answers. */
   final UpstreamWatch upstream;
 
+  final Standstill standstill = new Standstill();
+
   private final ClientMemory memory;
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
   private final Map<Integer, Progress> progress = new TreeMap<>();
@@ -300,6 +302,17 @@ final class Shift implements ReaderHost, SinkHost {
     boolean isNews = !progress.equals(reported) || reporting.state() == Future.State.FAILED;
     if (reporting.isDone() && sinceMillis >= (isNews ? REPORT_MILLIS : HEARTBEAT_MILLIS)) {
       reporting = send();
+    }
+  }
+
+  /** No record is read for now. Rows that have no report show as starting. */
+  void reportStarting() {
+    List<Progress> rows =
+        progress.values().stream().filter(row -> !row.stalled()).map(Progress::unreported).toList();
+    if (!rows.isEmpty() && reporting.isDone() && nowMillis() - reportedAtMillis >= REPORT_MILLIS) {
+      reported = Map.of();
+      reportedAtMillis = nowMillis();
+      reporting = Progress.write(database, rows, 1);
     }
   }
 

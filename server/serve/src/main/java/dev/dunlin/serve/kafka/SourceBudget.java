@@ -39,6 +39,7 @@ final class SourceBudget {
   private static final int HEADER_OVERHEAD_BYTES = 100;
   private static final int OMISSION_BYTES = 20;
   private static final long WAIT_MILLIS = 10;
+  private static final long SILENT_WAIT_MILLIS_MAX = 30_000;
 
   private final RequestMemory.Account unpacked;
   private final AtomicInteger holders = new AtomicInteger();
@@ -141,7 +142,11 @@ final class SourceBudget {
     /** Only a reader that holds nothing may wait, or readers could wait for each other. */
     void awaitRoom(Shift shift) {
       shift.checkRunning();
+      long reportAtMillis = Shift.nowMillis() + SILENT_WAIT_MILLIS_MAX;
       while (gatheredBytes + sentBytes == 0 && !hasRoom()) {
+        if (Shift.nowMillis() >= reportAtMillis) {
+          shift.heldUp("other sources hold all the memory that this node has for records");
+        }
         shift.pause(WAIT_MILLIS);
       }
     }

@@ -82,8 +82,8 @@ final class SourceReader {
               Math.max(start, shift.position(part)), shift.lastRecord(part), shift.exposure(part)));
     }
     seek();
-    newPartitions = new NewPartitions(shift, topic, consumer, writes.table());
-    backlog = new BacklogBarrier(shift, consumer);
+    newPartitions = new NewPartitions(shift, topic, writes.table());
+    backlog = new BacklogBarrier(shift);
     movedKeys = new MovedKeys(source, writes.table());
     order = new PartitionOrder(shift, topic, writes.table(), decoder.rows.stampsAreRevisions);
     partitionCount = topic.shape().partitions();
@@ -142,6 +142,8 @@ final class SourceReader {
     }
     if (continuity.isInDoubt()) {
       resume();
+      lookIfDue();
+      settle();
       return true;
     }
     settle();
@@ -173,9 +175,7 @@ final class SourceReader {
       checkMayPass(at);
       truncate(at.record());
     });
-    if (Shift.nowMillis() >= lookAtMillis) {
-      look();
-    }
+    lookIfDue();
     return true;
   }
 
@@ -226,13 +226,14 @@ final class SourceReader {
   private Optional<Stop> gather(SourceBatch batch, Map<Integer, Taken> taken) {
     Duration wait = writes.isSettled() ? IDLE_POLL : BUSY_POLL;
     account.awaitRoom(shift);
+    pauseHeldPartitions();
     // If it can, a batch does not end between the delete and the create of a change of key.
     int extraPolls = 0;
     while ((!batch.isFull() && account.hasRoom())
         || (batch.endsInMove() && extraPolls++ < MOVE_POLLS)) {
       ConsumerRecords<byte[], byte[]> records = account.poll(consumer, wait);
       for (ConsumerRecord<byte[], byte[]> record : records) {
-        if (backlog.holds(record)) {
+        if (backlog.holds(record.partition(), record.offset())) {
           putBack(records, taken);
           return Optional.empty();
         }
@@ -259,6 +260,17 @@ final class SourceReader {
     return Optional.empty();
   }
 
+  /** A pause follows from the consumer's position alone, so no seek can leave a wrong one. */
+  private void pauseHeldPartitions() {
+    consumer.resume(consumer.paused());
+    consumer.pause(shift.parts.stream().filter(this::isHeld).map(topic::partition).toList());
+  }
+
+  private boolean isHeld(int part) {
+    return newPartitions.holds(part)
+        || backlog.holds(part, consumer.position(topic.partition(part)));
+  }
+
   /** Moves the consumer back to each partition's first record that was not taken. */
   private void putBack(ConsumerRecords<byte[], byte[]> records, Map<Integer, Taken> taken) {
     for (TopicPartition partition : records.partitions()) {
@@ -275,7 +287,10 @@ final class SourceReader {
     writes.finish();
     boolean isRunning = !shift.hasStalled() || hasGotOn();
     sent.forEach((part, at) -> {
-      Optional<String> obstacle = ends.obstacle(part, at.offset()).or(shift.upstream::warning);
+      Optional<String> obstacle =
+          ends.obstacle(part, at.offset())
+              .or(() -> shift.standstill.obstacle(part, at.offset()))
+              .or(shift.upstream::warning);
       if (isRunning && obstacle.isEmpty()) {
         shift.reached(part, at, shift.lagAt(part, at.offset()));
       } else {
@@ -291,7 +306,7 @@ final class SourceReader {
         .allMatch(at ->
             at.getValue().offset() > began.getOrDefault(at.getKey(), 0L)
                 || at.getValue().offset() >= ends.readable().getOrDefault(at.getKey(), 0L)
-                || consumer.paused().contains(topic.partition(at.getKey())));
+                || isHeld(at.getKey()));
   }
 
   /** No later row may be saved until no reader can start before the truncate. */
@@ -343,6 +358,13 @@ final class SourceReader {
     }
   }
 
+  private void lookIfDue() {
+    if (Shift.nowMillis() >= lookAtMillis) {
+      look();
+      watchForStandstill();
+    }
+  }
+
   /** A poll says nothing of brokers that are down, or of partitions that were added. */
   private void look() {
     lookAtMillis = Shift.nowMillis() + LOOK_MILLIS;
@@ -369,6 +391,16 @@ final class SourceReader {
     backlog.review();
     newPartitions.review(ends.readable());
     compaction.sawEnds(ends.readable());
+  }
+
+  private void watchForStandstill() {
+    long total =
+        shift.parts.stream().anyMatch(this::isHeld)
+            ? shift.saved().values().stream().mapToLong(Progress::position).sum()
+            : sent.values().stream().mapToLong(Position::offset).sum();
+    sent.forEach((part, at) ->
+        shift.standstill.look(
+            part, at.offset(), ends.readable().getOrDefault(part, 0L), total, isHeld(part)));
   }
 
   /** Logs the count of partitions. The host then replaces the source's readers. */
