@@ -14,6 +14,7 @@ import dev.dunlin.expr.Ops;
 import dev.dunlin.operators.Floors;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.RowIds;
 import java.util.Collections;
 import java.util.HashMap;
@@ -35,6 +36,9 @@ final class Graph implements Normaliser.Operators {
 
   /** The first plan version in which two equal joins may both take readers. */
   private static final int TWIN_JOINS_FROM = 6;
+
+  /** The first plan version whose joins take a widened column in its new type. */
+  private static final int WIDENED_TYPES_FROM = 8;
 
   private final Map<Step, Integer> numbers = new HashMap<>();
   private final Map<RelationId, Step.Table> tables = new HashMap<>();
@@ -115,6 +119,16 @@ final class Graph implements Normaliser.Operators {
         .map(Node::operator)
         .filter(operator -> !operator.isFrozen())
         .forEach(this::offerForSharing);
+  }
+
+  /** Makes a graph that is new read tables as a plan does: with its operators and retentions. */
+  void readTablesAs(SharedPlan plan) {
+    lifetimes = plan.lifetimes().under(plan.lifetimes().tables());
+    for (Node node : plan.nodes().values()) {
+      if (node.operator().step() instanceof Step.Table table) {
+        tables.put(table.scan().relation(), table);
+      }
+    }
   }
 
   private void offerForSharing(Operator operator) {
@@ -284,18 +298,56 @@ final class Graph implements Normaliser.Operators {
           : FilterProject.project(filterProjects, Ops.identity(scan.types()));
     }
     // A table may have gained columns. Its one operator gives all that it has by then.
-    List<Type> ids =
-        requireNonNull(primaryKeys.get(scan.relation())).isEmpty() ? RowIds.TYPES : List.of();
-    Rel.Scan stored = new Rel.Scan(scan.relation(), Step.concat(ids, scan.types()));
+    Rel.Scan stored = stored(scan);
     Step.Table first = tables.computeIfAbsent(scan.relation(), _ -> new Step.Table(stored));
     List<Expr> columns = Ops.identity(stored.types());
     return List.of(
-        FilterProject.of(share(first).source(), columns.subList(ids.size(), columns.size())));
+        FilterProject.of(
+            share(first).source(),
+            columns.subList(columns.size() - scan.types().size(), columns.size())));
   }
 
   @Override
   public Step step(int operator) {
     return nodes.get(operator).operator().step();
+  }
+
+  @Override
+  public List<Expr> sourceColumns(FilterProject arm) {
+    List<Type> madeWith = step(arm.source()).types();
+    return Ops.identity(planVersion < WIDENED_TYPES_FROM ? madeWith : arm.sourceTypes(madeWith));
+  }
+
+  /** Whether the plan version in use may give a column of a query the type that it once had. */
+  boolean mayUseOldTypes(Rel query) {
+    if (planVersion >= WIDENED_TYPES_FROM) {
+      return false;
+    }
+    if (!(query instanceof Rel.Scan scan)) {
+      return Rels.inputs(query).stream().anyMatch(this::mayUseOldTypes);
+    }
+    ViewPlan view = views.find(scan.relation().number());
+    if (view == null) {
+      Step.Table first = tables.get(scan.relation());
+      return first != null && differ(first.types(), stored(scan).types());
+    }
+    return view.filterProjects().stream()
+        .anyMatch(arm -> {
+          List<Type> madeWith = step(arm.source()).types();
+          return differ(madeWith, arm.sourceTypes(madeWith))
+              || differ(Ops.types(arm.columns()), scan.types());
+        });
+  }
+
+  private static boolean differ(List<Type> some, List<Type> others) {
+    int shared = Math.min(some.size(), others.size());
+    return !some.subList(0, shared).equals(others.subList(0, shared));
+  }
+
+  private Rel.Scan stored(Rel.Scan table) {
+    List<Type> ids =
+        requireNonNull(primaryKeys.get(table.relation())).isEmpty() ? RowIds.TYPES : List.of();
+    return new Rel.Scan(table.relation(), Step.concat(ids, table.types()));
   }
 
   @Override

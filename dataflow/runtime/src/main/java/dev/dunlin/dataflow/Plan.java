@@ -98,4 +98,7 @@ public interface Plan {
 
   /** A sampled key as users are shown it, unless its operator is gone. */
   Optional<KeySamples.Shown> show(KeySamples.Sample sample);
+
+  /** A planner with no views, whose tables have this plan's operators and retentions. */
+  Planner newTrialPlanner();
 }

@@ -238,6 +238,11 @@ record SharedPlan(
     return views.get(view.number()).tail().source();
   }
 
+  @Override
+  public Planner newTrialPlanner() {
+    return SharedPlanner.forTrialsOn(this);
+  }
+
   boolean takesInput(int operator) {
     Node node = nodes.find(operator);
     return node != null && !node.operator().isFrozen();

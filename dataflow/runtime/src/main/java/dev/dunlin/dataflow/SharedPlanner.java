@@ -49,6 +49,13 @@ public final class SharedPlanner implements Planner {
     return planner;
   }
 
+  /** See {@link Plan#newTrialPlanner}. */
+  static SharedPlanner forTrialsOn(SharedPlan live) {
+    SharedPlanner planner = new SharedPlanner();
+    planner.graph.readTablesAs(live);
+    return planner;
+  }
+
   @Override
   public void write(WireWriter out) {
     graph.write(out);
@@ -142,6 +149,32 @@ public final class SharedPlanner implements Planner {
   }
 
   private void add(Relation.View view, Predicate<Step> mayFilterAfter) {
+    graph.usePlanVersion(view.planVersion());
+    if (graph.mayUseOldTypes(view.query()) && !canPlan(view)) {
+      addSuspended(view, new Suspension(Suspension.UPGRADE, 0, 0, false));
+    } else {
+      addOperators(view, mayFilterAfter);
+    }
+  }
+
+  /**
+   * Format 7 logged views over widened columns that it then failed to plan, which stopped each
+   * node. In a replay, such a view waits for the upgrade.
+   */
+  private boolean canPlan(Relation.View view) {
+    WireWriter copy = new WireWriter();
+    write(copy);
+    SharedPlanner trial = read(new WireReader(copy.toBytes()));
+    try {
+      trial.addOperators(view, _ -> true);
+      var _ = trial.plan();
+      return true;
+    } catch (RuntimeException _) {
+      return false;
+    }
+  }
+
+  private void addOperators(Relation.View view, Predicate<Step> mayFilterAfter) {
     inputs.put(view.id(), Rels.relations(view.query()));
     graph.usePlanVersion(view.planVersion());
     List<FilterProject> filterProjects =

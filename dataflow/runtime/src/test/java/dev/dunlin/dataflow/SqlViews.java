@@ -33,6 +33,11 @@ final class SqlViews implements Catalog {
     return ((Relation.Table) new SqlViews().bind(sql)).withId(id);
   }
 
+  /** Later views are bound to the table as it is declared here. */
+  void redefine(RelationId id, String sql) {
+    relations.set(id.number() - 1, altered(id, sql));
+  }
+
   Relation.View view(String select) {
     return view(select, true);
   }

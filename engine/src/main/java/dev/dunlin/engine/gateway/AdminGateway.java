@@ -91,7 +91,7 @@ final class AdminGateway implements DatabaseAdmin {
       Definition definition, long author, Tenure sentIn, LongSupplier tickets) {
     return request(result -> {
       Authorship.check(definition, author, state.epochCatalog().catalog());
-      Definitions.vet(definition, state.epochCatalog());
+      Definitions.vet(definition, author, state.epochCatalog());
       long ticket = tickets.getAsLong();
       Bytes command = new Bytes(new Command.Define(ticket, author, definition).encode());
       state.startIn(sentIn, result, () -> definitions.start(ticket, definition, command, result));

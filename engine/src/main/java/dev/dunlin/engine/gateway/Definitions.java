@@ -15,6 +15,7 @@ import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.rules.CatalogVersion;
+import dev.dunlin.engine.rules.DraftCatalog;
 import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.TicketOutcomes;
 import dev.dunlin.engine.rules.ViewChange;
@@ -69,10 +70,12 @@ final class Definitions {
    * Throws if the engine could not carry the definition out. Once logged, it would fail on every
    * replay.
    */
-  static void vet(Definition definition, EpochCatalog epochCatalog) {
+  static void vet(Definition definition, long author, EpochCatalog epochCatalog) {
     CatalogVersion catalog = epochCatalog.catalog();
     if (definition instanceof Definition.Uncommitted uncommitted) {
-      vet(uncommitted.creation(), epochCatalog);
+      vet(uncommitted.creation(), author, epochCatalog);
+    } else if (definition instanceof Definition.Prepare prepare) {
+      DraftCatalog.vet(prepare, author, epochCatalog);
     } else if (definition instanceof Definition.Replace replace) {
       vet(ViewChange.of(replace.views(), catalog), epochCatalog);
     } else if (definition instanceof Definition.Create(Relation.Table table, boolean _)) {
@@ -84,7 +87,7 @@ final class Definitions {
 
   private static void vet(ViewChange change, EpochCatalog epochCatalog) {
     change.checkFitsWith(epochCatalog.building());
-    ViewVetting.check(change, epochCatalog.catalog());
+    ViewVetting.check(change, epochCatalog.catalog(), epochCatalog.plan());
   }
 
   void start(

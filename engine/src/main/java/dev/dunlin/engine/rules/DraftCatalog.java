@@ -1,6 +1,8 @@
 package dev.dunlin.engine.rules;
 
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.dataflow.SharedPlanner;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Migration;
@@ -69,8 +71,22 @@ public final class DraftCatalog {
           definition instanceof Definition.Migrate(Migration migration)
               ? ViewChange.of(migration, numbers)
               : ViewChange.of(definition.viewsToBuild(), numbers),
-          numbers);
+          numbers,
+          new SharedPlanner().plan());
     }
+  }
+
+  /** Throws if the live plan could not take the views that a commit has to build. */
+  public static void vet(Definition.Prepare prepare, long author, EpochCatalog live) {
+    DraftCatalog draft = new DraftCatalog(live.catalog(), _ -> false);
+    CatalogEdit edit = new CatalogEdit(live.catalog(), draft.new Builds(), Long.MAX_VALUE);
+    try {
+      var _ = edit.apply(prepare, author);
+    } catch (SqlException _) {
+      // This node's catalog may be behind, so the log decides what becomes of it.
+      return;
+    }
+    edit.toPrepare.ifPresent(change -> ViewVetting.check(change, edit.catalog(), live.plan()));
   }
 
   private final class Builds implements CatalogEdit.Builds {

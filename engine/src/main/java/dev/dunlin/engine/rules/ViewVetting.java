@@ -3,6 +3,7 @@ package dev.dunlin.engine.rules;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Planner;
 import dev.dunlin.dataflow.SharedPlanner;
 import dev.dunlin.plan.Relation;
@@ -15,8 +16,8 @@ public final class ViewVetting {
   private ViewVetting() {}
 
   /** Throws if the engine could not carry the change out. */
-  public static void check(ViewChange change, CatalogVersion catalog) {
-    Planner planner = new SharedPlanner();
+  public static void check(ViewChange change, CatalogVersion catalog, Plan live) {
+    Planner planner = live.newTrialPlanner();
     Set<RelationId> added = new HashSet<>();
     for (Relation.View view : change.views()) {
       added.add(view.id());

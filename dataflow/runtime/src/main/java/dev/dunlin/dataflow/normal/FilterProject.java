@@ -3,6 +3,7 @@ package dev.dunlin.dataflow.normal;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,6 +38,24 @@ public record FilterProject(int source, Set<Expr> conditions, List<Expr> columns
   boolean readsWithin(int width) {
     return Stream.concat(conditions.stream(), columns.stream())
         .allMatch(each -> each.inputs().length() <= width);
+  }
+
+  /**
+   * The types of its source's columns as it reads them. An operator outlives the widening of a
+   * table's column, so the types that it was {@code madeWith} hold only for the other columns.
+   */
+  public List<Type> sourceTypes(List<Type> madeWith) {
+    List<Type> types = new ArrayList<>(madeWith);
+    Stream.concat(conditions.stream(), columns.stream()).forEach(each -> setTypes(each, types));
+    return List.copyOf(types);
+  }
+
+  private static void setTypes(Expr expression, List<Type> types) {
+    if (expression instanceof Expr.Input(int index, Type type) && index < types.size()) {
+      types.set(index, type);
+    } else if (expression instanceof Expr.Call call) {
+      call.arguments().forEach(argument -> setTypes(argument, types));
+    }
   }
 
   static List<FilterProject> filter(

@@ -123,10 +123,7 @@ final class JoinSharing {
     if (lifts && canBeLifted(input)) {
       FilterProject filterProject = input.getFirst();
       stored =
-          List.of(
-              FilterProject.of(
-                  filterProject.source(),
-                  Ops.identity(operators.step(filterProject.source()).types())));
+          List.of(FilterProject.of(filterProject.source(), operators.sourceColumns(filterProject)));
       lifted = List.copyOf(filterProject.conditions());
       columns = filterProject.columns();
     }

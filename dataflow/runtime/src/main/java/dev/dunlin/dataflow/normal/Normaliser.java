@@ -42,6 +42,9 @@ public final class Normaliser {
 
     Step step(int operator);
 
+    /** All columns of an arm's source, in {@linkplain FilterProject#sourceTypes today's types}. */
+    List<Expr> sourceColumns(FilterProject arm);
+
     /** Whether rows of a table, or of those that a view reads, expire. */
     boolean expires(RelationId relation);
 

@@ -160,7 +160,7 @@ final class SharedArrangements {
   /** All of the right table's rows that have a key, with the parts of it that are computed. */
   private FilterProject whole(Step.Join join) {
     int table = tableOf(join);
-    List<Expr> columns = Ops.identity(operators.step(table).types());
+    List<Expr> columns = operators.sourceColumns(join.right().getFirst());
     return FilterProject.of(table, columns)
         .filter(keyOf(join).stream().map(FilterProject::isNotNull).toList())
         .project(Step.concat(columns, keyOf(join)).stream().distinct().toList());
