@@ -188,6 +188,27 @@ visit("a total that expiry lowers is not shown as a correction", "sql", async (p
   await sql("DROP TABLE tills CASCADE");
 });
 
+for (const [migration, shown] of [
+  ["ALTER TABLE notes DROP memo; DELETE FROM notes WHERE v = 1; UPDATE notes SET v = 3", "v 3"],
+  ["ALTER TABLE notes RENAME TO aside; ALTER TABLE drafts RENAME TO notes", "v memo 9 z"],
+  ["ALTER TABLE notes RENAME memo TO remark", "v remark 1 a 2 b"],
+  ["ALTER TABLE notes ADD n INT DEFAULT 5", "v memo n 1 a 5 2 b 5"],
+]) {
+  visit(`a followed table is shown as it is after ${migration}`, "sql", async (page) => {
+    await sql("DROP TABLE IF EXISTS notes, drafts, aside");
+    await sql("CREATE TABLE notes (v INT, memo TEXT); INSERT INTO notes VALUES (1, 'a'), (2, 'b')");
+    await sql("CREATE TABLE drafts (v INT, memo TEXT); INSERT INTO drafts VALUES (9, 'z')");
+    await run(page, "SUBSCRIBE notes");
+    await badge(page, "live").waitFor();
+    await sql(migration);
+    await page.getByText("has started over").waitFor();
+    await badge(page, "live").waitFor();
+    const words = (await page.locator(".result table").innerText()).trim().split(/\s+/);
+    assert.deepEqual(words.toSorted(), shown.split(" ").toSorted());
+    await sql("DROP TABLE IF EXISTS notes, drafts, aside");
+  });
+}
+
 visit("a write runs once, and errors are shown", "sql", async (page) => {
   await run(page, "UPDATE payments SET amount = amount + 1 WHERE id = 2 RETURNING amount");
   await page.getByRole("cell", { name: "10.00" }).waitFor();

@@ -9,7 +9,10 @@ const DRAW_MILLIS = 400;
 
 /** An idle cluster makes a version every 3 s at the slowest. */
 const SILENCE_MILLIS_MAX = 5000;
+const DESCRIBE_MILLIS = 5000;
 const NOT_WATCHING = "no longer watching";
+const STARTED_OVER = "The subscription has started over, since the rows on show could not be kept up to date.";
+const NEEDS_SNAPSHOT = ["42804", "72000"];
 
 /** @typedef {import("./api.js").Failure} Failure */
 /** @typedef {{output: HTMLElement, status: HTMLElement, signal: AbortSignal}} Outlet */
@@ -28,16 +31,46 @@ const failure = ({ code, message, detail }, kind = "failure", place = null) =>
 /** @param {HTMLElement} status @param {string} text @param {string} word @param {"good" | "warn" | "bad"} tone */
 const label = (status, text, word, tone) => show(status, html("span", "muted", text), badge(word, tone));
 
-/** @param {string} path @param {Outlet} outlet */
-export function subscribe(path, { output, status, signal }) {
+/** The columns and key that a path gives now, or nothing if it is refused. @param {string} path @returns {Promise<string | undefined>} */
+function describe(path) {
+  const probe = new EventSource(address(`${path.split("&")[0]}&snapshot=false`));
+  return new Promise((resolve) => {
+    probe.addEventListener("columns", ({ data }) => resolve(data));
+    probe.onerror = () => resolve(undefined);
+  }).finally(() => probe.close());
+}
+
+/** @param {string} path @param {Outlet} outlet @param {string} [notice] */
+export function subscribe(path, outlet, notice) {
+  const { output, status, signal } = outlet;
   const events = new EventSource(address(path));
+  let description = "";
+  let isReplaced = false;
+  let describedAt = performance.now();
   const remarks = html("div");
   /** @type {{columns: import("./api.js").Column[], key: string[] | null, rows: LiveRows} | undefined} */
   let view;
   let version = "";
   let drawnAt = 0;
   let silence = setTimeout(markStale, SILENCE_MILLIS_MAX);
-  show(output, remarks);
+  show(output, notice ? html("p", "warning", notice) : null, remarks);
+
+  /** The rows on show are of other columns, or of another relation, than the name has now. */
+  function startOver() {
+    if (isReplaced || signal.aborted) return;
+    isReplaced = true;
+    events.close();
+    clearTimeout(silence);
+    show(status, badge("running", "plain"));
+    subscribe(path.replace(/&after=\d+/, "&snapshot=false"), outlet, STARTED_OVER);
+  }
+
+  /** A subscription carries on with its first columns when others are added or renamed. */
+  async function checkColumns() {
+    describedAt = Infinity;
+    if (((await describe(path)) ?? description) !== description) startOver();
+    describedAt = performance.now();
+  }
 
   function markStale() {
     const isOver = events.readyState === EventSource.CLOSED;
@@ -53,12 +86,18 @@ export function subscribe(path, { output, status, signal }) {
     show(status, badge(NOT_WATCHING, "plain"));
   });
   events.addEventListener("columns", ({ data }) => {
+    if (view && data !== description) startOver();
     if (view) return;
+    description = data;
     const { columns, key } = JSON.parse(data);
     view = { columns, key, rows: new LiveRows(columns) };
     output.append(view.rows.element);
   });
-  events.addEventListener("failure", ({ data }) => show(remarks, failure(JSON.parse(data))));
+  events.addEventListener("failure", ({ data }) => {
+    const error = JSON.parse(data);
+    if (version && NEEDS_SNAPSHOT.includes(error.code)) startOver();
+    else show(remarks, failure(error));
+  });
   events.onmessage = ({ data, lastEventId }) => {
     if (!view) return;
     for (const row of data.split("\n").slice(0, -1).map(parseExactly)) {
@@ -66,6 +105,7 @@ export function subscribe(path, { output, status, signal }) {
       view.rows.change(row._op, cells, view.key?.map((column) => toCell(row[column])) ?? null, row._cause);
     }
     version = lastEventId;
+    if (performance.now() - describedAt > DESCRIBE_MILLIS) checkColumns();
     clearTimeout(silence);
     silence = setTimeout(markStale, SILENCE_MILLIS_MAX);
     if (drawnAt > 0 && performance.now() - drawnAt < DRAW_MILLIS) return;
@@ -80,8 +120,11 @@ export function subscribe(path, { output, status, signal }) {
     if (events.readyState !== EventSource.CLOSED) return;
     // An EventSource does not tell why it was refused.
     const response = await fetch(events.url, { signal }).catch(() => null);
-    if (response?.ok) await response.body?.cancel();
-    else if (response) show(remarks, failure((await response.json()).error));
+    if (!response) return;
+    if (!response.ok) return show(remarks, failure((await response.json()).error));
+    await response.body?.cancel();
+    // Only the resume was refused.
+    if (version) startOver();
   };
 }
 

@@ -55,7 +55,7 @@ public final class JavaValues {
     long value = boxed;
     return switch (type.kind()) {
       case BOOLEAN -> value != 0;
-      case SMALLINT, INTEGER -> (int) value;
+      case SMALLINT, INTEGER -> Math.toIntExact(value);
       case NUMERIC -> BigDecimal.valueOf(value, type.scale());
       case REAL -> (float) Double.longBitsToDouble(value);
       case DOUBLE -> Double.longBitsToDouble(value);

@@ -105,6 +105,11 @@ public record Type(Kind kind, int precision, int scale, @Nullable Type elementTy
     return isArray() ? arrayOf(element().unconstrained()) : of(kind);
   }
 
+  /** The widest type that a column of this one can take while its subscribers carry on. */
+  public Type widest() {
+    return kind == Kind.NUMERIC && heldAsLong() ? numeric(LONG_DIGITS_MAX, scale) : unconstrained();
+  }
+
   public static Type of(Kind kind) {
     return new Type(kind, ANY, ANY);
   }

@@ -76,6 +76,14 @@ public sealed interface Request {
     public Subscribe(RelationId relation, boolean snapshot, long version) {
       this(relation, snapshot, version, 0);
     }
+
+    /**
+     * A subscriber that has lost its node sends no stamp. Its columns fitted the relation at {@code
+     * version}, which a node can judge after any number of migrations.
+     */
+    public boolean isReconnection() {
+      return !snapshot && stamp == 0;
+    }
   }
 
   /**

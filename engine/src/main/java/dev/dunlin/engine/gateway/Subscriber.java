@@ -516,7 +516,7 @@ final class Subscriber {
     CatalogVersion catalog = gatewayContext.epochCatalog().catalog();
     if (catalog.migrations().count() != migrationsSeen
         && catalog.find(relation.id()).orElse(null) instanceof Relation.Table now
-        && !Migrations.fitsSubscribersOf(relation.fields(), now)) {
+        && !Migrations.fitsSubscribersOf(relation.fields(), now.fields())) {
       subscriberBuffer.end(Migrations.columnsChanged(now));
       return true;
     }

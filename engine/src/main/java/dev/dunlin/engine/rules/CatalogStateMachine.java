@@ -133,6 +133,9 @@ public final class CatalogStateMachine {
     if (!catalog.equals(before) && catalog.level().isAtLeast(Level.V6)) {
       catalog = catalog.with(ReopenedViews.dated(before, catalog, version));
     }
+    if (!catalog.equals(before) && catalog.level().isAtLeast(Level.V8)) {
+      catalog = catalog.rememberingNamesOf(before, version);
+    }
     if (!catalog.equals(before)) {
       partialVersions = partialVersions.after(before, catalog, version);
       clock = clock.after(before, catalog, version);

@@ -11,6 +11,7 @@ import dev.dunlin.plan.DefinitionCodec;
 import dev.dunlin.plan.HiddenTables;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Migrations;
+import dev.dunlin.plan.NameHistory;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
@@ -188,6 +189,11 @@ public final class CatalogVersion implements Catalog {
   }
 
   @Override
+  public NameHistory names() {
+    return tableDates.names();
+  }
+
+  @Override
   public Connectors connectors() {
     return connectors;
   }
@@ -262,6 +268,9 @@ public final class CatalogVersion implements Catalog {
       uncommitted.write(out);
       migrations().write(out);
     }
+    if (level.isAtLeast(Level.V8)) {
+      names().write(out);
+    }
     out.writeList(
         relations(),
         (relation, to) -> {
@@ -284,6 +293,9 @@ public final class CatalogVersion implements Catalog {
             level.isAtLeast(Level.V7) ? OpenTransactions.read(in) : OpenTransactions.NONE);
     if (level.isAtLeast(Level.V7)) {
       catalog = catalog.with(catalog.tableDates.with(Migrations.read(in)));
+    }
+    if (level.isAtLeast(Level.V8)) {
+      catalog = catalog.with(catalog.tableDates.with(NameHistory.read(in)));
     }
     in.readList(from -> new Entry(DefinitionCodec.readRelation(from), QueryVersions.read(from)))
         .forEach(catalog::put);
@@ -351,6 +363,15 @@ public final class CatalogVersion implements Catalog {
       return this;
     }
     return with(tableDates.remembering(before.tableDates, version));
+  }
+
+  /** Notes the names that have changed since another catalog, by whichever definitions. */
+  CatalogVersion rememberingNamesOf(CatalogVersion before, long version) {
+    return with(
+        tableDates.with(
+            before.level.isAtLeast(Level.V8)
+                ? before.names().after(before.committed(), committed(), version)
+                : NameHistory.atUpgrade(this, version)));
   }
 
   /** The holders of all that transactions have created or prepared, and have yet to commit. */

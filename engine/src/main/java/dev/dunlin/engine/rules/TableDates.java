@@ -5,6 +5,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.plan.Migrations;
+import dev.dunlin.plan.NameHistory;
 import dev.dunlin.plan.Relation;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +23,10 @@ public record TableDates(
     long lastAltered,
     Map<RelationId, Long> retainedFrom,
     List<Ended> ended,
-    Migrations migrations) {
-  static final TableDates NONE = new TableDates(0, Map.of(), List.of(), Migrations.NONE);
+    Migrations migrations,
+    NameHistory names) {
+  static final TableDates NONE =
+      new TableDates(0, Map.of(), List.of(), Migrations.NONE, NameHistory.NONE);
 
   /** A table had a retention from one version on, and has had none since {@code until}. */
   public record Ended(long from, long until) {}
@@ -49,11 +52,15 @@ public record TableDates(
   }
 
   TableDates alteredAt(long version) {
-    return new TableDates(version, retainedFrom, ended, migrations);
+    return new TableDates(version, retainedFrom, ended, migrations, names);
   }
 
   TableDates with(Migrations others) {
-    return new TableDates(lastAltered, retainedFrom, ended, others);
+    return new TableDates(lastAltered, retainedFrom, ended, others, names);
+  }
+
+  TableDates with(NameHistory others) {
+    return new TableDates(lastAltered, retainedFrom, ended, migrations, others);
   }
 
   TableDates with(Relation relation, long version) {
@@ -63,7 +70,7 @@ public record TableDates(
     }
     Map<RelationId, Long> more = new TreeMap<>(retainedFrom);
     more.putIfAbsent(table.id(), version);
-    return new TableDates(lastAltered, more, ended, migrations);
+    return new TableDates(lastAltered, more, ended, migrations, names);
   }
 
   /**
@@ -84,19 +91,19 @@ public record TableDates(
   private TableDates with(Ended past) {
     List<Ended> latest = ended.subList(Math.max(0, ended.size() + 1 - ENDED_MAX), ended.size());
     return new TableDates(
-        lastAltered, retainedFrom, Lists.concat(latest, List.of(past)), migrations);
+        lastAltered, retainedFrom, Lists.concat(latest, List.of(past)), migrations, names);
   }
 
   TableDates without(Relation relation) {
     Map<RelationId, Long> fewer = new TreeMap<>(retainedFrom);
     return fewer.remove(relation.id()) == null
         ? this
-        : new TableDates(lastAltered, fewer, ended, migrations);
+        : new TableDates(lastAltered, fewer, ended, migrations, names);
   }
 
   /**
    * Format 4 kept no ended retentions. The complement of the first number says that they follow.
-   * The catalog writes the migrations, from level 7 on.
+   * The catalog writes the migrations from level 7 on, and the names from level 8 on.
    */
   void write(WireWriter out) {
     out.writeLong(~lastAltered)
@@ -110,6 +117,7 @@ public record TableDates(
         first < 0 ? ~first : first,
         in.readMap(RelationId::read, WireReader::readLong),
         first < 0 ? in.readList(from -> new Ended(from.readLong(), from.readLong())) : List.of(),
-        Migrations.NONE);
+        Migrations.NONE,
+        NameHistory.NONE);
   }
 }

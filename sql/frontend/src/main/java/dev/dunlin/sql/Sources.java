@@ -1,5 +1,6 @@
 package dev.dunlin.sql;
 
+import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
@@ -46,9 +47,24 @@ final class Sources {
             () ->
                 new ExpressionBinder(binding, Scope.EMPTY.with(List.of(range)), "WHERE")
                     .conjuncts(node.where()));
+    return Flow.of(binding.symbols(), shown.scan(), Named.values(range.columns()))
+        .lower(Ops.and(written));
+  }
+
+  /**
+   * Binding relies on precisions and on NOT NULL, which a migration or a replace may loosen under
+   * the subscriber. So the condition for its changes is bound as if that had happened.
+   */
+  private static Expr lastingWhere(SubscribeContext node, Relation shown, Binding binding) {
+    List<Field> widest =
+        shown.fields().stream()
+            .map(field -> new Field(field.name(), field.type().widest(), true))
+            .toList();
     Expr where =
-        Flow.of(binding.symbols(), shown.scan(), Named.values(range.columns()))
-            .lower(Ops.and(written));
+        where(
+            node,
+            new Relation.Table(shown.id(), shown.name(), widest, List.of(), List.of()),
+            binding);
     if ((node.AFTER() != null || node.WITHOUT() != null)
         && !Statement.Subscribe.isResumable(shown, where)) {
       throw Errors.unsupported(
@@ -69,9 +85,10 @@ final class Sources {
           "SUBSCRIBE has no option %s, only cause".formatted(Errors.quote(Names.of(node.label()))));
     }
     Expr where = where(node, DroppedColumns.hiddenIn(relation), binding);
+    Expr lasting = lastingWhere(node, DroppedColumns.hiddenIn(relation), binding);
     if (node.AFTER() == null) {
       return new Statement.Subscribe(
-          relation, OptionalLong.empty(), node.WITHOUT() == null, showsCause, where);
+          relation, OptionalLong.empty(), node.WITHOUT() == null, showsCause, lasting, where);
     }
     Expr written = new ExpressionBinder(binding, Scope.EMPTY, "AFTER").bind(node.operand());
     if (written instanceof Expr.Literal literal && literal.cell() == null) {
@@ -80,7 +97,8 @@ final class Sources {
     long version =
         QueryBinder.count(written, node.operand(), "AFTER", SqlState.INVALID_PARAMETER, binding)
             .orElse(0L);
-    return new Statement.Subscribe(relation, OptionalLong.of(version), false, showsCause, where);
+    return new Statement.Subscribe(
+        relation, OptionalLong.of(version), false, showsCause, lasting, where);
   }
 
   static Statement underCursorIfAny(@Nullable DeclareContext node, Statement.Source rows) {

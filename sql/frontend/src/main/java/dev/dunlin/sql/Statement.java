@@ -61,15 +61,21 @@ public sealed interface Statement {
    * @param showsCause whether the column {@link #CAUSE} follows {@code _op}. It is off by default
    *     because programs read the columns by position. Turn it on to tell expiry from corrections:
    *     see journal/cause-of-changes.md
-   * @param where over the columns that have not been dropped
+   * @param where over the columns that have not been dropped, however wide they may get
+   * @param snapshotWhere the same for their present types, which lets a read use their indexes
    */
   record Subscribe(
-      Relation relation, OptionalLong after, boolean snapshot, boolean showsCause, Expr where)
+      Relation relation,
+      OptionalLong after,
+      boolean snapshot,
+      boolean showsCause,
+      Expr where,
+      Expr snapshotWhere)
       implements Source {
     public static final String CAUSE = "_cause";
 
     public Subscribe(Relation relation, OptionalLong after, boolean snapshot, boolean showsCause) {
-      this(relation, after, snapshot, showsCause, Ops.TRUE);
+      this(relation, after, snapshot, showsCause, Ops.TRUE, Ops.TRUE);
     }
 
     /**

@@ -46,6 +46,10 @@ public interface Catalog {
     return Migrations.NONE;
   }
 
+  default NameHistory names() {
+    return NameHistory.NONE;
+  }
+
   /** The sources and sinks. */
   default Connectors connectors() {
     return Connectors.NONE;

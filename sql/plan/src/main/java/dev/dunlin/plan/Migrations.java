@@ -52,11 +52,10 @@ public record Migrations(long count, Map<RelationId, List<Shape>> byOrigin) {
   /**
    * Whether a client that was told of these columns can take the relation's rows as they are now.
    */
-  public static boolean fitsSubscribersOf(List<Field> told, Relation now) {
+  public static boolean fitsSubscribersOf(List<Field> told, List<Field> now) {
     return DroppedColumns.livePlaces(told).stream()
-        .allMatch(c ->
-            !now.fields().get(c).isDropped()
-                && now.fields().get(c).type().kind() == told.get(c).type().kind());
+        .allMatch(
+            c -> !now.get(c).isDropped() && now.get(c).type().kind() == told.get(c).type().kind());
   }
 
   public static SqlException columnsChanged(Relation table) {

@@ -143,6 +143,9 @@ public sealed interface Relation {
     /** Of the views that are defined now. */
     public static final int PLAN_VERSION = 8;
 
+    /** Before it, arrays of any elements counted as one type at a replace. */
+    private static final int ELEMENTS_SINCE_PLAN_VERSION = 8;
+
     /**
      * What it takes to bind the query again, when a view that it reads is replaced.
      *
@@ -258,6 +261,8 @@ public sealed interface Relation {
                 Type was = last.fields.get(c).type();
                 return fields.get(c).name().equals(last.fields.get(c).name())
                     && now.kind() == was.kind()
+                    && (planVersion < ELEMENTS_SINCE_PLAN_VERSION
+                        || now.element().kind() == was.element().kind())
                     && now.heldAsLong() == was.heldAsLong()
                     && (!now.heldAsLong() || now.scale() == was.scale());
               });

@@ -531,21 +531,29 @@ public final class DirectSession {
   /** A relation, with its columns as they were when the client described it. */
   private record Described(Relation relation, List<Field> columns) {}
 
-  private static Described find(RelationId origin, long stamp, Catalog catalog) {
+  private static Relation stored(RelationId origin, Catalog catalog) {
     Relation relation = catalog.findByOrigin(origin).orElseThrow(() -> catalog.whyEnded(origin));
+    Violations.checkStored(relation);
+    return relation;
+  }
+
+  private static Described find(RelationId origin, long stamp, Catalog catalog) {
+    Relation relation = stored(origin, catalog);
     List<Field> columns =
         RelationStamps.columnsOf(relation, stamp, catalog)
             .orElseThrow(() ->
                 Violations.dropped()
                     .withDetail(
                         "The cluster has gone back to before it was created or altered, or it has been altered too often since. Describe it again."));
-    Violations.checkStored(relation);
     return new Described(relation, columns);
   }
 
   private static Relation findToFollow(Request.Subscribe request, Catalog catalog) {
+    if (request.isReconnection()) {
+      return stored(request.relation(), catalog);
+    }
     Described found = find(request.relation(), request.stamp(), catalog);
-    if (!Migrations.fitsSubscribersOf(found.columns(), found.relation())) {
+    if (!Migrations.fitsSubscribersOf(found.columns(), found.relation().fields())) {
       throw Migrations.columnsChanged(found.relation());
     }
     return found.relation();

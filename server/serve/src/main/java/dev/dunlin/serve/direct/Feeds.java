@@ -6,8 +6,8 @@ import dev.dunlin.client.protocol.Response;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.api.ClientSubscription;
 import dev.dunlin.engine.api.Database;
-import dev.dunlin.engine.api.LiveColumns;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.Privilege;
@@ -71,15 +71,20 @@ final class Feeds {
       principal.checkMayResume(relation, request.version());
     }
     FailedRows failedRows = new FailedRows(principal, relation, !request.snapshot());
+    OptionalLong after =
+        request.snapshot() ? OptionalLong.empty() : OptionalLong.of(request.version());
     Subscription subscription =
-        request.snapshot()
-            ? database.subscribe(relation, OptionalLong.empty(), true, request.version())
-            : database.subscribe(relation, OptionalLong.of(request.version()), false, 0);
+        database.subscribe(
+            relation, after, request.snapshot(), request.snapshot() ? request.version() : 0);
     Feed feed =
         new Feed(
             call,
-            LiveColumns.of(
-                relation, failedRows.applyTo(subscription, database, request.snapshot())),
+            new ClientSubscription(
+                relation,
+                failedRows.applyTo(subscription, database, request.snapshot()),
+                after,
+                request.isReconnection(),
+                database::catalog),
             principal.guard(List.of(relation)),
             failedRows);
     feeds.put(call, feed);

@@ -12,8 +12,8 @@ import dev.dunlin.core.ObjectColumn;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
+import dev.dunlin.engine.api.ClientSubscription;
 import dev.dunlin.engine.api.Database;
-import dev.dunlin.engine.api.LiveColumns;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
@@ -91,21 +91,24 @@ final class SubscriptionRows implements Rows {
         statement.snapshot() && !statement.where().equals(Ops.TRUE) && !failedRows.areHidden();
     boolean snapshot = statement.snapshot() && !looksUp;
     subscription =
-        LiveColumns.of(
+        new ClientSubscription(
             relation,
             failedRows.applyTo(
                 session
                     .database()
                     .subscribe(relation, statement.after(), snapshot, session.versions().floor()),
                 session.database(),
-                snapshot));
+                snapshot),
+            statement.after(),
+            false,
+            session.database()::catalog);
     subscription.reportProgressEvery(TimeUnit.NANOSECONDS.toMillis(IDLE_PROGRESS_NANOS) / 4);
     if (statement.after().isEmpty() && !snapshot) {
       // It starts some epochs after it is asked for, and must miss nothing once it is open.
       try {
         Changes start = awaitNext();
         if (looksUp) {
-          lookUpSnapshot(statement.where(), start);
+          lookUpSnapshot(statement, start);
         } else {
           accept(start);
         }
@@ -117,9 +120,11 @@ final class SubscriptionRows implements Rows {
   }
 
   /** Reads the few rows that meet a condition as a query does, which can use keys and indexes. */
-  private void lookUpSnapshot(Expr where, Changes start) throws IOException {
+  private void lookUpSnapshot(Statement.Subscribe statement, Changes start) throws IOException {
     Relation live = session.database().catalog().findByOrigin(relation.origin()).orElse(relation);
     Relation shown = DroppedColumns.hiddenIn(relation);
+    Expr where =
+        live.fields().equals(relation.fields()) ? statement.snapshotWhere() : statement.where();
     List<Expr> all = Ops.identity(live.types());
     Rel columns =
         new Rel.Project(

@@ -1,0 +1,147 @@
+package dev.dunlin.engine.api;
+
+import dev.dunlin.core.Changes;
+import dev.dunlin.core.Field;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.ColumnHistory;
+import dev.dunlin.plan.Migrations;
+import dev.dunlin.plan.Relation;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides, for every protocol, whether a client's names still mean the relation and the columns of
+ * its copy. There are two rules, and neither is safe alone:
+ *
+ * <ul>
+ *   <li>A subscription ends before the version at which one of its names passes to something else.
+ *       So no client holds a later version of what the name used to mean.
+ *   <li>A resume from before such a version is refused.
+ * </ul>
+ *
+ * <p>It looks at the catalog as each version is given, since a node that has a version has the
+ * definitions up to it, while one that has only been asked may be behind.
+ */
+public final class ClientSubscription implements Subscription {
+  private static final String ADVICE = "Subscribe again, and start from a snapshot.";
+
+  private final Relation relation;
+  private final Subscription inner;
+  private final OptionalLong after;
+  private final boolean keepsDescription;
+  private final Supplier<Catalog> catalogs;
+  private volatile @Nullable Catalog checked;
+
+  /**
+   * Wraps a subscription to a relation, as that is described now.
+   *
+   * @param keepsDescription whether the client is told nothing of that, and goes on with the name
+   *     and the types that it knew at {@code after}
+   */
+  public ClientSubscription(
+      Relation relation,
+      Subscription whole,
+      OptionalLong after,
+      boolean keepsDescription,
+      Supplier<Catalog> catalogs) {
+    this.relation = relation;
+    this.inner = LiveColumns.of(relation, whole);
+    this.after = after;
+    this.keepsDescription = keepsDescription;
+    this.catalogs = catalogs;
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // A catalog is the same object until it changes.
+  public CompletableFuture<Changes> next() {
+    return inner
+        .next()
+        .thenApply(changes -> {
+          Catalog catalog = catalogs.get().committed();
+          if (catalog != checked) {
+            checkResume(catalog);
+            checkNames(catalog);
+            checked = catalog;
+          }
+          return changes;
+        });
+  }
+
+  private void checkResume(Catalog catalog) {
+    if (after.isEmpty()) {
+      return;
+    }
+    long epoch = catalog.numbering().firstEpochFrom(after.getAsLong());
+    ColumnHistory columns = catalog.names().columnsOf(relation);
+    if (keepsDescription) {
+      catalog.names().formerName(relation, epoch).ifPresent(name -> checkName(name, catalog));
+      // The engine ends it at later changes of the columns that it has.
+      if (checked == null && epoch < columns.retypedAt()) {
+        throw Migrations.columnsChanged(relation);
+      }
+    }
+    if (checked == null && catalog.names().mayHaveMeantAnother(relation, epoch, catalog)) {
+      throw tooOld("the name \"%s\" may have meant another relation");
+    }
+    // Who is told the columns anew at a resume may hold values of any that the table ever had.
+    if (epoch < columns.reusedAt() && (checked == null || !keepsDescription)) {
+      throw tooOld("the name of a column of \"%s\" meant another column");
+    }
+  }
+
+  private void checkNames(Catalog catalog) {
+    checkName(relation.name(), catalog);
+    if (catalog.find(relation.id()).orElse(null) instanceof Relation.Table table
+        && !table.fields().equals(relation.fields())) {
+      List<String> names = table.fields().stream().map(Field::name).toList();
+      for (int place = 0; place < relation.fields().size(); place++) {
+        String name = relation.fields().get(place).name();
+        if (names.contains(name) && !names.get(place).equals(name)) {
+          throw taken(name, "column of \"%s\"".formatted(table.name()));
+        }
+      }
+    }
+  }
+
+  /** A relation that is gone still gives its last versions, and then its own error. */
+  private void checkName(String name, Catalog catalog) {
+    if (catalog.findByOrigin(relation.origin()).isPresent()
+        && catalog.find(name).filter(now -> !now.origin().equals(relation.origin())).isPresent()) {
+      throw taken(name, "relation");
+    }
+  }
+
+  private static SqlException taken(String name, String what) {
+    return new SqlException(
+            SqlState.DATATYPE_MISMATCH,
+            "\"%s\" is now the name of another %s".formatted(name, what))
+        .withDetail(ADVICE);
+  }
+
+  private SqlException tooOld(String why) {
+    return new SqlException(
+            SqlState.VERSION_TOO_OLD,
+            why.formatted(relation.name()) + " at version " + after.orElseThrow())
+        .withDetail(ADVICE);
+  }
+
+  @Override
+  public void reportProgressEvery(long millis) {
+    inner.reportProgressEvery(millis);
+  }
+
+  @Override
+  public void hideFailedRows() {
+    inner.hideFailedRows();
+  }
+
+  @Override
+  public void close() {
+    inner.close();
+  }
+}

@@ -1,0 +1,121 @@
+package dev.dunlin.plan;
+
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * What the names of tables, materialized views and columns used to mean. A client resumes a
+ * subscription with only a name and a version, so this is all that tells which rows it holds.
+ * Immutable.
+ *
+ * @param vacated oldest first
+ * @param forgottenThrough the last epoch at which a relation that is not listed lost its name
+ * @param columns for the tables whose columns have changed
+ */
+public record NameHistory(
+    List<Vacated> vacated, long forgottenThrough, Map<RelationId, ColumnHistory> columns) {
+  public static final NameHistory NONE = new NameHistory(List.of(), 0, Map.of());
+
+  private static final int DROPPED_MAX = 1024;
+
+  /** A relation had this name before the epoch {@code until}. */
+  public record Vacated(String name, RelationId origin, long until) {}
+
+  public ColumnHistory columnsOf(Relation relation) {
+    return columns.getOrDefault(relation.origin(), ColumnHistory.NONE);
+  }
+
+  /** The name that a relation had at an epoch, if it has been renamed since. */
+  public Optional<String> formerName(Relation relation, long epoch) {
+    return vacated.stream()
+        .filter(past -> past.origin().equals(relation.origin()) && epoch < past.until())
+        .map(Vacated::name)
+        .findFirst();
+  }
+
+  /**
+   * Whether a client that knew this relation's name at an epoch may have followed another one. That
+   * need not have had the name any more, since a subscription outlasts a rename.
+   */
+  public boolean mayHaveMeantAnother(Relation relation, long epoch, Catalog catalog) {
+    return formerName(relation, epoch).isPresent()
+        && (epoch < forgottenThrough
+            || vacated.stream()
+                .filter(past -> past.name().equals(relation.name()))
+                .map(Vacated::origin)
+                .filter(other -> !other.equals(relation.origin()))
+                .anyMatch(other ->
+                    catalog.findByOrigin(other).isPresent() || epoch < endOf(other, vacated)));
+  }
+
+  /** With the changes between two committed catalogs, of which the second governs from an epoch. */
+  public NameHistory after(Catalog before, Catalog now, long epoch) {
+    List<Vacated> names = new ArrayList<>(vacated);
+    Map<RelationId, ColumnHistory> tables = new TreeMap<>(columns);
+    for (Relation old : before.relations()) {
+      Relation next = now.findByOrigin(old.origin()).orElse(null);
+      if ((next == null || !next.name().equals(old.name()))
+          && !(old instanceof Relation.PlainView)
+          && StagedName.of(old).isEmpty()) {
+        names.add(new Vacated(old.name(), old.origin(), epoch));
+      }
+      if (next == null) {
+        tables.remove(old.origin());
+      } else if (next instanceof Relation.Table && !next.fields().equals(old.fields())) {
+        tables.put(old.origin(), columnsOf(old).after(old.fields(), next.fields(), epoch));
+      }
+    }
+    List<Vacated> dropped =
+        names.stream().filter(past -> now.findByOrigin(past.origin()).isEmpty()).toList();
+    List<Vacated> forgotten = dropped.subList(0, Math.max(0, dropped.size() - DROPPED_MAX));
+    long through =
+        forgotten.stream()
+            .mapToLong(past -> endOf(past.origin(), names))
+            .reduce(forgottenThrough, Math::max);
+    names.removeAll(forgotten);
+    return new NameHistory(List.copyOf(names), through, tables);
+  }
+
+  /** Level 7 did not date its migrations, so they count as made at the upgrade. */
+  public static NameHistory atUpgrade(Catalog catalog, long epoch) {
+    List<Vacated> migrated =
+        catalog.relations().stream()
+            .filter(relation -> catalog.migrations().lastOf(relation) > 0)
+            .map(relation -> new Vacated(relation.name(), relation.origin(), epoch))
+            .toList();
+    return new NameHistory(migrated, epoch, Map.of());
+  }
+
+  /** The epoch at which a relation that is gone lost its last name. */
+  private static long endOf(RelationId origin, List<Vacated> names) {
+    return names.reversed().stream()
+        .filter(past -> past.origin().equals(origin))
+        .findFirst()
+        .orElseThrow()
+        .until();
+  }
+
+  public void write(WireWriter out) {
+    out.writeList(
+            vacated,
+            (past, to) -> past.origin().write(to.writeLong(past.until()).writeString(past.name())))
+        .writeLong(forgottenThrough)
+        .writeMap(new TreeMap<>(columns), RelationId::write, ColumnHistory::write);
+  }
+
+  public static NameHistory read(WireReader in) {
+    return new NameHistory(
+        in.readList(from -> {
+          long until = from.readLong();
+          return new Vacated(from.readString(), RelationId.read(from), until);
+        }),
+        in.readLong(),
+        in.readMap(RelationId::read, ColumnHistory::read));
+  }
+}
