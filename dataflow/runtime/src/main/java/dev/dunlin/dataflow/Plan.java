@@ -36,6 +36,9 @@ public interface Plan {
 
   boolean has(RelationId view);
 
+/** The number that the next new operator will get. */
+int nextOperator();
+
   Optional<Suspension> suspension(RelationId view);
 
   /** The suspended views that keep their rows. Some may be past query versions. */

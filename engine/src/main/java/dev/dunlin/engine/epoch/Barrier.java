@@ -29,6 +29,7 @@ import java.util.stream.IntStream;
  * @param shortages the bits of all that any owner is short of
  * @param nodesByClock how many owners' clocks showed each time of day
  * @param nodesByCost how many owners have each {@linkplain Straggling cost}
+ * @param nodesByDigest how many owners have each digest of the epoch's rules
  * @param requestsRoute whether some gateway wants the {@link WriteRoute} in the next epoch
  */
 record Barrier(
@@ -36,14 +37,14 @@ record Barrier(
     long storedCut,
     long shortages,
     NavigableMap<Long, Long> nodesByClock,
-    NavigableMap<Long, Long> nodesByCost,
-    boolean requestsRoute,
+    NavigableMap<Long, Long> nodesByCost, Map<Long, Long> nodesByDigest, boolean requestsRoute,
     Map<RelationId, HorizonSteps.Limit> horizonLimits) {
   private static final int NOTICES = 0;
   private static final int STATE = 1;
   private static final int CLOCKS = 2;
   private static final int COSTS = 3;
   private static final int ROUTE_REQUESTS = 9;
+private static final int DIGESTS = 116;
   private static final List<Type> NOTICE_TYPES = List.of(Type.BIGINT, Type.BIGINT, Type.UNKNOWN);
   private static final List<Type> STATE_TYPES = List.of(Type.BIGINT, Type.BIGINT);
 
@@ -79,6 +80,17 @@ record Barrier(
     return counted(COSTS, cost);
   }
 
+  static Section digest(long ofRules) {
+    return counted(DIGESTS, ofRules);
+  }
+
+  /** Whether more owners have rules with this digest than with any other. */
+  boolean favors(long digest) {
+    long own = nodesByDigest.getOrDefault(digest, 0L);
+    return nodesByDigest.entrySet().stream()
+        .allMatch(other -> other.getKey() == digest || other.getValue() < own);
+  }
+
   private static Section counted(int lane, long value) {
     return new Section(
         lane,
@@ -90,6 +102,8 @@ record Barrier(
   static Barrier of(List<Section> sections) {
     NavigableMap<Long, Long> nodesByClock = new TreeMap<>();
     NavigableMap<Long, Long> nodesByCost = new TreeMap<>();
+Map<Long, Long> nodesByDigest = new TreeMap<>();
+Map<Integer, Map<Long, Long>> countsByLane = Map.of(CLOCKS, nodesByClock, COSTS, nodesByCost, DIGESTS, nodesByDigest);
     Map<RelationId, HorizonSteps.Limit> horizonLimits = new TreeMap<>();
     List<Bytes> notices = List.of();
     long storedCut = Long.MAX_VALUE;
@@ -106,8 +120,8 @@ record Barrier(
         continue;
       }
       long[] first = ((LongColumn) rows.column(0)).values();
-      if (section.lane() == CLOCKS || section.lane() == COSTS) {
-        NavigableMap<Long, Long> counts = section.lane() == CLOCKS ? nodesByClock : nodesByCost;
+      Map<Long, Long> counts = countsByLane.get(section.lane());
+if (counts != null) {
         for (int row = 0; row < first.length; row++) {
           counts.merge(first[row], rows.weights()[row], Long::sum);
         }
@@ -135,8 +149,7 @@ record Barrier(
         storedCut,
         Shortage.ofCluster(shardsByShortages),
         nodesByClock,
-        nodesByCost,
-        requestsRoute,
+        nodesByCost, nodesByDigest, requestsRoute,
         horizonLimits);
   }
 }

@@ -369,7 +369,8 @@ public final class Epochs {
                 storedCut,
                 diskFull.ownShortages() | (pace.isShortOfCpu() ? Shortage.CPU.bit() : 0)));
     if (localShard.equals(localShards.owned().getFirst())) {
-      part.add(Barrier.clock(calendar.instant()));
+      catalogHistory.digestAt(epoch).ifPresent(digest -> part.add(Barrier.digest(digest)));
+part.add(Barrier.clock(calendar.instant()));
       gateways.guestClocksAt(epoch).forEach(clock -> part.add(Barrier.clock(clock)));
       if (gateways.requestRoute()) {
         part.add(Barrier.routeRequest());
@@ -384,7 +385,8 @@ public final class Epochs {
     for (Barrier barrier = earlyBarriers.remove(catalogHistory.current());
         barrier != null;
         barrier = earlyBarriers.remove(catalogHistory.current())) {
-      EpochCatalog before = catalogHistory.epochCatalog();
+      catalogHistory.checkShared(catalogHistory.current(), barrier::favors);
+EpochCatalog before = catalogHistory.epochCatalog();
       localShards.closeEpoch(barrier.notices());
       if (!catalogHistory.epochCatalog().equals(before)) {
         pace.wantAtOnce(catalogHistory.current());

@@ -149,7 +149,8 @@ public final class Host implements Gateways {
         readCheckpoint();
         return false;
       }
-      guest.send(new ToGuest.Barrier(guest.nextBarrier, notices.get()));
+      long digest = catalogHistory.digestAt(guest.nextBarrier + 1).orElseThrow();
+guest.send(new ToGuest.Barrier(guest.nextBarrier, notices.get(), digest));
     }
     return true;
   }
@@ -204,7 +205,7 @@ public final class Host implements Gateways {
     boolean agree = true;
     for (Guest guest : guests) {
       if (epoch > dueEpoch && guest.phase == Guest.Phase.SERVING) {
-        guest.unsentClose = new ToGuest.Close(epoch, takesWrites);
+        guest.unsentClose = new ToGuest.Close(epoch, takesWrites, catalogHistory.digestAt(epoch).orElseThrow());
         guest.askedEpoch = epoch;
         askedEpoch = epoch;
       }

@@ -18,13 +18,16 @@ sealed interface ToGuest {
   /** The stores of control records at a completed checkpoint, for a guest that is far behind. */
   record Checkpoint(long cut, SortedMap<Long, List<Batch>> stores) implements ToGuest {}
 
-  /** Every shard has closed this epoch, with these control records. */
-  record Barrier(long epoch, List<Bytes> notices) implements ToGuest {}
+  /** Every shard has closed this epoch, with these control records.
+ *
+ * @param digest that of the rules which they have led to on the host
+ */
+record Barrier(long epoch, List<Bytes> notices, long digest) implements ToGuest {}
 
   record Status(HostStatus status) implements ToGuest {}
 
-  /** This epoch is due. The guest answers with {@link ToHost.Ready}. */
-  record Close(long epoch, boolean takesWrites) implements ToGuest {}
+  /** This epoch is due, whose rules have this digest on the host. The guest answers with {@link ToHost.Ready}. */
+  record Close(long epoch, boolean takesWrites, long digest) implements ToGuest {}
 
   /** A round of a feed, or of the outcomes of writes, has ended with this for the guest. */
   record Delivery(int route, long epoch, List<Section> sections) implements ToGuest {}
@@ -44,10 +47,10 @@ sealed interface ToGuest {
       case Barrier barrier ->
           out.writeByte(1)
               .writeLong(barrier.epoch())
-              .writeList(barrier.notices(), (notice, to) -> to.writeBytes(notice.array()));
+              .writeList(barrier.notices(), (notice, to) -> to.writeBytes(notice.array())).writeLong(barrier.digest());
       case Status(HostStatus status) -> status.write(out.writeByte(2));
-      case Close(long epoch, boolean takesWrites) ->
-          out.writeByte(3).writeLong(epoch).writeBoolean(takesWrites);
+      case Close(long epoch, boolean takesWrites, long digest) ->
+          out.writeByte(3).writeLong(epoch).writeBoolean(takesWrites).writeLong(digest);
       case Delivery(int route, long epoch, List<Section> sections) ->
           out.writeByte(4)
               .writeInt(route)
@@ -65,9 +68,9 @@ sealed interface ToGuest {
               in.readLong(),
               new TreeMap<Long, List<Batch>>(
                   in.readMap(WireReader::readLong, from -> from.readList(BatchCodec::read))));
-      case 1 -> new Barrier(in.readLong(), in.readList(from -> new Bytes(from.readBytes())));
+      case 1 -> new Barrier(in.readLong(), in.readList(from -> new Bytes(from.readBytes())), in.readLong());
       case 2 -> new Status(HostStatus.read(in));
-      case 3 -> new Close(in.readLong(), in.readBoolean());
+      case 3 -> new Close(in.readLong(), in.readBoolean(), in.readLong());
       case 4 -> new Delivery(in.readInt(), in.readLong(), SectionCodec.readAll(in));
       case 5 -> {
         if (!(Message.read(in) instanceof Message.Ask ask)) {

@@ -1,5 +1,8 @@
 package dev.dunlin.engine.rules;
 
+import java.util.function.LongPredicate;
+import java.util.OptionalLong;
+import java.util.Map;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -28,7 +31,7 @@ import java.util.stream.Stream;
  */
 public final class CatalogHistory {
   /** The rules from some epoch on, and what a checkpoint keeps of the passing notices in them. */
-  private record Era(EpochCatalog epochCatalog, List<CatalogStateMachine.Dated> standing) {}
+  private record Era(EpochCatalog epochCatalog, List<CatalogStateMachine.Dated> standing, long digest) {}
 
   /** How every store of notices is kept. */
   public static final Layout LAYOUT = Layout.unkeyed(Placement.everywhere());
@@ -47,10 +50,11 @@ public final class CatalogHistory {
 
   private final CatalogStateMachine.Listener listener;
   private final NavigableMap<Long, Era> rulesFrom = new TreeMap<>();
-  private final NavigableMap<Long, List<Bytes>> noticesByEpoch = new TreeMap<>();
+  
+/** Each epoch's control records, {@linkplain Decisions#settled settled}. */
+private final NavigableMap<Long, List<Bytes>> noticesByEpoch = new TreeMap<>();
 
-  /** The same as they came, with the decisions that lost. */
-  private final NavigableMap<Long, List<Bytes>> barriersByEpoch = new TreeMap<>();
+  
 
   private final TreeSet<Long> cuts = new TreeSet<>();
   private final NavigableMap<Long, Bytes> catalogSnapshotsByEpoch = new TreeMap<>();
@@ -58,7 +62,8 @@ public final class CatalogHistory {
   private CatalogStateMachine catalogStateMachine;
   private long catalogSnapshotBytes;
   private long lastingBytes;
-  private long lastLastingEpoch;
+  private long lastingDigest = CatalogDigest.NO_RECORDS;
+private long lastLastingEpoch;
   private long current = 1;
   private long safeCut;
 
@@ -69,7 +74,7 @@ public final class CatalogHistory {
     this.catalogSnapshotBytesMin = catalogSnapshotBytesMin;
     this.listener = listener;
     catalogStateMachine = new CatalogStateMachine(listener);
-    rulesFrom.put(0L, new Era(catalogStateMachine.epochCatalog(), List.of()));
+    rulesFrom.put(0L, presentEra());
   }
 
   /**
@@ -118,11 +123,29 @@ public final class CatalogHistory {
         .map(era -> era.getValue().epochCatalog());
   }
 
-  /** What {@link #close} was given for a closed epoch, unless that is well behind the safe cut. */
+  /** The {@link CatalogDigest} of an epoch's rules, if they are known. */
+  public OptionalLong digestAt(long epoch) {
+    Map.Entry<Long, Era> era = epoch > current ? null : rulesFrom.floorEntry(epoch);
+    return era == null ? OptionalLong.empty() : OptionalLong.of(era.getValue().digest());
+  }
+
+  /**
+   * Stops the node if the others do not share its rules of an epoch. Its shards and sessions have
+   * been built on those rules, so only a new start, from a checkpoint, can put it right.
+   */
+  public void checkShared(long epoch, LongPredicate isShared) {
+    check(
+        digestAt(epoch).stream().allMatch(isShared),
+        "this node's catalog of epoch %d differs from other nodes': start it again, so that it loads the checkpoint of epoch %d or later",
+        epoch,
+        safeCut);
+  }
+
+  /** What {@link #close} takes to repeat a closed epoch, unless that is well behind the safe cut. */
   public Optional<List<Bytes>> barrierOf(long epoch) {
     return epoch < noticesFrom
         ? Optional.empty()
-        : Optional.of(barriersByEpoch.getOrDefault(epoch, List.of()));
+        : Optional.of(noticesOf(epoch));
   }
 
   /** The attempts that a closed epoch has committed, unless it is well behind the safe cut. */
@@ -158,7 +181,7 @@ public final class CatalogHistory {
     if (notices.isEmpty()) {
       return;
     }
-    barriersByEpoch.put(epoch, notices);
+    
     Decisions decisions = new Decisions(notices, epoch);
     List<Command.ControlRecord> changes = new ArrayList<>();
     for (Bytes encoded : decisions.toApply()) {
@@ -169,7 +192,8 @@ public final class CatalogHistory {
           changes.add(controlRecord);
           if (CatalogStateMachine.isLasting(controlRecord)) {
             lastingBytes += encoded.array().length;
-            lastLastingEpoch = epoch;
+            lastingDigest = CatalogDigest.then(lastingDigest, epoch, encoded.array());
+lastLastingEpoch = epoch;
           }
         }
         case Command.OfPiece _,
@@ -183,10 +207,8 @@ public final class CatalogHistory {
     Set<Long> made = changes.isEmpty() ? Set.of() : catalogStateMachine.apply(changes, current);
     noticesByEpoch.put(epoch, decisions.settled(made));
     if (!changes.isEmpty()) {
-      noteRules();
-      if (epochCatalog().recapped() == current) {
-        noteCatalogSnapshot(epoch, catalogStateMachine.catalogSnapshot());
-      }
+      if (epochCatalog().recapped() == current) { noteCatalogSnapshot(epoch, catalogStateMachine.catalogSnapshot()); }
+noteRules();
     }
   }
 
@@ -254,6 +276,7 @@ public final class CatalogHistory {
     catalogSnapshotsByEpoch.putAll(other.catalogSnapshotsByEpoch);
     catalogSnapshotBytes = other.catalogSnapshotBytes;
     lastingBytes = other.lastingBytes;
+lastingDigest = other.lastingDigest;
     lastLastingEpoch = other.lastLastingEpoch;
     current = other.current;
     noticesFrom = other.noticesFrom;
@@ -274,8 +297,8 @@ public final class CatalogHistory {
           .forEach((epoch, catalogSnapshot) -> {
             skipTo(epoch + 1);
             catalogStateMachine.resume(catalogSnapshot, current);
-            noteRules();
             countFrom(catalogSnapshot);
+noteRules();
           });
       CatalogDelta.read(sum, CatalogDelta.Part.LASTING)
           .tailMap(current)
@@ -319,11 +342,16 @@ public final class CatalogHistory {
   private void countFrom(Bytes catalogSnapshot) {
     catalogSnapshotBytes = catalogSnapshot.array().length;
     lastingBytes = 0;
+lastingDigest = CatalogDigest.NO_RECORDS;
   }
 
   private void noteRules() {
-    rulesFrom.put(
-        current, new Era(catalogStateMachine.epochCatalog(), catalogStateMachine.standing()));
+    rulesFrom.put(current, presentEra());
+  }
+
+  private Era presentEra() {
+    List<CatalogStateMachine.Dated> standing = catalogStateMachine.standing();
+    return new Era(epochCatalog(), standing, CatalogDigest.of(lastingDigest, standing, epochCatalog()));
   }
 
   private List<Bytes> noticesOf(long epoch) {
@@ -365,7 +393,6 @@ public final class CatalogHistory {
       rulesFrom.headMap(governing).clear();
     }
     noticesByEpoch.headMap(epoch).clear();
-    barriersByEpoch.headMap(epoch).clear();
     noticesFrom = Math.max(noticesFrom, epoch);
     catalogSnapshotsByEpoch.headMap(epoch).clear();
     cuts.headSet(epoch).clear();

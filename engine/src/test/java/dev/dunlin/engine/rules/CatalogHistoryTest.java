@@ -1,5 +1,6 @@
 package dev.dunlin.engine.rules;
 
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Batch;
@@ -61,7 +62,8 @@ class CatalogHistoryTest {
         for (long epoch = cut; epoch <= cut + 1; epoch++) {
           EpochCatalog expected = catalogHistory.rulesAt(epoch).orElseThrow();
           EpochCatalog epochCatalog = follower.rulesAt(epoch).orElseThrow();
-          assertThat(epochCatalog.recapped()).isEqualTo(expected.recapped());
+          assertThat(follower.digestAt(epoch)).isEqualTo(catalogHistory.digestAt(epoch));
+assertThat(epochCatalog.recapped()).isEqualTo(expected.recapped());
           assertThat(epochCatalog.catalog().level()).isEqualTo(expected.catalog().level());
           assertThat(epochCatalog.watches()).isEqualTo(expected.watches());
           assertThat(epochCatalog.catalog().relations()).isEqualTo(expected.catalog().relations());
@@ -98,6 +100,35 @@ class CatalogHistoryTest {
     close(new Command.Upgrade(Level.V6));
     assertThat(catalogHistory.epochCatalog().catalog().access().wasDropped("bob")).isTrue();
     assertThat(catalogHistory.epochCatalog().catalog().access().wasDropped("ann")).isFalse();
+  }
+
+  @Test
+  void aHistoryThatWasLoadedOnAnotherThreadPassesOnTheBarrierOfItsCut() {
+    CatalogHistory guest = newLedger();
+    close(new Command.Cut());
+    guest.close(catalogHistory.barrierOf(1).orElseThrow());
+    close(access(new AccessChange.SetUser(true, "ann", Optional.empty(), Set.of(), Set.of())));
+    keep(catalogHistory.save(0, 2));
+
+    CatalogHistory host = newLedger();
+    host.prepareCatchUp(saved, 2).run();
+    guest.close(host.barrierOf(2).orElseThrow());
+
+    assertThat(guest.save(0, 2)).isEqualTo(catalogHistory.save(0, 2));
+  }
+
+  @Test
+  void aNodeThatHasMissedAControlRecordStops() {
+    CatalogHistory guest = newLedger();
+    close(access(new AccessChange.SetUser(true, "ann", Optional.empty(), Set.of(), Set.of())));
+    guest.close(List.of());
+    close(new Command.Clock(1));
+    guest.close(catalogHistory.barrierOf(2).orElseThrow());
+    long digest = catalogHistory.digestAt(3).orElseThrow();
+
+    assertThatIllegalStateException()
+        .isThrownBy(() -> guest.checkShared(3, own -> own == digest))
+        .withMessageContaining("differs");
   }
 
   private Command access(AccessChange change) {

@@ -1,5 +1,7 @@
 package dev.dunlin.sim;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Batch;
@@ -165,6 +167,30 @@ class GuestsTest {
     assertThat(shard.standby()).contains(cluster.rosters().newest().shards().getFirst().owner());
     console.await(put(victim));
     assertThat(console.countRows(on(victim), "SELECT * FROM t")).isEqualTo(rowCount);
+  }
+
+  /** Its host starts from the checkpoint of the very epoch whose barrier the guest lacks, since quiet epochs last a second and one of the next two after a write is checkpointed. */
+@ParameterizedTest @ValueSource(ints = {500, 1000, 1500}) void aGuestThatReturnsToARestartedHostHasTheDefinitionOfTheCheckpointsEpoch(int quietMillis) {
+    Database owner = on(owners.getFirst());
+    
+    console.scheduler.runFor(10 * SECOND);
+    console.await(put(owners.getFirst()));
+    console.scheduler.runFor(quietMillis * 1000L);
+
+    spare.process().orElseThrow().pause();
+    console.define(owner, "CREATE TABLE refunds (id INT)");
+    console.scheduler.runFor(5 * SECOND / 2);
+    
+    List<Machine> others = cluster.machines().stream().filter(one -> !one.equals(spare)).toList();
+    others.forEach(machine -> cluster.stop(machine, Cluster.Ending.KILL));
+    others.forEach(cluster::start);
+    spare.process().orElseThrow().resume();
+    console.awaitUntil(cluster::isHealthy);
+
+    console.define(on(owners.getFirst()), "CREATE TABLE payments (id INT)");
+    console.write(on(spare), 1, "INSERT INTO payments VALUES (7)");
+    assertThat(console.countRows(on(owners.getFirst()), "SELECT * FROM payments")).isOne();
+    assertThat(console.countRows(on(spare), "SELECT * FROM refunds")).isZero();
   }
 
   private List<CompletableFuture<Database.Saved>> putFor(Machine machine, long micros) {
