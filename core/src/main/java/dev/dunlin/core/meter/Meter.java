@@ -59,6 +59,14 @@ public class Meter {
    */
   public void checkValueBytes(long bytes) {}
 
+  /**
+   * Computing a whole expression has thrown. This returns only if the meter has seen to it that
+   * nobody uses the expression's result.
+   */
+  public void failed(Object expression, RuntimeException failure) {
+    throw failure;
+  }
+
   /** A function call has made a very long value, of which this much is no longer than it read. */
   public void copied(long bytes) {}
 

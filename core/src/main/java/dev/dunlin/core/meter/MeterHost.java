@@ -93,7 +93,10 @@ public class MeterHost {
    */
   public void noteStop(Object stop) {}
 
-  /** The node's latest such notes. It is the same object until another comes. */
+  /** Reports an exception that has halted views, and not the node. */
+public void noteFailure(RuntimeException failure) {}
+
+/** The node's latest such notes. It is the same object until another comes. */
   public List<Object> stops() {
     return List.of();
   }

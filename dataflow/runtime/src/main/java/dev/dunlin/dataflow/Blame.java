@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow;
 
+import dev.dunlin.expr.Projection;
 import com.carrotsearch.hppc.IntLongHashMap;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
@@ -24,6 +25,16 @@ final class Blame {
   static boolean isOpenEnded(Step step) {
     return step instanceof Step.Partitioned
         && ownExpressions(step).stream().anyMatch(OpenEnded::isIn);
+  }
+
+  /** Shards compile these, where an exception would stop each replay. So the planner tries first. */
+  static void checkOwnExpressionsCompile(Step step) {
+    List<Expr> own = new ArrayList<>(ownExpressions(step));
+    if (step instanceof Step.Join join && join.storage() == Step.Join.Storage.RIGHT_ARRANGED) {
+      own.addAll(join.right().getFirst().conditions());
+      own.addAll(join.right().getFirst().columns());
+    }
+    var _ = Projection.compile(own);
   }
 
   /** Those that an operator itself computes, as opposed to its feeds. */

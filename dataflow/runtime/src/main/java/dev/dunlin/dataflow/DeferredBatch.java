@@ -48,6 +48,7 @@ final class DeferredBatch {
   long bytes;
 
   private final IntObjectHashMap<Running> operators;
+private final Failures failures;
   private final Map<Integer, Lane> lanes = new LinkedHashMap<>();
 
   /** The shares that have been split off, and are not stored yet. */
@@ -62,7 +63,10 @@ final class DeferredBatch {
   private int withdrawalCount;
   private boolean isSplitting;
 
-  private static final class Lane {
+  /** Hears of an operator that will never have its rows of some epochs. */
+interface Failures { void halt(int operator, long firstEpoch, long lastEpoch); }
+
+private static final class Lane {
     final Splitter splitter;
     final List<Batch> batches = new ArrayList<>();
     final LongArrayList epochs = new LongArrayList();
@@ -96,7 +100,8 @@ final class DeferredBatch {
       BitSet writingBehind,
       Epoch first,
       Runnable release,
-      IntObjectHashMap<Running> operators) {
+      IntObjectHashMap<Running> operators, Failures failures) {
+this.failures = failures;
     this.release = release;
     this.waiting = waiting;
     this.writingBehind = writingBehind;
@@ -181,8 +186,7 @@ final class DeferredBatch {
     withdrawn.set(operator.number);
     if (operator.unstoredThrough >= firstEpoch) {
       withdrawalCount++;
-      StatefulInstance holder = (StatefulInstance) operator.operatorInstance;
-      inputOf(operator.node.operator(), operator.unstoredThrough).forEach(holder::store);
+      inputOf(operator.node.operator(), operator.unstoredThrough).forEach((epoch, input) -> storeApplied(operator, epoch, input));
     }
   }
 
@@ -215,8 +219,7 @@ final class DeferredBatch {
               lane.batches.get(at),
               hasApplied,
               (number, part, rows) ->
-                  ((StatefulInstance) operators.get(number).operatorInstance)
-                      .store(epoch, List.of(new InputPart(part, rows))));
+                  storeApplied(operators.get(number), epoch, List.of(new InputPart(part, rows))));
         }
       }
     }
@@ -275,19 +278,42 @@ final class DeferredBatch {
         withdraw(operator);
       } else if (!withdrawn.get(number)) {
         written.set(number);
-        holder.store(lastEpoch, share);
+        storeApplied(operator, lastEpoch, share);
       }
       return count;
     }
-    share.forEach(part -> holder.add(part.number(), part.rows()));
-    // The holder has the rest now. An empty share marks that it is not done.
-    share.clear();
     operator.rowCount += count;
-    if (holder.absorb(lastEpoch)) {
-      return StatefulInstance.SLICE_ROWS;
+    Runnable absorb = () -> {
+      share.forEach(part -> holder.add(part.number(), part.rows()));
+      // The holder has the rest now. An empty share marks that it is not done.
+      share.clear();
+      if (!holder.absorb(lastEpoch)) {
+        shares.remove(number);
+        operator.weigh();
+      }
+    };
+    if (!storeOrHalt(number, share, absorb)) {
+      shares.remove(number);
     }
-    shares.remove(number);
-    operator.weigh();
-    return count;
+    return shares.containsKey(number) ? StatefulInstance.SLICE_ROWS : count;
+  }
+
+  private void storeApplied(Running operator, long epoch, List<InputPart> input) {
+    StatefulInstance holder = (StatefulInstance) operator.operatorInstance;
+    var _ = storeOrHalt(operator.number, input, () -> holder.store(epoch, input));
+  }
+
+  /** Says whether the input could be split off and stored. */
+  private boolean storeOrHalt(int operator, List<InputPart> input, Runnable storing) {
+    if (hasFailed(input) || ExpressionFailure.interrupts(storing)) {
+      failures.halt(operator, firstEpoch, lastEpoch);
+      return false;
+    }
+    return true;
+  }
+
+  /** Whether some of an operator's input is {@link Splitter#FAILED}. */
+  static boolean hasFailed(List<InputPart> input) {
+    return input.stream().anyMatch(part -> part.number() == Splitter.FAILED);
   }
 }

@@ -51,6 +51,7 @@ final class DeferredInput {
 
   private final IntObjectHashMap<Running> operators;
   private final Supplier<LsmTree> state;
+private final Halts halts;
 
   /** By stage, the operators that may wait unless an epoch says otherwise. */
   private final Map<Integer, BitSet> candidates = new HashMap<>();
@@ -70,7 +71,8 @@ final class DeferredInput {
   private final Deque<DeferredBatch> stored = new ArrayDeque<>();
   private int lateEpochs;
 
-  DeferredInput(IntObjectHashMap<Running> operators, Supplier<LsmTree> state) {
+  DeferredInput(IntObjectHashMap<Running> operators, Supplier<LsmTree> state, Halts halts) {
+this.halts = halts;
     this.state = state;
     this.operators = operators;
   }
@@ -129,10 +131,16 @@ final class DeferredInput {
             (BitSet) writingBehindNow.clone(),
             epoch,
             state.get().hold(epoch.number),
-            operators);
+            operators, this::halt);
     openByStage.put(stage, open);
     behind.or(waitingNow);
     return open;
+  }
+
+  /** The stretch still holds its checkpoint back, so none lacks both the rows and the halt. */
+  private void halt(int operator, long firstEpoch, long lastEpoch) {
+    halts.add(operator, firstEpoch, Overrun.Kind.FAILED);
+    halts.save(operator, lastEpoch, state.get());
   }
 
   private void choose(BitSet able, Epoch epoch, Set<Integer> halted, BitSet chosen) {

@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow;
 
+import dev.dunlin.segment.LsmTree;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
@@ -73,6 +74,12 @@ final class Halts {
       otherwiseHalted.add(operator);
     }
     firstEpochs.merge(operator, epoch, Math::min);
+  }
+
+  /** Puts an operator's halt in the checkpoint that will have this epoch. */
+  void save(int operator, long epoch, LsmTree state) {
+    state.open(StoreNumbers.inTree(operator, StoreNumbers.HALT_PART), LAYOUT)
+        .add(epoch, row(marked(firstEpochOf(operator), kindOf(operator))));
   }
 
   void remove(int operator) {

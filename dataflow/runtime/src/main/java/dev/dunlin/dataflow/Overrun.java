@@ -32,7 +32,10 @@ public sealed interface Overrun {
     LARGE_PARTITION,
 
     /** It has to take apart a JSON value whose parts do not fit in memory. */
-    LARGE_JSON
+    LARGE_JSON,
+
+/** An expression has thrown an exception that nothing expects. */
+FAILED
   }
 
   /** An operator that views are read from lacks this epoch and all later ones. */

@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow;
 
+import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
@@ -324,6 +325,30 @@ final class PassMeter extends Meter {
     if (present.unreviewedNanos > REVIEW_NANOS) {
       present.unreviewedNanos = 0;
       review(present);
+    }
+  }
+
+  /** Only the expression's users stop. If those are not known, the operator that runs it does. */
+  @Override
+  public void failed(Object expression, RuntimeException failure) {
+    if (operator == null) {
+      throw failure;
+    } else if (users().of(expression).isEmpty()) {
+      throw new ExpressionFailure(failure);
+    } else if (!isUnwanted(expression)) {
+      host.noteFailure(failure);
+      stopUsersOf(expression, Overrun.Kind.FAILED);
+    }
+  }
+
+  /** Runs the slice of the operator that has entered, and says whether it has more to do. */
+  boolean run(BooleanSupplier slice) {
+    try {
+      return slice.getAsBoolean();
+    } catch (ExpressionFailure failure) {
+      host.noteFailure(failure);
+      verdict = Overrun.Kind.FAILED;
+      return false;
     }
   }
 

@@ -31,7 +31,7 @@ final class ShardOperators {
 
   ShardOperators(ShardFlow.Shard shard) {
     this.shard = shard;
-    deferredInput = new DeferredInput(operators, shard::state);
+    deferredInput = new DeferredInput(operators, shard::state, halts);
     evictor = new CacheEvictor(operators, () -> shard.state().lookupCosts());
   }
 

@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow;
 
+import java.util.ArrayList;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Section;
 import dev.dunlin.dataflow.match.Fanout;
@@ -10,6 +11,9 @@ import java.util.function.IntPredicate;
 
 /** Divides the rows of one lane among the operators that they are for. */
 sealed interface Splitter {
+/** Stands for a part if an expression of the operator's feed has thrown. It has to halt. */
+int FAILED = -1;
+
   /** Takes rows of one part of an operator's input. */
   interface Sink {
     void accept(int operator, int part, Batch rows);
@@ -63,7 +67,7 @@ sealed interface Splitter {
   record Matching(Shuffle shuffle, Fanout<ExchangeInput> fanout) implements Splitter {
     /** An index would look every row up for the constants of all the others. */
     @Override
-    public Splitter narrowedTo(int operator) {
+    public Matching narrowedTo(int operator) {
       return new Matching(
           shuffle,
           Edge.fanout(shuffle.edges().stream().filter(edge -> edge.target() == operator).toList()));
@@ -71,7 +75,28 @@ sealed interface Splitter {
 
     @Override
     public void split(Batch rows, IntPredicate isWanted, Sink sink) {
+      if (trySplit(rows, isWanted, sink)) {
+        return;
+      }
+      for (int operator : shuffle.edges().stream().mapToInt(Edge::target).distinct().toArray()) {
+        if (isWanted.test(operator) && !narrowedTo(operator).trySplit(rows, isWanted, sink)) {
+          sink.accept(operator, FAILED, rows);
+        }
+      }
+    }
 
+    /** Gives the sink nothing if an expression fails. */
+    private boolean trySplit(Batch rows, IntPredicate isWanted, Sink sink) {
+      List<Runnable> shares = new ArrayList<>();
+      Sink later = (operator, part, own) -> shares.add(() -> sink.accept(operator, part, own));
+      if (ExpressionFailure.interrupts(() -> match(rows, isWanted, later))) {
+        return false;
+      }
+      shares.forEach(Runnable::run);
+      return true;
+    }
+
+    private void match(Batch rows, IntPredicate isWanted, Sink sink) {
       fanout.match(
           shuffle.widen(rows),
           isWanted,

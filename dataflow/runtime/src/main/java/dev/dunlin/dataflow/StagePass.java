@@ -362,19 +362,23 @@ final class StagePass {
 
   /** Does a slice of an operator's work, unless it has halted, and says whether more is left. */
   private boolean metered(Running operator, BooleanSupplier slice) {
-    if (halts.has(operator.number)) {
-      return false;
-    }
-    boolean more = meter.enter(operator) && slice.getAsBoolean();
+    if (halts.has(operator.number)) { announceIfFailed(operator); return false; }
+
+boolean more = meter.enter(operator) && meter.run(slice);
+isPassingGroups = false;
     meter.haltFlooded();
     Overrun.Kind overrun = meter.leave(operator, more);
     if (overrun != null) {
       fuse = null;
       halt(operator, overrun);
+      announceHalt(operator); } else { announceIfFailed(operator); }
+operator.weigh(); return more && overrun == null; }
+
+  /** Its deferred input may have failed since this pass began. */
+  private void announceIfFailed(Running operator) {
+    if (halts.has(operator.number) && halts.kindOf(operator.number) == Overrun.Kind.FAILED) {
       announceHalt(operator);
     }
-    operator.weigh();
-    return more && overrun == null;
   }
 
   private void reviewHeld(BiFunction<Integer, Batch, Batch> review) {
@@ -418,7 +422,6 @@ final class StagePass {
           operator.unstoredThrough = epoch.number;
           isPassingGroups = true;
           holder.advanceWritingBehind(epoch.number, changes -> pass(operator, changes));
-          isPassingGroups = false;
           return false;
         }
         deferredInput.withdraw(operator);
@@ -475,10 +478,7 @@ final class StagePass {
   /** Tells the checkpoint, the operators that it feeds and its views' subscribers. */
   private void announceHalt(Running operator) {
     Overrun.Kind kind = halts.kindOf(operator.number);
-    shard
-        .state()
-        .open(StoreNumbers.inTree(operator.number, StoreNumbers.HALT_PART), Halts.LAYOUT)
-        .add(epoch.number, Halts.row(Halts.marked(halts.firstEpochOf(operator.number), kind)));
+    halts.save(operator.number, epoch.number, shard.state());
     for (Edge edge : operator.node.allFeeds()) {
       if (edge.exchangeInput().stage() != stage.number()) {
         epoch.outbox(edge.exchangeInput().stage()).add(Halts.order(edge.target(), kind));
@@ -518,7 +518,7 @@ final class StagePass {
   private void addAtOnce(int number, int part, Batch rows) {
     Running operator = operators.get(number);
     deferredInput.stopWaiting(operator);
-    add(operator, part, rows);
+if (part == Splitter.FAILED) { haltNow(operator, Overrun.Kind.FAILED); } else { add(operator, part, rows); }
   }
 
   private void enqueue(Running operator) {

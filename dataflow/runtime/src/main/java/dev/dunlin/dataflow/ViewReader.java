@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow;
 
+import dev.dunlin.operators.state.InputPart;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Marks;
@@ -109,7 +110,11 @@ final class ViewReader {
     Running operator = operators.get(view.tail().source());
     // A suspended view's last version may be long past, but nothing has been added since.
     long stored = endsAt(view.id(), version) ? Long.MAX_VALUE : version;
-    return new ViewRead(view, operator, stored, deferredInput.unstoredAt(operator, stored), select);
+    List<InputPart> unstored = deferredInput.unstoredAt(operator, stored);
+// An expression may only now have failed on deferred input.
+checkReadable(view, version);
+if (DeferredBatch.hasFailed(unstored)) { throw Marks.exception(Marks.halted()); }
+return new ViewRead(view, operator, stored, unstored, select);
   }
 
   /**

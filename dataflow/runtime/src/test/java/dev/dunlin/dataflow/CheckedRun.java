@@ -33,10 +33,13 @@ import java.util.function.Consumer;
 final class CheckedRun implements FakeCluster.Observer {
   private static final int VERSIONS_KEPT = 3;
 
+/** The shards go on under a planner that was read back, as after a failed definition. */
+private static final int REPLACED_PLANNER_EPOCH = 25;
+
   private final String label;
   private final Random random;
   private final FakeCluster cluster;
-  private final SharedPlanner planner = new SharedPlanner();
+  private SharedPlanner planner = new SharedPlanner();
 
   /** Gets the same calls, and is now and then made anew from its saved form. */
   private SharedPlanner reread = new SharedPlanner();
@@ -415,6 +418,9 @@ final class CheckedRun implements FakeCluster.Observer {
     assertThat(saved(reread)).as(label).isEqualTo(saved(planner));
 
     reread = SharedPlanner.read(new WireReader(saved(reread).array()));
+if (versions.size() == REPLACED_PLANNER_EPOCH) {
+planner = SharedPlanner.read(new WireReader(saved(planner).array()));
+}
   }
 
   private static Bytes saved(Planner some) {

@@ -190,7 +190,11 @@ final class FakeCluster {
     return shards.getFirst().flow.lookUpInSlices(view, width, version, keys, true).orElseThrow();
   }
 
-  List<Survey> surveys() {
+  List<Overrun> overruns() {
+return shards.stream().flatMap(shard -> shard.flow.overruns().stream()).toList();
+}
+
+List<Survey> surveys() {
     return shards.stream().map(shard -> shard.flow.survey(true)).toList();
   }
 

@@ -110,7 +110,8 @@ final class ViewLimits {
           case RECOVERY -> BuildOrder.Cause.RECOVERY;
           case LARGE_PARTITION -> BuildOrder.Cause.LARGE_PARTITIONS;
           case LARGE_JSON -> BuildOrder.Cause.LARGE_JSON;
-          case UPGRADE -> BuildOrder.Cause.UPGRADE;
+          case FAILED -> BuildOrder.Cause.FAILED_EXPRESSION;
+case UPGRADE -> BuildOrder.Cause.UPGRADE;
         };
     return switch (overrun) {
       case Overrun.OfOperator halt -> new BuildOrder.Suspend(halt.operator(), halt.epoch(), cause);

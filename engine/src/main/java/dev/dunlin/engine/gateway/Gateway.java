@@ -1,5 +1,7 @@
 package dev.dunlin.engine.gateway;
 
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.Section;
@@ -51,6 +53,7 @@ public final class Gateway extends CompositeDatabase {
   private final ErrorCensus errorCensus;
   private final StatisticsCollector statisticsCollector;
   private final Definitions definitions;
+private final Environment.Observer observer;
   private final AbandonedTables abandonedTables;
   private final Feeds feeds;
   private final CommittedStagingTables committedStagingTables;
@@ -78,7 +81,8 @@ public final class Gateway extends CompositeDatabase {
     errorCensus = new ErrorCensus(context, reads);
     statisticsCollector = new StatisticsCollector(context, scatterGather);
     Format4Names oldNames = new Format4Names(context, statisticsCollector);
-    definitions = new Definitions(context, scatterGather);
+    observer = environment.observer();
+definitions = new Definitions(context, scatterGather);
     StagedNames stagedNames = new StagedNames(process);
     abandonedTables = new AbandonedTables(context, definitions, stagedNames);
     feeds = new Feeds(lifetimes.changes(), context);
@@ -321,6 +325,13 @@ public final class Gateway extends CompositeDatabase {
     public void rejected(long ticket, SqlException error) {
       definitions.rejected(ticket, error);
     }
+
+@Override
+public void failed(RuntimeException failure) {
+StringWriter trace = new StringWriter();
+failure.printStackTrace(new PrintWriter(trace));
+observer.log("an internal error has refused a definition or a build's step: " + trace);
+}
 
     @Override
     public void published(EpochCatalog newest) {

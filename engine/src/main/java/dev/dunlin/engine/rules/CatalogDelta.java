@@ -104,7 +104,7 @@ final class CatalogDelta {
     return found;
   }
 
-  private static Bytes inflate(Bytes deflated) {
+  static Bytes inflate(Bytes deflated) {
     return readAll(new InflaterInputStream(new ByteArrayInputStream(deflated.array())));
   }
 

@@ -1,5 +1,7 @@
 package dev.dunlin.engine.rules;
 
+import java.util.function.UnaryOperator;
+import dev.dunlin.dataflow.Planner;
 import java.util.function.LongPredicate;
 import java.util.OptionalLong;
 import java.util.Map;
@@ -59,7 +61,8 @@ private final NavigableMap<Long, List<Bytes>> noticesByEpoch = new TreeMap<>();
   private final TreeSet<Long> cuts = new TreeSet<>();
   private final NavigableMap<Long, Bytes> catalogSnapshotsByEpoch = new TreeMap<>();
   private final long catalogSnapshotBytesMin;
-  private CatalogStateMachine catalogStateMachine;
+  private final UnaryOperator<Planner> planners;
+private GuardedStateMachine catalogStateMachine;
   private long catalogSnapshotBytes;
   private long lastingBytes;
   private long lastingDigest = CatalogDigest.NO_RECORDS;
@@ -70,10 +73,13 @@ private long lastLastingEpoch;
   /** The notices of earlier epochs are not kept. */
   private long noticesFrom;
 
-  public CatalogHistory(CatalogStateMachine.Listener listener, long catalogSnapshotBytesMin) {
+  public CatalogHistory(CatalogStateMachine.Listener listener, long catalogSnapshotBytesMin) { this(listener, catalogSnapshotBytesMin, UnaryOperator.identity()); }
+
+CatalogHistory(CatalogStateMachine.Listener listener, long catalogSnapshotBytesMin, UnaryOperator<Planner> planners) {
+this.planners = planners;
     this.catalogSnapshotBytesMin = catalogSnapshotBytesMin;
     this.listener = listener;
-    catalogStateMachine = new CatalogStateMachine(listener);
+    catalogStateMachine = new GuardedStateMachine(listener, planners);
     rulesFrom.put(0L, presentEra());
   }
 
@@ -184,6 +190,7 @@ private long lastLastingEpoch;
     
     Decisions decisions = new Decisions(notices, epoch);
     List<Command.ControlRecord> changes = new ArrayList<>();
+List<Bytes> lasting = new ArrayList<>();
     for (Bytes encoded : decisions.toApply()) {
       switch (Command.decode(encoded.array())) {
         case Command.Cut _ -> cuts.add(current);
@@ -191,7 +198,8 @@ private long lastLastingEpoch;
         case Command.ControlRecord controlRecord -> {
           changes.add(controlRecord);
           if (CatalogStateMachine.isLasting(controlRecord)) {
-            lastingBytes += encoded.array().length;
+            lasting.add(encoded);
+lastingBytes += encoded.array().length;
             lastingDigest = CatalogDigest.then(lastingDigest, epoch, encoded.array());
 lastLastingEpoch = epoch;
           }
@@ -204,7 +212,7 @@ lastLastingEpoch = epoch;
             throw new IllegalStateException("a write came as a notice");
       }
     }
-    Set<Long> made = changes.isEmpty() ? Set.of() : catalogStateMachine.apply(changes, current);
+    Set<Long> made = changes.isEmpty() ? Set.of() : catalogStateMachine.apply(changes, lasting, current);
     noticesByEpoch.put(epoch, decisions.settled(made));
     if (!changes.isEmpty()) {
       if (epochCatalog().recapped() == current) { noteCatalogSnapshot(epoch, catalogStateMachine.catalogSnapshot()); }
@@ -257,7 +265,7 @@ noteRules();
    */
   public Runnable prepareCatchUp(SortedMap<Long, List<Batch>> stores, long cut) {
     HeldEvents events = new HeldEvents();
-    CatalogHistory prepared = new CatalogHistory(events, catalogSnapshotBytesMin);
+    CatalogHistory prepared = new CatalogHistory(events, catalogSnapshotBytesMin, planners);
     prepared.catchUp(stores, cut);
     return () -> {
       if (isBlank()) {
@@ -334,7 +342,7 @@ noteRules();
   }
 
   private void noteCatalogSnapshot(long epoch, Bytes catalogSnapshot) {
-    catalogSnapshotsByEpoch.put(epoch, CatalogDelta.deflate(catalogSnapshot));
+    catalogSnapshotsByEpoch.put(epoch, catalogStateMachine.keep(catalogSnapshot));
     countFrom(catalogSnapshot);
   }
 

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.rules;
 
+import java.util.function.UnaryOperator;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
@@ -47,7 +48,10 @@ public final class CatalogStateMachine {
 
     void rejected(long ticket, SqlException error);
 
-    /** These are the rules from now on. {@link #applied} follows. */
+    /** An epoch's notices have thrown, and some are about to be refused for that. */
+default void failed(RuntimeException failure) {}
+
+/** These are the rules from now on. {@link #applied} follows. */
     default void published(EpochCatalog epochCatalog) {}
 
     /** The rules now hold all of these notices. */
@@ -81,7 +85,8 @@ public final class CatalogStateMachine {
   /** With the version at which each came, the oldest first. */
   private final SequencedMap<Long, Long> ticketsSeen = new LinkedHashMap<>();
 
-  private Planner planner = new SharedPlanner();
+  private final UnaryOperator<Planner> planners;
+private Planner planner = new SharedPlanner();
   private ViewChanges viewChanges;
   private long recapped;
   private long upgraded;
@@ -102,7 +107,11 @@ public final class CatalogStateMachine {
           clock,
           horizons);
 
-  CatalogStateMachine(Listener listener) {
+  CatalogStateMachine(Listener listener) { this(listener, UnaryOperator.identity()); }
+
+CatalogStateMachine(Listener listener, UnaryOperator<Planner> planners) {
+this.planners = planners;
+planner = planners.apply(planner);
     this.listener = new TicketOutcomes(listener);
     viewChanges = new ViewChanges(planner, this.listener);
   }
@@ -126,7 +135,8 @@ public final class CatalogStateMachine {
       horizons = horizons.after(before, catalog, restarted);
       planRetentions(this::plannedViews, version);
     }
-    catalog = viewChanges.endEpoch(catalog, version);
+    // A node that starts from a checkpoint skips the epochs that have only passing notices.
+if (!catalog.level().isAtLeast(Level.V8) || controlRecords.stream().anyMatch(CatalogStateMachine::isLasting)) { catalog = viewChanges.endEpoch(catalog, version); }
     if (catalog.level().isAtLeast(Level.V7)) {
       catalog = catalog.rememberingRetentionsOf(before, version);
     }
@@ -193,7 +203,7 @@ public final class CatalogStateMachine {
       upgraded = in.readLong();
       numbering = Numbering.read(in);
     }
-    planner = SharedPlanner.read(in);
+    planner = planners.apply(SharedPlanner.read(in));
     viewChanges = new ViewChanges(planner, listener);
     viewChanges.read(in);
     if (level != Level.V5) {

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.shard;
 
+import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Folding;
 import dev.dunlin.core.RowBytes;
@@ -69,7 +70,9 @@ final class Switch {
       return true;
     }
     Scan scan = scans.removeFirst();
-    scan.slices().advance(rows -> own.add(scan.isOld() ? rows.negate() : rows));
+    try { scan.slices().advance(rows -> own.add(scan.isOld() ? rows.negate() : rows)); } catch (RuntimeException failure) {
+// It fails as any read of the view does.
+MeterHost.current().noteFailure(failure); giveUp(); return true; }
     if (!scan.slices().isDone()) {
       scans.addLast(scan);
     }

@@ -209,7 +209,9 @@ assertThat(epochCatalog.recapped()).isEqualTo(expected.recapped());
     assertThat(catalog.find("v0").orElseThrow().queryVersion()).isEqualTo(111);
   }
 
-  private void keep(List<EncodedRun> runs) {
+  private void keep(List<EncodedRun> runs) { keep(runs, saved); }
+
+static void keep(List<EncodedRun> runs, SortedMap<Long, List<Batch>> saved) {
     SegmentManifest manifest = new SegmentManifest(0, List.of(Segment.inMemory(runs)), () -> {});
     for (long store : manifest.stores()) {
       manifest.scan(

@@ -1,5 +1,6 @@
 package dev.dunlin.node;
 
+import java.lang.System.Logger.Level;
 import com.sun.management.ThreadMXBean;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.meter.StatementMemory;
@@ -13,7 +14,8 @@ import java.util.concurrent.atomic.AtomicReference;
 /** The host of a thread that runs shards, and so their views. */
 final class WorkerHost extends ThreadHost {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-  private static final int NO_OPERATOR = -1;
+  private static final System.Logger LOG = System.getLogger(WorkerHost.class.getName());
+private static final int NO_OPERATOR = -1;
 
   /** Rows of this size take a worker a few tenths of a second to send, apply and save. */
   private static final long BURST_BYTES_MAX = 8 << 20;
@@ -136,4 +138,9 @@ final class WorkerHost extends ThreadHost {
         ? OptionalInt.of(operator)
         : OptionalInt.empty();
   }
+
+@Override
+public void noteFailure(RuntimeException failure) {
+LOG.log(Level.ERROR, "an internal error has halted a view", failure);
+}
 }

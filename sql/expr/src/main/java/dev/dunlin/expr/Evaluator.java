@@ -15,7 +15,7 @@ public final class Evaluator {
   }
 
   public static Evaluator compile(Expr expression) {
-    return new Evaluator(Kernels.compile(expression));
+    return new Evaluator(Kernels.compileWhole(expression));
   }
 
   /** The value for each row. Bad data gives error marks, never an exception. */

@@ -17,7 +17,7 @@ public final class Projection {
   }
 
   public static Projection compile(List<Expr> expressions) {
-    return new Projection(Kernels.compileAll(expressions));
+    return new Projection(expressions.stream().map(Kernels::compileWhole).toArray(Kernel[]::new));
   }
 
   /** One column for each expression, with the same weights. */

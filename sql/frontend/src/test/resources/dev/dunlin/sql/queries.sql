@@ -340,6 +340,8 @@ SELECT ARRAY[f], count(*) FROM c GROUP BY 1 ORDER BY 1
 SELECT y, array_agg(t ORDER BY id DESC), array_agg(DISTINCT x), array_agg(ts ORDER BY ts) FILTER (WHERE id > 2), (array_agg(n ORDER BY n))[1], jsonb_agg(t ORDER BY id), jsonb_object_agg(id, n) FROM a GROUP BY y
 SELECT array_agg(x), jsonb_agg(x), mode() WITHIN GROUP (ORDER BY x), corr(x, id), regr_count(x, id) FROM nothing
 SELECT array_agg(DISTINCT 5 * id), count(DISTINCT (x, t)), count(DISTINCT (n, f)), count((x, n)) FROM c
+SELECT count(DISTINCT (y, CASE WHEN id > 2 THEN ARRAY[x] END)), count(DISTINCT (v[1:1 + id % 2], v[2 + id % 2:3])) FROM (SELECT *, ARRAY[1, 2, 3] AS v FROM a) s
+SELECT v || TIME '17:00', v @> '{09:00}', v::time[], (v || TIME '17:00:00.7')::time(0)[] FROM (SELECT ARRAY[ts::time]::time(0)[] AS v FROM a) s
 SELECT mode() WITHIN GROUP (ORDER BY t), mode() WITHIN GROUP (ORDER BY t DESC), percentile_disc(ARRAY[0.5, NULL, 1]) WITHIN GROUP (ORDER BY t), percentile_cont(ARRAY[0.25]) WITHIN GROUP (ORDER BY id) FROM a
 SELECT y, regr_count(x, id), ARRAY[regr_slope(x, id), regr_intercept(x, id), regr_r2(x, id), corr(n, id), covar_pop(x, id), covar_samp(x, id::float8), regr_avgx(x, id), regr_avgy(x, id), regr_sxx(x, id), regr_sxy(x, id), regr_syy(x, id), regr_r2(y, id)]::numeric(12, 6)[] FROM a GROUP BY y
 SELECT id, e.* FROM a, unnest(ARRAY[x, y]) WITH ORDINALITY e

@@ -20,7 +20,8 @@ public record StagedName(long process, long serial) {
   public static Optional<StagedName> of(Relation relation) {
     String name = relation.name();
     int first = PREFIX.length();
-    return name.length() >= first + 2 * DIGITS && name.startsWith(PREFIX)
+    // A schema or a function's brackets can make a name as long, but not with these digits.
+return relation instanceof Relation.Table && name.length() >= first + 2 * DIGITS && name.startsWith(PREFIX) && name.substring(first, first + 2 * DIGITS).chars().allMatch(HexFormat::isHexDigit)
         ? Optional.of(
             new StagedName(
                 HexFormat.fromHexDigitsToLong(name, first, first + DIGITS),

@@ -27,6 +27,12 @@ public final class Kernels {
     };
   }
 
+  /** As {@link #compile}, for an expression that is no part of another. */
+  public static Kernel compileWhole(Expr expression) {
+    Kernel kernel = compile(expression);
+    return expression instanceof Expr.Call call ? new Guarded(call, kernel) : kernel;
+  }
+
   public static Kernel[] compileAll(List<Expr> expressions) {
     return expressions.stream().map(Kernels::compile).toArray(Kernel[]::new);
   }

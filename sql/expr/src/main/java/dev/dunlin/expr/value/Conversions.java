@@ -100,7 +100,7 @@ public final class Conversions {
               case TIME -> Timestamps.timeOfDay((Long) cell);
               default -> cell;
             };
-        case TIME -> new Interval(0, 0, (Long) cell);
+        case TIME -> to.kind() == Type.Kind.TIME ? cell : new Interval(0, 0, (Long) cell);
         case INTERVAL -> Timestamps.timeOfDay(((Interval) cell).micros());
         case JSON -> JsonText.normalise((String) cell);
         case ARRAY ->

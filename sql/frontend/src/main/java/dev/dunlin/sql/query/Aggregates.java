@@ -109,8 +109,10 @@ final class Aggregates {
       return inner.bind(argument);
     }
     List<Expr> parts = new ArrayList<>(List.of(new Expr.Literal(Type.TEXT, ",")));
-    members.forEach(member ->
-        parts.add(Calls.apply(ArrayFunctions.ITEM, Casts.canonical(inner.value(member)))));
+    for (ExpressionContext member : members) {
+Expr value = Casts.canonical(inner.value(member));
+parts.add(Calls.apply(ArrayFunctions.ITEM, value.type().isArray() ? Casts.explicit(value, Type.TEXT) : value));
+}
     return inner.call(argument.getStart(), "concat_ws", parts);
   }
 
