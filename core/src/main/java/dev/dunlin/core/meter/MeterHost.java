@@ -94,9 +94,9 @@ public class MeterHost {
   public void noteStop(Object stop) {}
 
   /** Reports an exception that has halted views, and not the node. */
-public void noteFailure(RuntimeException failure) {}
+  public void noteFailure(RuntimeException failure) {}
 
-/** The node's latest such notes. It is the same object until another comes. */
+  /** The node's latest such notes. It is the same object until another comes. */
   public List<Object> stops() {
     return List.of();
   }

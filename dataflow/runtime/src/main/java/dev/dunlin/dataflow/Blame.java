@@ -1,6 +1,5 @@
 package dev.dunlin.dataflow;
 
-import dev.dunlin.expr.Projection;
 import com.carrotsearch.hppc.IntLongHashMap;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
@@ -8,6 +7,7 @@ import dev.dunlin.core.RowBytes;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.OpenEnded;
+import dev.dunlin.expr.Projection;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rels;
 import java.util.ArrayList;
@@ -27,7 +27,9 @@ final class Blame {
         && ownExpressions(step).stream().anyMatch(OpenEnded::isIn);
   }
 
-  /** Shards compile these, where an exception would stop each replay. So the planner tries first. */
+  /**
+   * Shards compile these, where an exception would stop each replay. So the planner tries first.
+   */
   static void checkOwnExpressionsCompile(Step step) {
     List<Expr> own = new ArrayList<>(ownExpressions(step));
     if (step instanceof Step.Join join && join.storage() == Step.Join.Storage.RIGHT_ARRANGED) {

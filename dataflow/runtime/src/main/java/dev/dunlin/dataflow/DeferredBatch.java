@@ -48,7 +48,7 @@ final class DeferredBatch {
   long bytes;
 
   private final IntObjectHashMap<Running> operators;
-private final Failures failures;
+  private final Failures failures;
   private final Map<Integer, Lane> lanes = new LinkedHashMap<>();
 
   /** The shares that have been split off, and are not stored yet. */
@@ -64,9 +64,11 @@ private final Failures failures;
   private boolean isSplitting;
 
   /** Hears of an operator that will never have its rows of some epochs. */
-interface Failures { void halt(int operator, long firstEpoch, long lastEpoch); }
+  interface Failures {
+    void halt(int operator, long firstEpoch, long lastEpoch);
+  }
 
-private static final class Lane {
+  private static final class Lane {
     final Splitter splitter;
     final List<Batch> batches = new ArrayList<>();
     final LongArrayList epochs = new LongArrayList();
@@ -100,8 +102,9 @@ private static final class Lane {
       BitSet writingBehind,
       Epoch first,
       Runnable release,
-      IntObjectHashMap<Running> operators, Failures failures) {
-this.failures = failures;
+      IntObjectHashMap<Running> operators,
+      Failures failures) {
+    this.failures = failures;
     this.release = release;
     this.waiting = waiting;
     this.writingBehind = writingBehind;
@@ -186,7 +189,8 @@ this.failures = failures;
     withdrawn.set(operator.number);
     if (operator.unstoredThrough >= firstEpoch) {
       withdrawalCount++;
-      inputOf(operator.node.operator(), operator.unstoredThrough).forEach((epoch, input) -> storeApplied(operator, epoch, input));
+      inputOf(operator.node.operator(), operator.unstoredThrough)
+          .forEach((epoch, input) -> storeApplied(operator, epoch, input));
     }
   }
 
@@ -283,15 +287,16 @@ this.failures = failures;
       return count;
     }
     operator.rowCount += count;
-    Runnable absorb = () -> {
-      share.forEach(part -> holder.add(part.number(), part.rows()));
-      // The holder has the rest now. An empty share marks that it is not done.
-      share.clear();
-      if (!holder.absorb(lastEpoch)) {
-        shares.remove(number);
-        operator.weigh();
-      }
-    };
+    Runnable absorb =
+        () -> {
+          share.forEach(part -> holder.add(part.number(), part.rows()));
+          // The holder has the rest now. An empty share marks that it is not done.
+          share.clear();
+          if (!holder.absorb(lastEpoch)) {
+            shares.remove(number);
+            operator.weigh();
+          }
+        };
     if (!storeOrHalt(number, share, absorb)) {
       shares.remove(number);
     }

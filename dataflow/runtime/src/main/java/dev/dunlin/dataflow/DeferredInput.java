@@ -51,7 +51,7 @@ final class DeferredInput {
 
   private final IntObjectHashMap<Running> operators;
   private final Supplier<LsmTree> state;
-private final Halts halts;
+  private final Halts halts;
 
   /** By stage, the operators that may wait unless an epoch says otherwise. */
   private final Map<Integer, BitSet> candidates = new HashMap<>();
@@ -72,7 +72,7 @@ private final Halts halts;
   private int lateEpochs;
 
   DeferredInput(IntObjectHashMap<Running> operators, Supplier<LsmTree> state, Halts halts) {
-this.halts = halts;
+    this.halts = halts;
     this.state = state;
     this.operators = operators;
   }
@@ -131,7 +131,8 @@ this.halts = halts;
             (BitSet) writingBehindNow.clone(),
             epoch,
             state.get().hold(epoch.number),
-            operators, this::halt);
+            operators,
+            this::halt);
     openByStage.put(stage, open);
     behind.or(waitingNow);
     return open;

@@ -1,7 +1,7 @@
 package dev.dunlin.dataflow;
 
-import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.core.meter.Meter;
+import dev.dunlin.core.meter.MeterHost;
 
 /**
  * Unwinds an operator's work after one of its expressions has thrown. The operator then halts. Any

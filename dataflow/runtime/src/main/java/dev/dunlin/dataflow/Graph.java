@@ -483,7 +483,7 @@ final class Graph implements Normaliser.Operators {
   }
 
   Operator create(Step step) {
-Blame.checkOwnExpressionsCompile(step);
+    Blame.checkOwnExpressionsCompile(step);
     Lineage lineage = lineage(step);
     if (step instanceof Step.Materialize materialize
         && planVersion > Relation.View.FIRST_PLAN_VERSION) {

@@ -1,12 +1,12 @@
 package dev.dunlin.dataflow;
 
-import dev.dunlin.segment.LsmTree;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Section;
 import dev.dunlin.segment.Layout;
+import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.Placement;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -78,7 +78,8 @@ final class Halts {
 
   /** Puts an operator's halt in the checkpoint that will have this epoch. */
   void save(int operator, long epoch, LsmTree state) {
-    state.open(StoreNumbers.inTree(operator, StoreNumbers.HALT_PART), LAYOUT)
+    state
+        .open(StoreNumbers.inTree(operator, StoreNumbers.HALT_PART), LAYOUT)
         .add(epoch, row(marked(firstEpochOf(operator), kindOf(operator))));
   }
 

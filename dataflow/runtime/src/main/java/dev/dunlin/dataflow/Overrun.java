@@ -34,8 +34,8 @@ public sealed interface Overrun {
     /** It has to take apart a JSON value whose parts do not fit in memory. */
     LARGE_JSON,
 
-/** An expression has thrown an exception that nothing expects. */
-FAILED
+    /** An expression has thrown an exception that nothing expects. */
+    FAILED
   }
 
   /** An operator that views are read from lacks this epoch and all later ones. */

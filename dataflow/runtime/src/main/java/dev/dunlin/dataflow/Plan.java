@@ -36,8 +36,8 @@ public interface Plan {
 
   boolean has(RelationId view);
 
-/** The number that the next new operator will get. */
-int nextOperator();
+  /** The number that the next new operator will get. */
+  int nextOperator();
 
   Optional<Suspension> suspension(RelationId view);
 

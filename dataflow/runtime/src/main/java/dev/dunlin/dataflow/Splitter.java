@@ -1,18 +1,18 @@
 package dev.dunlin.dataflow;
 
-import java.util.ArrayList;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Section;
 import dev.dunlin.dataflow.match.Fanout;
 import dev.dunlin.operators.Aggregation;
 import dev.dunlin.operators.aggregate.Selection;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 
 /** Divides the rows of one lane among the operators that they are for. */
 sealed interface Splitter {
-/** Stands for a part if an expression of the operator's feed has thrown. It has to halt. */
-int FAILED = -1;
+  /** Stands for a part if an expression of the operator's feed has thrown. It has to halt. */
+  int FAILED = -1;
 
   /** Takes rows of one part of an operator's input. */
   interface Sink {

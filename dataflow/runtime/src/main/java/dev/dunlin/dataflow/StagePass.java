@@ -362,17 +362,25 @@ final class StagePass {
 
   /** Does a slice of an operator's work, unless it has halted, and says whether more is left. */
   private boolean metered(Running operator, BooleanSupplier slice) {
-    if (halts.has(operator.number)) { announceIfFailed(operator); return false; }
+    if (halts.has(operator.number)) {
+      announceIfFailed(operator);
+      return false;
+    }
 
-boolean more = meter.enter(operator) && meter.run(slice);
-isPassingGroups = false;
+    boolean more = meter.enter(operator) && meter.run(slice);
+    isPassingGroups = false;
     meter.haltFlooded();
     Overrun.Kind overrun = meter.leave(operator, more);
     if (overrun != null) {
       fuse = null;
       halt(operator, overrun);
-      announceHalt(operator); } else { announceIfFailed(operator); }
-operator.weigh(); return more && overrun == null; }
+      announceHalt(operator);
+    } else {
+      announceIfFailed(operator);
+    }
+    operator.weigh();
+    return more && overrun == null;
+  }
 
   /** Its deferred input may have failed since this pass began. */
   private void announceIfFailed(Running operator) {
@@ -518,7 +526,11 @@ operator.weigh(); return more && overrun == null; }
   private void addAtOnce(int number, int part, Batch rows) {
     Running operator = operators.get(number);
     deferredInput.stopWaiting(operator);
-if (part == Splitter.FAILED) { haltNow(operator, Overrun.Kind.FAILED); } else { add(operator, part, rows); }
+    if (part == Splitter.FAILED) {
+      haltNow(operator, Overrun.Kind.FAILED);
+    } else {
+      add(operator, part, rows);
+    }
   }
 
   private void enqueue(Running operator) {

@@ -1,11 +1,11 @@
 package dev.dunlin.dataflow;
 
-import dev.dunlin.operators.state.InputPart;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.normal.Step;
+import dev.dunlin.operators.state.InputPart;
 import dev.dunlin.operators.state.Steps;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.store.Probe;
@@ -111,10 +111,12 @@ final class ViewReader {
     // A suspended view's last version may be long past, but nothing has been added since.
     long stored = endsAt(view.id(), version) ? Long.MAX_VALUE : version;
     List<InputPart> unstored = deferredInput.unstoredAt(operator, stored);
-// An expression may only now have failed on deferred input.
-checkReadable(view, version);
-if (DeferredBatch.hasFailed(unstored)) { throw Marks.exception(Marks.halted()); }
-return new ViewRead(view, operator, stored, unstored, select);
+    // An expression may only now have failed on deferred input.
+    checkReadable(view, version);
+    if (DeferredBatch.hasFailed(unstored)) {
+      throw Marks.exception(Marks.halted());
+    }
+    return new ViewRead(view, operator, stored, unstored, select);
   }
 
   /**

@@ -33,8 +33,8 @@ import java.util.function.Consumer;
 final class CheckedRun implements FakeCluster.Observer {
   private static final int VERSIONS_KEPT = 3;
 
-/** The shards go on under a planner that was read back, as after a failed definition. */
-private static final int REPLACED_PLANNER_EPOCH = 25;
+  /** The shards go on under a planner that was read back, as after a failed definition. */
+  private static final int REPLACED_PLANNER_EPOCH = 25;
 
   private final String label;
   private final Random random;
@@ -418,9 +418,9 @@ private static final int REPLACED_PLANNER_EPOCH = 25;
     assertThat(saved(reread)).as(label).isEqualTo(saved(planner));
 
     reread = SharedPlanner.read(new WireReader(saved(reread).array()));
-if (versions.size() == REPLACED_PLANNER_EPOCH) {
-planner = SharedPlanner.read(new WireReader(saved(planner).array()));
-}
+    if (versions.size() == REPLACED_PLANNER_EPOCH) {
+      planner = SharedPlanner.read(new WireReader(saved(planner).array()));
+    }
   }
 
   private static Bytes saved(Planner some) {

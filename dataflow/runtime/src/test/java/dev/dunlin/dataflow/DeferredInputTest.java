@@ -118,7 +118,8 @@ class DeferredInputTest implements FakeCluster.Observer {
     assertThat(Overtaking.unchangedStages(before, after).get(stage)).isTrue();
 
     LsmTree state = new LsmTree(_ -> true, SegmentSettings.DEFAULT);
-    DeferredInput deferredInput = new DeferredInput(new IntObjectHashMap<>(), () -> state, new Halts());
+    DeferredInput deferredInput =
+        new DeferredInput(new IntObjectHashMap<>(), () -> state, new Halts());
     deferredInput.review(null, waiting);
     DeferredBatch first = deferredInput.stretchFor(epoch(2, before, before), stage, 1, Set.of());
     assertThat(first).isNotNull();

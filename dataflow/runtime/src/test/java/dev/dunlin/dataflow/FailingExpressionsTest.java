@@ -1,29 +1,30 @@
 package dev.dunlin.dataflow;
 
-import org.junit.jupiter.api.Test;
-import dev.dunlin.core.Folding;
-import dev.dunlin.core.BatchBuilder;
-import dev.dunlin.core.Batch;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.function.Function;
-import java.util.Set;
-import java.util.Random;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.List;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.Folding;
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.Casts;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Functions;
+import dev.dunlin.expr.Ops;
+import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
-import dev.dunlin.plan.Rel;
-import dev.dunlin.expr.Ops;
-import dev.dunlin.expr.Functions;
-import dev.dunlin.expr.Expr;
-import dev.dunlin.expr.Casts;
-import dev.dunlin.core.Type;
-import dev.dunlin.core.SqlState;
-import dev.dunlin.core.SqlException;
-import dev.dunlin.core.Lists;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
 
 /** An expression that throws on one row is put at a random place in one of many views. */
 class FailingExpressionsTest {
@@ -58,9 +59,15 @@ class FailingExpressionsTest {
 
   /** It equals {@code sum}, but throws where the first term is {@link #FATAL}. */
   private static Expr failing(Expr.Call sum) {
-    Expr isFatal = Functions.call(Ops.EQUAL, List.of(sum.arguments().getFirst(), new Expr.Literal(Type.BIGINT, FATAL)));
-    Expr noNumber = Ops.onlyIf(isFatal, Casts.explicit(new Expr.Literal(Type.TEXT, "0".repeat(32)), Type.UUID));
-    return new Expr.Call(Ops.COALESCE, List.of(new Expr.Call(Ops.CAST, List.of(noNumber), sum.type()), sum), sum.type());
+    Expr isFatal =
+        Functions.call(
+            Ops.EQUAL, List.of(sum.arguments().getFirst(), new Expr.Literal(Type.BIGINT, FATAL)));
+    Expr noNumber =
+        Ops.onlyIf(isFatal, Casts.explicit(new Expr.Literal(Type.TEXT, "0".repeat(32)), Type.UUID));
+    return new Expr.Call(
+        Ops.COALESCE,
+        List.of(new Expr.Call(Ops.CAST, List.of(noNumber), sum.type()), sum),
+        sum.type());
   }
 
   private static Rel mapSums(Rel rel, Function<Expr.Call, Expr> change) {
@@ -73,14 +80,18 @@ class FailingExpressionsTest {
     }
     return call.function().equals("+")
         ? change.apply(call)
-        : new Expr.Call(call.function(), call.arguments().stream().map(each -> mapSums(each, change)).toList(), call.type());
+        : new Expr.Call(
+            call.function(),
+            call.arguments().stream().map(each -> mapSums(each, change)).toList(),
+            call.type());
   }
 
   private static final class Run implements FakeCluster.Observer {
     private record Change(RelationId view, long epoch) {}
 
     private final SqlViews sql = new SqlViews();
-    private final RelationId table = sql.table("CREATE TABLE t (id BIGINT PRIMARY KEY, a BIGINT, b BIGINT)").id();
+    private final RelationId table =
+        sql.table("CREATE TABLE t (id BIGINT PRIMARY KEY, a BIGINT, b BIGINT)").id();
     private final SharedPlanner planner = new SharedPlanner();
     private final Map<Change, List<Batch>> changes = new HashMap<>();
     private final List<RelationId> sound = new ArrayList<>();
@@ -102,7 +113,8 @@ class FailingExpressionsTest {
       twin = sound.get(seed % QUERIES.size());
       Relation.View view = sql.view(QUERIES.get(seed % QUERIES.size()));
       victim = view.id();
-      planner.add(view.withQuery(mapSums(view.query(), sum -> random.nextInt(3) > 0 ? failing(sum) : sum)));
+      planner.add(
+          view.withQuery(mapSums(view.query(), sum -> random.nextInt(3) > 0 ? failing(sum) : sum)));
     }
 
     boolean haltsAView() {
@@ -110,7 +122,10 @@ class FailingExpressionsTest {
       int watchedFrom = random.nextInt(24);
       cluster.cutEvery(3 + random.nextInt(8));
       for (int epoch = 1; epoch <= 12; epoch++) {
-        cluster.open(planner.endEpoch(), epoch >= watchedFrom ? Set.of(victim, twin) : Set.of(), Map.of(table, rows(epoch == fatalEpoch)));
+        cluster.open(
+            planner.endEpoch(),
+            epoch >= watchedFrom ? Set.of(victim, twin) : Set.of(),
+            Map.of(table, rows(epoch == fatalEpoch)));
         cluster.settle();
         Batch told = changesOf(victim, epoch);
         if (!Suspension.isSignIn(told)) {
@@ -128,7 +143,8 @@ class FailingExpressionsTest {
         } catch (SqlException halted) {
           assertThat(halted.state()).isEqualTo(SqlState.SUSPENDED);
         } catch (IllegalArgumentException ofTheRead) {
-          assertThat(ofTheRead.getStackTrace()).anyMatch(frame -> frame.getClassName().equals(ViewRead.class.getName()));
+          assertThat(ofTheRead.getStackTrace())
+              .anyMatch(frame -> frame.getClassName().equals(ViewRead.class.getName()));
         }
       }
       return cluster.overruns().stream().anyMatch(each -> each.kind() == Overrun.Kind.FAILED);
@@ -137,7 +153,8 @@ class FailingExpressionsTest {
     private Batch rows(boolean hasFatal) {
       BatchBuilder rows = new BatchBuilder(List.of(Type.BIGINT, Type.BIGINT, Type.BIGINT), 20);
       for (int row = 0; row < 20; row++) {
-        rows.add(1, nextId++, random.nextLong(9), hasFatal && row == 7 ? FATAL : random.nextLong(9));
+        rows.add(
+            1, nextId++, random.nextLong(9), hasFatal && row == 7 ? FATAL : random.nextLong(9));
       }
       return rows.build();
     }
@@ -151,11 +168,13 @@ class FailingExpressionsTest {
     }
 
     private Batch all(List<Batch> parts) {
-      return Batch.concat(Lists.concat(List.of(Batch.empty(sql.find(twin).orElseThrow().types())), parts));
+      return Batch.concat(
+          Lists.concat(List.of(Batch.empty(sql.find(twin).orElseThrow().types())), parts));
     }
 
     private static void assertSame(Batch rows, Batch expected) {
-      assertThat(Folding.consolidate(Batch.concat(List.of(rows, expected.negate()))).size()).isZero();
+      assertThat(Folding.consolidate(Batch.concat(List.of(rows, expected.negate()))).size())
+          .isZero();
     }
 
     @Override

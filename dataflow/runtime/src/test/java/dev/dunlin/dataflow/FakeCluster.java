@@ -191,10 +191,10 @@ final class FakeCluster {
   }
 
   List<Overrun> overruns() {
-return shards.stream().flatMap(shard -> shard.flow.overruns().stream()).toList();
-}
+    return shards.stream().flatMap(shard -> shard.flow.overruns().stream()).toList();
+  }
 
-List<Survey> surveys() {
+  List<Survey> surveys() {
     return shards.stream().map(shard -> shard.flow.survey(true)).toList();
   }
 

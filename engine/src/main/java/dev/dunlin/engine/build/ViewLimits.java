@@ -111,7 +111,7 @@ final class ViewLimits {
           case LARGE_PARTITION -> BuildOrder.Cause.LARGE_PARTITIONS;
           case LARGE_JSON -> BuildOrder.Cause.LARGE_JSON;
           case FAILED -> BuildOrder.Cause.FAILED_EXPRESSION;
-case UPGRADE -> BuildOrder.Cause.UPGRADE;
+          case UPGRADE -> BuildOrder.Cause.UPGRADE;
         };
     return switch (overrun) {
       case Overrun.OfOperator halt -> new BuildOrder.Suspend(halt.operator(), halt.epoch(), cause);

@@ -37,14 +37,16 @@ record Barrier(
     long storedCut,
     long shortages,
     NavigableMap<Long, Long> nodesByClock,
-    NavigableMap<Long, Long> nodesByCost, Map<Long, Long> nodesByDigest, boolean requestsRoute,
+    NavigableMap<Long, Long> nodesByCost,
+    Map<Long, Long> nodesByDigest,
+    boolean requestsRoute,
     Map<RelationId, HorizonSteps.Limit> horizonLimits) {
   private static final int NOTICES = 0;
   private static final int STATE = 1;
   private static final int CLOCKS = 2;
   private static final int COSTS = 3;
   private static final int ROUTE_REQUESTS = 9;
-private static final int DIGESTS = 116;
+  private static final int DIGESTS = 116;
   private static final List<Type> NOTICE_TYPES = List.of(Type.BIGINT, Type.BIGINT, Type.UNKNOWN);
   private static final List<Type> STATE_TYPES = List.of(Type.BIGINT, Type.BIGINT);
 
@@ -102,8 +104,9 @@ private static final int DIGESTS = 116;
   static Barrier of(List<Section> sections) {
     NavigableMap<Long, Long> nodesByClock = new TreeMap<>();
     NavigableMap<Long, Long> nodesByCost = new TreeMap<>();
-Map<Long, Long> nodesByDigest = new TreeMap<>();
-Map<Integer, Map<Long, Long>> countsByLane = Map.of(CLOCKS, nodesByClock, COSTS, nodesByCost, DIGESTS, nodesByDigest);
+    Map<Long, Long> nodesByDigest = new TreeMap<>();
+    Map<Integer, Map<Long, Long>> countsByLane =
+        Map.of(CLOCKS, nodesByClock, COSTS, nodesByCost, DIGESTS, nodesByDigest);
     Map<RelationId, HorizonSteps.Limit> horizonLimits = new TreeMap<>();
     List<Bytes> notices = List.of();
     long storedCut = Long.MAX_VALUE;
@@ -121,7 +124,7 @@ Map<Integer, Map<Long, Long>> countsByLane = Map.of(CLOCKS, nodesByClock, COSTS,
       }
       long[] first = ((LongColumn) rows.column(0)).values();
       Map<Long, Long> counts = countsByLane.get(section.lane());
-if (counts != null) {
+      if (counts != null) {
         for (int row = 0; row < first.length; row++) {
           counts.merge(first[row], rows.weights()[row], Long::sum);
         }
@@ -149,7 +152,9 @@ if (counts != null) {
         storedCut,
         Shortage.ofCluster(shardsByShortages),
         nodesByClock,
-        nodesByCost, nodesByDigest, requestsRoute,
+        nodesByCost,
+        nodesByDigest,
+        requestsRoute,
         horizonLimits);
   }
 }

@@ -370,7 +370,7 @@ public final class Epochs {
                 diskFull.ownShortages() | (pace.isShortOfCpu() ? Shortage.CPU.bit() : 0)));
     if (localShard.equals(localShards.owned().getFirst())) {
       catalogHistory.digestAt(epoch).ifPresent(digest -> part.add(Barrier.digest(digest)));
-part.add(Barrier.clock(calendar.instant()));
+      part.add(Barrier.clock(calendar.instant()));
       gateways.guestClocksAt(epoch).forEach(clock -> part.add(Barrier.clock(clock)));
       if (gateways.requestRoute()) {
         part.add(Barrier.routeRequest());
@@ -386,7 +386,7 @@ part.add(Barrier.clock(calendar.instant()));
         barrier != null;
         barrier = earlyBarriers.remove(catalogHistory.current())) {
       catalogHistory.checkShared(catalogHistory.current(), barrier::favors);
-EpochCatalog before = catalogHistory.epochCatalog();
+      EpochCatalog before = catalogHistory.epochCatalog();
       localShards.closeEpoch(barrier.notices());
       if (!catalogHistory.epochCatalog().equals(before)) {
         pace.wantAtOnce(catalogHistory.current());

@@ -1,7 +1,5 @@
 package dev.dunlin.engine.gateway;
 
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.Section;
@@ -32,6 +30,8 @@ import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.plan.Query;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -53,7 +53,7 @@ public final class Gateway extends CompositeDatabase {
   private final ErrorCensus errorCensus;
   private final StatisticsCollector statisticsCollector;
   private final Definitions definitions;
-private final Environment.Observer observer;
+  private final Environment.Observer observer;
   private final AbandonedTables abandonedTables;
   private final Feeds feeds;
   private final CommittedStagingTables committedStagingTables;
@@ -82,7 +82,7 @@ private final Environment.Observer observer;
     statisticsCollector = new StatisticsCollector(context, scatterGather);
     Format4Names oldNames = new Format4Names(context, statisticsCollector);
     observer = environment.observer();
-definitions = new Definitions(context, scatterGather);
+    definitions = new Definitions(context, scatterGather);
     StagedNames stagedNames = new StagedNames(process);
     abandonedTables = new AbandonedTables(context, definitions, stagedNames);
     feeds = new Feeds(lifetimes.changes(), context);
@@ -326,12 +326,12 @@ definitions = new Definitions(context, scatterGather);
       definitions.rejected(ticket, error);
     }
 
-@Override
-public void failed(RuntimeException failure) {
-StringWriter trace = new StringWriter();
-failure.printStackTrace(new PrintWriter(trace));
-observer.log("an internal error has refused a definition or a build's step: " + trace);
-}
+    @Override
+    public void failed(RuntimeException failure) {
+      StringWriter trace = new StringWriter();
+      failure.printStackTrace(new PrintWriter(trace));
+      observer.log("an internal error has refused a definition or a build's step: " + trace);
+    }
 
     @Override
     public void published(EpochCatalog newest) {

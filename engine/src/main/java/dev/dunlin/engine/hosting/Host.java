@@ -150,7 +150,7 @@ public final class Host implements Gateways {
         return false;
       }
       long digest = catalogHistory.digestAt(guest.nextBarrier + 1).orElseThrow();
-guest.send(new ToGuest.Barrier(guest.nextBarrier, notices.get(), digest));
+      guest.send(new ToGuest.Barrier(guest.nextBarrier, notices.get(), digest));
     }
     return true;
   }
@@ -205,7 +205,8 @@ guest.send(new ToGuest.Barrier(guest.nextBarrier, notices.get(), digest));
     boolean agree = true;
     for (Guest guest : guests) {
       if (epoch > dueEpoch && guest.phase == Guest.Phase.SERVING) {
-        guest.unsentClose = new ToGuest.Close(epoch, takesWrites, catalogHistory.digestAt(epoch).orElseThrow());
+        guest.unsentClose =
+            new ToGuest.Close(epoch, takesWrites, catalogHistory.digestAt(epoch).orElseThrow());
         guest.askedEpoch = epoch;
         askedEpoch = epoch;
       }

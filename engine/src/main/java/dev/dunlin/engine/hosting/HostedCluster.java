@@ -122,7 +122,7 @@ public final class HostedCluster implements Cluster {
         if (barrier.epoch() == catalogHistory.current()) {
           localShards.closeEpoch(barrier.notices());
         }
-catalogHistory.checkShared(barrier.epoch() + 1, own -> own == barrier.digest());
+        catalogHistory.checkShared(barrier.epoch() + 1, own -> own == barrier.digest());
       }
       case ToGuest.Status(HostStatus newest) -> adopt(newest);
       case ToGuest.Close close -> agreeTo(close);
@@ -185,7 +185,7 @@ catalogHistory.checkShared(barrier.epoch() + 1, own -> own == barrier.digest());
     long epoch = close.epoch();
     long current = catalogHistory.current();
     check(epoch == current, "a guest was asked to close epoch %d in epoch %d", epoch, current);
-catalogHistory.checkShared(epoch, own -> own == close.digest());
+    catalogHistory.checkShared(epoch, own -> own == close.digest());
     WriteRoute.Writers writers = gateway.writers();
     writers.admitArrivals();
     firstReadyEpoch = Math.min(firstReadyEpoch, epoch);

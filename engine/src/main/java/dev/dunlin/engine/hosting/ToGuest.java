@@ -18,15 +18,19 @@ sealed interface ToGuest {
   /** The stores of control records at a completed checkpoint, for a guest that is far behind. */
   record Checkpoint(long cut, SortedMap<Long, List<Batch>> stores) implements ToGuest {}
 
-  /** Every shard has closed this epoch, with these control records.
- *
- * @param digest that of the rules which they have led to on the host
- */
-record Barrier(long epoch, List<Bytes> notices, long digest) implements ToGuest {}
+  /**
+   * Every shard has closed this epoch, with these control records.
+   *
+   * @param digest that of the rules which they have led to on the host
+   */
+  record Barrier(long epoch, List<Bytes> notices, long digest) implements ToGuest {}
 
   record Status(HostStatus status) implements ToGuest {}
 
-  /** This epoch is due, whose rules have this digest on the host. The guest answers with {@link ToHost.Ready}. */
+  /**
+   * This epoch is due, whose rules have this digest on the host. The guest answers with {@link
+   * ToHost.Ready}.
+   */
   record Close(long epoch, boolean takesWrites, long digest) implements ToGuest {}
 
   /** A round of a feed, or of the outcomes of writes, has ended with this for the guest. */
@@ -47,7 +51,8 @@ record Barrier(long epoch, List<Bytes> notices, long digest) implements ToGuest 
       case Barrier barrier ->
           out.writeByte(1)
               .writeLong(barrier.epoch())
-              .writeList(barrier.notices(), (notice, to) -> to.writeBytes(notice.array())).writeLong(barrier.digest());
+              .writeList(barrier.notices(), (notice, to) -> to.writeBytes(notice.array()))
+              .writeLong(barrier.digest());
       case Status(HostStatus status) -> status.write(out.writeByte(2));
       case Close(long epoch, boolean takesWrites, long digest) ->
           out.writeByte(3).writeLong(epoch).writeBoolean(takesWrites).writeLong(digest);
@@ -68,7 +73,9 @@ record Barrier(long epoch, List<Bytes> notices, long digest) implements ToGuest 
               in.readLong(),
               new TreeMap<Long, List<Batch>>(
                   in.readMap(WireReader::readLong, from -> from.readList(BatchCodec::read))));
-      case 1 -> new Barrier(in.readLong(), in.readList(from -> new Bytes(from.readBytes())), in.readLong());
+      case 1 ->
+          new Barrier(
+              in.readLong(), in.readList(from -> new Bytes(from.readBytes())), in.readLong());
       case 2 -> new Status(HostStatus.read(in));
       case 3 -> new Close(in.readLong(), in.readBoolean(), in.readLong());
       case 4 -> new Delivery(in.readInt(), in.readLong(), SectionCodec.readAll(in));

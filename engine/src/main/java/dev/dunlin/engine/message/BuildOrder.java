@@ -147,8 +147,8 @@ public sealed interface BuildOrder {
         "it reads a JSON value with more parts than fit in memory. Split that value, or give the nodes more memory",
         false),
     NO_DISK(Suspension.NO_DISK, false),
-FAILED_EXPRESSION("an expression in it has met an internal error. See the nodes' logs", false),
-FAILED_PLANNING("its planning has met an internal error. See the nodes' logs", false);
+    FAILED_EXPRESSION("an expression in it has met an internal error. See the nodes' logs", false),
+    FAILED_PLANNING("its planning has met an internal error. See the nodes' logs", false);
 
     public final String reason;
     public final boolean keepsRows;

@@ -1,9 +1,9 @@
 package dev.dunlin.engine.rules;
 
-import java.util.zip.CRC32C;
-import java.util.List;
-import dev.dunlin.plan.Relation;
 import dev.dunlin.core.Hashing;
+import dev.dunlin.plan.Relation;
+import java.util.List;
+import java.util.zip.CRC32C;
 
 /**
  * Sums up the rules of an epoch in one number, which is the same on all nodes whether they have

@@ -1,16 +1,12 @@
 package dev.dunlin.engine.rules;
 
-import java.util.function.UnaryOperator;
-import dev.dunlin.dataflow.Planner;
-import java.util.function.LongPredicate;
-import java.util.OptionalLong;
-import java.util.Map;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.dataflow.Planner;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Relation;
@@ -19,12 +15,16 @@ import dev.dunlin.segment.Layout;
 import dev.dunlin.segment.Placement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -33,7 +33,8 @@ import java.util.stream.Stream;
  */
 public final class CatalogHistory {
   /** The rules from some epoch on, and what a checkpoint keeps of the passing notices in them. */
-  private record Era(EpochCatalog epochCatalog, List<CatalogStateMachine.Dated> standing, long digest) {}
+  private record Era(
+      EpochCatalog epochCatalog, List<CatalogStateMachine.Dated> standing, long digest) {}
 
   /** How every store of notices is kept. */
   public static final Layout LAYOUT = Layout.unkeyed(Placement.everywhere());
@@ -52,31 +53,34 @@ public final class CatalogHistory {
 
   private final CatalogStateMachine.Listener listener;
   private final NavigableMap<Long, Era> rulesFrom = new TreeMap<>();
-  
-/** Each epoch's control records, {@linkplain Decisions#settled settled}. */
-private final NavigableMap<Long, List<Bytes>> noticesByEpoch = new TreeMap<>();
 
-  
+  /** Each epoch's control records, {@linkplain Decisions#settled settled}. */
+  private final NavigableMap<Long, List<Bytes>> noticesByEpoch = new TreeMap<>();
 
   private final TreeSet<Long> cuts = new TreeSet<>();
   private final NavigableMap<Long, Bytes> catalogSnapshotsByEpoch = new TreeMap<>();
   private final long catalogSnapshotBytesMin;
   private final UnaryOperator<Planner> planners;
-private GuardedStateMachine catalogStateMachine;
+  private GuardedStateMachine catalogStateMachine;
   private long catalogSnapshotBytes;
   private long lastingBytes;
   private long lastingDigest = CatalogDigest.NO_RECORDS;
-private long lastLastingEpoch;
+  private long lastLastingEpoch;
   private long current = 1;
   private long safeCut;
 
   /** The notices of earlier epochs are not kept. */
   private long noticesFrom;
 
-  public CatalogHistory(CatalogStateMachine.Listener listener, long catalogSnapshotBytesMin) { this(listener, catalogSnapshotBytesMin, UnaryOperator.identity()); }
+  public CatalogHistory(CatalogStateMachine.Listener listener, long catalogSnapshotBytesMin) {
+    this(listener, catalogSnapshotBytesMin, UnaryOperator.identity());
+  }
 
-CatalogHistory(CatalogStateMachine.Listener listener, long catalogSnapshotBytesMin, UnaryOperator<Planner> planners) {
-this.planners = planners;
+  CatalogHistory(
+      CatalogStateMachine.Listener listener,
+      long catalogSnapshotBytesMin,
+      UnaryOperator<Planner> planners) {
+    this.planners = planners;
     this.catalogSnapshotBytesMin = catalogSnapshotBytesMin;
     this.listener = listener;
     catalogStateMachine = new GuardedStateMachine(listener, planners);
@@ -147,11 +151,11 @@ this.planners = planners;
         safeCut);
   }
 
-  /** What {@link #close} takes to repeat a closed epoch, unless that is well behind the safe cut. */
+  /**
+   * What {@link #close} takes to repeat a closed epoch, unless that is well behind the safe cut.
+   */
   public Optional<List<Bytes>> barrierOf(long epoch) {
-    return epoch < noticesFrom
-        ? Optional.empty()
-        : Optional.of(noticesOf(epoch));
+    return epoch < noticesFrom ? Optional.empty() : Optional.of(noticesOf(epoch));
   }
 
   /** The attempts that a closed epoch has committed, unless it is well behind the safe cut. */
@@ -187,10 +191,10 @@ this.planners = planners;
     if (notices.isEmpty()) {
       return;
     }
-    
+
     Decisions decisions = new Decisions(notices, epoch);
     List<Command.ControlRecord> changes = new ArrayList<>();
-List<Bytes> lasting = new ArrayList<>();
+    List<Bytes> lasting = new ArrayList<>();
     for (Bytes encoded : decisions.toApply()) {
       switch (Command.decode(encoded.array())) {
         case Command.Cut _ -> cuts.add(current);
@@ -199,9 +203,9 @@ List<Bytes> lasting = new ArrayList<>();
           changes.add(controlRecord);
           if (CatalogStateMachine.isLasting(controlRecord)) {
             lasting.add(encoded);
-lastingBytes += encoded.array().length;
+            lastingBytes += encoded.array().length;
             lastingDigest = CatalogDigest.then(lastingDigest, epoch, encoded.array());
-lastLastingEpoch = epoch;
+            lastLastingEpoch = epoch;
           }
         }
         case Command.OfPiece _,
@@ -212,11 +216,14 @@ lastLastingEpoch = epoch;
             throw new IllegalStateException("a write came as a notice");
       }
     }
-    Set<Long> made = changes.isEmpty() ? Set.of() : catalogStateMachine.apply(changes, lasting, current);
+    Set<Long> made =
+        changes.isEmpty() ? Set.of() : catalogStateMachine.apply(changes, lasting, current);
     noticesByEpoch.put(epoch, decisions.settled(made));
     if (!changes.isEmpty()) {
-      if (epochCatalog().recapped() == current) { noteCatalogSnapshot(epoch, catalogStateMachine.catalogSnapshot()); }
-noteRules();
+      if (epochCatalog().recapped() == current) {
+        noteCatalogSnapshot(epoch, catalogStateMachine.catalogSnapshot());
+      }
+      noteRules();
     }
   }
 
@@ -284,7 +291,7 @@ noteRules();
     catalogSnapshotsByEpoch.putAll(other.catalogSnapshotsByEpoch);
     catalogSnapshotBytes = other.catalogSnapshotBytes;
     lastingBytes = other.lastingBytes;
-lastingDigest = other.lastingDigest;
+    lastingDigest = other.lastingDigest;
     lastLastingEpoch = other.lastLastingEpoch;
     current = other.current;
     noticesFrom = other.noticesFrom;
@@ -306,7 +313,7 @@ lastingDigest = other.lastingDigest;
             skipTo(epoch + 1);
             catalogStateMachine.resume(catalogSnapshot, current);
             countFrom(catalogSnapshot);
-noteRules();
+            noteRules();
           });
       CatalogDelta.read(sum, CatalogDelta.Part.LASTING)
           .tailMap(current)
@@ -350,7 +357,7 @@ noteRules();
   private void countFrom(Bytes catalogSnapshot) {
     catalogSnapshotBytes = catalogSnapshot.array().length;
     lastingBytes = 0;
-lastingDigest = CatalogDigest.NO_RECORDS;
+    lastingDigest = CatalogDigest.NO_RECORDS;
   }
 
   private void noteRules() {
@@ -359,7 +366,8 @@ lastingDigest = CatalogDigest.NO_RECORDS;
 
   private Era presentEra() {
     List<CatalogStateMachine.Dated> standing = catalogStateMachine.standing();
-    return new Era(epochCatalog(), standing, CatalogDigest.of(lastingDigest, standing, epochCatalog()));
+    return new Era(
+        epochCatalog(), standing, CatalogDigest.of(lastingDigest, standing, epochCatalog()));
   }
 
   private List<Bytes> noticesOf(long epoch) {

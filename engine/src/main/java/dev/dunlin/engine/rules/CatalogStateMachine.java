@@ -1,6 +1,5 @@
 package dev.dunlin.engine.rules;
 
-import java.util.function.UnaryOperator;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
@@ -35,6 +34,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -49,9 +49,9 @@ public final class CatalogStateMachine {
     void rejected(long ticket, SqlException error);
 
     /** An epoch's notices have thrown, and some are about to be refused for that. */
-default void failed(RuntimeException failure) {}
+    default void failed(RuntimeException failure) {}
 
-/** These are the rules from now on. {@link #applied} follows. */
+    /** These are the rules from now on. {@link #applied} follows. */
     default void published(EpochCatalog epochCatalog) {}
 
     /** The rules now hold all of these notices. */
@@ -86,7 +86,7 @@ default void failed(RuntimeException failure) {}
   private final SequencedMap<Long, Long> ticketsSeen = new LinkedHashMap<>();
 
   private final UnaryOperator<Planner> planners;
-private Planner planner = new SharedPlanner();
+  private Planner planner = new SharedPlanner();
   private ViewChanges viewChanges;
   private long recapped;
   private long upgraded;
@@ -107,11 +107,13 @@ private Planner planner = new SharedPlanner();
           clock,
           horizons);
 
-  CatalogStateMachine(Listener listener) { this(listener, UnaryOperator.identity()); }
+  CatalogStateMachine(Listener listener) {
+    this(listener, UnaryOperator.identity());
+  }
 
-CatalogStateMachine(Listener listener, UnaryOperator<Planner> planners) {
-this.planners = planners;
-planner = planners.apply(planner);
+  CatalogStateMachine(Listener listener, UnaryOperator<Planner> planners) {
+    this.planners = planners;
+    planner = planners.apply(planner);
     this.listener = new TicketOutcomes(listener);
     viewChanges = new ViewChanges(planner, this.listener);
   }
@@ -136,7 +138,10 @@ planner = planners.apply(planner);
       planRetentions(this::plannedViews, version);
     }
     // A node that starts from a checkpoint skips the epochs that have only passing notices.
-if (!catalog.level().isAtLeast(Level.V8) || controlRecords.stream().anyMatch(CatalogStateMachine::isLasting)) { catalog = viewChanges.endEpoch(catalog, version); }
+    if (!catalog.level().isAtLeast(Level.V8)
+        || controlRecords.stream().anyMatch(CatalogStateMachine::isLasting)) {
+      catalog = viewChanges.endEpoch(catalog, version);
+    }
     if (catalog.level().isAtLeast(Level.V7)) {
       catalog = catalog.rememberingRetentionsOf(before, version);
     }

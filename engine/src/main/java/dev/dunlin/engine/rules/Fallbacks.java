@@ -1,22 +1,22 @@
 package dev.dunlin.engine.rules;
 
-import java.util.function.Predicate;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.ArrayList;
-import java.util.List;
-import dev.dunlin.core.RelationId;
-import dev.dunlin.plan.Relation;
-import dev.dunlin.engine.message.Command;
-import dev.dunlin.engine.message.BuildOrder;
-import dev.dunlin.dataflow.Suspension;
-import dev.dunlin.core.SqlState;
-import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Lists;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.dataflow.Suspension;
+import dev.dunlin.engine.message.BuildOrder;
+import dev.dunlin.engine.message.Command;
+import dev.dunlin.plan.Relation;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /**
- * What takes the place of one epoch's control records that have thrown. A definition is refused.
- * An order ends the builds or suspends the views that it was for, or it would be logged for ever.
+ * What takes the place of one epoch's control records that have thrown. A definition is refused. An
+ * order ends the builds or suspends the views that it was for, or it would be logged for ever.
  */
 final class Fallbacks {
   private static final BuildOrder.Cause CAUSE = BuildOrder.Cause.FAILED_PLANNING;
@@ -43,7 +43,10 @@ final class Fallbacks {
       return List.of(new Command.Build(new BuildOrder.Cancel(define.ticket())));
     }
     if (failed instanceof Command.Build(BuildOrder order)) {
-      return of(order).stream().filter(given::add).<Command.ControlRecord>map(Command.Build::new).toList();
+      return of(order).stream()
+          .filter(given::add)
+          .<Command.ControlRecord>map(Command.Build::new)
+          .toList();
     }
     if (failed instanceof Command.CatalogSnapshot || failed instanceof Command.Settle) {
       // Their senders ask again.
@@ -55,9 +58,11 @@ final class Fallbacks {
   private List<BuildOrder> of(BuildOrder order) {
     return switch (order) {
       case BuildOrder.Rebuild rebuild -> rebuild.views().stream().map(Fallbacks::suspend).toList();
-      case BuildOrder.Rebind rebind -> rebind.views().stream().map(each -> suspend(each.view().id())).toList();
+      case BuildOrder.Rebind rebind ->
+          rebind.views().stream().map(each -> suspend(each.view().id())).toList();
       case BuildOrder.Resume resume -> List.of(new BuildOrder.Cancel(resume.ticket()));
-      case BuildOrder.OfMove move -> List.of(new BuildOrder.Suspend(move.operator(), BuildOrder.Suspend.RUNNING, CAUSE));
+      case BuildOrder.OfMove move ->
+          List.of(new BuildOrder.Suspend(move.operator(), BuildOrder.Suspend.RUNNING, CAUSE));
       case BuildOrder.Move move -> endBuilds(view -> passes(view, move.operator()));
       case BuildOrder.Retry retry -> endBuilds(retry.view()::equals);
       case BuildOrder.GiveUp end -> endBuilds(end.view()::equals);
@@ -84,10 +89,16 @@ final class Fallbacks {
     List<BuildOrder> orders = new ArrayList<>();
     for (ViewChange change : before.building()) {
       if (change.views().stream().map(Relation::id).anyMatch(isMeant)) {
-        orders.add(new BuildOrder.Refuse(change.id(), SqlState.INTERNAL_ERROR, ViewChanges.cannotBeBuilt(change.name(), CAUSE.reason), ""));
+        orders.add(
+            new BuildOrder.Refuse(
+                change.id(),
+                SqlState.INTERNAL_ERROR,
+                ViewChanges.cannotBeBuilt(change.name(), CAUSE.reason),
+                ""));
         change.replaced().stream()
             .map(Relation::id)
-            .filter(view -> before.plan().suspension(view).filter(Suspension::isPassing).isPresent())
+            .filter(
+                view -> before.plan().suspension(view).filter(Suspension::isPassing).isPresent())
             .forEach(view -> orders.add(suspend(view)));
       }
     }

@@ -1,26 +1,28 @@
 package dev.dunlin.engine.rules;
 
-import java.util.stream.Collectors;
-import java.util.function.UnaryOperator;
-import java.util.Set;
-import java.util.Map;
+import static java.util.Objects.requireNonNull;
+
+import dev.dunlin.core.Bytes;
+import dev.dunlin.core.Lists;
+import dev.dunlin.dataflow.Planner;
+import dev.dunlin.engine.message.Command;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import dev.dunlin.engine.message.Command;
-import dev.dunlin.dataflow.Planner;
-import dev.dunlin.core.Lists;
-import dev.dunlin.core.Bytes;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Runs the {@link CatalogStateMachine} so that no definition or build order can stop the node,
  * which it would do again in every replay.
  *
  * <p>After an unexpected exception the state machine may be half changed, so it is thrown away with
- * all that it has said of that epoch. Another is made from the last catalog snapshot and the lasting
- * control records since. Bisection then finds the first record that fails, and its {@link Fallbacks}
- * take its place. That depends only on what checkpoints keep, so all nodes and replays end alike.
+ * all that it has said of that epoch. Another is made from the last catalog snapshot and the
+ * lasting control records since. Bisection then finds the first record that fails, and its {@link
+ * Fallbacks} take its place. That depends only on what checkpoints keep, so all nodes and replays
+ * end alike.
  */
 final class GuardedStateMachine {
   private record Snapshot(Bytes deflated, long recapped) {}
@@ -53,7 +55,9 @@ final class GuardedStateMachine {
     return machine.catalogSnapshot();
   }
 
-  /** Keeps the present catalog snapshot in place of the records before it, and gives it deflated. */
+  /**
+   * Keeps the present catalog snapshot in place of the records before it, and gives it deflated.
+   */
   Bytes keep(Bytes catalogSnapshot) {
     snapshot = new Snapshot(CatalogDelta.deflate(catalogSnapshot), epochCatalog().recapped());
     sinceSnapshot.clear();
@@ -104,12 +108,14 @@ final class GuardedStateMachine {
 
     machine.restore(standing, version - 1);
     events.discard();
-    Set<Long> made = machine.apply(Lists.concat(sound, requireNonNull(byLasting.get(false))), version);
+    Set<Long> made =
+        machine.apply(Lists.concat(sound, requireNonNull(byLasting.get(false))), version);
     var _ = keep(catalogSnapshot());
     return made;
   }
 
-  private List<Command.ControlRecord> withFallbacks(List<Command.ControlRecord> logged, long version) {
+  private List<Command.ControlRecord> withFallbacks(
+      List<Command.ControlRecord> logged, long version) {
     Fallbacks fallbacks = new Fallbacks(epochCatalog(), listener);
     List<Command.ControlRecord> records = new ArrayList<>(logged);
     int soundCount = 0;
@@ -154,9 +160,12 @@ final class GuardedStateMachine {
       fresh.resume(CatalogDelta.inflate(snapshot.deflated()), snapshot.recapped());
     }
     for (Applied applied : sinceSnapshot) {
-      var _ = fresh.apply(
-          applied.lasting().stream().map(each -> (Command.ControlRecord) Command.decode(each.array())).toList(),
-          applied.version());
+      var _ =
+          fresh.apply(
+              applied.lasting().stream()
+                  .map(each -> (Command.ControlRecord) Command.decode(each.array()))
+                  .toList(),
+              applied.version());
       events.discard();
     }
     events.discard();

@@ -8,22 +8,32 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps what a catalog state machine says until it may be heard: while it is built on another thread, or while an epoch may yet fail.
+ * Keeps what a catalog state machine says until it may be heard: while it is built on another
+ * thread, or while an epoch may yet fail.
  */
 final class HeldEvents implements CatalogStateMachine.Listener {
   private final List<Consumer<CatalogStateMachine.Listener>> held = new ArrayList<>();
   private CatalogStateMachine.@Nullable Listener listener;
 
   void release(CatalogStateMachine.Listener to) {
-    listener = to; passTo(to); }
+    listener = to;
+    passTo(to);
+  }
 
-/** Passes on what it holds, and holds what comes later. */
-void passTo(CatalogStateMachine.Listener to) { held.forEach(event -> event.accept(to)); discard(); }
+  /** Passes on what it holds, and holds what comes later. */
+  void passTo(CatalogStateMachine.Listener to) {
+    held.forEach(event -> event.accept(to));
+    discard();
+  }
 
-void discard() { held.clear(); }
+  void discard() {
+    held.clear();
+  }
 
-@Override
-public void failed(RuntimeException failure) { pass(to -> to.failed(failure)); }
+  @Override
+  public void failed(RuntimeException failure) {
+    pass(to -> to.failed(failure));
+  }
 
   @Override
   public void defined(long ticket, long version, boolean changed) {

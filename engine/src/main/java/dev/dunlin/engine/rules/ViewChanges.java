@@ -209,8 +209,9 @@ final class ViewChanges implements CatalogEdit.Builds {
       case BuildOrder.MovePrefilter _ when prepared.isAnyIsolated() -> {}
       case BuildOrder.MovePrefilter move -> planner.moveThreshold(move.operator(), move.order());
       case BuildOrder.Gather gather -> planner.gather(gather.operator());
-      case BuildOrder.SuspendView one when one.cause() == BuildOrder.Cause.FAILED_PLANNING -> repairs.addFirst(order);
-case BuildOrder.SuspendView one ->
+      case BuildOrder.SuspendView one when one.cause() == BuildOrder.Cause.FAILED_PLANNING ->
+          repairs.addFirst(order);
+      case BuildOrder.SuspendView one ->
           planner.suspendView(
               one.view(), new Suspension(one.cause().reason, version - 1, version, false));
       case BuildOrder.Rebuild _,
@@ -270,12 +271,13 @@ case BuildOrder.SuspendView one ->
         giveUp(view, cause, version);
       } else if (order instanceof BuildOrder.ForgetRows(List<RelationId> views)) {
         forgetRows(views, next);
-      } else if (order instanceof BuildOrder.SuspendView(RelationId id, BuildOrder.Cause cause) && next.find(id).orElse(null) instanceof Relation.View view) {
-Suspension why = new Suspension(cause.reason, version - 1, version, false);
-planner.suspendView(id, why);
-// One that waits for a rebuild must wait no more.
-planner.addSuspended(view, why);
-}
+      } else if (order instanceof BuildOrder.SuspendView(RelationId id, BuildOrder.Cause cause)
+          && next.find(id).orElse(null) instanceof Relation.View view) {
+        Suspension why = new Suspension(cause.reason, version - 1, version, false);
+        planner.suspendView(id, why);
+        // One that waits for a rebuild must wait no more.
+        planner.addSuspended(view, why);
+      }
     }
     repairs.clear();
     byTicket.values().forEach(copies::obey);
@@ -423,7 +425,14 @@ planner.addSuspended(view, why);
           .findFirst()
           .ifPresentOrElse(
               why -> planner.addSuspended(view, why),
-              () -> { try { add.accept(change.prepare(view, catalog, planner)); } catch (RuntimeException failure) { throw new PlanningFailure(last, failure); } }); }
+              () -> {
+                try {
+                  add.accept(change.prepare(view, catalog, planner));
+                } catch (RuntimeException failure) {
+                  throw new PlanningFailure(last, failure);
+                }
+              });
+    }
   }
 
   /** Whether a view is suspended for good, with last rows that can be read. */
@@ -609,11 +618,13 @@ planner.addSuspended(view, why);
   }
 
   private static SqlException ranAway(String name, Suspension suspension, String outcome) {
-    return new SqlException(
-            SqlState.LIMIT_EXCEEDED,
-            cannotBeBuilt(name, suspension.reason())).withDetail(outcome); }
+    return new SqlException(SqlState.LIMIT_EXCEEDED, cannotBeBuilt(name, suspension.reason()))
+        .withDetail(outcome);
+  }
 
-static String cannotBeBuilt(String name, String reason) { return "materialized view \"%s\" cannot be built: %s".formatted(name, reason); }
+  static String cannotBeBuilt(String name, String reason) {
+    return "materialized view \"%s\" cannot be built: %s".formatted(name, reason);
+  }
 
   /** Makes a change live from {@code version}, and returns the catalog that has it. */
   private CatalogVersion switchOn(long ticket, CatalogVersion catalog, long version) {

@@ -1,11 +1,11 @@
 package dev.dunlin.engine.shard;
 
-import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Folding;
 import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.dataflow.ShardFlow;
 import dev.dunlin.dataflow.SlicedScan;
 import dev.dunlin.dataflow.Suspension;
@@ -70,9 +70,14 @@ final class Switch {
       return true;
     }
     Scan scan = scans.removeFirst();
-    try { scan.slices().advance(rows -> own.add(scan.isOld() ? rows.negate() : rows)); } catch (RuntimeException failure) {
-// It fails as any read of the view does.
-MeterHost.current().noteFailure(failure); giveUp(); return true; }
+    try {
+      scan.slices().advance(rows -> own.add(scan.isOld() ? rows.negate() : rows));
+    } catch (RuntimeException failure) {
+      // It fails as any read of the view does.
+      MeterHost.current().noteFailure(failure);
+      giveUp();
+      return true;
+    }
     if (!scan.slices().isDone()) {
       scans.addLast(scan);
     }

@@ -1,7 +1,7 @@
 package dev.dunlin.engine.rules;
 
-import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Bytes;
@@ -63,7 +63,7 @@ class CatalogHistoryTest {
           EpochCatalog expected = catalogHistory.rulesAt(epoch).orElseThrow();
           EpochCatalog epochCatalog = follower.rulesAt(epoch).orElseThrow();
           assertThat(follower.digestAt(epoch)).isEqualTo(catalogHistory.digestAt(epoch));
-assertThat(epochCatalog.recapped()).isEqualTo(expected.recapped());
+          assertThat(epochCatalog.recapped()).isEqualTo(expected.recapped());
           assertThat(epochCatalog.catalog().level()).isEqualTo(expected.catalog().level());
           assertThat(epochCatalog.watches()).isEqualTo(expected.watches());
           assertThat(epochCatalog.catalog().relations()).isEqualTo(expected.catalog().relations());
@@ -209,9 +209,11 @@ assertThat(epochCatalog.recapped()).isEqualTo(expected.recapped());
     assertThat(catalog.find("v0").orElseThrow().queryVersion()).isEqualTo(111);
   }
 
-  private void keep(List<EncodedRun> runs) { keep(runs, saved); }
+  private void keep(List<EncodedRun> runs) {
+    keep(runs, saved);
+  }
 
-static void keep(List<EncodedRun> runs, SortedMap<Long, List<Batch>> saved) {
+  static void keep(List<EncodedRun> runs, SortedMap<Long, List<Batch>> saved) {
     SegmentManifest manifest = new SegmentManifest(0, List.of(Segment.inMemory(runs)), () -> {});
     for (long store : manifest.stores()) {
       manifest.scan(

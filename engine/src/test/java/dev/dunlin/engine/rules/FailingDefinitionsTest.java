@@ -1,37 +1,38 @@
 package dev.dunlin.engine.rules;
 
-import org.junit.jupiter.api.Test;
-import java.util.stream.Stream;
-import java.util.function.BiPredicate;
-import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.SortedMap;
-import java.util.Objects;
-import java.util.Set;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.List;
-import java.lang.reflect.Proxy;
-import java.lang.reflect.InvocationHandler;
-import dev.dunlin.sql.Sql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Bytes;
+import dev.dunlin.core.NodeId;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.dataflow.Planner;
+import dev.dunlin.dataflow.Suspension;
+import dev.dunlin.engine.message.BuildOrder;
+import dev.dunlin.engine.message.Command;
+import dev.dunlin.plan.Level;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.BindContext;
 import dev.dunlin.sql.Binder;
+import dev.dunlin.sql.Sql;
 import dev.dunlin.sql.Statement;
-import dev.dunlin.core.RelationId;
-import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.Level;
-import dev.dunlin.engine.message.Command;
-import dev.dunlin.engine.message.BuildOrder;
-import dev.dunlin.dataflow.Suspension;
-import dev.dunlin.dataflow.Planner;
-import dev.dunlin.core.SqlState;
-import dev.dunlin.core.SqlException;
-import dev.dunlin.core.NodeId;
-import dev.dunlin.core.Bytes;
-import dev.dunlin.core.Batch;
-import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /** The planner throws after random calls, when it has already changed. */
 class FailingDefinitionsTest implements CatalogStateMachine.Listener {
@@ -42,7 +43,16 @@ class FailingDefinitionsTest implements CatalogStateMachine.Listener {
           "SELECT a AS id, count(*) AS a FROM %s WHERE id > 1 GROUP BY 1");
 
   private static final Set<String> FALLIBLE =
-      Set.of("add", "addTable", "remove", "retire", "pass", "putOnTrial", "moveCursor", "spread", "copyRows");
+      Set.of(
+          "add",
+          "addTable",
+          "remove",
+          "retire",
+          "pass",
+          "putOnTrial",
+          "moveCursor",
+          "spread",
+          "copyRows");
 
   private final Map<Long, String> outcomes = new HashMap<>();
   private BiPredicate<String, Object> fails = (_, _) -> false;
@@ -56,7 +66,9 @@ class FailingDefinitionsTest implements CatalogStateMachine.Listener {
     close(List.of(view("first", 0, "t"), view("bad", 1, "t"), view("last", 1, "t")));
 
     assertThat(outcomes).containsEntry(lastTicket - 1, SqlState.INTERNAL_ERROR);
-    assertThat(rules().catalog().relations()).map(Relation::name).containsExactly("t", "first", "last");
+    assertThat(rules().catalog().relations())
+        .map(Relation::name)
+        .containsExactly("t", "first", "last");
     assertThatARestartAgrees();
   }
 
@@ -65,11 +77,17 @@ class FailingDefinitionsTest implements CatalogStateMachine.Listener {
     close(List.of(view("bad", 0, "t"), view("good", 2, "t")));
     List<RelationId> both = List.of(idOf("bad"), idOf("good"));
     both.forEach(id -> order(new BuildOrder.SuspendView(id, BuildOrder.Cause.RECOVERY)));
-    fails = (call, argument) -> call.equals("add") && argument instanceof Relation view && view.name().equals("bad") && !both.contains(view.id());
+    fails =
+        (call, argument) ->
+            call.equals("add")
+                && argument instanceof Relation view
+                && view.name().equals("bad")
+                && !both.contains(view.id());
     order(new BuildOrder.Rebuild(both));
     order(new BuildOrder.Pass(rules().building().getFirst().id()));
 
-    assertThat(rules().plan().suspension(idOf("bad")).map(Suspension::reason)).contains(BuildOrder.Cause.FAILED_PLANNING.reason);
+    assertThat(rules().plan().suspension(idOf("bad")).map(Suspension::reason))
+        .contains(BuildOrder.Cause.FAILED_PLANNING.reason);
     assertThat(rules().plan().suspension(idOf("good"))).isEmpty();
     assertThatARestartAgrees();
   }
@@ -100,12 +118,23 @@ class FailingDefinitionsTest implements CatalogStateMachine.Listener {
       SplittableRandom random = new SplittableRandom(seed);
       long salt = random.nextLong();
       history = start();
-      fails = (call, argument) -> FALLIBLE.contains(call) && new SplittableRandom(
-          salt + Objects.hash(call, argument instanceof Relation view ? view.name() + view.id() : argument)).nextInt(16) == 0;
+      fails =
+          (call, argument) ->
+              FALLIBLE.contains(call)
+                  && new SplittableRandom(
+                              salt
+                                  + Objects.hash(
+                                      call,
+                                      argument instanceof Relation view
+                                          ? view.name() + view.id()
+                                          : argument))
+                          .nextInt(16)
+                      == 0;
       for (int epoch = 0; epoch < 40; epoch++) {
         close(Stream.generate(() -> draw(random)).limit(1 + random.nextInt(3)).toList());
         for (Relation relation : rules().catalog().relations()) {
-          assertThat(rules().plan().has(relation.id())).isEqualTo(relation instanceof Relation.View);
+          assertThat(rules().plan().has(relation.id()))
+              .isEqualTo(relation instanceof Relation.View);
         }
       }
       assertThatARestartAgrees();
@@ -123,17 +152,29 @@ class FailingDefinitionsTest implements CatalogStateMachine.Listener {
                 new BuildOrder.Spread(random.nextInt(1 + rules().plan().nextOperator())),
                 new BuildOrder.SuspendView(some.id(), BuildOrder.Cause.RECOVERY),
                 new BuildOrder.Rebuild(relations.stream().map(Relation::id).toList())));
-    rules().plan().scans().forEach(scan -> orders.add(new BuildOrder.Move(scan.operator(), scan.end())));
+    rules()
+        .plan()
+        .scans()
+        .forEach(scan -> orders.add(new BuildOrder.Move(scan.operator(), scan.end())));
     for (ViewChange change : rules().building()) {
       change.views().forEach(view -> orders.add(new BuildOrder.Pass(view.id())));
-      orders.add(new BuildOrder.KeepRows(change.id(), change.replaced().stream().map(Relation::id).toList()));
+      orders.add(
+          new BuildOrder.KeepRows(
+              change.id(), change.replaced().stream().map(Relation::id).toList()));
     }
     String name = "v" + random.nextInt(5);
     return switch (random.nextInt(12)) {
-      case 0, 1, 2, 3 -> view(name, random.nextInt(QUERIES.size()), some.name().compareTo(name) < 0 ? some.name() : "t");
+      case 0, 1, 2, 3 ->
+          view(
+              name,
+              random.nextInt(QUERIES.size()),
+              some.name().compareTo(name) < 0 ? some.name() : "t");
       case 4 -> define("DROP MATERIALIZED VIEW IF EXISTS " + name + " CASCADE");
       case 5 -> new Command.Watch(new NodeId(0), 0, some.origin(), Command.Interest.PUSH);
-      case 6 -> random.nextInt(4) == 0 ? new Command.CatalogSnapshot() : new Command.Clock(history.current());
+      case 6 ->
+          random.nextInt(4) == 0
+              ? new Command.CatalogSnapshot()
+              : new Command.Clock(history.current());
       default -> new Command.Build(orders.get(random.nextInt(orders.size())));
     };
   }
@@ -150,7 +191,7 @@ class FailingDefinitionsTest implements CatalogStateMachine.Listener {
   }
 
   private CatalogHistory start() {
-outcomes.clear();
+    outcomes.clear();
     history = new CatalogHistory(this, 0, this::faulty);
     close(List.of(new Command.Upgrade(Level.NEWEST)));
     close(List.of(define("CREATE TABLE t (id BIGINT PRIMARY KEY, a BIGINT)")));
@@ -166,11 +207,17 @@ outcomes.clear();
           }
           return result;
         };
-    return (Planner) Proxy.newProxyInstance(Planner.class.getClassLoader(), new Class<?>[] {Planner.class}, handler);
+    return (Planner)
+        Proxy.newProxyInstance(
+            Planner.class.getClassLoader(), new Class<?>[] {Planner.class}, handler);
   }
 
   private Command view(String name, int query, String input) {
-    return define("CREATE OR REPLACE MATERIALIZED VIEW " + name + " AS " + QUERIES.get(query).formatted(input));
+    return define(
+        "CREATE OR REPLACE MATERIALIZED VIEW "
+            + name
+            + " AS "
+            + QUERIES.get(query).formatted(input));
   }
 
   private Command define(String sql) {

@@ -1,10 +1,10 @@
 package dev.dunlin.node;
 
-import java.lang.System.Logger.Level;
 import com.sun.management.ThreadMXBean;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.meter.StatementMemory;
 import java.io.UncheckedIOException;
+import java.lang.System.Logger.Level;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.OptionalInt;
@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicReference;
 final class WorkerHost extends ThreadHost {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private static final System.Logger LOG = System.getLogger(WorkerHost.class.getName());
-private static final int NO_OPERATOR = -1;
+  private static final int NO_OPERATOR = -1;
 
   /** Rows of this size take a worker a few tenths of a second to send, apply and save. */
   private static final long BURST_BYTES_MAX = 8 << 20;
@@ -139,8 +139,8 @@ private static final int NO_OPERATOR = -1;
         : OptionalInt.empty();
   }
 
-@Override
-public void noteFailure(RuntimeException failure) {
-LOG.log(Level.ERROR, "an internal error has halted a view", failure);
-}
+  @Override
+  public void noteFailure(RuntimeException failure) {
+    LOG.log(Level.ERROR, "an internal error has halted a view", failure);
+  }
 }

@@ -21,7 +21,10 @@ public record StagedName(long process, long serial) {
     String name = relation.name();
     int first = PREFIX.length();
     // A schema or a function's brackets can make a name as long, but not with these digits.
-return relation instanceof Relation.Table && name.length() >= first + 2 * DIGITS && name.startsWith(PREFIX) && name.substring(first, first + 2 * DIGITS).chars().allMatch(HexFormat::isHexDigit)
+    return relation instanceof Relation.Table
+            && name.length() >= first + 2 * DIGITS
+            && name.startsWith(PREFIX)
+            && name.substring(first, first + 2 * DIGITS).chars().allMatch(HexFormat::isHexDigit)
         ? Optional.of(
             new StagedName(
                 HexFormat.fromHexDigitsToLong(name, first, first + DIGITS),

@@ -1,11 +1,12 @@
 package dev.dunlin.plan;
 
-import dev.dunlin.expr.Expr;
-import dev.dunlin.core.Type;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.dunlin.core.Field;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.Expr;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class StagedNameTest {
   @Test
@@ -17,6 +18,11 @@ class StagedNameTest {
   }
 
   private static Relation.Table table(String name) {
-    return new Relation.Table(Relation.UNASSIGNED, name, List.of(new Field("k", Type.BIGINT, false)), List.of(0), List.of(new Expr.Literal(Type.BIGINT, null)));
+    return new Relation.Table(
+        Relation.UNASSIGNED,
+        name,
+        List.of(new Field("k", Type.BIGINT, false)),
+        List.of(0),
+        List.of(new Expr.Literal(Type.BIGINT, null)));
   }
 }

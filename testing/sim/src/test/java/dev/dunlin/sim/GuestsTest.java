@@ -1,7 +1,5 @@
 package dev.dunlin.sim;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Batch;
@@ -33,6 +31,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sixteen nodes with five shards. Ten of the eleven guests keep a replica, and one is spare. */
 class GuestsTest {
@@ -169,10 +169,15 @@ class GuestsTest {
     assertThat(console.countRows(on(victim), "SELECT * FROM t")).isEqualTo(rowCount);
   }
 
-  /** Its host starts from the checkpoint of the very epoch whose barrier the guest lacks, since quiet epochs last a second and one of the next two after a write is checkpointed. */
-@ParameterizedTest @ValueSource(ints = {500, 1000, 1500}) void aGuestThatReturnsToARestartedHostHasTheDefinitionOfTheCheckpointsEpoch(int quietMillis) {
+  /**
+   * Its host starts from the checkpoint of the very epoch whose barrier the guest lacks, since
+   * quiet epochs last a second and one of the next two after a write is checkpointed.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {500, 1000, 1500})
+  void aGuestThatReturnsToARestartedHostHasTheDefinitionOfTheCheckpointsEpoch(int quietMillis) {
     Database owner = on(owners.getFirst());
-    
+
     console.scheduler.runFor(10 * SECOND);
     console.await(put(owners.getFirst()));
     console.scheduler.runFor(quietMillis * 1000L);
@@ -180,7 +185,7 @@ class GuestsTest {
     spare.process().orElseThrow().pause();
     console.define(owner, "CREATE TABLE refunds (id INT)");
     console.scheduler.runFor(5 * SECOND / 2);
-    
+
     List<Machine> others = cluster.machines().stream().filter(one -> !one.equals(spare)).toList();
     others.forEach(machine -> cluster.stop(machine, Cluster.Ending.KILL));
     others.forEach(cluster::start);

@@ -1,8 +1,8 @@
 package dev.dunlin.expr.kernel;
 
-import dev.dunlin.expr.Expr;
-import dev.dunlin.core.meter.Meter;
 import dev.dunlin.core.Column;
+import dev.dunlin.core.meter.Meter;
+import dev.dunlin.expr.Expr;
 
 /** A whole expression, which lets the {@link Meter} decide what an unexpected exception stops. */
 record Guarded(Expr.Call call, Kernel kernel) implements Kernel {

@@ -110,9 +110,12 @@ final class Aggregates {
     }
     List<Expr> parts = new ArrayList<>(List.of(new Expr.Literal(Type.TEXT, ",")));
     for (ExpressionContext member : members) {
-Expr value = Casts.canonical(inner.value(member));
-parts.add(Calls.apply(ArrayFunctions.ITEM, value.type().isArray() ? Casts.explicit(value, Type.TEXT) : value));
-}
+      Expr value = Casts.canonical(inner.value(member));
+      parts.add(
+          Calls.apply(
+              ArrayFunctions.ITEM,
+              value.type().isArray() ? Casts.explicit(value, Type.TEXT) : value));
+    }
     return inner.call(argument.getStart(), "concat_ws", parts);
   }
 
