@@ -73,6 +73,11 @@ final class PartialRows {
     for (int row = 0; row < sent.size(); row++) {
       int key = first[row];
       int below = current[key];
+      if (below != NONE
+          && (partial.hasGeneratedKey(row)
+              || (below < sent.size() && partial.hasGeneratedKey(below)))) {
+        throw Violations.duplicateKey(table, sent, row);
+      }
       current[key] = all.layOver(row, below);
       if (tombstones.isEmpty()) {
         continue;

@@ -8,6 +8,7 @@ import dev.dunlin.core.Grouping;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.Type;
+import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
@@ -17,6 +18,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Makes the highest revision of each key win, in a table that has a revision column. A deleted key
@@ -80,13 +82,19 @@ final class Revisions {
   }
 
   /** An INSERT may not give a stored revision other values. */
-  private static void refuseRivals(Batch rows, Relation.Table table, KnownRows stored) {
+  private void refuseRivals(Batch rows, Relation.Table table, KnownRows stored) {
     int revision = table.options().revision().orElseThrow();
     KnownRows.Found found = stored.lookup(rows);
+    List<Integer> compared =
+        level.isAtLeast(Level.V8)
+            ? DroppedColumns.livePlaces(table.fields())
+            : IntStream.range(0, rows.width()).boxed().toList();
+    Batch sent = rows.withColumns(rows.columns(compared));
+    Batch rivals = found.stored().withColumns(found.stored().columns(compared));
     for (int i = 0; i < found.places().length; i++) {
       int row = found.places()[i];
       if (longs(rows, revision)[row] == longs(found.stored(), revision)[i]
-          && !rows.sameRow(row, found.stored(), i)) {
+          && !sent.sameRow(row, rivals, i)) {
         throw Violations.duplicateKey(table, rows, row);
       }
     }

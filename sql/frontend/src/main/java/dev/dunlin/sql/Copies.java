@@ -1,5 +1,6 @@
 package dev.dunlin.sql;
 
+import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.grammar.SqlParser.CopyContext;
 import dev.dunlin.sql.grammar.SqlParser.CopyOptionContext;
@@ -45,7 +46,8 @@ final class Copies {
     if (node.names() == null) {
       return new Statement.Select(all.query(binding));
     }
-    List<Integer> places = TableColumns.places(binding.relation(node.name()), node.names());
+    List<Integer> places =
+        TableColumns.places(DroppedColumns.hiddenIn(binding.relation(node.name())), node.names());
     List<Named> columns = places.stream().map(all.outputs()::get).toList();
     return new Statement.Select(all.showing(columns).query(binding));
   }

@@ -36,7 +36,7 @@ final class MigratedViews {
   private final Replacement withoutDropped;
 
   private final Replacement withoutChanged;
-  private final boolean drops;
+  private final List<Integer> dropped;
 
   private final Map<String, Boolean> isAffected = new HashMap<>();
   private final Map<String, List<Field>> plainColumns = new HashMap<>();
@@ -46,7 +46,7 @@ final class MigratedViews {
     table = next;
     IntPredicate isChanged = c -> !old.fields().get(c).equals(next.fields().get(c));
     IntPredicate isDropped = isChanged.and(c -> next.fields().get(c).isDropped());
-    drops = IntStream.range(0, old.fields().size()).anyMatch(isDropped);
+    dropped = IntStream.range(0, old.fields().size()).filter(isDropped).boxed().toList();
     after = Replacement.showing(next, binding);
     withoutDropped = Replacement.showing(hiding(old, isDropped), binding);
     withoutChanged = Replacement.showing(hiding(old, isChanged), binding);
@@ -72,7 +72,9 @@ final class MigratedViews {
     if (known != null) {
       return known;
     }
-    boolean mustBind = false;
+    boolean mustBind =
+        view instanceof Relation.View planned
+            && dropped.stream().anyMatch(c -> TieBreakers.include(planned.query(), table, c));
     for (Relation.PlainView.Input input : Readers.inputsOf(view)) {
       mustBind |=
           input.name().equals(table.name())
@@ -96,7 +98,7 @@ final class MigratedViews {
       var _ = withoutChanged.rowsOf(view);
       return false;
     } catch (SqlException _) {
-      if (drops) {
+      if (!dropped.isEmpty()) {
         checked(view, () -> withoutDropped.rowsOf(view));
       }
       return true;

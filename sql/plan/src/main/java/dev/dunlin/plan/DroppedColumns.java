@@ -4,6 +4,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Field;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.Projection;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +44,20 @@ public final class DroppedColumns {
         table.primaryKey().stream().map(live::indexOf).toList(),
         live.stream().map(table.defaults()::get).toList(),
         table.options().with(List.of(), List.of()).moved(live::indexOf));
+  }
+
+  /** A table's rows as a query gets them, with NULL in the dropped columns. */
+  public static Rel blankedScan(Relation.Table table) {
+    if (!areIn(table)) {
+      return table.scan();
+    }
+    List<Expr> columns = new ArrayList<>(Ops.identity(table.types()));
+    for (int c = 0; c < columns.size(); c++) {
+      if (table.fields().get(c).isDropped()) {
+        columns.set(c, new Expr.Literal(columns.get(c).type(), null));
+      }
+    }
+    return new Rel.Project(table.scan(), columns);
   }
 
   /** Moves each column of some rows to its place in a table, and has NULL in the dropped ones. */

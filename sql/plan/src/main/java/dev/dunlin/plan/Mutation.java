@@ -30,6 +30,9 @@ public sealed interface Mutation {
     public static final char GIVEN = '+';
     public static final char OMITTED = '-';
 
+    /** Marks a column of the key whose value was generated. No other row may have that key. */
+    public static final char GENERATED = '#';
+
     /** What becomes of a stored value in a column that a row leaves out. */
     public enum Omissions {
       /** Every row is whole. */
@@ -55,6 +58,12 @@ public sealed interface Mutation {
 
     public boolean isPartial() {
       return omissions != Omissions.NONE;
+    }
+
+    public boolean hasGeneratedKey(int row) {
+      return isPartial()
+          && rows.column(width()).cell(row) instanceof String shape
+          && shape.indexOf(GENERATED) >= 0;
     }
 
     public boolean omits(int row, int column) {

@@ -172,7 +172,10 @@ public final class CauseSearch {
   /** With no key, a row is known by all its columns. */
   private static List<Integer> keyPlaces(Batch row, Labels labels) {
     return labels.key().isEmpty()
-        ? IntStream.range(0, Math.min(row.width(), labels.names().size())).boxed().toList()
+        ? IntStream.range(0, Math.min(row.width(), labels.names().size()))
+            .filter(place -> !Field.isDropped(labels.name(place)))
+            .boxed()
+            .toList()
         : labels.key();
   }
 

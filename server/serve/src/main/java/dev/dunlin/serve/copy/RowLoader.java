@@ -53,6 +53,7 @@ public final class RowLoader {
   }
 
   private final Relation.Table table;
+  private final List<Integer> numbered;
   private final int width;
   private final ZoneId zone;
   private final Optional<Instant> now;
@@ -63,9 +64,19 @@ public final class RowLoader {
   /** Which columns a row gives, as {@link Mutation.Put} has it. Rows share equal shapes. */
   private final Map<String, String> shapes = new HashMap<>();
 
-  /** Given {@code now}, it refuses rows that are older than the table's retention. */
-  public RowLoader(Relation.Table table, ZoneId zone, Optional<Instant> now, PartialRule rule) {
+  /**
+   * Given {@code now}, it refuses rows that are older than the table's retention.
+   *
+   * @param numbered the serial and identity columns
+   */
+  public RowLoader(
+      Relation.Table table,
+      List<Integer> numbered,
+      ZoneId zone,
+      Optional<Instant> now,
+      PartialRule rule) {
     this.table = table;
+    this.numbered = numbered;
     this.zone = zone;
     this.now = now;
     // With no key, every row is a new one.
@@ -149,7 +160,7 @@ public final class RowLoader {
       }
     }
     chunk.column(width).addLong(source.line());
-    chunk.column(width + 1).add(weight > 0 && rule != PartialRule.REPLACE ? shape(source) : null);
+    chunk.column(width + 1).add(weight > 0 ? shape(source) : null);
     chunk.endRow(weight);
   }
 
@@ -157,11 +168,20 @@ public final class RowLoader {
     StringBuilder marks = new StringBuilder(width);
     boolean isWhole = true;
     for (int c = 0; c < width; c++) {
-      boolean isGiven = source.fields[c] != ABSENT || table.fields().get(c).isDropped();
-      isWhole &= isGiven;
-      marks.append(isGiven ? Mutation.Put.GIVEN : Mutation.Put.OMITTED);
+      char mark = source.fields[c] == ABSENT ? markIfAbsent(c) : Mutation.Put.GIVEN;
+      isWhole &= mark == Mutation.Put.GIVEN;
+      marks.append(mark);
     }
     return isWhole ? null : shapes.computeIfAbsent(marks.toString(), text -> text);
+  }
+
+  private char markIfAbsent(int column) {
+    if (numbered.contains(column) && table.primaryKey().contains(column)) {
+      return Mutation.Put.GENERATED;
+    }
+    return rule == PartialRule.REPLACE || table.fields().get(column).isDropped()
+        ? Mutation.Put.GIVEN
+        : Mutation.Put.OMITTED;
   }
 
   private long weight(NamedRows source) {

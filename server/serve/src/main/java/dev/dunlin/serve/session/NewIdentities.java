@@ -92,8 +92,13 @@ record NewIdentities(List<Run> runs) {
   }
 
   private static List<Integer> columnsOf(Mutation mutation, Relation.Table table) {
+    return NewRows.areIn(mutation) ? columnsOf(table) : List.of();
+  }
+
+  /** Of a table as it was bound for a write. */
+  static List<Integer> columnsOf(Relation.Table table) {
     List<Integer> columns = new ArrayList<>(0);
-    for (int c = 0; c < table.defaults().size() && NewRows.areIn(mutation); c++) {
+    for (int c = 0; c < table.defaults().size(); c++) {
       if (table.defaults().get(c) instanceof Expr.Literal(Type _, Long cell) && cell == STAND_IN) {
         columns.add(c);
       }

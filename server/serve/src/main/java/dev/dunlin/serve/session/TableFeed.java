@@ -56,7 +56,9 @@ public final class TableFeed {
     Optional<Instant> now =
         Optional.of(Instant.EPOCH.plus(session.database().clockMicrosFor(table), ChronoUnit.MICROS))
             .filter(_ -> given.isEmpty());
-    RowLoader.Loaded loaded = new RowLoader(table, session.zone(), now, rule).load(rows, memory);
+    RowLoader.Loaded loaded =
+        new RowLoader(table, NewIdentities.columnsOf(table), session.zone(), now, rule)
+            .load(rows, memory);
     // With no good row, a name and the refusals would still be logged.
     if (!loaded.rows().isEmpty()
         || !session.principal().permissions().holds(Privilege.DELETE, table)) {

@@ -86,7 +86,7 @@ class JsonLinesTest {
             List.of(new Expr.Literal(type, null)));
     Deque<byte[]> body = new ArrayDeque<>(List.of(line.getBytes(StandardCharsets.UTF_8)));
     RowLoader.Loaded loaded =
-        new RowLoader(table, ZoneOffset.UTC, Optional.empty(), PartialRule.REPLACE)
+        new RowLoader(table, List.of(), ZoneOffset.UTC, Optional.empty(), PartialRule.REPLACE)
             .load(
                 NamedRows.jsonLines(new CopyInput(body::poll)),
                 new ClientMemory(1 << 20).open("it"));

@@ -11,6 +11,7 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Functions;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.Ordering;
+import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.BindContext;
@@ -125,7 +126,7 @@ final class FromBinder {
       PlainViews views = binding.plainViews();
       DerivedTable rows =
           switch (relation.get()) {
-            case Relation.Table table -> DerivedTable.unordered(table.scan());
+            case Relation.Table table -> DerivedTable.unordered(DroppedColumns.blankedScan(table));
             case Relation.View view -> views.forAuthor(view, DerivedTable.of(view));
             case Relation.PlainView view -> views.forAuthor(view, views.rows(view, name));
           };
