@@ -61,7 +61,12 @@ record Labels(List<String> names, List<Integer> key) {
 
   private Labels projected(List<Expr> columns) {
     return new Labels(
-        columns.stream().map(this::describe).toList(),
+        IntStream.range(0, columns.size())
+            .mapToObj(at ->
+                columns.get(at) instanceof Expr.Literal && Field.isDropped(name(at))
+                    ? name(at)
+                    : describe(columns.get(at)))
+            .toList(),
         IntStream.range(0, columns.size())
             .filter(
                 at -> columns.get(at) instanceof Expr.Input input && key.contains(input.index()))
