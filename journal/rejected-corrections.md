@@ -37,4 +37,4 @@ Its value `all` gives the old behaviour. It keeps a source running with nobody o
 
 ## Left
 
-A record whose key cannot be read at all is only listed. The format `json` does not stall, since its topics are mostly events.
+A record whose key cannot be read at all is only listed, unless it deletes. The format `json` was left out at first, which was [a bug](bugs/bad-correction-leaves-the-old-row.md).

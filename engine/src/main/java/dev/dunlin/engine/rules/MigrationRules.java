@@ -5,6 +5,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.ColumnChange;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Migration;
 import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Relation;
@@ -12,6 +13,7 @@ import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.Renaming;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.connect.Connectors;
+import dev.dunlin.plan.connect.FormerNames;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -66,12 +68,14 @@ final class MigrationRules {
       }
     }
     Connectors connectors = catalog.connectors();
+    List<Field> newFields = changed.fields();
+    boolean notesNames = catalog.level().isAtLeast(Level.V8);
     return catalog
         .migrated(target, relations, version)
         .with(catalog.access().renamed(target.name(), name))
         .with(
             new Connectors(
-                connectors.all().stream().map(renaming::applyTo).toList(), connectors.lastId()));
+                connectors.all().stream().map(each -> notesNames ? FormerNames.noted(each, target, newFields) : each).map(renaming::applyTo).toList(), connectors.lastId()));
   }
 
   /** Throws if something that a new view reads has been migrated since the view was bound. */

@@ -44,6 +44,13 @@ record Feed(Rig rig, String name) {
 
   /** Waits for the first partition to stall, and gives the statement that its error advises. */
   String awaitStallAt(long offset, String cause) throws Exception {
+    String error = awaitErrorAt(offset, cause);
+    assertThat(error).contains("ALTER SOURCE");
+    return error.substring(error.lastIndexOf("ALTER SOURCE"));
+  }
+
+  /** The same, but it gives the whole error. */
+  String awaitErrorAt(long offset, String cause) throws Exception {
     String first = "FROM dunlin.sources WHERE kafka_partition = 0 AND name = '" + name + "'";
     // One read has all three, since a reader that is being replaced may yet report over them.
     AtomicReference<String> row = new AtomicReference<>("");
@@ -54,8 +61,6 @@ record Feed(Rig rig, String name) {
               .replaceFirst("(?s)^(\\w+\\|\\d+\\|).*(" + Pattern.quote(cause) + ").*", "$1$2");
         },
         "stalled|%d|%s".formatted(offset, cause));
-    String error = row.get();
-    assertThat(error).contains("ALTER SOURCE");
-    return error.substring(error.lastIndexOf("ALTER SOURCE"));
+    return row.get();
   }
 }

@@ -210,14 +210,18 @@ final class Rig implements AutoCloseable {
 
   /** The offsets of the first records that a topic of one partition still has. */
   List<Long> offsets(String topic) {
+    return offsets(topic, 0);
+  }
+
+  List<Long> offsets(String topic, long from) {
     try (KafkaConsumer<String, String> consumer =
         new KafkaConsumer<>(
-            Map.of("bootstrap.servers", brokers.addresses()),
+            Map.of("bootstrap.servers", brokers.addresses(), "auto.offset.reset", "earliest"),
             new StringDeserializer(),
             new StringDeserializer())) {
       TopicPartition only = new TopicPartition(topic, 0);
       consumer.assign(List.of(only));
-      consumer.seekToBeginning(List.of());
+      consumer.seek(only, from);
       return consumer.poll(PATIENCE).records(only).stream().map(ConsumerRecord::offset).toList();
     }
   }

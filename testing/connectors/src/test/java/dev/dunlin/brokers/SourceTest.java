@@ -3,10 +3,12 @@ package dev.dunlin.brokers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -30,7 +32,7 @@ class SourceTest {
         CREATE TABLE pay (id BIGINT PRIMARY KEY, amount NUMERIC(20, 2) NOT NULL CHECK (amount > 0), note TEXT DEFAULT 'none',
           extra JSONB, at TIMESTAMPTZ DEFAULT now(), tag UUID DEFAULT gen_random_uuid()) WITH (event_time = 'at', retention = '1 day')\
         """);
-    rig.createSource("pay", ", partial = 'replace'");
+    rig.createSource("pay", ", partial = 'replace', skip_corrections = '0:5'");
     for (String value :
         Arrays.asList(
             "{'id': 1, 'amount': 123456789012345678.91, 'extra': {'a': [1.10]}, 'unknown': {}}",
@@ -185,7 +187,7 @@ class SourceTest {
     for (int n = 1; n <= 200; n++) {
       rig.send("slow", 0, null, "{'id':1,'n':%d%s}".formatted(n, n % 2 == 0 ? ",'a':null" : ""));
     }
-    rig.createSource("slow", "");
+    rig.createSource("slow", ", skip_corrections = 'all'");
     rig.awaitRows("SELECT id FROM slow", "1");
     rig.sql("ALTER TABLE slow ADD COLUMN b INT");
     int reached = Integer.parseInt(rig.sql("SELECT n FROM slow").getFirst());
@@ -342,6 +344,10 @@ class SourceTest {
                   name,
                   rig.options("partial"),
                   mode.getKey().equals("unsaid") ? "" : ", partial = '" + mode.getKey() + "'"));
+      rig.sql(new Feed(rig, name).awaitStallAt(1, "_n_check"));
+      if (mode.getKey().equals("unsaid")) {
+        rig.sql(new Feed(rig, name).awaitStallAt(2, "would wipe"));
+      }
       rig.awaitRows("SELECT next_offset FROM dunlin.sources WHERE name = '" + name + "'", "5");
       assertThat(rig.sql("SELECT id, n, note FROM " + name + " ORDER BY id"))
           .containsExactly(mode.getValue(), "2|2|none");
@@ -350,6 +356,24 @@ class SourceTest {
         .singleElement()
         .asString()
         .contains("column note", "option partial");
+  }
+
+  @Test
+  void aStartAtATimeLeavesOutEarlierRecordsBehindAnOpenTransaction(Rig rig) throws Exception {
+    rig.createTopic("timed_open", 2);
+    rig.sql("CREATE TABLE timed_open (id INT)");
+    long start = System.currentTimeMillis() - 1000;
+    try (KafkaProducer<String, String> open = rig.producer(Map.of("transactional.id", "timed"))) {
+      open.initTransactions();
+      open.beginTransaction();
+      for (int partition = 0; partition < 2; partition++) {
+        open.send(new ProducerRecord<>("timed_open", partition, start - 1, "", "{\"id\":1}")).get();
+      }
+      rig.send("timed_open", 0, null, "{'id':2}");
+      rig.createSource("timed_open", ", start = '" + Instant.ofEpochMilli(start) + "'");
+      open.commitTransaction();
+    }
+    assertThat(new Feed(rig, "timed_open").rows()).containsExactly("2");
   }
 
   @Test

@@ -254,6 +254,22 @@ class UpstreamChecksTest {
   }
 
   @Test
+  void aColumnThatIsRenamedThereFirstLosesNoValueAndSwappedNamesShow() throws Exception {
+    follow("fees", "(id INT PRIMARY KEY, n INT, fee INT DEFAULT 0)");
+    awaitEqual("fees");
+    upstream("ALTER TABLE up_fees RENAME fee TO charge; INSERT INTO up_fees VALUES (2, 2, 20)");
+    awaitStall("fees", "If the column was renamed");
+    rig.sql("ALTER TABLE up_fees RENAME fee TO charge");
+    awaitEqual("fees");
+    rig.sql("ALTER SOURCE up_fees SET (accept_table = 'true')");
+    awaitRunning("fees");
+
+    rig.sql(
+        "ALTER TABLE up_fees RENAME n TO x; ALTER TABLE up_fees RENAME charge TO n; ALTER TABLE up_fees RENAME x TO charge");
+    awaitStall("fees", "the column \"n\" of public.up_fees");
+  }
+
+  @Test
   void aDeleteUnderANewReplicaIdentityTakesNoOtherRow() throws Exception {
     follow("reindexed", "(id INT PRIMARY KEY, code TEXT)");
     awaitEqual("reindexed");

@@ -162,6 +162,10 @@ public final class JsonRow {
     return metadata.getOrDefault(name, "");
   }
 
+  public List<String> metadataNames() {
+    return List.copyOf(metadata.keySet());
+  }
+
   /** Whether no field was of a column. */
   public boolean isEmpty() {
     return Arrays.stream(tokens).allMatch(Objects::isNull);

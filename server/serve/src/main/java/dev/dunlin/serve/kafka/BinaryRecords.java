@@ -100,7 +100,21 @@ final class BinaryRecords implements Decoder.Format {
 
   @Override
   public List<Supplier<@Nullable Object[]>> targetsOf(ConsumerRecord<byte[], byte[]> record) {
-    return last == null ? List.of() : inner.targetsOf(last);
+    if (last == null) {
+      return List.of();
+    }
+    byte[] key = last.key();
+    try {
+      key = record.key() == null ? null : key(record.key());
+    } catch (SqlException | RegistryException _) {
+      // The value may still tell.
+    }
+    return inner.targetsOf(with(record, key, last.value()));
+  }
+
+  @Override
+  public boolean deletes(ConsumerRecord<byte[], byte[]> record) {
+    return inner.deletes(record);
   }
 
   private Decoder.Effect stallAt(ConsumerRecord<byte[], byte[]> record, SqlException cause) {
@@ -127,8 +141,16 @@ final class BinaryRecords implements Decoder.Format {
     } catch (SqlException error) {
       bad = error;
     }
-    last =
-        new ConsumerRecord<>(
+    last = with(record, key, value);
+    if (bad != null) {
+      throw bad;
+    }
+    return last;
+  }
+
+  private static ConsumerRecord<byte[], byte[]> with(
+      ConsumerRecord<byte[], byte[]> record, byte @Nullable [] key, byte @Nullable [] value) {
+    return new ConsumerRecord<>(
             record.topic(),
             record.partition(),
             record.offset(),
@@ -140,10 +162,6 @@ final class BinaryRecords implements Decoder.Format {
             value,
             record.headers(),
             record.leaderEpoch());
-    if (bad != null) {
-      throw bad;
-    }
-    return last;
   }
 
   /** A sink's tombstones delete under any format. */

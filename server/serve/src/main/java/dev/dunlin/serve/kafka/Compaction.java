@@ -2,6 +2,7 @@ package dev.dunlin.serve.kafka;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.serve.upstream.Check;
 import java.util.HashMap;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.IsolationLevel;
 
@@ -38,6 +40,7 @@ final class Compaction {
 
   private final Connector source;
   private final Topic topic;
+  private final Supplier<String> reloadAdvice;
   private final OptionalLong retentionMillis;
 
   /** For each partition, an end that the source has yet to reach. */
@@ -49,12 +52,13 @@ final class Compaction {
   /** The partitions whose gaps are taken for the ends of transactions. */
   private final Set<Integer> transactional = new HashSet<>();
 
-  Compaction(Connector source, Topic topic) {
+  Compaction(Connector source, Relation.Table table, Topic topic, Supplier<String> reloadAdvice) {
+    this.reloadAdvice = reloadAdvice;
     this.source = source;
     this.topic = topic;
     trustsGaps = new Unchecked(source).has(Check.PLACEHOLDERS);
     retentionMillis =
-        source.readsChanges() ? topic.tombstoneRetentionMillis() : OptionalLong.empty();
+        table.key().isPresent() ? topic.tombstoneRetentionMillis() : OptionalLong.empty();
   }
 
   void sawEnds(Map<Integer, Long> ends) {
@@ -134,8 +138,8 @@ final class Compaction {
             "compaction may have removed %s that were not read from partition %d"
                 .formatted(what, part))
         .withDetail(
-            "%s Drop the source, empty its table and create it again. To keep rows that may be outdated, use %s"
+            "%s %s. To keep rows that may be outdated, use %s"
                 .formatted(
-                    why, Offsets.rewindStatement(source, part, Long.toString(from.offset()))));
+                    why, reloadAdvice.get(), Offsets.rewindStatement(source, part, Long.toString(from.offset()))));
   }
 }

@@ -81,7 +81,8 @@ final class DebeziumDecoder implements Decoder.Format {
     }
     JsonRow.Spelling spelling = valueEnvelope.open(record.value(), event::read);
     valueSpelling = spelling;
-    SqlException stall = missingColumn();
+    rows.checkNames(event.after);
+    SqlException stall = doubts.ofNames(event).orElse(missingColumn());
     if (stall != null) {
       return Effect.stalling(stall);
     }
@@ -157,6 +158,13 @@ final class DebeziumDecoder implements Decoder.Format {
         .<Supplier<@Nullable Object[]>>map(
             target -> () -> rows.withAnyRevision(target.get(), event.after, spelling))
         .toList();
+  }
+
+  @Override
+  public boolean deletes(ConsumerRecord<byte[], byte[]> record) {
+    return record.value() == null
+        ? record.key() != null
+        : valueSpelling != null && event.op().equals("d");
   }
 
   private Optional<SqlException> doubt(ConsumerRecord<byte[], byte[]> record) {

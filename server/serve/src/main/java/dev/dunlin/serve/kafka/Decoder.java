@@ -134,6 +134,9 @@ final class Decoder {
 
     /** The ways to read a key from the record that has just failed. Each may fail too. */
     List<Supplier<@Nullable Object[]>> targetsOf(ConsumerRecord<byte[], byte[]> record);
+
+    /** Whether the record that has just failed says that it deletes a row. */
+    boolean deletes(ConsumerRecord<byte[], byte[]> record);
   }
 
   final RowMaker rows;
@@ -163,7 +166,15 @@ final class Decoder {
   }
 
   Effect decode(ConsumerRecord<byte[], byte[]> record, long clockMicros) {
-    Effect effect = format.decode(record);
+    Effect effect;
+    try {
+      effect = format.decode(record);
+    } catch (SqlException error) {
+      if (RenamedFields.isStall(error)) {
+        return Effect.stalling(error);
+      }
+      throw error;
+    }
     rows.pass(record);
     @Nullable Object[] row = effect.stored();
     if (retention == null || row == null || !retention.isTooOld(row, clockMicros)) {
@@ -181,7 +192,7 @@ final class Decoder {
 
   /**
    * The rows that a record which has just failed was for, as far as it can be read. Each has its
-   * key, and its revision if that is known.
+   * key, and its revision if that is known. A delete whose key cannot be read has a row of NULLs.
    */
   List<@Nullable Object[]> targetsOf(ConsumerRecord<byte[], byte[]> record) {
     List<@Nullable Object[]> targets = new ArrayList<>();
@@ -191,6 +202,10 @@ final class Decoder {
       } catch (SqlException _) {
         // No stored row has a key that cannot be read.
       }
+    }
+    targets.removeIf(target -> StoredRows.keyOf(table, target).contains(null));
+    if (targets.isEmpty() && format.deletes(record)) {
+      targets.add(new Object[table.fields().size()]);
     }
     return targets;
   }

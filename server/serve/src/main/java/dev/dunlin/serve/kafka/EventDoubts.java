@@ -3,6 +3,7 @@ package dev.dunlin.serve.kafka;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.upstream.Check;
 import dev.dunlin.serve.upstream.Finding;
@@ -25,6 +26,7 @@ final class EventDoubts {
   private final Relation.Table table;
   private final Unchecked unchecked;
   private final boolean asksDatabase;
+  private final int stampedColumn;
   private final Optional<TableBaseline> baseline;
   private final List<Finding> lackingForPostgres;
   private final List<Finding> lackingForOthers;
@@ -33,6 +35,7 @@ final class EventDoubts {
 
   EventDoubts(Connector source, Relation.Table table) {
     this.table = table;
+    stampedColumn = ConnectorTables.timestampColumn(source, table).orElse(-1);
     unchecked = new Unchecked(source);
     asksDatabase = UpstreamChecks.asks(source, Check.DATABASE);
     baseline = TableBaseline.of(source).filter(_ -> asksDatabase);
@@ -108,6 +111,28 @@ final class EventDoubts {
                 "an array in \"%s\" has only NULLs, which is also how Debezium sends one of several dimensions"
                     .formatted(nameOf(c)),
                 "Store such values as jsonb in the database."));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** For an event that lacks a followed column, and has a field which the database did not have. */
+  Optional<SqlException> ofNames(ChangeEvent event) {
+    if (baseline.isEmpty() || event.after.unknownFields().isEmpty()) {
+      return Optional.empty();
+    }
+    for (int c = 0; c < table.fields().size(); c++) {
+      if (event.after.has(c) || c == stampedColumn || lacks(c)) {
+        continue;
+      }
+      for (String field : event.after.unknownFields()) {
+        if (baseline.get().lacks(field)) {
+          return stall(
+              Check.COLUMNS.found(
+                  "an event lacks the column \"%s\", and has the unknown field \"%s\""
+                      .formatted(nameOf(c), field),
+                  "If the column was renamed in the database, give it the field's name here too."));
+        }
       }
     }
     return Optional.empty();

@@ -2,6 +2,7 @@ package dev.dunlin.serve.kafka;
 
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Option;
+import dev.dunlin.sql.syntax.Names;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -70,13 +71,16 @@ final class Offsets {
   }
 
   static String rewindStatement(Connector source, int partition, String offset) {
-    return "ALTER SOURCE %s SET (rewind = '%d:%s:%d')"
-        .formatted(source.name(), partition, offset, rewindsOf(source, partition) + 1);
+    return alterStatement(source, Option.REWIND, partition + ":" + offset + ":" + (rewindsOf(source, partition) + 1));
   }
 
   static String skipStatement(Connector source, int partition, long offset) {
-    return "ALTER SOURCE %s SET (start_offsets = '%d:%d')"
-        .formatted(source.name(), partition, offset);
+    return alterStatement(source, Option.START_OFFSETS, partition + ":" + offset);
+  }
+
+  static String alterStatement(Connector source, Option option, String value) {
+    return "ALTER SOURCE %s SET (%s = '%s')"
+        .formatted(Names.quoteIfNeeded(source.name()), option.sqlName(), value.replace("'", "''"));
   }
 
   static Map<Integer, Long> parse(Connector source, Option option) {

@@ -6,6 +6,8 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.serve.json.JsonRow;
 import java.util.Locale;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 
@@ -25,12 +27,17 @@ enum Operation {
 
   private static final String OP = "_op";
 
-  /** Throws if a marker has an unknown value. A column with a marker's name is no marker. */
-  static Operation ofValue(JsonRow value) {
-    if (isDeleted(value.metadata("__deleted")) || parse("__op", value.metadata("__op")) == DELETE) {
+  boolean deletes() {
+    return this == DELETE || this == FLATTENED_DELETE;
+  }
+
+  /** Throws if a marker has an unknown value. A name that a column has or had is no marker. */
+  static Operation ofValue(JsonRow value, Set<String> formerNames) {
+    UnaryOperator<String> marker = name -> formerNames.contains(name) ? "" : value.metadata(name);
+    if (isDeleted(marker.apply("__deleted")) || parse("__op", marker.apply("__op")) == DELETE) {
       return FLATTENED_DELETE;
     }
-    return parse(OP, value.metadata(OP));
+    return parse(OP, marker.apply(OP));
   }
 
   /** For a record with no value. It is {@link #STORE} unless a sink's header says otherwise. */

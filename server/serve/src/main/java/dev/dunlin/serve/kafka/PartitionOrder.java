@@ -1,5 +1,7 @@
 package dev.dunlin.serve.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -101,12 +103,11 @@ final class PartitionOrder {
             SqlState.VERSION_TOO_OLD,
             "keys have moved between the topic's partitions, and nothing tells which of two records is the newer")
         .withDetail(
-            "The key (%s) has different records with the timestamp %s in partition %s and in another. Send its right value again, and each key to one partition. To go on, though such rows may be outdated, use ALTER SOURCE %s SET (accept_partitions = '%d')"
+            "The key (%s) has different records with the timestamp %s in partition %s and in another. Send its right value again, and each key to one partition. To go on, though such rows may be outdated, use %s"
                 .formatted(
                     keyText,
                     cells.get(key.size() + 1),
                     cells.get(key.size()),
-                    shift.connector.name(),
-                    shift.connector.partitions()));
+                    MovedKeys.acceptStatement(shift.connector)));
   }
 }

@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the bad record that a source may not pass: one that changes or deletes a row which is still
- * stored. Under {@code upsert} and {@code debezium} the table mirrors the topic, so to reject that
- * record would leave an outdated row in every view.
+ * stored. To reject that record would leave an outdated row in every view.
  */
 final class RejectedCorrections {
   private static final String SKIP_ALL = "all";
@@ -44,7 +43,7 @@ final class RejectedCorrections {
     this.table = table;
     this.lookup = lookup;
     this.wasPassed = wasPassed;
-    stalls = source.readsChanges() && !skipsAll(source);
+    stalls = table.key().isPresent() && !skipsAll(source);
     skipped = skippedOf(source);
   }
 
@@ -106,12 +105,11 @@ final class RejectedCorrections {
             "the record at offset %d of partition %d is bad, and would leave its old row in the table"
                 .formatted(record.offset(), record.partition()))
         .withDetail(
-            "%s (key %s). Remove the cause, or mend the row yourself and go on with ALTER SOURCE %s SET (skip_corrections = '%s')"
+            "%s (key %s). Remove the cause, or mend the row yourself and go on with %s"
                 .formatted(
                     Outcomes.storable(Outcomes.describe(why), 500).replaceFirst("\\.$", ""),
                     Outcomes.storable(keyText(record), 100),
-                    source.name(),
-                    Offsets.text(skip)));
+                    Offsets.alterStatement(source, Option.SKIP_CORRECTIONS, Offsets.text(skip))));
   }
 
   /** Debezium's key has its schema first. */
@@ -140,6 +138,11 @@ final class RejectedCorrections {
       if (old == null || (!old.cells().isEmpty() && (!isFirst || lookup.hasRowWith(old.cells())))) {
         return true;
       }
+    }
+    // A delete whose key cannot be read may be for any row.
+    if (event.effect().stored() == null
+        && targets(event).anyMatch(row -> keyOf(row).contains(null))) {
+      return !isFirst || lookup.hasRowWith(Map.of());
     }
     return targets(event)
         .anyMatch(row -> {

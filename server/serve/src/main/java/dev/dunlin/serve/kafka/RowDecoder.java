@@ -5,16 +5,20 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
 import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.FormerNames;
 import dev.dunlin.serve.json.FieldPaths;
 import dev.dunlin.serve.json.JsonRow;
 import dev.dunlin.serve.kafka.Decoder.Effect;
 import dev.dunlin.serve.kafka.Decoder.Needs;
 import dev.dunlin.serve.registry.FramedReader;
 import dev.dunlin.serve.wire.Utf8;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
@@ -31,6 +35,8 @@ final class RowDecoder implements Decoder.Format {
   private final FieldPaths valuePaths;
   private final FieldPaths keyPaths;
   private final JsonRow.Spelling plain;
+  private final KeySearch keySearch;
+  private final Set<String> formerNames;
   private final TrailingTombstones tombstones = new TrailingTombstones();
 
   /** The partitions of which the source has read a record. */
@@ -46,6 +52,8 @@ final class RowDecoder implements Decoder.Format {
     key = new JsonRow(table.fields());
     valuePaths = new FieldPaths(value, SourcePaths.ofValues(source, table));
     keyPaths = new FieldPaths(key, SourcePaths.ofKeys(source, table));
+    formerNames = FormerNames.of(source).stream().map(FormerNames.Entry::name).collect(Collectors.toSet());
+    keySearch = new KeySearch(source, table);
     plain = ConnectValues.ofPlainJson(source);
   }
 
@@ -66,7 +74,7 @@ final class RowDecoder implements Decoder.Format {
               "For Avro, or JSON under a registry, set the source's option schema_registry.");
     }
     JsonRow.parse(bytes, 0, bytes.length, valuePaths::read);
-    Operation operation = Operation.ofValue(value);
+    Operation operation = Operation.ofValue(value, formerNames);
     return switch (operation) {
       case STORE -> store(record);
       case DELETE, FLATTENED_DELETE -> delete(record, operation == Operation.FLATTENED_DELETE);
@@ -90,8 +98,7 @@ final class RowDecoder implements Decoder.Format {
     }
     try {
       JsonRow.parse(bytes, 0, bytes.length, valuePaths::read);
-      Operation operation = Operation.ofValue(value);
-      if (operation == Operation.DELETE || operation == Operation.FLATTENED_DELETE) {
+      if (Operation.ofValue(value, formerNames).deletes()) {
         tombstones.noteDelete(record);
       }
     } catch (SqlException _) {
@@ -101,14 +108,40 @@ final class RowDecoder implements Decoder.Format {
 
   @Override
   public List<Supplier<@Nullable Object[]>> targetsOf(ConsumerRecord<byte[], byte[]> record) {
-    if (record.value() == null) {
-      value.clear();
+    byte[] bytes = record.value();
+    List<JsonRow> inValue = new ArrayList<>(List.of(value));
+    value.clear();
+    if (bytes != null) {
+      try {
+        JsonRow.parse(bytes, 0, bytes.length, valuePaths::read);
+      } catch (SqlException _) {
+        inValue.addAll(valueHasKey() ? List.of() : keySearch.candidatesIn(bytes));
+      }
     }
-    return isUpsert
-        ? List.of(
-            () -> rows.withAnyRevision(keyOf(record), value, plain),
-            () -> rows.withAnyRevision(rows.key(value, plain, record), value, plain))
-        : List.of();
+    List<Supplier<@Nullable Object[]>> targets = new ArrayList<>();
+    for (JsonRow given : inValue) {
+      targets.add(() -> rows.withAnyRevision(rows.key(given, plain, record), value, plain));
+    }
+    // Under json, a record's key may be any other of its values.
+    if (isUpsert || !valueHasKey()) {
+      targets.add(() -> rows.withAnyRevision(keyOf(record), value, plain));
+    }
+    return targets;
+  }
+
+  @Override
+  public boolean deletes(ConsumerRecord<byte[], byte[]> record) {
+    try {
+      return record.value() == null
+          ? record.key() != null && (isUpsert || Operation.ofHeader(record) == Operation.DELETE)
+          : Operation.ofValue(value, formerNames).deletes();
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
+  private boolean valueHasKey() {
+    return table.primaryKey().stream().noneMatch(c -> value.given(c).isEmpty());
   }
 
   private Effect store(ConsumerRecord<byte[], byte[]> record) {

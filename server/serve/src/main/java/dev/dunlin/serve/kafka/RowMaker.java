@@ -88,12 +88,18 @@ final class RowMaker {
     }
   }
 
+  /** Throws if a field has a column's {@linkplain RenamedFields former name}. */
+  void checkNames(JsonRow given) {
+    unknownFields.renamed.check(given);
+  }
+
   /** The columns {@code unsent} are left to the caller. */
   @Nullable Object[] row(
       JsonRow given,
       List<Integer> unsent,
       JsonRow.Spelling spelling,
       ConsumerRecord<byte[], byte[]> record) {
+    checkNames(given);
     if (given.isEmpty()) {
       throw new SqlException(
           SqlState.UNDEFINED_COLUMN, "the record has no column of \"%s\"".formatted(table.name()));
@@ -132,6 +138,7 @@ final class RowMaker {
   /** A row with only its key and its timestamp. */
   @Nullable Object[] key(
       JsonRow given, JsonRow.Spelling spelling, ConsumerRecord<byte[], byte[]> record) {
+    checkNames(given);
     @Nullable Object[] cells = new Object[defaults.size()];
     table.primaryKey().forEach(c -> cells[c] = cell(given, c, spelling));
     return stamped(cells, record);

@@ -8,6 +8,7 @@ import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.session.Clocks;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,7 +88,7 @@ final class SourceReader {
     movedKeys = new MovedKeys(source, writes.table());
     order = new PartitionOrder(shift, topic, writes.table(), decoder.rows.stampsAreRevisions);
     partitionCount = topic.shape().partitions();
-    compaction = new Compaction(source, topic);
+    compaction = new Compaction(source, writes.table(), topic, this::reloadAdvice);
     continuity = new Continuity(shift, topic, consumer, account);
   }
 
@@ -148,7 +149,7 @@ final class SourceReader {
     }
     settle();
     // Its next try notes the growth, before it saves a record that may be from after that.
-    if (writes.isTableAltered() || partitionCount > source.partitions()) {
+    if (writes.isAltered() || partitionCount > source.partitions()) {
       return false;
     }
     movedKeys.checkDeletes(batch);
@@ -338,7 +339,7 @@ final class SourceReader {
                 SqlState.NOT_SUPPORTED,
                 "the truncate at offset %d of partition %d cannot be applied"
                     .formatted(record.offset(), record.partition()))
-            .withDetail(obstacle.get() + " Delete the rows that it means, and go on with " + skip);
+            .withDetail(obstacle.get() + " " + truncateAdvice(record, skip));
       }
     } else {
       // Rows that were deleted since the connector lost its place are in no event, and would stay.
@@ -356,6 +357,20 @@ final class SourceReader {
                   + ", and go on with "
                   + skip);
     }
+  }
+
+  private String truncateAdvice(ConsumerRecord<byte[], byte[]> record, String skip) {
+    if (writes.table().options().revision().isEmpty() || decoder.rows.stampsAreRevisions) {
+      return "Delete the rows that it means, and go on with " + skip;
+    }
+    String others =
+        partitionCount == 1 ? "" : ", start = '" + Instant.ofEpochMilli(record.timestamp()) + "'";
+    return "%s, with start_offsets = '%d:%d'%s. Only if no key comes back with its old revision or a lower one, you can instead delete the rows that it means, and go on with %s"
+        .formatted(reloadAdvice(), record.partition(), record.offset() + 1, others, skip);
+  }
+
+  private String reloadAdvice() {
+    return Reload.advice(source, writes.table(), shift.database.catalog());
   }
 
   private void lookIfDue() {
@@ -385,8 +400,7 @@ final class SourceReader {
       throw new SqlException(
               SqlState.VERSION_TOO_OLD, "Kafka no longer has the next records of the topic")
           .withDetail(
-              "It now starts at %s. To go on without them, use ALTER SOURCE ... SET (start_offsets = 'partition:offset')."
-                  .formatted(Offsets.text(starts)));
+              "It now starts at %s. To go on without them, use %s".formatted(Offsets.text(starts), Offsets.alterStatement(source, Option.START_OFFSETS, Offsets.text(starts))));
     }
     backlog.review();
     newPartitions.review(ends.readable());

@@ -27,12 +27,12 @@ final class SourceStart {
 
   private static Map<Integer, Long> at(long millis, Topic topic, int count) {
     // The ends come first, or a record that arrives between the two questions would be skipped.
-    Map<Integer, Long> starts = topic.readableEnds(count);
+    Map<Integer, Long> starts = topic.ends(count);
     topic
         .offsets(
             List.copyOf(starts.keySet()),
             OffsetSpec.forTimestamp(millis),
-            IsolationLevel.READ_COMMITTED)
+            IsolationLevel.READ_UNCOMMITTED)
         .forEach((partition, offset) -> {
           if (offset >= 0) {
             starts.put(partition, offset);

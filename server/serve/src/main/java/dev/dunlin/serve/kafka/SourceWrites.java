@@ -21,7 +21,6 @@ import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
-import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorTables;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -64,8 +63,10 @@ final class SourceWrites {
     return table;
   }
 
-  boolean isTableAltered() {
-    return !findTable().equals(table);
+  /** Whether the table or the source has changed, so that records may mean something else. */
+  boolean isAltered() {
+    return !shift.database.catalog().connectors().all().contains(shift.connector)
+        || !findTable().equals(table);
   }
 
   boolean isSettled() {
@@ -80,7 +81,7 @@ final class SourceWrites {
    * Bad records go first. Another reader may judge one in another way, and must not find that the
    * shards have passed it while it is in neither table.
    *
-   * @return false if the table has been altered, so that the batch must be read again
+   * @return false if the table or the source has been altered, so that the batch must be read again
    */
   boolean start(
       SourceBatch batch, boolean hasOnePartition, boolean winsTies, OptionalLong settledVersion) {
@@ -98,7 +99,7 @@ final class SourceWrites {
             shift.connector, table, batch, stamps, hasOnePartition, lookup, rejected, corrections);
     while (waves.hasNext()) {
       finish();
-      if (isTableAltered()) {
+      if (isAltered()) {
         return false;
       }
       Waves.Wave wave = waves.next();
@@ -218,11 +219,7 @@ final class SourceWrites {
       return Optional.of(
           "The topic has several partitions, and nothing says which of their records came before this one.");
     }
-    if (shift.database.catalog().connectors().all().stream()
-        .anyMatch(other ->
-            other.kind() == Connector.Kind.SOURCE
-                && other.id() != shift.connector.id()
-                && other.relation().equals(table.name()))) {
+    if (Reload.hasOtherSources(shift.connector, shift.database.catalog())) {
       return Optional.of("Other sources feed the table, and nothing says which rows are theirs.");
     }
     return table.options().revision().isPresent()

@@ -8,6 +8,7 @@ import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.json.FieldNames;
+import dev.dunlin.serve.json.FieldPaths;
 import dev.dunlin.serve.json.JsonRow;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -26,10 +27,13 @@ final class UnknownFields {
   private static final int CACHED_NAMES_MAX = 1024;
   private static final int CACHED_LENGTH_MAX = 256;
 
+  final RenamedFields renamed;
+
   private final Relation.Table table;
   private final Set<String> ignored;
   private final List<String> foldedNames;
   private final int stampedColumn;
+  private final List<FieldPaths.Path> paths;
 
   /** The columns that would be NULL in every row if records did not fill them. */
   private final BitSet expected = new BitSet();
@@ -40,6 +44,8 @@ final class UnknownFields {
     this.table = table;
     ignored =
         source.list(Option.IGNORE_FIELDS).stream().map(String::strip).collect(Collectors.toSet());
+    renamed = new RenamedFields(source, table, ignored);
+    paths = SourcePaths.ofValues(source, table);
     foldedNames = table.fields().stream().map(field -> FieldNames.fold(field.name())).toList();
     stampedColumn = ConnectorTables.timestampColumn(source, table).orElse(-1);
     // Producers may leave NULLs out under REPLACE, and may not know of an added column yet.
@@ -76,7 +82,7 @@ final class UnknownFields {
   private int[] candidates(String field) {
     int[] columns = candidatesByField.get(field);
     if (columns == null) {
-      columns = ignored.contains(ALL) || ignored.contains(field) ? new int[0] : search(field);
+      columns = ignored.contains(ALL) || ignored.contains(field) || renamed.isOfDroppedColumn(field) ? new int[0] : search(field);
       if (candidatesByField.size() < CACHED_NAMES_MAX && field.length() <= CACHED_LENGTH_MAX) {
         candidatesByField.put(field, columns);
       }
@@ -92,8 +98,23 @@ final class UnknownFields {
         columns.set(c);
       }
     }
+    paths.stream().filter(path -> isBeside(field, path)).forEach(path -> columns.set(path.column()));
     return columns.stream()
         .filter(c -> c != stampedColumn && !table.fields().get(c).isDropped())
         .toArray();
+  }
+
+  /** Whether a field stands where one of a path's steps should, under a similar name. */
+  private static boolean isBeside(String field, FieldPaths.Path path) {
+    String rest = field;
+    for (String step : path.steps()) {
+      if (!rest.startsWith(step + ".")) {
+        String given = FieldNames.fold(rest);
+        String wanted = FieldNames.fold(step);
+        return given.equals(wanted) || FieldNames.areSimilar(given, wanted);
+      }
+      rest = rest.substring(step.length() + 1);
+    }
+    return false;
   }
 }

@@ -1,6 +1,5 @@
 package dev.dunlin.serve.kafka;
 
-import dev.dunlin.core.Lists;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Option;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,8 +117,7 @@ final class UpstreamWatch {
     TableBaseline old = baseline.get();
     List<Finding> changes =
         unchecked.without(
-            Lists.concat(
-                old.unsentChanges(table, local), old.passingIdentity(table).stream().toList()));
+            Stream.of(old.unsentChanges(table, local).stream(), old.passingIdentity(table).stream(), old.movedColumns(table, local).stream()).flatMap(some -> some).toList());
     if (changes.isEmpty()) {
       old.next(table, local).ifPresent(next -> save(Option.TABLE_BASELINE, next.text()));
     }

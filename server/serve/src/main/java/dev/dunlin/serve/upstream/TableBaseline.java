@@ -10,7 +10,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -35,21 +37,27 @@ public record TableBaseline(
     Map<String, String> stamps,
     List<String> otherKeys,
     long truncatedBy) {
-  /** See {@link UpstreamTable.Column}. */
-  public record Column(int number, long changedBy, boolean isFollowed, List<String> labels) {}
+  /**
+   * See {@link UpstreamTable.Column}.
+   *
+   * @param place that of the local column which follows it. Baselines before format 8 lack it
+   */
+  public record Column(int number, long changedBy, boolean isFollowed, List<String> labels, @Nullable Integer place) {}
 
   public static TableBaseline of(UpstreamTable upstream, Relation.Table local) {
     Map<Long, Long> files = new TreeMap<>();
     upstream.members().forEach(member -> files.put(member.oid(), member.file()));
     Map<String, Column> columns = new TreeMap<>();
     for (UpstreamTable.Column column : upstream.columns()) {
+      OptionalInt place = column.placeIn(local);
       columns.put(
           column.name(),
           new Column(
               column.number(),
               column.changedBy(),
-              column.placeIn(local).isPresent(),
-              column.labels()));
+              place.isPresent(),
+              column.labels(),
+ place.isPresent() ? place.getAsInt() : null));
     }
     Map<Long, Long> links = new TreeMap<>();
     upstream.members().forEach(member -> links.put(member.oid(), member.linkedBy()));
@@ -153,6 +161,21 @@ public record TableBaseline(
                 "a unique index of %s was made, changed or dropped, and may have been its replica identity for a while"
                     .formatted(now.name()),
                 "If so, rows that left their keys then are still here."));
+  }
+
+  /** The columns whose names have gone to other local ones, by renames or a drop. */
+  public List<Finding> movedColumns(UpstreamTable now, Relation.Table local) {
+    return now.columnsFollowedBy(local).stream()
+        .filter(column ->
+            columns.get(column.name()) instanceof Column old
+                && old.place() != null
+                && old.place() != column.placeIn(local).orElseThrow())
+        .map(column ->
+            Check.COLUMNS.found(
+                "the column \"%s\" of %s now fills another column here than it did"
+                    .formatted(column.name(), now.name()),
+                "The rows that were here have that one's values."))
+        .toList();
   }
 
   /** The baseline to keep if {@link #unsentChanges} finds nothing, unless this one still holds. */

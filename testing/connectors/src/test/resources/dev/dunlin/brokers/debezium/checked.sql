@@ -56,3 +56,5 @@ BEGIN
     EXECUTE format('INSERT INTO %s (id) VALUES (1)', name);
   END LOOP;
 END $$;
+CREATE TABLE up_fees (id int PRIMARY KEY, n int, fee int DEFAULT 0);
+INSERT INTO up_fees VALUES (1, 1, 10);

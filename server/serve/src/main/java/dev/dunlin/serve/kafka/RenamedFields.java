@@ -1,0 +1,84 @@
+package dev.dunlin.serve.kafka;
+
+import dev.dunlin.core.Lists;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.FormerNames;
+import dev.dunlin.plan.connect.Option;
+import dev.dunlin.serve.json.FieldNames;
+import dev.dunlin.serve.json.JsonRow;
+import dev.dunlin.sql.syntax.Names;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Stalls a source at a record that has a column's value under a name which that column has lost.
+ * The record is sound, and so are all that follow it, so it must not become a reject.
+ */
+final class RenamedFields {
+  private static final String MESSAGE = "a record has a field for a column that was renamed";
+
+  private final Connector source;
+  private final Relation.Table table;
+  private final List<FormerNames.Entry> renamed = new ArrayList<>();
+  private final Set<String> dropped = new HashSet<>();
+
+  RenamedFields(Connector source, Relation.Table table, Set<String> ignored) {
+    this.source = source;
+    this.table = table;
+    List<String> foldedIgnored = ignored.stream().map(FieldNames::fold).toList();
+    for (FormerNames.Entry entry : FormerNames.of(source)) {
+      String folded = FieldNames.fold(entry.name());
+      if (table.fields().get(entry.column()).isDropped()) {
+        dropped.add(folded);
+      } else if (!foldedIgnored.contains(folded)) {
+        renamed.add(new FormerNames.Entry(entry.column(), folded));
+      }
+    }
+  }
+
+  static boolean isStall(SqlException error) {
+    return MESSAGE.equals(error.getMessage());
+  }
+
+  boolean isOfDroppedColumn(String field) {
+    return dropped.contains(FieldNames.fold(field));
+  }
+
+  /** Throws if the source must stall. */
+  void check(JsonRow row) {
+    for (FormerNames.Entry entry : renamed) {
+      if (row.has(entry.column())) {
+        continue;
+      }
+      for (String field : Lists.concat(row.unknownFields(), row.metadataNames())) {
+        if (FieldNames.fold(field).equals(entry.name())) {
+          throw stall(field, table.fields().get(entry.column()).name());
+        }
+      }
+    }
+  }
+
+  private SqlException stall(String field, String column) {
+    return new SqlException(SqlState.UNDEFINED_COLUMN, MESSAGE)
+        .withDetail(
+            "The field is \"%s\", and the column is now \"%s\". If the field is for no column, add it to the option ignore_fields. Otherwise %s"
+                .formatted(field, column, remedy(field, column)));
+  }
+
+  private String remedy(String field, String column) {
+    if (source.format().equals("debezium")) {
+      return "give the column that name for as long as events have it: ALTER TABLE %s RENAME %s TO %s"
+          .formatted(
+              Names.quoteIfNeeded(table.name()), Names.quoteIfNeeded(column), Names.quoteIfNeeded(field));
+    }
+    List<String> paths = new ArrayList<>(source.list(Option.PATHS));
+    paths.addAll(List.of(column + ": " + column, column + ": " + field));
+    return "read both names with "
+        + Offsets.alterStatement(source, Option.PATHS, String.join(",", paths));
+  }
+}

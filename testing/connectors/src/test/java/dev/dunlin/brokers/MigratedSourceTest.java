@@ -1,0 +1,78 @@
+package dev.dunlin.brokers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** A change of a table or a source never changes what a record means in silence. */
+@ExtendWith(SharedRig.class)
+@Timeout(300)
+class MigratedSourceTest {
+  private static final String FEES = "(id INT PRIMARY KEY, fee INT DEFAULT 0)";
+
+  @Test
+  void aFieldWithAColumnsFormerNameStallsTheSourceUntilItHasAPath(Rig rig) throws Exception {
+    Feed feed = Feed.create(rig, "former", 1, FEES, ", format = 'upsert'");
+    rig.sql("ALTER TABLE former RENAME fee TO charge");
+    feed.send(1, "{'fee':10}");
+    feed.send(2, "{'charge':20}");
+    rig.sql(feed.awaitStallAt(0, "was renamed"));
+    assertThat(feed.rows()).containsExactly("1|10", "2|20");
+
+    rig.sql("ALTER TABLE former RENAME id TO nr");
+    feed.send(1, "{'fee':11}");
+    feed.send(2, null);
+    rig.sql(feed.awaitStallAt(2, "is now \"nr\""));
+    rig.awaitRows("SELECT * FROM former", "1|11");
+    assertThat(feed.rejects()).isEmpty();
+  }
+
+  @Test
+  void debeziumsEventsWaitUntilTheColumnHasTheirName(Rig rig) throws Exception {
+    Feed feed = Feed.create(rig, "former_event", 1, FEES, ", format = 'debezium'");
+    rig.sql("ALTER TABLE former_event RENAME fee TO charge");
+    feed.event(0, 1, "c", null, "{'id':1,'fee':10}");
+    feed.event(0, 2, "c", null, "{'id':2,'charge':20}");
+    for (int offset = 0; offset < 2; offset++) {
+      String error = feed.awaitErrorAt(offset, offset == 0 ? "TO fee" : "TO charge");
+      rig.sql(error.substring(error.indexOf("ALTER TABLE")));
+    }
+    assertThat(feed.rows()).containsExactly("1|10", "2|20");
+  }
+
+  @Test
+  void theFieldsOfDroppedAndRenamedColumnsAreNeitherUnknownNorMarkers(Rig rig) throws Exception {
+    String columns = "(id INT PRIMARY KEY, memo TEXT, n INT, __deleted BOOLEAN)";
+    Feed feed = Feed.create(rig, "slimmed", 1, columns, "");
+    rig.sql("ALTER TABLE slimmed DROP memo");
+    rig.sql("ALTER TABLE slimmed RENAME __deleted TO gone");
+    feed.send(1, "{'id':1,'memo':'x'}");
+    feed.send(2, "{'id':2,'n':2,'__deleted':true}");
+    rig.sql(feed.awaitStallAt(1, "was renamed"));
+    assertThat(feed.rows()).containsExactly("1|null|null", "2|2|t");
+  }
+
+  @Test
+  void aRecordThatFollowsAnAlterIsReadByTheNewOptions(Rig rig) throws Exception {
+    Feed feed = Feed.create(rig, "repathed", 1, FEES, "");
+    for (int id = 1; id <= 10; id++) {
+      rig.sql("ALTER SOURCE repathed SET (paths = 'fee: form_" + id + ".value', ignore_fields = '*')");
+      feed.send(id, "{'id':%1$d,'form_%1$d':{'value':5}}".formatted(id));
+      rig.awaitRead("repathed");
+    }
+    assertThat(rig.sql("SELECT sum(fee) FROM repathed")).containsExactly("50");
+  }
+
+  @Test
+  void aMisspelledFieldBesideAPathIsNotIgnored(Rig rig) throws Exception {
+    Feed feed = Feed.create(rig, "beside", 1, FEES, ", paths = 'fee: money.amount'");
+    feed.send(1, "{'id':1,'money':{'amuont':5}}");
+    feed.send(2, "{'id':2,'money':{'Amount':5}}");
+    feed.send(3, "{'id':3,'monye':{'amount':5}}");
+    feed.send(4, "{'id':4,'money':{'currency':'EUR'}}");
+    assertThat(feed.rows()).containsExactly("4|0");
+    assertThat(feed.rejects()).containsExactly("0|42703", "1|42703", "2|42703");
+  }
+}
