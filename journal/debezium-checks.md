@@ -52,7 +52,7 @@ Without `FULL`, updates leave large values out. The example had Debezium read th
 
 ## Torn transactions
 
-They are refused: a new source whose events name a database needs `unchecked = 'transactions'`, and the error names `CREATE SUBSCRIPTION`. Sources of earlier releases go on. [The choice of that rule](bugs/debezium-tears-transactions.md) has its own entry.
+Those of one table are now [kept whole](debezium-whole-transactions.md). At first all were refused: a new source whose events name a database needs `unchecked = 'transactions'`, and the error names `CREATE SUBSCRIPTION`. Sources of earlier releases go on. [The choice of that rule](bugs/debezium-tears-transactions.md) has its own entry.
 
 Debezium's transaction topic gives each transaction's count of events for each table, so a reader could wait for all and commit them together. On paper that needs all of these, and none was built:
 

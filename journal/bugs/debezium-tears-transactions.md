@@ -17,3 +17,8 @@
 | Wait for the counts in Debezium's transaction topic | It could be made right, but takes [a second subscription's worth of code](../debezium-checks.md#torn-transactions). It is the way to whole transactions from other databases |
 | Refuse only the second source of a database | A transfer between two rows of one table is torn too |
 | Stall at the first transaction that has two events | Its first event is in a version by then, and a source does not see other tables' events |
+
+## Found again
+
+An independent tester (a model) of the manual's caveats showed that no source could do without the option. In 200 balanced updates of one table, a rule on their sum fired in 656 versions.
+Both of the first two options above are now [built, for one table](../debezium-whole-transactions.md), with their costs. The tests are `DebeziumTransactionsTest` and `UpstreamChecksTest.noVersionHasAPartOfATablesTransaction`.

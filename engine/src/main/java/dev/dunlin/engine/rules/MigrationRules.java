@@ -75,7 +75,11 @@ final class MigrationRules {
         .with(catalog.access().renamed(target.name(), name))
         .with(
             new Connectors(
-                connectors.all().stream().map(each -> notesNames ? FormerNames.noted(each, target, newFields) : each).map(renaming::applyTo).toList(), connectors.lastId()));
+                connectors.all().stream()
+                    .map(each -> notesNames ? FormerNames.noted(each, target, newFields) : each)
+                    .map(renaming::applyTo)
+                    .toList(),
+                connectors.lastId()));
   }
 
   /** Throws if something that a new view reads has been migrated since the view was bound. */

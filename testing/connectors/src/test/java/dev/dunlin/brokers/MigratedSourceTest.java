@@ -58,7 +58,8 @@ class MigratedSourceTest {
   void aRecordThatFollowsAnAlterIsReadByTheNewOptions(Rig rig) throws Exception {
     Feed feed = Feed.create(rig, "repathed", 1, FEES, "");
     for (int id = 1; id <= 10; id++) {
-      rig.sql("ALTER SOURCE repathed SET (paths = 'fee: form_" + id + ".value', ignore_fields = '*')");
+      rig.sql(
+          "ALTER SOURCE repathed SET (paths = 'fee: form_" + id + ".value', ignore_fields = '*')");
       feed.send(id, "{'id':%1$d,'form_%1$d':{'value':5}}".formatted(id));
       rig.awaitRead("repathed");
     }

@@ -68,6 +68,8 @@ class UpstreamChecksTest {
         List.of("t"));
     upstream("INSERT INTO streamed VALUES (1)");
     awaitTopic(PREFIX + ".public.streamed");
+    // So every other source shares its database with one.
+    follow("ledger", PLAIN, "");
   }
 
   @AfterAll
@@ -238,6 +240,28 @@ class UpstreamChecksTest {
   }
 
   @Test
+  void noVersionHasAPartOfATablesTransaction() throws Exception {
+    awaitEqual("ledger");
+    for (int round = 1; round <= 10; round++) {
+      // It ends in a delete, so that a tombstone follows its last event.
+      upstream(
+          """
+          UPDATE up_ledger SET n = n + CASE id WHEN 1 THEN -999 ELSE 1 END;
+          INSERT INTO up_ledger VALUES (-1, 5); UPDATE up_ledger SET id = -2 WHERE id = -1;
+          DELETE FROM up_ledger WHERE id = -2
+          """);
+      Rig.await(
+          () -> {
+            String row = rig.sql("SELECT sum(n), max(n) FROM up_ledger").getFirst();
+            assertThat(row).startsWith("0|");
+            return row;
+          },
+          "0|" + round);
+    }
+    awaitEqual("ledger");
+  }
+
+  @Test
   void anAddedColumnMustHaveTheSameValuesOnBothSides() throws Exception {
     follow("grown", PLAIN);
     upstream("VACUUM FULL up_grown");
@@ -398,10 +422,14 @@ class UpstreamChecksTest {
 
   /** The table and its source have {@code up_} before the name, as in the database. */
   private static void follow(String name, String columns) throws SQLException {
+    follow(name, columns, "transactions");
+  }
+
+  private static void follow(String name, String columns, String unchecked) throws SQLException {
     rig.sql("CREATE TABLE up_" + name + " " + columns);
     rig.sql(
-        "CREATE SOURCE up_%1$s INTO up_%1$s WITH (%2$s, unchecked = 'transactions')"
-            .formatted(name, options("shop", PREFIX + ".public.up_" + name)));
+        "CREATE SOURCE up_%1$s INTO up_%1$s WITH (%2$s, unchecked = '%3$s')"
+            .formatted(name, options("shop", PREFIX + ".public.up_" + name), unchecked));
   }
 
   private static String options(String connector, String topic) {

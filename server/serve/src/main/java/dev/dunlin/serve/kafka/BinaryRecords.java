@@ -151,17 +151,17 @@ final class BinaryRecords implements Decoder.Format {
   private static ConsumerRecord<byte[], byte[]> with(
       ConsumerRecord<byte[], byte[]> record, byte @Nullable [] key, byte @Nullable [] value) {
     return new ConsumerRecord<>(
-            record.topic(),
-            record.partition(),
-            record.offset(),
-            record.timestamp(),
-            record.timestampType(),
-            record.serializedKeySize(),
-            record.serializedValueSize(),
-            key,
-            value,
-            record.headers(),
-            record.leaderEpoch());
+        record.topic(),
+        record.partition(),
+        record.offset(),
+        record.timestamp(),
+        record.timestampType(),
+        record.serializedKeySize(),
+        record.serializedValueSize(),
+        key,
+        value,
+        record.headers(),
+        record.leaderEpoch());
   }
 
   /** A sink's tombstones delete under any format. */

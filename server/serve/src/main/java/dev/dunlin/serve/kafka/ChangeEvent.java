@@ -18,6 +18,7 @@ final class ChangeEvent {
   private String transaction = "";
   private String connector = "";
   private boolean namesDatabase;
+  private boolean hasTransactionBlock;
 
   ChangeEvent(List<Field> fields) {
     before = new JsonRow(fields);
@@ -37,6 +38,7 @@ final class ChangeEvent {
     transaction = "";
     connector = "";
     namesDatabase = false;
+    hasTransactionBlock = false;
     if (parser.currentToken() != JsonToken.START_OBJECT) {
       throw JsonRow.invalid("expected an object");
     }
@@ -49,7 +51,10 @@ final class ChangeEvent {
         case "after" -> after.read(parser);
         case "op" -> op = parser.skipChildren().getString();
         case "source" -> readSource(parser);
-        default -> parser.skipChildren();
+        default -> {
+          hasTransactionBlock |= name.equals("transaction");
+          parser.skipChildren();
+        }
       }
     }
   }
@@ -67,6 +72,11 @@ final class ChangeEvent {
   /** Whether it says that it is from a database. Other programs write this format too. */
   boolean isFromDatabase() {
     return !connector.isEmpty() && namesDatabase;
+  }
+
+  /** Whether it is from a connector that does not tell where transactions end. */
+  boolean lacksTransactionMetadata() {
+    return !hasTransactionBlock && !op.equals("r");
   }
 
   boolean isFromPostgres() {

@@ -140,6 +140,8 @@ final class Compaction {
         .withDetail(
             "%s %s. To keep rows that may be outdated, use %s"
                 .formatted(
-                    why, reloadAdvice.get(), Offsets.rewindStatement(source, part, Long.toString(from.offset()))));
+                    why,
+                    reloadAdvice.get(),
+                    Offsets.rewindStatement(source, part, Long.toString(from.offset()))));
   }
 }

@@ -81,6 +81,12 @@ final class DebeziumSettings {
     return Stream.concat(RULES.stream().map(Rule::name), Stream.of(PREFIX, TABLES));
   }
 
+  boolean lacksTransactionMetadata() {
+    return known("provide.transaction.metadata", "false")
+        .filter("false"::equalsIgnoreCase)
+        .isPresent();
+  }
+
   Optional<String> publication() {
     return known("publication.name", "dbz_publication");
   }

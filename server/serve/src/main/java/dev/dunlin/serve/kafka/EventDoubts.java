@@ -9,7 +9,9 @@ import dev.dunlin.serve.upstream.Check;
 import dev.dunlin.serve.upstream.Finding;
 import dev.dunlin.serve.upstream.TableBaseline;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -23,13 +25,20 @@ final class EventDoubts {
   private static final String GIVE_DATABASE =
       "Give the source the option database, so that it can ask.";
 
+  /** What an event tells of its connector. */
+  record Origin(boolean isPostgres, boolean lacksMetadata) {
+    static Origin of(ChangeEvent event) {
+      return new Origin(event.isFromPostgres(), event.lacksTransactionMetadata());
+    }
+  }
+
   private final Relation.Table table;
   private final Unchecked unchecked;
   private final boolean asksDatabase;
   private final int stampedColumn;
   private final Optional<TableBaseline> baseline;
-  private final List<Finding> lackingForPostgres;
-  private final List<Finding> lackingForOthers;
+  private final Connector source;
+  private final Map<Origin, List<Finding>> lackingByOrigin = new HashMap<>();
   private boolean needsFreshCheck;
   private long lastTruncate;
 
@@ -39,22 +48,22 @@ final class EventDoubts {
     unchecked = new Unchecked(source);
     asksDatabase = UpstreamChecks.asks(source, Check.DATABASE);
     baseline = TableBaseline.of(source).filter(_ -> asksDatabase);
-    // The sources of earlier releases go on without them.
-    boolean isChecked = source.option(Option.NEEDS_CHECKS).isPresent();
-    lackingForPostgres = isChecked ? lacking(source, true) : List.of();
-    lackingForOthers = isChecked ? lacking(source, false) : List.of();
+    this.source = source;
   }
 
   /** What a source lacks to follow a database. */
-  static List<Finding> lacking(Connector source, boolean isPostgres) {
+  static List<Finding> lacking(Connector source, Origin origin) {
+    boolean isPostgres = origin.isPostgres();
     List<Finding> missing = new ArrayList<>();
-    missing.add(
-        Check.TRANSACTIONS.found(
-            "a source cannot keep a database's transactions whole, since Debezium spreads each over topics and partitions",
-            "A version may hold a part of one, so a rule that compares rows may fire for a moment."
-                + (isPostgres
-                    ? " CREATE SUBSCRIPTION reads PostgreSQL itself, and keeps them whole."
-                    : "")));
+    whyTorn(source, origin)
+        .map(why ->
+            Check.TRANSACTIONS.found(
+                "a source cannot keep a database's transactions whole " + why,
+                "A version may hold a part of one, so a rule that compares rows may fire for a moment."
+                    + (isPostgres
+                        ? " CREATE SUBSCRIPTION reads PostgreSQL itself, and keeps them whole."
+                        : "")))
+        .ifPresent(missing::add);
     if (isPostgres && source.option(Option.CONNECTOR).isEmpty()) {
       missing.add(
           Check.CONNECTOR.found(
@@ -70,12 +79,27 @@ final class EventDoubts {
     return new Unchecked(source).without(missing);
   }
 
+  private static Optional<String> whyTorn(Connector source, Origin origin) {
+    if (source.partitions() > 1) {
+      return Optional.of("across the partitions of a topic");
+    }
+    if (source.option(Option.SHARES_DATABASE).isPresent()) {
+      return Optional.of("across tables, and another source follows this database");
+    }
+    return origin.lacksMetadata()
+        ? Optional.of("unless the connector has provide.transaction.metadata=true")
+        : Optional.empty();
+  }
+
   /** For an event of any database. Its topic may have been empty at CREATE SOURCE. */
   Optional<SqlException> ofOrigin(ChangeEvent event) {
-    List<Finding> lacking = event.isFromPostgres() ? lackingForPostgres : lackingForOthers;
-    return event.isFromDatabase() && !lacking.isEmpty()
-        ? Optional.of(unchecked.stall(lacking))
-        : Optional.empty();
+    // The sources of earlier releases go on without the checks.
+    if (!event.isFromDatabase() || source.option(Option.NEEDS_CHECKS).isEmpty()) {
+      return Optional.empty();
+    }
+    List<Finding> lacking =
+        lackingByOrigin.computeIfAbsent(Origin.of(event), origin -> lacking(source, origin));
+    return lacking.isEmpty() ? Optional.empty() : Optional.of(unchecked.stall(lacking));
   }
 
   /** Says once that an event has come which only the catalog as it is now can settle. */

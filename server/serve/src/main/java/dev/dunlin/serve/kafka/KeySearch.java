@@ -19,7 +19,8 @@ import tools.jackson.core.JsonToken;
 /** Finds the keys that a value may have been for, though it is not JSON that can be parsed. */
 final class KeySearch {
   private static final Pattern FIELD =
-      Pattern.compile("[\"']([^\"']{1,256}+)[\"']\\s*+:\\s*+(?:\"([^\"]*+)\"|'([^']*+)'|([-+.\\w]++))");
+      Pattern.compile(
+          "[\"']([^\"']{1,256}+)[\"']\\s*+:\\s*+(?:\"([^\"]*+)\"|'([^']*+)'|([-+.\\w]++))");
 
   /** Nested objects may have fields of the same name. */
   private static final int CANDIDATES_MAX = 8;

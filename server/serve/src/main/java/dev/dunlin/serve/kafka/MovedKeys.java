@@ -95,10 +95,12 @@ final class MovedKeys {
             : "keys have moved between the topic's partitions, as when it gains some";
     return new SqlException(SqlState.VERSION_TOO_OLD, cause + ", so " + danger)
         .withDetail(
-            "Read the topic anew into a table whose revision column is the source's timestamp_column. If no row changes, or to accept rows that may be outdated, use " + acceptStatement(source));
+            "Read the topic anew into a table whose revision column is the source's timestamp_column. If no row changes, or to accept rows that may be outdated, use "
+                + acceptStatement(source));
   }
 
   static String acceptStatement(Connector source) {
-    return Offsets.alterStatement(source, Option.ACCEPT_PARTITIONS, Integer.toString(source.partitions()));
+    return Offsets.alterStatement(
+        source, Option.ACCEPT_PARTITIONS, Integer.toString(source.partitions()));
   }
 }

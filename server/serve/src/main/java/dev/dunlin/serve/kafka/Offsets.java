@@ -71,7 +71,8 @@ final class Offsets {
   }
 
   static String rewindStatement(Connector source, int partition, String offset) {
-    return alterStatement(source, Option.REWIND, partition + ":" + offset + ":" + (rewindsOf(source, partition) + 1));
+    return alterStatement(
+        source, Option.REWIND, partition + ":" + offset + ":" + (rewindsOf(source, partition) + 1));
   }
 
   static String skipStatement(Connector source, int partition, long offset) {

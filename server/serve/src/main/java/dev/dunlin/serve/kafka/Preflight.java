@@ -149,6 +149,9 @@ public final class Preflight {
             && connector.format().equals("debezium")
             && catalog.connectors().find(connector.name()).isEmpty()) {
           learned.put(Option.NEEDS_CHECKS, "true");
+          if (sharesDatabase(connector, catalog)) {
+            learned.put(Option.SHARES_DATABASE, "true");
+          }
           checkOrigin(connector.with(learned), topic);
         }
         Map<Integer, Long> starts = starts(connector, before, topic, shape.partitions());
@@ -172,13 +175,22 @@ public final class Preflight {
     }
   }
 
+  /** Debezium names a topic by its connector's prefix, the schema and the table. */
+  private static boolean sharesDatabase(Connector source, Catalog catalog) {
+    String prefix = source.topic().replaceFirst("(\\.[^.]*){1,2}$", "") + ".";
+    return catalog.connectors().all().stream()
+        .filter(other -> other.format().equals("debezium"))
+        .anyMatch(
+            other -> other.topic().startsWith(prefix) && !other.topic().equals(source.topic()));
+  }
+
   /** Where the topic tells nothing yet, the source stalls at its first event instead. */
   private static void checkOrigin(Connector source, Topic topic) {
-    if (EventDoubts.lacking(source, true).isEmpty()) {
+    if (EventDoubts.lacking(source, new EventDoubts.Origin(true, true)).isEmpty()) {
       return;
     }
     for (ChangeEvent event : FirstEvents.of(source, topic)) {
-      List<Finding> lacking = EventDoubts.lacking(source, event.isFromPostgres());
+      List<Finding> lacking = EventDoubts.lacking(source, EventDoubts.Origin.of(event));
       if (event.isFromDatabase() && !lacking.isEmpty()) {
         throw new Unchecked(source).refusal(lacking);
       }

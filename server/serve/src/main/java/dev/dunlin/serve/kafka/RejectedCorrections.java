@@ -7,10 +7,12 @@ import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Option;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -72,6 +74,7 @@ final class RejectedCorrections {
     if (!stalls || rejects.isEmpty()) {
       return OptionalInt.empty();
     }
+    Set<ConsumerRecord<byte[], byte[]>> excused = skippedIn(wave);
     Map<List<@Nullable Object>, Long> revisions =
         storedRevisions(
             wave.stream()
@@ -88,6 +91,7 @@ final class RejectedCorrections {
       if (why == null || event.effect().reject() != null) {
         apply(event.effect(), revisions);
       } else if (isSuspect(event, why)
+          && !excused.contains(event.record())
           && leavesOldRow(event, why, revisions, at == 0)
           && !wasPassed.test(event.record())) {
         return OptionalInt.of(at);
@@ -119,11 +123,22 @@ final class RejectedCorrections {
   }
 
   /** A twin's delete is listed for the record, but the row that stays is the right one. */
-  private boolean isSuspect(SourceBatch.Event event, @Nullable SqlException why) {
-    return why != null
-        && event.effect().reject() == null
-        && !DeferredKeys.isTwinStays(why)
-        && event.record().offset() != skipped.getOrDefault(event.record().partition(), -1L);
+  private static boolean isSuspect(SourceBatch.Event event, @Nullable SqlException why) {
+    return why != null && event.effect().reject() == null && !DeferredKeys.isTwinStays(why);
+  }
+
+  /** A stall saves none of its transaction, so a skip holds for that one's earlier records too. */
+  private Set<ConsumerRecord<byte[], byte[]>> skippedIn(List<SourceBatch.Event> wave) {
+    Set<ConsumerRecord<byte[], byte[]>> records = new HashSet<>();
+    for (int at = 0; at < wave.size(); at++) {
+      SourceBatch.Event named = wave.get(at);
+      if (named.record().offset() == skipped.getOrDefault(named.record().partition(), -1L)) {
+        wave.subList(0, at + 1).stream()
+            .filter(event -> event.transaction() == named.transaction())
+            .forEach(event -> records.add(event.record()));
+      }
+    }
+    return records;
   }
 
   private boolean leavesOldRow(

@@ -74,7 +74,9 @@ final class RenamedFields {
     if (source.format().equals("debezium")) {
       return "give the column that name for as long as events have it: ALTER TABLE %s RENAME %s TO %s"
           .formatted(
-              Names.quoteIfNeeded(table.name()), Names.quoteIfNeeded(column), Names.quoteIfNeeded(field));
+              Names.quoteIfNeeded(table.name()),
+              Names.quoteIfNeeded(column),
+              Names.quoteIfNeeded(field));
     }
     List<String> paths = new ArrayList<>(source.list(Option.PATHS));
     paths.addAll(List.of(column + ": " + column, column + ": " + field));

@@ -52,7 +52,8 @@ final class RowDecoder implements Decoder.Format {
     key = new JsonRow(table.fields());
     valuePaths = new FieldPaths(value, SourcePaths.ofValues(source, table));
     keyPaths = new FieldPaths(key, SourcePaths.ofKeys(source, table));
-    formerNames = FormerNames.of(source).stream().map(FormerNames.Entry::name).collect(Collectors.toSet());
+    formerNames =
+        FormerNames.of(source).stream().map(FormerNames.Entry::name).collect(Collectors.toSet());
     keySearch = new KeySearch(source, table);
     plain = ConnectValues.ofPlainJson(source);
   }

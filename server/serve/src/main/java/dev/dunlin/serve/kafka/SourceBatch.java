@@ -3,8 +3,11 @@ package dev.dunlin.serve.kafka;
 import dev.dunlin.core.SqlException;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
@@ -19,16 +22,18 @@ final class SourceBatch {
    *
    * @param targets for a record that could not be decoded, see {@link Decoder#targetsOf}
    * @param nextStampMicros see {@link RecordStamps}
+   * @param transaction the same for all events of one of the database's transactions
    */
   record Event(
       ConsumerRecord<byte[], byte[]> record,
       Decoder.Effect effect,
       @Nullable SqlException error,
       List<@Nullable Object[]> targets,
-      long nextStampMicros) {}
+      long nextStampMicros,
+      int transaction) {}
 
-  /** The events from this one on may not be saved. */
-  record Stall(int event, SqlException cause) {}
+  /** The events from this one on may not be saved. With no cause, they are only read again. */
+  record Stall(int event, Optional<SqlException> cause) {}
 
   private final Decoder decoder;
   private final InstantSource clock;
@@ -36,6 +41,15 @@ final class SourceBatch {
   private final List<Event> events = new ArrayList<>();
   private Optional<Stall> stall = Optional.empty();
   private long clockMicros;
+
+  /** The events that must be in the same version as the one before them. */
+  private final BitSet joined = new BitSet();
+
+  /** The first event of a transaction that may have more. */
+  private OptionalInt openTransaction = OptionalInt.empty();
+
+  /** Gives the stall for a reason to tear a transaction. Null if one may be torn. */
+  private @Nullable Function<String, SqlException> tearStall;
 
   /** {@code clock} gives {@code now()} for defaults, and {@code ageClock} {@link #clockMicros}. */
   SourceBatch(Decoder decoder, InstantSource clock, LongSupplier ageClock) {
@@ -58,7 +72,69 @@ final class SourceBatch {
   }
 
   void stallAt(int event, SqlException cause) {
-    stall = Optional.of(new Stall(event, cause));
+    stall = Optional.of(new Stall(event, Optional.of(cause)));
+  }
+
+  /** How many events may be saved. */
+  int end() {
+    return stall.map(Stall::event).orElse(events.size());
+  }
+
+  /** Does nothing if one is open. */
+  void beginTransaction() {
+    openTransaction = OptionalInt.of(openTransaction.orElse(events.size()));
+  }
+
+  void endTransaction() {
+    openTransaction = OptionalInt.empty();
+  }
+
+  boolean endsInTransaction() {
+    return openTransaction.isPresent();
+  }
+
+  /** How many events the open transaction has so far. */
+  int openEvents() {
+    return events.size() - openTransaction.orElse(events.size());
+  }
+
+  /** Leaves the open transaction out. */
+  void dropLast(Optional<SqlException> cause) {
+    stall = Optional.of(new Stall(openTransaction.orElseThrow(), cause));
+    endTransaction();
+  }
+
+  void forbidTears(Function<String, SqlException> stallOfReason) {
+    tearStall = stallOfReason;
+  }
+
+  /** Ends the open transaction too early, or stalls before it. */
+  void tearLast(String why) {
+    if (tearStall != null) {
+      dropLast(Optional.of(tearStall.apply(why)));
+    }
+    endTransaction();
+  }
+
+  /** Lets the transaction that begins at an event go in parts, or stalls before it. */
+  void tear(int event, String why) {
+    if (tearStall != null) {
+      stallAt(event, tearStall.apply(why));
+    } else {
+      joined.clear(event, transactionEnd(event));
+    }
+  }
+
+  int transactionStart(int event) {
+    return joined.previousClearBit(event);
+  }
+
+  int transactionEnd(int event) {
+    return joined.nextClearBit(event + 1);
+  }
+
+  boolean hasJoinedEvents(int from, int to) {
+    return !joined.get(from, to).isEmpty();
   }
 
   boolean isFull() {
@@ -101,6 +177,8 @@ final class SourceBatch {
       @Nullable SqlException error,
       List<@Nullable Object[]> targets) {
     long nextStampMicros = decoder.rows.stamps.next(record.partition());
-    events.add(new Event(record, effect, error, targets, nextStampMicros));
+    int transaction = openTransaction.orElse(events.size());
+    joined.set(events.size(), transaction < events.size());
+    events.add(new Event(record, effect, error, targets, nextStampMicros, transaction));
   }
 }

@@ -29,6 +29,7 @@ final class SourceBudget {
   private static final long UNPACKED_BYTES_MAX = HEAP_BYTES / 8;
   private static final long FETCHED_BYTES_MAX = HEAP_BYTES / 16;
   private static final long BATCH_BYTES_MAX = 80 << 20;
+  private static final long STRETCHED_BYTES_MAX = Math.min(UNPACKED_BYTES_MAX, 1 << 30);
   private static final int FETCH_BYTES_MIN = 16 << 10;
   private static final int FETCH_BYTES_MAX = 4 << 20;
 
@@ -79,6 +80,7 @@ final class SourceBudget {
     private long gatheredBytes;
     private long sentBytes;
     private long grownInPollBytes;
+    private boolean isStretched;
     private int keysInPoll;
     private int valuesInPoll;
 
@@ -131,6 +133,10 @@ final class SourceBudget {
     }
 
     boolean hasRoom() {
+      if (isStretched) {
+        return gatheredBytes < STRETCHED_BYTES_MAX
+            && unpacked.heldBytes() < UNPACKED_BYTES_MAX * 3 / 2;
+      }
       return gatheredBytes < shareBytes() && unpacked.heldBytes() < UNPACKED_BYTES_MAX;
     }
 
@@ -149,6 +155,12 @@ final class SourceBudget {
         }
         shift.pause(WAIT_MILLIS);
       }
+    }
+
+    /** The last batch is saved, and this one may outgrow its share to finish a transaction. */
+    void stretch() {
+      isStretched = true;
+      hold(gatheredBytes, 0);
     }
 
     /** The last batch is saved, and what was gathered is sent. */
@@ -177,6 +189,7 @@ final class SourceBudget {
       long before = gatheredBytes + sentBytes;
       gatheredBytes = gathered;
       sentBytes = sent;
+      isStretched &= gathered > 0;
       unpacked.add(gathered + sent - before);
       if ((before == 0) != (gathered + sent == 0)) {
         holders.addAndGet(before == 0 ? 1 : -1);

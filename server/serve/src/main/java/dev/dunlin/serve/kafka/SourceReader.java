@@ -6,8 +6,9 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Option;
+import dev.dunlin.serve.kafka.Gathering.Stop;
+import dev.dunlin.serve.kafka.Gathering.Taken;
 import dev.dunlin.serve.session.Clocks;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -17,12 +18,9 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.TopicPartition;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads some partitions into a table. One batch is saved while the next is gathered, and none is
@@ -30,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class SourceReader {
   private static final long LOOK_MILLIS = 1_000;
-  private static final int MOVE_POLLS = 3;
-  private static final Duration IDLE_POLL = Duration.ofMillis(100);
-  private static final Duration BUSY_POLL = Duration.ofMillis(1);
 
   private final Shift shift;
   private final Connector source;
@@ -48,6 +43,7 @@ final class SourceReader {
   private final Continuity continuity;
   private final Compaction compaction;
   private final Decoder decoder;
+  private final UpstreamTransactions transactions;
 
   /** For each partition, how far it has been sent to be saved. */
   private Map<Integer, Position> sent = new TreeMap<>();
@@ -62,7 +58,8 @@ final class SourceReader {
       Shift shift,
       Topic topic,
       KafkaConsumer<byte[], byte[]> consumer,
-      SourceBudget.Account account) {
+      SourceBudget.Account account,
+      TransactionEnds transactionEnds) {
     this.shift = shift;
     this.topic = topic;
     this.consumer = consumer;
@@ -71,6 +68,7 @@ final class SourceReader {
     ends = new PartitionEnds(shift, topic);
     writes = new SourceWrites(shift, ends);
     decoder = new Decoder(source, writes.table());
+    transactions = new UpstreamTransactions(source, transactionEnds);
     Map<Integer, Long> starts = Offsets.startsOf(source);
     consumer.assign(shift.parts.stream().map(topic::partition).toList());
     for (int part : shift.parts) {
@@ -100,10 +98,11 @@ final class SourceReader {
       return;
     }
     try (Topic topic = new Topic(shift.connector);
+        TransactionEnds transactionEnds = new TransactionEnds(shift.connector);
         SourceBudget.Account account = shift.budget.new Account();
         KafkaConsumer<byte[], byte[]> consumer =
             account.consumer(shift.connector, fetchBytes, Map.of())) {
-      SourceReader reader = new SourceReader(shift, topic, consumer, account);
+      SourceReader reader = new SourceReader(shift, topic, consumer, account, transactionEnds);
       reader.look();
       reader.resume();
       while (reader.step()) {
@@ -130,12 +129,19 @@ final class SourceReader {
             decoder,
             () -> Clocks.now(shift.database),
             () -> shift.database.clockMicrosFor(writes.table()));
-    Map<Integer, Taken> taken = new HashMap<>();
-    Optional<Stop> stop = gather(batch, taken);
+    account.awaitRoom(shift);
+    pauseHeldPartitions();
+    Gathering gathering = new Gathering(shift, consumer, account, transactions, batch);
+    gathering.fill(writes, backlog);
+    if (batch.endsInTransaction()) {
+      settle();
+      gathering.finishTransaction();
+    }
+    Optional<Stop> stop = gathering.stop();
     Map<Integer, Position> gathered = new TreeMap<>();
     for (int part : shift.parts) {
       long offset = consumer.position(topic.partition(part));
-      gathered.put(part, advance(part, offset, taken.getOrDefault(part, new Taken())));
+      gathered.put(part, advance(part, offset, gathering.takenOf(part)));
     }
     if (!gathered.equals(sent) || stop.isPresent()) {
       // The consumer would read on in a topic that was made anew.
@@ -168,7 +174,12 @@ final class SourceReader {
       SourceBatch.Stall stall = batch.stall().get();
       passOnly(batch.events().subList(0, stall.event()), gathered);
       settle();
-      throw stall.cause();
+      if (stall.cause().isPresent()) {
+        throw stall.cause().get();
+      }
+      resume();
+      lookIfDue();
+      return true;
     }
     sent = gathered;
     stop.ifPresent(at -> {
@@ -201,7 +212,14 @@ final class SourceReader {
     account.releaseAll();
     partitionCount = topic.shape().partitions();
     sent.forEach((part, at) -> decoder.format.restart(part, at.last() != null));
-    sent = continuity.check(sent, decoder.format::recall);
+    transactions.restart();
+    sent =
+        continuity.check(
+            sent,
+            record -> {
+              decoder.format.recall(record);
+              transactions.recall(record);
+            });
     seek();
   }
 
@@ -223,44 +241,6 @@ final class SourceReader {
     return new Position(offset, last, exposure);
   }
 
-  /** Stops before a record that concerns the whole table, and gives it. */
-  private Optional<Stop> gather(SourceBatch batch, Map<Integer, Taken> taken) {
-    Duration wait = writes.isSettled() ? IDLE_POLL : BUSY_POLL;
-    account.awaitRoom(shift);
-    pauseHeldPartitions();
-    // If it can, a batch does not end between the delete and the create of a change of key.
-    int extraPolls = 0;
-    while ((!batch.isFull() && account.hasRoom())
-        || (batch.endsInMove() && extraPolls++ < MOVE_POLLS)) {
-      ConsumerRecords<byte[], byte[]> records = account.poll(consumer, wait);
-      for (ConsumerRecord<byte[], byte[]> record : records) {
-        if (backlog.holds(record.partition(), record.offset())) {
-          putBack(records, taken);
-          return Optional.empty();
-        }
-        Decoder.Effect effect = batch.add(record);
-        if (effect.stops()) {
-          putBack(records, taken);
-          return Optional.of(new Stop(record, effect));
-        }
-        taken.computeIfAbsent(record.partition(), _ -> new Taken()).add(record, effect);
-        account.decoded(record, effect);
-        if (account.isOverdrawn() && !batch.endsInMove()) {
-          putBack(records, taken);
-          return Optional.empty();
-        }
-      }
-      if (records.isEmpty()
-          && !writes.isBusy()
-          && (!batch.endsInMove() || extraPolls++ >= MOVE_POLLS)) {
-        break;
-      }
-      wait = batch.endsInMove() ? IDLE_POLL : writes.isBusy() ? BUSY_POLL : Duration.ZERO;
-      shift.checkRunning();
-    }
-    return Optional.empty();
-  }
-
   /** A pause follows from the consumer's position alone, so no seek can leave a wrong one. */
   private void pauseHeldPartitions() {
     consumer.resume(consumer.paused());
@@ -270,18 +250,6 @@ final class SourceReader {
   private boolean isHeld(int part) {
     return newPartitions.holds(part)
         || backlog.holds(part, consumer.position(topic.partition(part)));
-  }
-
-  /** Moves the consumer back to each partition's first record that was not taken. */
-  private void putBack(ConsumerRecords<byte[], byte[]> records, Map<Integer, Taken> taken) {
-    for (TopicPartition partition : records.partitions()) {
-      ConsumerRecord<byte[], byte[]> last =
-          taken.getOrDefault(partition.partition(), new Taken()).last;
-      records.records(partition).stream()
-          .filter(record -> last == null || record.offset() > last.offset())
-          .findFirst()
-          .ifPresent(record -> consumer.seek(partition, record.offset()));
-    }
   }
 
   private void settle() {
@@ -400,7 +368,10 @@ final class SourceReader {
       throw new SqlException(
               SqlState.VERSION_TOO_OLD, "Kafka no longer has the next records of the topic")
           .withDetail(
-              "It now starts at %s. To go on without them, use %s".formatted(Offsets.text(starts), Offsets.alterStatement(source, Option.START_OFFSETS, Offsets.text(starts))));
+              "It now starts at %s. To go on without them, use %s"
+                  .formatted(
+                      Offsets.text(starts),
+                      Offsets.alterStatement(source, Option.START_OFFSETS, Offsets.text(starts))));
     }
     backlog.review();
     newPartitions.review(ends.readable());
@@ -430,22 +401,5 @@ final class SourceReader {
     learned.put(Option.PARTITIONS, Integer.toString(partitionCount));
     learned.putAll(movedKeys.optionsForGrowth(partitionCount));
     shift.alter(learned);
-  }
-
-  private record Stop(ConsumerRecord<byte[], byte[]> record, Decoder.Effect effect) {}
-
-  /** A batch's records of one partition. */
-  private static final class Taken {
-    long count;
-    long firstPlaceholder = Long.MAX_VALUE;
-    @Nullable ConsumerRecord<byte[], byte[]> last;
-
-    void add(ConsumerRecord<byte[], byte[]> record, Decoder.Effect effect) {
-      if (!effect.needs().unsent().isEmpty()) {
-        firstPlaceholder = Math.min(firstPlaceholder, record.offset());
-      }
-      count++;
-      last = record;
-    }
   }
 }

@@ -81,6 +81,11 @@ final class SourceRows {
     return reasons;
   }
 
+  /** A guarded write is saved in one version, even if none of its rows has a guard. */
+  void keepWhole() {
+    isGuarded = true;
+  }
+
   /** Judges the rows by the table's constraints. Their ages were judged as they were decoded. */
   Sorted sort() {
     Batch all = RowDefaults.withNewUuids(rows.build(), table);

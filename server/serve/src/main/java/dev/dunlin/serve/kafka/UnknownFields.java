@@ -82,7 +82,10 @@ final class UnknownFields {
   private int[] candidates(String field) {
     int[] columns = candidatesByField.get(field);
     if (columns == null) {
-      columns = ignored.contains(ALL) || ignored.contains(field) || renamed.isOfDroppedColumn(field) ? new int[0] : search(field);
+      columns =
+          ignored.contains(ALL) || ignored.contains(field) || renamed.isOfDroppedColumn(field)
+              ? new int[0]
+              : search(field);
       if (candidatesByField.size() < CACHED_NAMES_MAX && field.length() <= CACHED_LENGTH_MAX) {
         candidatesByField.put(field, columns);
       }
@@ -98,7 +101,9 @@ final class UnknownFields {
         columns.set(c);
       }
     }
-    paths.stream().filter(path -> isBeside(field, path)).forEach(path -> columns.set(path.column()));
+    paths.stream()
+        .filter(path -> isBeside(field, path))
+        .forEach(path -> columns.set(path.column()));
     return columns.stream()
         .filter(c -> c != stampedColumn && !table.fields().get(c).isDropped())
         .toArray();

@@ -95,7 +95,16 @@ final class UpstreamChecks {
     if (answers.failure().isPresent()) {
       throw answers.failure().get();
     }
-    List<Finding> faults = checks.faults(answers, local);
+    List<Finding> faults = new ArrayList<>(checks.faults(answers, local));
+    // The rows of a snapshot do not show this.
+    if (given.contains(Option.TOPIC)
+        && answers
+            .connector()
+            .filter(answer -> answer.settings().lacksTransactionMetadata())
+            .isPresent()) {
+      faults.addAll(
+          EventDoubts.lacking(source, new EventDoubts.Origin(answers.table().isPresent(), true)));
+    }
     if (!faults.isEmpty()) {
       throw checks.unchecked.refusal(faults);
     }

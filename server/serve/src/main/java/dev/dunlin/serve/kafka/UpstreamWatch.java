@@ -117,7 +117,12 @@ final class UpstreamWatch {
     TableBaseline old = baseline.get();
     List<Finding> changes =
         unchecked.without(
-            Stream.of(old.unsentChanges(table, local).stream(), old.passingIdentity(table).stream(), old.movedColumns(table, local).stream()).flatMap(some -> some).toList());
+            Stream.of(
+                    old.unsentChanges(table, local).stream(),
+                    old.passingIdentity(table).stream(),
+                    old.movedColumns(table, local).stream())
+                .flatMap(some -> some)
+                .toList());
     if (changes.isEmpty()) {
       old.next(table, local).ifPresent(next -> save(Option.TABLE_BASELINE, next.text()));
     }

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * Cuts a batch into <em>waves</em>, each of which is made once the one before is saved. Most
  * batches are one wave. A wave ends when the stored rows that it needs fill its share of memory,
  * before a {@linkplain RejectedCorrections rejected correction}, and around a <em>move</em>: a
- * change of key that takes values of the old row along.
+ * change of key that takes values of the old row along. It has only whole {@linkplain
+ * UpstreamTransactions transactions}, and is then saved in one version.
  *
  * <p>A reader may die when only some shards have a wave, and the next one then finds the table in
  * that state. Two rules keep a move right. Its new row is saved ahead of the wave, so the values
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 final class Waves {
   /** {@code ahead} is to be saved first, without passing its places. It has no guards. */
   record Wave(Batch ahead, Batch rows, boolean isGuarded, Batch rejects) {}
+
+  /** A conflict does not say whether a wave was too large. */
+  private static final int TRIES_MAX = 5;
 
   private final Connector source;
   private final Relation.Table table;
@@ -55,6 +59,9 @@ final class Waves {
   private int end;
 
   private int eventsMax = Integer.MAX_VALUE;
+
+  /** By its first event, how often a transaction has failed as a wave by itself. */
+  private final Map<Integer, Integer> failures = new HashMap<>();
 
   Waves(
       Connector source,
@@ -78,7 +85,7 @@ final class Waves {
   }
 
   boolean hasNext() {
-    return next < events.size() && batch.stall().isEmpty();
+    return next < batch.end();
   }
 
   /**
@@ -86,6 +93,11 @@ final class Waves {
    * be whole. The rest of the batch goes in smaller ones.
    */
   void takeBack() {
+    if (batch.hasJoinedEvents(firstOfWave, next)
+        && batch.transactionEnd(firstOfWave) == next
+        && failures.merge(firstOfWave, 1, Integer::sum) == TRIES_MAX) {
+      batch.tear(firstOfWave, "it is too large for one version, or others keep changing its rows");
+    }
     eventsMax = Math.ceilDiv(next - firstOfWave, 2);
     next = firstOfWave;
   }
@@ -93,10 +105,19 @@ final class Waves {
   /** It is empty if the batch {@linkplain SourceBatch#stall stalls} at its first event. */
   Wave next() {
     firstOfWave = next;
-    end = events.size();
+    end = batch.end();
     while (true) {
       SourceRows rows = new SourceRows(source, table, stamps, rejected::add);
       Wave wave = make(rows);
+      int whole = batch.transactionStart(next);
+      if (whole < next) {
+        if (whole == firstOfWave) {
+          batch.tear(whole, "its events need too many stored rows, or rows that it changes itself");
+        }
+        end = whole == firstOfWave ? batch.end() : whole;
+        next = firstOfWave;
+        continue;
+      }
       OptionalInt correction =
           corrections.findFirst(
               events.subList(firstOfWave, next), rows.reasons(), batch.clockMicros());
@@ -104,9 +125,10 @@ final class Waves {
         return wave;
       }
       next = firstOfWave;
-      end = firstOfWave + correction.getAsInt();
+      int bad = firstOfWave + correction.getAsInt();
+      end = batch.transactionStart(bad);
       if (end == firstOfWave) {
-        ConsumerRecord<byte[], byte[]> record = events.get(end).record();
+        ConsumerRecord<byte[], byte[]> record = events.get(bad).record();
         batch.stallAt(end, corrections.stallAt(record, requireNonNull(rows.reasons().get(record))));
       }
     }
@@ -117,19 +139,29 @@ final class Waves {
     if (needsStoredRows) {
       takeWithStoredRows(ahead, rows, new StoredRows(table));
     } else {
-      events.subList(next, end).forEach(event -> add(event, rows, null));
-      next = end;
+      next = limit();
+      events.subList(firstOfWave, next).forEach(event -> add(event, rows, null));
+    }
+    if (batch.hasJoinedEvents(firstOfWave, next)) {
+      rows.keepWhole();
     }
     SourceRows.Sorted sorted = rows.sort();
     // A bad row that would go ahead is rejected with its own record.
     return new Wave(ahead.sort().rows(), sorted.rows(), sorted.isGuarded(), sorted.rejects());
   }
 
+  /** Where the wave ends at the latest. It has room for one transaction at least. */
+  private int limit() {
+    int wanted = batch.transactionStart(firstOfWave + Math.min(eventsMax, end - firstOfWave));
+    return Math.min(end, Math.max(wanted, batch.transactionEnd(firstOfWave)));
+  }
+
   private void takeWithStoredRows(SourceRows ahead, SourceRows rows, StoredRows stored) {
     // For each key, the columns that its last event has left out.
     Map<List<@Nullable Object>, List<Integer>> touched = new HashMap<>();
     Set<List<@Nullable Object>> moved = new HashSet<>();
-    while (next < end && !stored.isFull() && next - firstOfWave < eventsMax) {
+    int limit = limit();
+    while (next < limit && !stored.isFull()) {
       Decoder.Effect effect = events.get(next).effect();
       boolean isMove = isMove(next);
       List<List<@Nullable Object>> keys = keysOf(next);

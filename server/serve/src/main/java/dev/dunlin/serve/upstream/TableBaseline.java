@@ -42,7 +42,12 @@ public record TableBaseline(
    *
    * @param place that of the local column which follows it. Baselines before format 8 lack it
    */
-  public record Column(int number, long changedBy, boolean isFollowed, List<String> labels, @Nullable Integer place) {}
+  public record Column(
+      int number,
+      long changedBy,
+      boolean isFollowed,
+      List<String> labels,
+      @Nullable Integer place) {}
 
   public static TableBaseline of(UpstreamTable upstream, Relation.Table local) {
     Map<Long, Long> files = new TreeMap<>();
@@ -57,7 +62,7 @@ public record TableBaseline(
               column.changedBy(),
               place.isPresent(),
               column.labels(),
- place.isPresent() ? place.getAsInt() : null));
+              place.isPresent() ? place.getAsInt() : null));
     }
     Map<Long, Long> links = new TreeMap<>();
     upstream.members().forEach(member -> links.put(member.oid(), member.linkedBy()));

@@ -58,3 +58,5 @@ BEGIN
 END $$;
 CREATE TABLE up_fees (id int PRIMARY KEY, n int, fee int DEFAULT 0);
 INSERT INTO up_fees VALUES (1, 1, 10);
+CREATE TABLE up_ledger (id int PRIMARY KEY, n int);
+INSERT INTO up_ledger SELECT generate_series(1, 1000), 0;

@@ -1,0 +1,132 @@
+package dev.dunlin.serve.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dunlin.core.SqlException;
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.Option;
+import dev.dunlin.serve.upstream.Check;
+import java.util.List;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a batch where the transactions of Debezium's database end, in a topic of one partition. One
+ * ends before the first event of a later one, or where {@link TransactionEnds} says. The events
+ * that Connect repeats after a crash count as one transaction, which ends with the newest one
+ * before them.
+ */
+final class UpstreamTransactions {
+  /** For an end that nothing tells. Debezium pauses for 500 ms between its own batches. */
+  private static final long QUIET_MILLIS = 1_000;
+
+  private static final long PATIENCE_MILLIS = 10_000;
+
+  private final Connector source;
+  private final TransactionEnds ends;
+  private final Envelope envelope;
+  private final boolean isActive;
+  private final boolean mayTear;
+
+  /** Of the record that was last {@linkplain #meet met}. */
+  private Optional<TransactionMark> met = Optional.empty();
+
+  /** The last event that was taken of the newest transaction. */
+  private @Nullable TransactionMark newest;
+
+  private boolean isRepeating;
+  private long firstTimestampMillis;
+  private long takenAtMillis;
+
+  UpstreamTransactions(Connector source, TransactionEnds ends) {
+    this.source = source;
+    this.ends = ends;
+    envelope = new Envelope(source);
+    isActive = source.format().equals("debezium") && source.partitions() == 1;
+    mayTear =
+        source.option(Option.NEEDS_CHECKS).isEmpty()
+            || new Unchecked(source).has(Check.TRANSACTIONS);
+  }
+
+  /** Reading begins again at an earlier place. */
+  void restart() {
+    newest = null;
+  }
+
+  /** Reading goes on after this record. */
+  void recall(ConsumerRecord<byte[], byte[]> record) {
+    newest = markOf(record).orElse(null);
+  }
+
+  /** Looks at the next record, and ends the batch's transaction if that is of a later one. */
+  void meet(ConsumerRecord<byte[], byte[]> record, SourceBatch batch) {
+    met = markOf(record);
+    if (met.filter(mark -> !isOfNewest(mark) && !isRepeat(mark)).isPresent()) {
+      batch.endTransaction();
+    }
+  }
+
+  /** Call before the batch gets the record that was met. */
+  void take(ConsumerRecord<byte[], byte[]> record, SourceBatch batch) {
+    met.ifPresent(mark -> {
+      isRepeating = isRepeat(mark);
+      newest = isRepeating ? newest : mark;
+      firstTimestampMillis = batch.endsInTransaction() ? firstTimestampMillis : record.timestamp();
+      startWaiting();
+      if (!mark.id().isEmpty()) {
+        batch.beginTransaction();
+      }
+      if (!mayTear && mark.order() > 0) {
+        batch.forbidTears(this::stall);
+      }
+    });
+  }
+
+  void startWaiting() {
+    takenAtMillis = Shift.nowMillis();
+  }
+
+  /** The topic has no more records for now, and the batch's last transaction is open. */
+  void lookForEnd(SourceBatch batch) {
+    TransactionMark mark = requireNonNull(newest);
+    long quietMillis = Shift.nowMillis() - takenAtMillis;
+    boolean isTold = mark.order() > 0 && ends.skipTo(mark, firstTimestampMillis);
+    if (isTold && !isRepeating && ends.isLast(mark)) {
+      batch.endTransaction();
+    } else if (quietMillis >= (isTold ? PATIENCE_MILLIS : QUIET_MILLIS)) {
+      tear(
+          batch,
+          isTold
+              ? "the rest of it has not come, and the connector may have stopped"
+              : "the topic \"%s\" cannot be read".formatted(TransactionEnds.topicOf(mark)));
+    }
+  }
+
+  /** Gives up on the batch's last transaction, which stalls the source unless that is accepted. */
+  void tear(SourceBatch batch, String why) {
+    batch.tearLast(why);
+    newest = null;
+  }
+
+  private boolean isOfNewest(TransactionMark mark) {
+    return newest != null && newest.id().equals(mark.id());
+  }
+
+  private boolean isRepeat(TransactionMark mark) {
+    return newest != null && !mark.id().isEmpty() && !isOfNewest(mark) && mark.isBefore(newest);
+  }
+
+  private Optional<TransactionMark> markOf(ConsumerRecord<byte[], byte[]> record) {
+    return isActive ? TransactionMark.of(envelope, record.value()) : Optional.empty();
+  }
+
+  private SqlException stall(String why) {
+    return new Unchecked(source)
+        .stall(
+            List.of(
+                Check.TRANSACTIONS.found(
+                    "the database's next transaction cannot be saved whole: " + why,
+                    "None of it shows.")));
+  }
+}
