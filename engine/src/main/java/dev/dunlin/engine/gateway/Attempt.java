@@ -1,5 +1,7 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.core.RelationId;
+import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Bytes;
@@ -61,7 +63,7 @@ final class Attempt {
   /** {@code ahead} is a copy of the shard write, which has got to the next piece to send. */
   private record Cursor(ShardWrite shardWrite, ShardWrite ahead) {}
 
-  /** A piece, or with none the receipt or a seal. */
+  /** A piece, or with none the receipt, a seal or a guard. */
   private record Sent(ShardId shard, Optional<Cursor> cursor, int bytes) {}
 
   /** So much of the heap may be on its way at once. Links hold an eighth. */
@@ -105,7 +107,7 @@ final class Attempt {
     byTicket.put(id, this);
     write.open.keySet().forEach(shardWrite -> held.add(shardWrite.shard.id()));
     write.terms.naming().ifPresent(naming -> held.add(home(naming)));
-    if (write.terms.sealing().isPresent()) {
+    if (write.terms.sealing().isPresent() || write.terms.definition().filter(defining -> !defining.unchangedSince().isEmpty()).isPresent()) {
       gatewayContext.place().ring().roster().shards().forEach(shard -> held.add(shard.id()));
     }
     unreserved.addAll(held);
@@ -130,7 +132,7 @@ final class Attempt {
       write.open.keySet().forEach(shardWrite -> prepare(new Cursor(shardWrite, shardWrite.copy())));
       fillWindow();
       write.terms.sealing().ifPresent(sealing -> held.forEach(shard -> prepare(shard, sealing)));
-      write.terms.naming().ifPresent(this::prepare);
+      write.terms.definition().ifPresent(defining -> held.forEach(shard -> guard(shard, defining))); write.terms.naming().ifPresent(this::prepare);
     }
   }
 
@@ -260,7 +262,14 @@ final class Attempt {
             reservation(shard), epoch, Command.Prepare.encode(ticket, id, epoch, token, piece)));
   }
 
-  /** The shard that has answered last is the surest to have the epoch open still. */
+  private void guard(ShardId shard, PendingWrite.Defining defining) {
+ List<RelationId> stages = write.terms.sealing().stream().flatMap(sealing -> sealing.staging().stagingTables().stream()).map(StagingTable::id).toList();
+ new TreeMap<>(defining.unchangedSince()).forEach((table, version) -> {
+ long readEpoch = gatewayContext.numbering().epochOf(version).orElse(0);
+ Command guard = new Command.Guard(gatewayContext.place().self(), id, defining.id(), shard, table, readEpoch, stages);
+ prepare(shard, Optional.empty(), OptionalLong.empty(), guard.encode()); }); }
+
+ /** The shard that has answered last is the surest to have the epoch open still. */
   private void decide(ShardId shard) {
     if (write.isOrphan(false)) {
       listener.orphaned(write);

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.plan.Definition;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
@@ -47,8 +48,9 @@ final class PendingWrite {
     COMMITTING
   }
 
-  /** A definition that counts together with a commit, and how it has ended. */
-  record Defining(Command.Define command, CompletableFuture<Database.Defined> result) {}
+  /** A definition that counts together with a commit, and how it has ended. Its guards go by {@code id}. */
+ record Defining(Command.Define command, WriteId id, CompletableFuture<Database.Defined> result) {
+ Map<RelationId, Long> unchangedSince() { return ((Definition.Batch) command.definition()).scope().unchangedSince(); } }
 
   /** The commit of a large write, whose pieces were staged under this id if they were named. */
   record Sealing(WriteId id, Database.Staging staging) {}

@@ -41,7 +41,7 @@ public sealed interface Command {
   byte PREPARE = 42;
   byte DECIDE = 43;
   byte STAGE = 44;
-  byte SEAL = 45;
+  byte SEAL = 45; byte GUARD = 114;
   byte SETTLE = 46;
   byte RENUMBER = 59;
   byte UPGRADE = 60;
@@ -187,7 +187,7 @@ public sealed interface Command {
    * win. Otherwise, and if it is logged in any other epoch, it leaves no trace.
    *
    * @param token the {@link Claim} that its name must still have, if any
-   * @param piece a {@link Write}, a {@link Register} or a {@link Seal}
+   * @param piece a {@link Write}, a {@link Register}, a {@link Seal} or a {@link Guard}
    */
   record Prepare(long ticket, long attempt, long epoch, OptionalLong token, OfPiece piece)
       implements OfPiece {
@@ -274,6 +274,19 @@ public sealed interface Command {
       List<RelationId> stages,
       List<RelationId> targets)
       implements OfPiece {
+    @Override
+    public int from() {
+      return Register.PLACE;
+    }
+  }
+
+  /**
+   * Lets a commit win only if no other write has changed a table after an epoch. Every shard prepares
+   * it. If it wins, the writes that have waited behind it are refused.
+   *
+   * @param stages the commit's own
+   */
+  record Guard(NodeId gateway, long ticket, WriteId id, ShardId shard, RelationId table, long readEpoch, List<RelationId> stages) implements OfPiece {
     @Override
     public int from() {
       return Register.PLACE;

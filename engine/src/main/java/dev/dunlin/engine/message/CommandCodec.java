@@ -1,5 +1,6 @@
 package dev.dunlin.engine.message;
 
+import dev.dunlin.engine.message.Command.Guard;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.MalformedException;
@@ -102,7 +103,11 @@ final class CommandCodec {
             .writeList(seal.stages(), (stage, to) -> to.writeInt(stage.number()))
             .writeList(seal.targets(), (table, to) -> to.writeInt(table.number()));
       }
-      case Load load ->
+      case Guard guard -> {
+ out.writeByte(Command.GUARD).writeInt(guard.gateway().number()).writeLong(guard.ticket());
+ guard.id().write(out);
+ out.writeInt(guard.shard().number()).writeInt(guard.table().number()).writeLong(guard.readEpoch()).writeList(guard.stages(), RelationId::write); }
+ case Load load ->
           load.block()
               .write(
                   out.writeByte(Command.LOAD)
@@ -228,7 +233,7 @@ final class CommandCodec {
               in.readLong(),
               in.readLong(),
               in.readBoolean() ? OptionalLong.of(in.readLong()) : OptionalLong.empty(),
-              readInner(in, Command.WRITE, Command.REGISTER, Command.SEAL));
+              readInner(in, Command.WRITE, Command.REGISTER, Command.SEAL, Command.GUARD));
       case Command.STAGE ->
           new StagedWrite(new RelationId(in.readInt()), (Write) readInner(in, Command.WRITE));
       case Command.SEAL ->
@@ -239,7 +244,8 @@ final class CommandCodec {
               new ShardId(in.readInt()),
               in.readList(from -> new RelationId(from.readInt())),
               in.readList(from -> new RelationId(from.readInt())));
-      case Command.LOAD ->
+      case Command.GUARD -> new Guard(new NodeId(in.readInt()), in.readLong(), WriteId.read(in), new ShardId(in.readInt()), new RelationId(in.readInt()), in.readLong(), in.readList(RelationId::read));
+ case Command.LOAD ->
           new Load(
               new NodeId(in.readInt()),
               in.readLong(),

@@ -1,5 +1,11 @@
 package dev.dunlin.engine.rules;
 
+import dev.dunlin.plan.StaleWrites;
+import dev.dunlin.plan.DroppedColumns;
+import java.util.TreeSet;
+import dev.dunlin.plan.CommitScope;
+import dev.dunlin.plan.Level;
+import dev.dunlin.plan.Renaming;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.RelationId;
@@ -60,7 +66,10 @@ final class CatalogEdit {
   /** The views that a {@link Definition.Prepare} wants built. */
   Optional<ViewChange> toPrepare = Optional.empty();
 
-  private final Builds builds;
+  /** See {@link CommitScope#tablesToHide}. */
+ List<RelationId> hidden = List.of();
+
+ private final Builds builds;
   private final long version;
   private final CatalogVersion start;
   private CatalogVersion catalog;
@@ -91,9 +100,14 @@ final class CatalogEdit {
             .toList();
     List<Relation.View> replaced =
         views.stream()
-            .flatMap(view -> requireNonNull(predecessors.get(view.id())).stream())
+            .flatMap(view -> requireNonNull(predecessors.get(view.id())).stream().map(old -> namedAs(view, old)))
             .toList();
     return views.isEmpty() ? Optional.empty() : Optional.of(new ViewChange(views, replaced));
+  }
+
+  /** Query versions are paired by name, and this edit may have renamed the view. */
+  private static Relation.View namedAs(Relation.View view, Relation.View old) {
+    return (Relation.View) new Renaming(old, view.name(), old.fields()).applyTo(old);
   }
 
   /** Rights and marks go by name, and must not pass to the next relation of that name. */
@@ -145,9 +159,7 @@ final class CatalogEdit {
         addViews(ViewChange.of(replace.views(), catalog));
       }
       case Definition.Prepare(Definition.Batch batch) -> prepare(batch, author);
-      case Definition.Batch batch when batch.preparation().isPresent() ->
-          commitPrepared(batch, author);
-      case Definition.Batch batch -> commit(batch, author);
+      case Definition.Batch batch -> decide(batch, author);
       case Definition.Rollback(List<StagedName> holders) -> rollBack(Set.copyOf(holders));
       case Definition.Uncommitted _, Definition.Restore _ ->
           throw SqlException.notSupported("this definition as a step of a commit");
@@ -155,14 +167,35 @@ final class CatalogEdit {
     return true;
   }
 
+  private void decide(Definition.Batch batch, long author) {
+    List<RelationId> readyToHide =
+        batch.preparation().flatMap(catalog::preparedBy).map(PreparedCommit::hidden).orElse(List.of());
+    if (batch.preparation().isPresent()) {
+      commitPrepared(batch, author);
+    } else {
+      commit(batch, author);
+    }
+    if (!readyToHide.containsAll(hidden)) {
+      throw outdatedPreparation();
+    }
+    for (RelationId id : new TreeSet<>(batch.scope().unchangedSince().keySet())) {
+      if (catalog.find(id).orElse(null) instanceof Relation.Table table
+          && !DroppedColumns.since(start.require(id), table).isEmpty()) {
+        catalog = catalog.altered(StaleWrites.fenced(table), version);
+      }
+    }
+  }
+
   private void commit(Definition.Batch batch, long author) {
-    keep(Set.copyOf(batch.kept()));
+    batch.scope().names().forEach(name -> name.check(catalog)); keep(Set.copyOf(batch.kept()));
     DraftNumbers numbers = new DraftNumbers();
     for (int place = 0; place < batch.steps().size(); place++) {
       int firstNumber = catalog.lastNumber() + 1;
-      apply(numbers.translate(batch.steps().get(place)), author);
+      if (catalog.level().isAtLeast(Level.V8) && catalog.migrations().count() > start.migrations().count()) {
+ catalog.migrations().checkAllWereSeenBy(batch.steps().get(place)); }
+ apply(numbers.translate(batch.steps().get(place)), author);
       numbers.note(batch.draftNumbers().get(place), firstNumber, catalog.lastNumber());
-    }
+    } hidden = batch.scope().tablesToHide(start, catalog);
     changeTables(new Definition.ChangeTables(List.of(), batch.stages()));
   }
 
@@ -186,7 +219,7 @@ final class CatalogEdit {
         catalog.withPrepared(
             batch.preparation().orElseThrow(),
             new PreparedCommit(
-                catalog.lastNumber() + 1, dryRun.catalog.lastNumber(), List.copyOf(tables)));
+                catalog.lastNumber() + 1, dryRun.catalog.lastNumber(), List.copyOf(tables), dryRun.hidden));
   }
 
   /** Its relations get the same numbers as in the dry run, under which its views were built. */
@@ -232,7 +265,8 @@ final class CatalogEdit {
         // That version was never live, so subscribers go straight from the one before it.
         catalog = catalog.without(List.of(last.get()));
         last = requireNonNull(predecessors.get(last.get().id()));
-        last.ifPresent(saved -> catalog = catalog.withEntryOf(start, saved.id()));
+        last.map(saved -> catalog.level().isAtLeast(Level.V8) ? namedAs(numbered, saved) : start.require(saved.id()))
+ .ifPresent(saved -> catalog = catalog.withEntryOf(start, saved));
       }
       predecessors.put(numbered.id(), last);
       catalog =

@@ -265,7 +265,7 @@ public final class CatalogVersion implements Catalog {
     access.write(out);
     connectors.write(out);
     if (level.isAtLeast(Level.V7)) {
-      uncommitted.write(out);
+      uncommitted.write(out, level);
       migrations().write(out);
     }
     if (level.isAtLeast(Level.V8)) {
@@ -290,7 +290,7 @@ public final class CatalogVersion implements Catalog {
             Connectors.read(in),
             level,
             numbering,
-            level.isAtLeast(Level.V7) ? OpenTransactions.read(in) : OpenTransactions.NONE);
+            level.isAtLeast(Level.V7) ? OpenTransactions.read(in, level) : OpenTransactions.NONE);
     if (level.isAtLeast(Level.V7)) {
       catalog = catalog.with(catalog.tableDates.with(Migrations.read(in)));
     }
@@ -445,14 +445,17 @@ public final class CatalogVersion implements Catalog {
             .toList();
   }
 
-  public Optional<Relation.Table> preparedTable(RelationId id) {
+  List<RelationId> tablesToBeHidden() {
+ return uncommitted.prepared().values().stream().flatMap(commit -> commit.hidden().stream()).toList(); }
+
+ public Optional<Relation.Table> preparedTable(RelationId id) {
     return preparedTables().stream().filter(table -> table.id().equals(id)).findAny();
   }
 
-  /** With a relation just as an earlier catalog had it. */
-  CatalogVersion withEntryOf(CatalogVersion earlier, RelationId id) {
+  /** With a relation, and the query versions that an earlier catalog had for it. */
+ CatalogVersion withEntryOf(CatalogVersion earlier, Relation relation) {
     CatalogVersion next = without(List.of());
-    next.put(earlier.entry(id));
+    next.put(new Entry(relation, earlier.queryVersions(relation)));
     return next;
   }
 

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.rules;
 
+import dev.dunlin.plan.Level;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.plan.Definition;
@@ -45,14 +46,14 @@ record OpenTransactions(
     return new OpenTransactions(names, fewer);
   }
 
-  void write(WireWriter out) {
+  void write(WireWriter out, Level level) {
     out.writeMap(new TreeMap<>(names), (name, to) -> to.writeString(name), StagedName::write);
-    out.writeMap(prepared, StagedName::write, PreparedCommit::write);
+    out.writeMap(prepared, StagedName::write, (commit, to) -> commit.write(to, level));
   }
 
-  static OpenTransactions read(WireReader in) {
+  static OpenTransactions read(WireReader in, Level level) {
     return new OpenTransactions(
         in.readMap(WireReader::readString, StagedName::read),
-        in.readMap(StagedName::read, PreparedCommit::read));
+        in.readMap(StagedName::read, from -> PreparedCommit.read(from, level)));
   }
 }

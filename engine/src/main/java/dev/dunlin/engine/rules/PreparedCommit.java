@@ -1,5 +1,7 @@
 package dev.dunlin.engine.rules;
 
+import dev.dunlin.core.RelationId;
+import dev.dunlin.plan.Level;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.plan.Definition;
@@ -12,18 +14,19 @@ import java.util.List;
  *
  * @param firstNumber of the range that is reserved for the relations which the commit makes
  * @param tables those that it makes or adds columns to, as they will be
+ * @param hidden those whose changes in its epoch will be netted with the next epoch's
  */
-record PreparedCommit(int firstNumber, int lastNumber, List<Relation.Table> tables) {
-  void write(WireWriter out) {
+record PreparedCommit(int firstNumber, int lastNumber, List<Relation.Table> tables, List<RelationId> hidden) {
+  void write(WireWriter out, Level level) {
     out.writeInt(firstNumber)
         .writeInt(lastNumber)
-        .writeList(tables, DefinitionCodec::writeRelation);
+        .writeList(tables, DefinitionCodec::writeRelation); if (level.isAtLeast(Level.V8)) { out.writeList(hidden, RelationId::write); }
   }
 
-  static PreparedCommit read(WireReader in) {
+  static PreparedCommit read(WireReader in, Level level) {
     return new PreparedCommit(
         in.readInt(),
         in.readInt(),
-        in.readList(from -> (Relation.Table) DefinitionCodec.readRelation(from)));
+        in.readList(from -> (Relation.Table) DefinitionCodec.readRelation(from)), level.isAtLeast(Level.V8) ? in.readList(RelationId::read) : List.of());
   }
 }

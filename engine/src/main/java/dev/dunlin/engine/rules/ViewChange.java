@@ -109,7 +109,7 @@ public record ViewChange(List<Relation.View> views, List<Relation.View> replaced
     return replaced.isEmpty() || !catalog.level().isAtLeast(Level.V7)
         ? List.of()
         : views.stream()
-            .filter(view -> view.queryVersion() > 1)
+            .filter(view -> replacedBy(view).isPresent())
             .filter(view -> Faults.mayFail(view, relationsOver(catalog)))
             .toList();
   }

@@ -49,6 +49,10 @@ final class Table {
   private KnownRows noTombstones;
   private Level level;
 
+ /** No write has changed its rows after this epoch. Checkpoints do not keep it. */
+ private long lastWritten;
+
+
   private final WidestRow widestRow;
 
   /** Formats 4 and 5 stored no widths. This is the widest row on the arc that has been measured. */
@@ -117,7 +121,11 @@ final class Table {
     return DryRun.deletes(requireNonNull(tombstones).found(keys), definition);
   }
 
-  long widestRowBytes() {
+  void noteWrite(long epoch) { lastWritten = epoch; }
+
+ boolean mayBeWrittenAfter(long epoch) { return lastWritten > epoch; }
+
+ long widestRowBytes() {
     return Math.max(widestRow.bytes(), measuredRowBytes);
   }
 
@@ -139,7 +147,7 @@ final class Table {
     Batch all = judge.rows().changesOf(effects.puts());
     // A source's or a large write's rows were judged earlier. One may have expired on its way.
     Batch changes = horizon.latest().kept(all);
-    widestRow.note(epoch, changes);
+    widestRow.note(epoch, changes); if (!changes.isEmpty()) { noteWrite(epoch); }
     change(epoch, changes);
     if (sweep != null && pace != null) {
       sweep.written(changes);

@@ -85,7 +85,7 @@ final class TableWrites {
                     epoch,
                     piece -> apply(piece, epoch, catalog),
                     unusual::add);
-            if (routed.shard().equals(shard.id()) && isPlain(rows.table(), catalog)) {
+            if (routed.shard().equals(shard.id()) && isPlain(rows.table(), catalog) && !tables.isStale(rows.puts().width(), tables.table(rows.table(), catalog))) {
               batch.applyTo(
                   new PieceBatch.Target(
                       tables.table(rows.table(), catalog),
@@ -119,7 +119,7 @@ final class TableWrites {
         piece -> {
           if (piece instanceof Command.Seal seal) {
             stagedWrites.seal(seal, epoch, catalog);
-          } else if (!(piece instanceof Command.Register receipt)) {
+          } else if (piece instanceof Command.Guard guard) { tables.guarded.add(guard.table()); } else if (!(piece instanceof Command.Register receipt)) {
             // Its gateway has had the outcome since it was prepared.
             var _ = apply(piece, epoch, catalog, false);
           } else if (tables.deduplicationStore().earlier(receipt.id(), receipt.from()) == null) {
@@ -132,7 +132,7 @@ final class TableWrites {
                     new Outcome.Committed(epoch, receipt.description()));
           }
         });
-    prepared = new PreparedPieces();
+    prepared = new PreparedPieces(); tables.guarded.clear();
   }
 
   Outcome apply(Command.OfPiece command, long epoch, CatalogVersion catalog) {
@@ -173,7 +173,7 @@ final class TableWrites {
           case Command.Claim _,
               Command.Prepare _,
               Command.StagedWrite _,
-              Command.Seal _,
+              Command.Seal _, Command.Guard _,
               Command.Load _ ->
               throw new IllegalArgumentException("it settles no piece: " + command);
         };
@@ -251,7 +251,10 @@ final class TableWrites {
             Outcome.Passed.NO_ROWS, prepared.rivalsOf(prepare, new long[0]));
       });
     }
-    Outcome earlier = earlier(prepare.piece(), prepare.from(), catalog);
+    if (prepare.piece() instanceof Command.Guard guard) {
+ return orRejected(() -> { check(guard, catalog);
+ return new Outcome.Prepared(Outcome.Passed.NO_ROWS, prepared.rivalsOf(prepare, new long[0])); }); }
+ Outcome earlier = earlier(prepare.piece(), prepare.from(), catalog);
     if (earlier instanceof Outcome.Rejected) {
       return earlier;
     }
@@ -261,7 +264,7 @@ final class TableWrites {
         KeyByKey piece =
             new KeyByKey(tables.table(write.table(), catalog), write, tables.clockMicros());
         if (earlier == null) {
-          tables.subscribedTables.checkMayWrite(write.id(), write.table());
+          var _ = tables.targetOf(write, prepare.epoch(), catalog);
         }
         if (earlier == null
             && tables.stagingTables.on(write.table()).stream()
@@ -278,6 +281,17 @@ final class TableWrites {
       prepare.token().ifPresent(token -> requireClaim(prepare.id(), token));
       return new Outcome.Prepared(Outcome.Passed.NO_ROWS, prepared.rivalsOf(prepare, new long[0]));
     });
+  }
+
+  /** Another write's staged rows would reach the table after the commit. */
+  private void check(Command.Guard guard, CatalogVersion catalog) {
+    Table table = tables.table(guard.table(), catalog);
+    if (table.mayBeWrittenAfter(guard.readEpoch())
+        || tables.stagingTables.on(guard.table()).stream().anyMatch(stage -> !guard.stages().contains(stage.stagingTable.id()))) {
+      throw Violations.conflict(
+          "Others may have written to \"%s\" since the transaction read it, and it drops that table, a column that it read, or a source of it. Stop the writers first."
+              .formatted(table.definition().name()));
+    }
   }
 
   private void requireClaim(WriteId name, long token) {

@@ -1,5 +1,8 @@
 package dev.dunlin.engine.shard;
 
+import dev.dunlin.plan.Level;
+import dev.dunlin.plan.StaleWrites;
+import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Arc;
@@ -51,6 +54,10 @@ import java.util.function.Consumer;
 final class Tables {
   final StagingTables stagingTables = new StagingTables();
   final SubscribedTables subscribedTables = new SubscribedTables();
+
+ /** The tables whose {@link Command.Guard} has won the epoch that is closing. */
+ final Set<RelationId> guarded = new HashSet<>();
+
 
   private final Map<RelationId, Table> tables = new TreeMap<>();
 
@@ -109,7 +116,7 @@ final class Tables {
     followed = CatalogVersion.EMPTY;
     for (Relation relation : Lists.concat(catalog.relations(), List.copyOf(HiddenTables.ALL))) {
       if (relation instanceof Relation.Table) {
-        publishWidth(table(relation.id(), catalog));
+        Table table = table(relation.id(), catalog); table.noteWrite(cut); publishWidth(table);
         deduplicationStore.openAnswersOf(relation.id());
       }
     }
@@ -298,7 +305,7 @@ final class Tables {
     }
     Consumer<Batch> fitting = out;
     Relation.Table wider = catalogThen.preparedTable(id).map(RowIds::stored).orElse(null);
-    if (wider != null && !AddedColumns.startsWith(table.definition(), wider)) {
+    if (wider != null && !AddedColumns.startsWith(table.definition(), wider) && !AddedColumns.startsWith(table.definition(), RowIds.stored(withPreparedColumns(catalogThen.require(id), catalogThen)))) {
       int savedWidth = RowIds.widthIn(wider) + catalogThen.require(id).fields().size();
       fitting = rows -> out.accept(AddedColumns.fit(AddedColumns.first(rows, savedWidth), wider));
     }
@@ -389,8 +396,12 @@ final class Tables {
     requireReached(write.id(), epoch, catalog);
     Table table = table(write.table(), catalog);
     subscribedTables.checkMayWrite(write.id(), write.table());
-    return table;
-  }
+ if (isStale(write.mutation().width(), table)) { throw StaleWrites.conflict(table.definition()); }
+ return table; }
+
+ /** Whether a write of so many columns was made before a migration that has not seen it. */
+ boolean isStale(int width, Table table) {
+ return guarded.contains(table.definition().id()) || StaleWrites.isFencedOff(width, table.definition()); }
 
   static void requireReached(WriteId id, long epoch, CatalogVersion catalog) {
     if (id.isDatedAfter(catalog.numbering().versionOf(epoch))) {
@@ -411,7 +422,7 @@ final class Tables {
     Relation.Table table = (Relation.Table) declared;
     return catalog
         .preparedTable(table.id())
-        .map(wider -> AddedColumns.widened(table, wider))
+        .map(wider -> catalog.level().isAtLeast(Level.V8) ? AddedColumns.widened(table, wider) : AddedColumns.widenedAsInFormat7(table, wider))
         .orElse(table);
   }
 }

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.rules;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Field;
@@ -68,7 +69,7 @@ class PartialVersionsTest {
   }
 
   private void follow(CatalogVersion next, long epoch) {
-    partial = partial.after(catalog, next, epoch);
+    partial = partial.after(catalog, next, Set.of(), epoch);
     catalog = next;
   }
 

@@ -1,5 +1,7 @@
 package dev.dunlin.sql;
 
+import java.util.function.IntFunction;
+import java.util.Optional;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -37,6 +39,9 @@ final class MigratedViews {
 
   private final Replacement withoutChanged;
   private final List<Integer> dropped;
+  /** A catalog with all the changes but the new types, if there are any. */
+ private final Optional<Replacement> withOldTypes;
+
 
   private final Map<String, Boolean> isAffected = new HashMap<>();
   private final Map<String, List<Field>> plainColumns = new HashMap<>();
@@ -48,6 +53,7 @@ final class MigratedViews {
     IntPredicate isDropped = isChanged.and(c -> next.fields().get(c).isDropped());
     dropped = IntStream.range(0, old.fields().size()).filter(isDropped).boxed().toList();
     after = Replacement.showing(next, binding);
+ withOldTypes = old.types().equals(next.types()) ? Optional.empty() : Optional.of(Replacement.showing(withFields(next, c -> new Field(next.fields().get(c).name(), old.fields().get(c).type(), next.fields().get(c).nullable())), binding));
     withoutDropped = Replacement.showing(hiding(old, isDropped), binding);
     withoutChanged = Replacement.showing(hiding(old, isChanged), binding);
   }
@@ -82,7 +88,7 @@ final class MigratedViews {
               : follow(before.find(input.name()).orElseThrow(Violations::dropped));
     }
     if (mustBind) {
-      checked(view, () -> bindAgain(view));
+      checked(view, () -> bindAgain(view)); withOldTypes.ifPresent(narrow -> checked(view, () -> checkComputesTheSame(view, narrow)));
     }
     isAffected.put(view.name(), mustBind);
     return mustBind;
@@ -105,11 +111,24 @@ final class MigratedViews {
     }
   }
 
+  private void checkComputesTheSame(Relation view, Replacement narrow) {
+    Optional<String> changed =
+        TypedOperations.difference(narrow.rowsOf(view).rows(), after.rowsOf(view).rows());
+    if (changed.isPresent()) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "its %s could give other results for the new type, unless a cast fixes the type there".formatted(changed.get()));
+    }
+    if (view instanceof Relation.View materialized) {
+      narrow.bindAgain(materialized, Supplier::get);
+    }
+  }
+
   private void bindAgain(Relation view) {
     if (view instanceof Relation.PlainView plain) {
       List<Type> types = after.rowsOf(plain).shown().types();
-      List<Field> fields =
-          IntStream.range(0, types.size())
+      // A function has declared its parameters, whether they are strict, and its result.
+ List<Field> fields = plain.kind() == Relation.Kind.FUNCTION ? plain.fields() : IntStream.range(0, types.size())
               .mapToObj(c -> new Field(plain.fields().get(c).name(), types.get(c), true))
               .toList();
       plainColumns.put(plain.name(), fields);
@@ -137,10 +156,11 @@ final class MigratedViews {
   }
 
   private static Relation.Table hiding(Relation.Table table, IntPredicate isHidden) {
-    List<Field> fields = new ArrayList<>(table.fields());
-    IntStream.range(0, fields.size())
-        .filter(isHidden)
-        .forEach(c -> fields.set(c, fields.get(c).dropped(c)));
+    List<Field> old = table.fields();
+ return withFields(table, c -> isHidden.test(c) ? old.get(c).dropped(c) : old.get(c)); }
+
+ private static Relation.Table withFields(Relation.Table table, IntFunction<Field> fieldAt) {
+ List<Field> fields = IntStream.range(0, table.fields().size()).mapToObj(fieldAt).toList();
     return new Relation.Table(
         table.id(), table.name(), fields, table.primaryKey(), table.defaults(), table.options());
   }

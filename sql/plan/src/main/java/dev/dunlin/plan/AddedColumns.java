@@ -23,8 +23,20 @@ public final class AddedColumns {
     return table.fields().size() - table.options().fills().size();
   }
 
-  /** A table with the columns of a wider definition of it, and its own options. */
+  /** A table with the columns that a wider definition of it has added, and no other change. */
   public static Relation.Table widened(Relation.Table table, Relation.Table wider) {
+    int from = Math.min(table.fields().size(), wider.fields().size());
+    int to = wider.fields().size();
+    TableOptions own = table.options();
+    List<Expr.Literal> fills = wider.options().fills();
+    return new Relation.Table(table.id(), table.name(),
+        Lists.concat(table.fields(), wider.fields().subList(from, to)), table.primaryKey(),
+        Lists.concat(table.defaults(), wider.defaults().subList(from, to)),
+        own.with(Lists.concat(own.fills(), fills.subList(fills.size() - (to - from), fills.size())), own.checks()));
+  }
+
+  /** Level 7 also took over what the wider definition had changed in the older columns. */
+  public static Relation.Table widenedAsInFormat7(Relation.Table table, Relation.Table wider) {
     TableOptions own = table.options();
     return wider
         .named(table.name())

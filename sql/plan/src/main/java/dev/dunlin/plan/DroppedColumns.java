@@ -27,6 +27,11 @@ public final class DroppedColumns {
     return places;
   }
 
+  /** The places of the columns that a table has lost since it was like {@code before}. */
+  public static List<Integer> since(Relation before, Relation now) {
+    return livePlaces(before.fields()).stream().filter(c -> now.fields().get(c).isDropped()).toList();
+  }
+
   public static boolean areIn(Relation relation) {
     return livePlaces(relation.fields()).size() < relation.fields().size();
   }

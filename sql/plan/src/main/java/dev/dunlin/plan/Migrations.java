@@ -1,5 +1,6 @@
 package dev.dunlin.plan;
 
+import java.util.stream.LongStream;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
@@ -47,6 +48,28 @@ public record Migrations(long count, Map<RelationId, List<Shape>> byOrigin) {
         old.origin(),
         List.copyOf(shapes.subList(Math.max(0, shapes.size() - SHAPES_MAX), shapes.size())));
     return new Migrations(count + 1, next);
+  }
+
+  /**
+   * For a step that follows a migration of its own transaction. Its draft has given that migration
+   * a number which another session's may have by now, so only an equal count proves it up to date.
+   */
+  public void checkAllWereSeenBy(Definition step) {
+    LongStream boundAt =
+        switch (step) {
+          case Definition.Migrate(Migration migration) -> LongStream.of(migration.boundAt());
+          case Definition.Create create -> boundAt(create.relation());
+          case Definition.Replace replace -> boundAt(replace.views().getFirst());
+          case Definition.ReplacePlain replace -> boundAt(replace.view());
+          default -> LongStream.empty();
+        };
+    if (boundAt.anyMatch(seen -> seen != count)) {
+      throw new SqlException(SqlState.OUTDATED_PLAN, "a relation was altered by another statement");
+    }
+  }
+
+  private static LongStream boundAt(Relation view) {
+    return Readers.inputsOf(view).stream().limit(1).mapToLong(Relation.PlainView.Input::boundAt);
   }
 
   /**

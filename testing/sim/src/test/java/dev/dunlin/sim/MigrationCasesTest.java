@@ -1,5 +1,6 @@
 package dev.dunlin.sim;
 
+import dev.dunlin.plan.Relation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.engine.Settings;
@@ -149,5 +150,43 @@ class MigrationCasesTest {
 
   private Database database(int node) {
     return console.cluster.machines().get(node).process().orElseThrow().database();
+  }
+
+  @Test
+  void aPreparedCommitLiftsNoConstraint() {
+    Definition.Batch commit =
+        new Definition.Batch(
+            List.of(),
+            List.of(bind("ALTER TABLE t ADD x INT"), bind("ALTER TABLE t ALTER m DROP NOT NULL")),
+            List.of(DraftCatalog.FIRST_NUMBER, DraftCatalog.FIRST_NUMBER),
+            Optional.of(database(1).stagedNames().take()),
+            List.of());
+    console.await(database(1).define(new Definition.Prepare(commit)));
+    Statement.Write update =
+        (Statement.Write) Console.bind(database(1), "UPDATE t SET m = NULL WHERE id = 1");
+    Database.Write write =
+        new Database.Write(Optional.empty(), update.table(), update.mutation(), false);
+    assertThat(console.outcome(database(1).write(write))).isEqualTo("23502");
+  }
+
+  @Test
+  void aCommitsOwnMigrationDoesNotPassForAnothers() {
+    Relation.PlainView view =
+        (Relation.PlainView) ((Definition.Create) bind("CREATE VIEW late AS SELECT m FROM t")).relation();
+    Relation.PlainView.Input input = view.inputs().getFirst();
+    Relation.PlainView.Input inDraft =
+        new Relation.PlainView.Input("t", input.id(), input.columns(), input.boundAt() + 1);
+    console.define(database(1), "CREATE TABLE u (a INT)");
+    Definition.Batch commit =
+        new Definition.Batch(
+            List.of(),
+            List.of(
+                bind("ALTER TABLE u RENAME a TO b"),
+                new Definition.Create(view.with("late", view.fields(), List.of(inDraft)), false)),
+            List.of(DraftCatalog.FIRST_NUMBER, DraftCatalog.FIRST_NUMBER),
+            Optional.empty(),
+            List.of());
+    console.define(database(1), "ALTER TABLE t ALTER m TYPE bigint");
+    assertThat(console.outcome(database(1).define(commit))).isEqualTo("40001");
   }
 }

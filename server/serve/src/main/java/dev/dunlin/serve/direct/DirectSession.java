@@ -1,5 +1,6 @@
 package dev.dunlin.serve.direct;
 
+import dev.dunlin.plan.StaleWrites;
 import dev.dunlin.client.RelationInfo;
 import dev.dunlin.client.protocol.CellCheck;
 import dev.dunlin.client.protocol.Frames;
@@ -414,7 +415,9 @@ public final class DirectSession {
           "cannot change materialized view \"" + relation.name() + "\"");
     }
     database.checkRoomForWrite();
-    Batch sent = BatchCodec.read(new WireReader(request.rows().array()), CellCheck.CELLS_MAX);
+ if (StaleWrites.isFencedOff(target.columns().size(), table)) {
+ throw StaleWrites.conflict(table); }
+ Batch sent = BatchCodec.read(new WireReader(request.rows().array()), CellCheck.CELLS_MAX);
     List<Integer> places = new ArrayList<>();
     List<Field> known = new ArrayList<>();
     for (int place : DroppedColumns.livePlaces(target.columns())) {

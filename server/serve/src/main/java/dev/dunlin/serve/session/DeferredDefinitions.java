@@ -1,5 +1,6 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.serve.transaction.TableReads;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.api.Database;
@@ -180,15 +181,15 @@ final class DeferredDefinitions {
   }
 
   /** As {@link DefinitionCommit#run}. */
-  void commit(Set<RelationId> written, Consumer<Optional<Database.TableChanges>> saveRows) {
-    new DefinitionCommit(session, pending, Optional::empty).run(written, saveRows);
+  void commit(Set<RelationId> written, TableReads reads, Consumer<Optional<Database.TableChanges>> saveRows) {
+    new DefinitionCommit(session, pending, Optional::empty).run(written, reads, saveRows);
   }
 
   void commitUnderName() {
     NamedDefinition named = waiting.orElseThrow();
     named.commit(tag ->
         new DefinitionCommit(session, pending, () -> Optional.of(named.ticket(tag)))
-            .run(Set.of(), _ -> {}));
+            .run(Set.of(), new TableReads(), _ -> {}));
   }
 
   Savepoint savepoint() {

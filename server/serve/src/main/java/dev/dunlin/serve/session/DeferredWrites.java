@@ -1,5 +1,6 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.serve.transaction.TableReads;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.RelationId;
@@ -58,7 +59,7 @@ final class DeferredWrites {
 
   private @Nullable Workspace workspace;
   private @Nullable Naming naming;
-  private boolean isDeferring;
+  private TableReads reads = new TableReads(); private boolean isDeferring;
 
   /** Whether the statements that were sent along with the running one have had a write_id. */
   private boolean requestHasName;
@@ -77,7 +78,9 @@ final class DeferredWrites {
     return definitions;
   }
 
-  /** Whether the running write waits for a commit. */
+  TableReads reads() { return reads; }
+
+ /** Whether the running write waits for a commit. */
   boolean isDeferring() {
     return isDeferring;
   }
@@ -283,7 +286,7 @@ final class DeferredWrites {
               "writing to a table in the transaction that has changed a column which its materialized views use")
           .withDetail("Write before the ALTER TABLE, or after the COMMIT.");
     }
-    Naming names = naming();
+    Naming names = naming(); reads.noteUse(table, mutation);
     Mutation filled = NewRows.prepare(TextGrowth.limit(mutation), table, Optional.empty(), session);
     Workspace.Written written =
         write(table, filled, new WriteId(names.seed, ++names.writeCount), returning);
@@ -335,7 +338,7 @@ final class DeferredWrites {
         saveRows(Optional.empty());
       } else {
         workspace().discard(definitions::drops);
-        definitions.commit(workspace().changedTables(), this::saveRows);
+        definitions.commit(workspace().changedTables(), reads, this::saveRows);
       }
     } catch (SqlException error) {
       throw error.state().equals(SqlState.OUTCOME_UNKNOWN) && !isNamed()
@@ -346,8 +349,7 @@ final class DeferredWrites {
     }
   }
 
-  private void saveRows(Optional<Database.TableChanges> tables) {
-    if (naming == null) {
+  private void saveRows(Optional<Database.TableChanges> tables) { if (naming == null && tables.isEmpty()) {
       return;
     }
     Commit commit =
@@ -371,7 +373,7 @@ final class DeferredWrites {
     }
     named().ifPresent(NamedTransaction::close);
     naming = null;
-    otherFailures.clear();
+    otherFailures.clear(); reads = new TableReads();
     definitions.discard();
     if (workspace != null) {
       workspace.close();

@@ -1,5 +1,8 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.serve.transaction.TableReads;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.CommitScope;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -46,14 +49,16 @@ final class DefinitionCommit {
    * @param written the tables that the transaction has rows for
    * @param saveRows saves those, together with the definitions
    */
-  void run(Set<RelationId> written, Consumer<Optional<Database.TableChanges>> saveRows) {
+  void run(Set<RelationId> written, TableReads reads, Consumer<Optional<Database.TableChanges>> saveRows) {
     try {
       for (int attempt = 0; ; attempt++) {
-        if (pending.stepCount() > 0) {
-          var _ = pending.visible(Catalogs.confirmed(session.database()));
-        }
-        try {
-          tryOnce(written, saveRows);
+        CommitScope scope = CommitScope.NONE;
+ boolean needsPreparing = false;
+ if (pending.stepCount() > 0) {
+ Catalog whole = Catalogs.confirmed(session.database());
+ scope = pending.scope(written, reads, whole);
+ needsPreparing = pending.needsPreparing(scope, whole); }
+ try { tryOnce(scope, needsPreparing, !written.isEmpty() || !scope.unchangedSince().isEmpty(), saveRows);
           return;
         } catch (SqlException error) {
           if (!error.state().equals(SqlState.OUTDATED_PLAN) || Conflicts.isConflict(error)) {
@@ -73,18 +78,17 @@ final class DefinitionCommit {
     }
   }
 
-  private void tryOnce(
-      Set<RelationId> written, Consumer<Optional<Database.TableChanges>> saveRows) {
+  private void tryOnce(CommitScope scope, boolean needsPreparing, boolean hasRows, Consumer<Optional<Database.TableChanges>> saveRows) {
     Optional<StagedName> holder =
-        pending.needsPreparing(written)
+        needsPreparing
             ? Optional.of(session.database().stagedNames().take())
             : Optional.empty();
-    Definition.Batch batch = pending.batch(holder);
+    Definition.Batch batch = pending.batch(holder, scope);
     try {
       if (holder.isPresent()) {
         prepare(batch);
       }
-      decide(batch, !written.isEmpty(), saveRows);
+      decide(batch, hasRows, saveRows);
     } catch (SqlException error) {
       session.deferred().definitions().rollBack(holder.stream().toList());
       throw error;

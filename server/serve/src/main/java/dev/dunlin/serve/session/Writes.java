@@ -1,5 +1,6 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.plan.StaleWrites;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Field;
@@ -539,7 +540,9 @@ record Writes(Session session, Reads reads) {
       return SessionMeter.running(
           session, () -> session.deferred().save(table, mutation, returning.isWanted()));
     }
-    Optional<WriteId> id = given.map(session.principal()::scoped);
+    session.database().catalog().find(table.id()).filter(now -> !now.fields().equals(table.fields()))
+ .ifPresent(now -> StaleWrites.checkNoneIsDropped(StaleWrites.columnsGivenBy(mutation, table), now));
+ Optional<WriteId> id = given.map(session.principal()::scoped);
     // Only a named write can be repeated.
     Optional<Database.Stretch> toMark = searched.filter(_ -> id.isPresent());
     if (mutation.rows().isEmpty() && toMark.isEmpty()) {

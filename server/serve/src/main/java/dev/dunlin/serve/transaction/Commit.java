@@ -65,7 +65,7 @@ public final class Commit {
       Optional<Name> name,
       Optional<Database.TableChanges> tables) {
     List<Draft> drafts = workspace.drafts().stream().filter(draft -> !draft.isEmpty()).toList();
-    drafts.forEach(draft -> draft.follow(table(draft.table().id())));
+    drafts.forEach(draft -> draft.commitTo(table(draft.table().id())));
     if (saveWhole(drafts, memory, name, tables)) {
       return;
     }
@@ -92,7 +92,7 @@ public final class Commit {
       ClientMemory memory,
       Optional<Name> name,
       Optional<Database.TableChanges> tables) {
-    if (drafts.isEmpty() && name.isEmpty()) {
+    if (drafts.isEmpty() && name.isEmpty() && tables.stream().allMatch(own -> own.change().scope().unchangedSince().isEmpty())) {
       tables.ifPresent(alone ->
           saved.accept(waiting.outcome(database.define(alone.change(), alone.author())).version()));
       return true;

@@ -1,5 +1,8 @@
 package dev.dunlin.serve.transaction;
 
+import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.StaleWrites;
+import java.util.BitSet;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.engine.shard.KnownRows;
@@ -23,7 +26,7 @@ import java.util.function.Consumer;
  */
 final class Draft {
   private final ClientMemory memory;
-  private ScratchRows entries;
+  private final BitSet givenColumns = new BitSet(); private ScratchRows entries;
   private Relation.Table table;
 
   private boolean isDiscarded;
@@ -49,7 +52,15 @@ final class Draft {
     }
   }
 
-  synchronized void fitTo(Relation.Table other) {
+  synchronized void noteColumnsOf(Mutation mutation, Relation.Table bound) {
+ givenColumns.or(StaleWrites.columnsGivenBy(mutation, bound)); }
+
+ /** Follows the saved table. Throws if that has lost a column to which values were written. */
+ synchronized void commitTo(Relation.Table saved) {
+ StaleWrites.checkNoneIsDropped(givenColumns, saved);
+ follow(saved); }
+
+ synchronized void fitTo(Relation.Table other) {
     boolean isSameWidth = other.fields().size() == table.fields().size();
     table = other;
     if (!isSameWidth && !isDiscarded) {

@@ -1,5 +1,9 @@
 package dev.dunlin.serve.transaction;
 
+import dev.dunlin.plan.Violations;
+import dev.dunlin.engine.shard.Conflicts;
+import dev.dunlin.plan.NamedObject;
+import dev.dunlin.plan.CommitScope;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.RelationId;
@@ -42,7 +46,7 @@ public final class PendingDefinitions {
    * @param binder binds a view's statement again, by another catalog
    * @param widened the table to which it adds columns, as that was before
    * @param staged the name that the table which it renames has until then
-   * @param meant as {@link #meantBy}
+   * @param names what its names stood for when it ran
    */
   public record Step(
       Definition definition,
@@ -50,7 +54,7 @@ public final class PendingDefinitions {
       Function<Catalog, Definition> binder,
       Optional<Relation.Table> widened,
       Optional<StagedName> staged,
-      Map<String, Object> meant) {
+      List<CommitScope.Name> names) {
     private boolean canBeBoundAgain() {
       return definition.definedName().isPresent() || definition instanceof Definition.Migrate;
     }
@@ -168,7 +172,7 @@ public final class PendingDefinitions {
    */
   public boolean add(Definition definition, Function<Catalog, Definition> binder, Catalog whole) {
     DraftCatalog before = draftOf(whole);
-    DraftCatalog after = after(before, definition, nextNumber);
+    DraftCatalog after = after(before, definition, nextNumber, whole);
     if (after.equals(before)) {
       return false;
     }
@@ -183,7 +187,7 @@ public final class PendingDefinitions {
                     binder,
                     widened,
                     Optional.empty(),
-                    meantBy(pinned, before.catalog()))));
+                    Stream.of(definition, pinned).flatMap(form -> NamedObject.allIn(form, before.catalog()).stream()).distinct().map(object -> CommitScope.Name.of(object, whole)).toList())));
     nextNumber = after.nextNumber();
     draft = after;
     return true;
@@ -193,7 +197,7 @@ public final class PendingDefinitions {
   public void addRenaming(Definition renaming, StagedName staged) {
     steps.add(
         new Step(
-            renaming, nextNumber, _ -> renaming, Optional.empty(), Optional.of(staged), Map.of()));
+            renaming, nextNumber, _ -> renaming, Optional.empty(), Optional.of(staged), List.of()));
     draftedFrom = null;
   }
 
@@ -203,62 +207,27 @@ public final class PendingDefinitions {
     draftedFrom = null;
   }
 
-  /** Whether its commit builds a view, or has rows for a table to which it adds columns. */
-  public boolean needsPreparing(Set<RelationId> written) {
+  /** What its commit rests on. Throws as {@link #visible} does. */
+ public CommitScope scope(Set<RelationId> written, TableReads reads, Catalog whole) {
+ Catalog visible = visible(whole);
+ return new CommitScope(steps.stream().flatMap(step -> step.names().stream()).distinct().toList(),
+ reads.endedBetween(whole.committed(), visible), written.stream().sorted().toList()); }
+
+ /** Whether its commit builds a view, or has rows for a table to which it adds columns, or under a view that it ends. */
+ public boolean needsPreparing(CommitScope scope, Catalog whole) {
     return steps.stream().anyMatch(step -> !step.definition().viewsToBuild().isEmpty())
-        || savedWidths().keySet().stream().anyMatch(written::contains);
+        || savedWidths().keySet().stream().anyMatch(scope.written()::contains) || !scope.tablesToHide(beforeSteps(whole), visible(whole)).isEmpty();
   }
 
-  public Definition.Batch batch(Optional<StagedName> preparation) {
+  public Definition.Batch batch(Optional<StagedName> preparation, CommitScope scope) {
     return new Definition.Batch(
         holders(),
         steps.stream().map(Step::definition).toList(),
         steps.stream().map(Step::firstNumber).toList(),
-        preparation,
-        List.of());
+        preparation, List.of(), scope);
   }
 
-  /** Which saved relations and users a definition that goes by their names is about. */
-  private Map<String, Object> meantBy(Definition definition, Catalog catalog) {
-    List<String> relations =
-        definition instanceof Definition.Drop drop
-            ? drop.names()
-            : definition instanceof Definition.Migrate migrate
-                ? List.of(migrate.migration().name())
-                : List.of();
-    List<String> users = List.of();
-    if (definition instanceof Definition.ChangeAccess(AccessChange change)) {
-      relations = change instanceof AccessChange.Grant grant ? grant.relations() : List.of();
-      users =
-          switch (change) {
-            case AccessChange.Grant grant -> grant.users();
-            case AccessChange.Empower empower -> empower.users();
-            case AccessChange.GrantOnSchemas grant -> grant.users();
-            case AccessChange.CreateSchema create -> List.of(create.owner());
-            case AccessChange.DropSchemas _, AccessChange.Comment _ -> List.of();
-            case AccessChange.DropUsers drop -> drop.users();
-            case AccessChange.SetUser set -> List.of(set.name());
-            case AccessChange.Reassign reassign ->
-                Lists.concat(reassign.users(), List.of(reassign.standby()));
-          };
-    }
-    Map<String, Object> meant = new HashMap<>();
-    relations.stream()
-        .flatMap(name -> catalog.find(name).stream())
-        .filter(relation -> !DraftCatalog.isDraft(relation.origin()))
-        .forEach(relation -> meant.put("relation " + relation.name(), relation.origin()));
-    users.stream()
-        .flatMap(name -> catalog.access().user(name).stream())
-        .filter(user ->
-            database
-                .catalog()
-                .access()
-                .user(user.id())
-                .map(User::name)
-                .equals(Optional.of(user.name())))
-        .forEach(user -> meant.put("user " + user.name(), user.id()));
-    return meant;
-  }
+  
 
   public boolean rebuildsViewsOver(RelationId table) {
     return steps.stream()
@@ -366,11 +335,10 @@ public final class PendingDefinitions {
   private DraftCatalog draftOf(Catalog whole) {
     if (draft == null || draftedFrom != whole) {
       try {
-        draft = withSteps(start(whole), !whole.access().equals(boundWith));
+        draft = withSteps(whole, !whole.access().equals(boundWith));
       } catch (SqlException error) {
         // Binding the running statement again would not help.
-        throw (error.state().equals(SqlState.OUTDATED_PLAN)
-                ? new SqlException(error.state(), Marks.CONFLICT).withDetail(error.getMessage())
+        throw (error.state().equals(SqlState.OUTDATED_PLAN) && !Conflicts.isConflict(error) ? Violations.conflict(error.getMessage())
                 : error)
             .withContext("an earlier definition of this transaction");
       }
@@ -381,20 +349,14 @@ public final class PendingDefinitions {
   }
 
   /** Once one view has had to be bound again, those after it need the new numbers. */
-  private DraftCatalog withSteps(DraftCatalog start, boolean hasOtherRights) {
-    DraftCatalog next = start;
+  private DraftCatalog withSteps(Catalog whole, boolean hasOtherRights) { DraftCatalog next = start(whole);
     boolean isRebinding = hasOtherRights;
     for (int place = 0; place < steps.size(); place++) {
       Step step = steps.get(place);
-      for (Map.Entry<String, Object> now : meantBy(step.definition(), next.catalog()).entrySet()) {
-        if (!step.meant().getOrDefault(now.getKey(), now.getValue()).equals(now.getValue())) {
-          throw new SqlException(
-              SqlState.OUTDATED_PLAN, "Another session has made a new " + now.getKey() + ".");
-        }
-      }
+      step.names().forEach(name -> name.check(whole));
       if (!(isRebinding && step.canBeBoundAgain())) {
         try {
-          next = after(next, step.definition(), step.firstNumber());
+          next = after(next, step.definition(), step.firstNumber(), whole);
           continue;
         } catch (SqlException error) {
           if (!step.canBeBoundAgain()) {
@@ -404,16 +366,21 @@ public final class PendingDefinitions {
       }
       isRebinding = true;
       Definition again = step.binder().apply(next.catalog());
+ for (NamedObject object : NamedObject.allIn(again, next.catalog())) {
+ // Its text may find what it did not at first: by IF EXISTS, or earlier on the search path.
+ CommitScope.Name name = CommitScope.Name.of(object, whole);
+ if (!step.names().contains(name)) { throw name.conflict(); } }
       steps.set(
           place,
-          new Step(again, nextNumber, step.binder(), step.widened(), step.staged(), step.meant()));
-      next = after(next, again, nextNumber);
+          new Step(again, nextNumber, step.binder(), step.widened(), step.staged(), step.names()));
+      next = after(next, again, nextNumber, whole);
       nextNumber = Math.max(nextNumber, next.nextNumber());
     }
     return next;
   }
 
-  private DraftCatalog after(DraftCatalog before, Definition definition, int firstNumber) {
+  private DraftCatalog after(DraftCatalog before, Definition definition, int firstNumber, Catalog whole) {
+ if (before.catalog().migrations().count() > whole.migrations().count()) { before.catalog().migrations().checkAllWereSeenBy(definition); }
     long epoch = before.catalog().numbering().firstEpochFrom(database.status().version());
     return before.after(definition, author.getAsLong(), firstNumber, epoch);
   }

@@ -1,0 +1,234 @@
+package dev.dunlin.node.postgres;
+
+import org.postgresql.PGConnection;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import java.sql.SQLException;
+import java.sql.Connection;
+import static org.assertj.core.api.Assertions.assertThat;
+import static dev.dunlin.node.postgres.SqlCluster.number;
+import static dev.dunlin.node.postgres.SqlCluster.outcome;
+import static dev.dunlin.node.postgres.SqlCluster.stateOf;
+import static dev.dunlin.node.postgres.SqlCluster.run;
+import static dev.dunlin.node.postgres.SqlCluster.rows;
+
+/** A commit with definitions, and what others do meanwhile, end as in some serial order. */
+class SerialDefinitionsTest {
+  @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
+
+  private Connection db;
+  private Connection other;
+
+  @BeforeEach
+  void createTable() throws SQLException {
+    db = CLUSTER.connect(0);
+    other = CLUSTER.connect(1);
+    run(db, "DROP SCHEMA IF EXISTS s CASCADE; DROP TABLE IF EXISTS t, u CASCADE; DROP USER IF EXISTS ann");
+    run(db, "CREATE TABLE t (id INT PRIMARY KEY, n INT, m INT); INSERT INTO t VALUES (1, 150, 1), (2, 1, 2)");
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    db.close();
+    other.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT n + id AS x FROM t",
+        "ALTER TABLE t ALTER n TYPE bigint"
+      })
+  void aViewIsReplacedAndRenamed(String replace) throws SQLException {
+    run(db, "CREATE MATERIALIZED VIEW v AS SELECT n + m AS x FROM t");
+    run(db, "BEGIN; %s; ALTER MATERIALIZED VIEW v RENAME TO w; COMMIT".formatted(replace));
+    assertThat(rows(other, "TABLE w ORDER BY 1")).containsExactly("3", "151");
+  }
+
+  @Test
+  void aViewThatIsRenamedAndReplacedTwiceGivesUpItsName() throws SQLException {
+    run(db, "CREATE MATERIALIZED VIEW u AS SELECT id FROM t");
+    String replace = "CREATE OR REPLACE MATERIALIZED VIEW w AS SELECT id FROM t WHERE id > ";
+    run(db, "ALTER MATERIALIZED VIEW u RENAME TO w;" + replace + "0;" + replace + "1");
+    assertThat(stateOf(other, "TABLE u")).isEqualTo("42P01");
+    run(other, "CREATE TABLE u AS SELECT 7");
+    assertThat(rows(other, "TABLE u UNION ALL TABLE w ORDER BY 1")).containsExactly("2", "7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"VIEW", "MATERIALIZED VIEW"})
+  void aDeferredViewFollowsAnotherSessionsMigration(String kind) throws SQLException {
+    run(db, "CREATE TABLE u (a INT)");
+    run(db, "BEGIN; ALTER TABLE u RENAME a TO b");
+    run(db, "CREATE %s v AS SELECT n FROM t; CREATE INDEX ON u (b)".formatted(kind));
+    run(other, "ALTER TABLE t ALTER n TYPE bigint");
+    run(db, "COMMIT");
+    assertThat(CLUSTER.catalog().find("v").orElseThrow().types().getFirst().sqlName())
+        .isEqualTo("bigint");
+  }
+
+  @Test
+  void aFunctionStaysStrict() throws SQLException {
+    run(db, "CREATE FUNCTION uses(k INT) RETURNS bigint STRICT LANGUAGE sql AS 'SELECT count(*) FROM t WHERE n = k'");
+    run(db, "ALTER TABLE t ALTER n TYPE bigint");
+    assertThat(rows(other, "SELECT uses(NULL), uses(1)")).containsExactly("null|1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATERIALIZED VIEW v AS SELECT m / 2 AS a, avg(n) FROM t GROUP BY m HAVING sum(n) / 100 > 1",
+        "VIEW v AS SELECT id FROM t GROUP BY id ORDER BY sum(n) / 1000",
+        "VIEW v AS SELECT sqrt(sum(n) OVER ()) FROM t",
+        
+        "MATERIALIZED VIEW v AS SELECT sum(n) FROM t; CREATE VIEW w AS SELECT sum / 2 AS x FROM v",
+        "FUNCTION f(k INT) RETURNS bigint STRICT LANGUAGE sql AS 'SELECT sum(n) / k FROM t'"
+      })
+  void aWideningThatWouldChangeAnAnswerIsRefused(String view) throws SQLException {
+    run(db, "CREATE " + view);
+    assertThat(stateOf(db, "ALTER TABLE t ALTER n TYPE bigint")).isEqualTo("2BP01");
+  }
+
+  @Test
+  void aComparisonWithACharKeepsItsAnswer() throws SQLException {
+    run(db, "CREATE TABLE u (a varchar(3), c char(3)); INSERT INTO u VALUES ('x ', 'x')");
+    run(db, "CREATE VIEW v AS SELECT a = c AS same FROM u");
+    List<String> before = rows(db, "TABLE v");
+    run(db, "ALTER TABLE u ALTER a TYPE varchar(4)");
+    assertThat(outcome(db, "ALTER TABLE u ALTER a TYPE text")).isSubsetOf("2BP01");
+    assertThat(rows(db, "TABLE v")).isEqualTo(before);
+  }
+
+  @Test
+  void aWideningThatKeepsAllAnswersIsMade() throws SQLException {
+    run(db, """
+        CREATE MATERIALIZED VIEW v AS SELECT n / 7 AS a, sum(n) / 100.0 AS b, avg(n) AS c, -sum(n) * 2 % 7 AS d,
+          coalesce(abs(sum(n)), 0) || 'c' AS e, rank() OVER (ORDER BY sum(n)) AS f, stddev(n) AS g,
+          sum(n)::bigint / 100 AS h, jsonb_build_object('n', sum(n)) AS i, sum(DISTINCT n) AS j
+        FROM t WHERE n IN (1, 150) GROUP BY 1 HAVING sum(n) BETWEEN 1 AND 1000\
+        """);
+    List<String> before = rows(db, "TABLE v ORDER BY 1");
+    run(db, "ALTER TABLE t ALTER n TYPE bigint");
+    assertThat(rows(db, "TABLE v ORDER BY 1")).isEqualTo(before);
+  }
+
+  @Test
+  void noSubscriberSeesACommitsRowsThroughTheQueryThatItReplaces() throws Exception {
+    run(db, "CREATE MATERIALIZED VIEW v AS SELECT m % 1 AS k, sum(n) FROM t GROUP BY 1");
+    try (Follower view = new Follower(CLUSTER.connect(2), "v");
+        Follower table = new Follower(CLUSTER.connect(2), "t")) {
+      var _ = view.through(view.snapshotVersion());
+      run(db, """
+          CREATE TABLE u AS SELECT * FROM t WHERE id = 1; DELETE FROM t WHERE id = 1; UPDATE t SET n = 2;
+          CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT m % 1 AS k, sum(n) FROM (TABLE t UNION ALL TABLE u) b GROUP BY 1\
+          """);
+      long version = number(db, "SHOW last_version");
+      assertThat(view.through(version)).singleElement().asString().contains("0|152");
+      assertThat(table.through(version).getLast()).allMatch(change -> change.version() == version);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "CREATE MATERIALIZED VIEW v AS SELECT id, n FROM t;"})
+  void aDroppedViewEndsBeforeTheRowsOfItsCommit(String again) throws SQLException {
+    run(db, "CREATE MATERIALIZED VIEW v AS SELECT id, n FROM t");
+    run(other, "BEGIN; DECLARE c CURSOR FOR SUBSCRIBE v; FETCH 1 c");
+    run(db, "DROP MATERIALIZED VIEW v; ALTER TABLE t ALTER n TYPE bigint;" + again + "INSERT INTO t VALUES (3, 5000000000)");
+    for (List<String> got = List.of(); !got.equals(List.of("42P01")); ) {
+      got = outcome(other, "FETCH 1 c");
+      assertThat(got).noneMatch(row -> row.endsWith("|5000000000") || row.equals("25P02"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t ADD w numeric; UPDATE t SET w = n; ALTER TABLE t DROP n; ALTER TABLE t RENAME w TO n",
+        "UPDATE t SET m = n; ALTER TABLE t DROP n; ALTER TABLE t RENAME m TO n",
+        "CREATE TABLE u AS TABLE t; DROP TABLE t; ALTER TABLE u RENAME TO t",
+        "ALTER TABLE t RENAME TO u; CREATE TABLE t (id INT, n numeric); INSERT INTO t SELECT id, n FROM u; DROP TABLE u"
+      })
+  void aMigrationWipesNoValueThatItHasNotSeen(String migration) throws SQLException {
+    run(db, "BEGIN;" + migration);
+    run(other, "INSERT INTO t (id, n) VALUES (3, 30)");
+    assertThat(stateOf(db, "COMMIT")).isEqualTo("40001");
+
+    run(other, "BEGIN; INSERT INTO t (id, n) VALUES (4, 40)");
+    run(db, migration);
+    assertThat(stateOf(other, "COMMIT")).isIn("40001", "42P01");
+    run(other, "INSERT INTO t (id, n) VALUES (5, 50); UPDATE t SET n = n + 1");
+    assertThat(rows(other, "SELECT n FROM t ORDER BY id")).containsExactly("151", "2", "31", "51");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE t SET m = m + 1; ALTER TABLE t DROP n",
+        "UPDATE t SET n = NULL; ALTER TABLE t DROP n",
+        "UPDATE u SET m = m + 1 WHERE id > 0; ALTER TABLE u DROP n",
+        "SELECT * FROM t; DROP TABLE t"
+      })
+  void aDropThatCarriesNoValueOverHasNoConflict(String migration) throws SQLException {
+    run(db, "CREATE TABLE u AS TABLE t");
+    run(db, "BEGIN;" + migration);
+    run(other, "INSERT INTO t VALUES (3, 30); INSERT INTO u VALUES (3, 30)");
+    assertThat(outcome(db, "COMMIT")).isEmpty();
+  }
+
+  @Test
+  void aLargeCommitChangesAType() throws SQLException {
+    run(db, "INSERT INTO t SELECT i, 1 FROM generate_series(3, 270000) i");
+    run(db, "ALTER TABLE t ADD w numeric; UPDATE t SET w = n; ALTER TABLE t DROP n; ALTER TABLE t RENAME w TO n");
+    run(other, "UPDATE t SET n = n + 1");
+    assertThat(rows(other, "SELECT sum(n) FROM t")).containsExactly("540149");
+  }
+
+  @Test
+  void aTableWithNoKeyAndNoRowsIsGuardedToo() throws SQLException {
+    run(db, "CREATE TABLE u (n INT)");
+    run(db, "BEGIN; ALTER TABLE u ADD w numeric; UPDATE u SET w = n; ALTER TABLE u DROP n");
+    run(other, "INSERT INTO u VALUES (3)");
+    assertThat(stateOf(db, "COMMIT")).isEqualTo("40001");
+  }
+
+  @Test
+  void aCopyIsRefusedIfOneOfItsColumnsHasBeenDropped() throws SQLException {
+    var copy = other.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY t (id, n) FROM STDIN");
+    copy.writeToCopy(new byte[] {'3', '\t', '9', '\n'}, 0, 4);
+    try (Connection sameNode = CLUSTER.connect(1)) {
+      run(sameNode, "ALTER TABLE t DROP n");
+    }
+    assertThat(SqlCluster.error(copy::endCopy).getSQLState()).isEqualTo("40001");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          SELECT 1 | DROP SCHEMA IF EXISTS s CASCADE | CREATE SCHEMA s; CREATE TABLE s.x AS SELECT 1
+          CREATE SCHEMA s | GRANT USAGE ON SCHEMA s TO PUBLIC | DROP SCHEMA s; CREATE SCHEMA s
+          SELECT 1 | DROP USER IF EXISTS ann | CREATE USER ann
+          SELECT 1 | ALTER TABLE t DROP n | ALTER TABLE t DROP n; ALTER TABLE t RENAME m TO n
+          SELECT 1 | ALTER TABLE t DROP n, DROP IF EXISTS x | ALTER TABLE t RENAME m TO x
+          SELECT 1 | ALTER TABLE t ALTER n TYPE bigint | ALTER TABLE t RENAME n TO x; ALTER TABLE t RENAME m TO n
+          SELECT 1 | DROP TABLE t | ALTER TABLE t RENAME TO u
+          CREATE MATERIALIZED VIEW v AS TABLE t | DROP MATERIALIZED VIEW v | ALTER MATERIALIZED VIEW v RENAME TO w
+          SELECT 1 | COMMENT ON TABLE t IS 'old' | ALTER TABLE t RENAME TO u; CREATE TABLE t (id INT)
+          ALTER TABLE t ADD a timestamptz, ADD b timestamptz | ALTER TABLE t SET (event_time = 'a', retention = '1 day') | ALTER TABLE t DROP a; ALTER TABLE t RENAME b TO a
+          """)
+  void aDeferredDefinitionActsOnlyOnWhatItNamed(String setup, String deferred, String meanwhile)
+      throws SQLException {
+    run(db, setup);
+    run(db, "BEGIN;" + deferred);
+    run(other, meanwhile);
+    assertThat(stateOf(db, "COMMIT")).isEqualTo("40001");
+  }
+}

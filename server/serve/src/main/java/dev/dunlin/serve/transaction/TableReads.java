@@ -1,0 +1,120 @@
+package dev.dunlin.serve.transaction;
+
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.Comparator;
+import java.util.stream.Stream;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.List;
+import dev.dunlin.plan.StagedName;
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.operators.rewrite.ColumnPruning;
+import dev.dunlin.plan.DroppedColumns;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Rels;
+import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.core.RelationId;
+
+/**
+ * What a transaction has searched of each table, and at which version. If it then writes, and drops
+ * what it has read, a row that others have saved meanwhile would be lost: its commit must fail.
+ */
+public final class TableReads {
+  /** Stands for a read of any column, or of none. */
+  private static final int ROWS = -1;
+
+  private record Column(RelationId table, int place) {}
+
+  private record Read(Rel plan, long version, Catalog catalog) {}
+
+  /** The first version at which each was read since the last write. */
+  private final Map<Column, Long> unused = new HashMap<>();
+
+  /** The same for the reads that a write has followed. */
+  private final Map<Column, Long> used = new HashMap<>();
+
+  /** It is looked at only if more follows, so a lone query costs nothing. */
+  private @Nullable Read last;
+
+  public void noteRead(Rel plan, long version, Catalog catalog) {
+    takeLast();
+    last = new Read(plan, version, catalog);
+  }
+
+  /** Rows are being made, which may hold anything that has been read. */
+  public void noteUse() {
+    takeLast();
+    unused.forEach((column, version) -> used.merge(column, version, Math::min));
+    unused.clear();
+  }
+
+  /** A search finds only the keys. The mutation then reads the columns of their rows. */
+  public void noteUse(Relation.Table table, Mutation mutation) {
+    noteUse();
+    Long searched = used.get(new Column(table.id(), ROWS));
+    List<Expr> expressions = mutation.expressions();
+    for (int place = 0; searched != null && place < expressions.size(); place++) {
+      // After the condition comes the new row, in which a column may only be kept.
+      if (!(expressions.get(place) instanceof Expr.Input kept && kept.index() == place - 1)) {
+        expressions.get(place).inputs().stream()
+            .forEach(c -> used.merge(new Column(table.id(), c), searched, Math::min));
+      }
+    }
+  }
+
+  /** See {@link dev.dunlin.plan.CommitScope#unchangedSince}. */
+  Map<RelationId, Long> endedBetween(Catalog saved, Catalog draft) {
+    Map<RelationId, Long> versions = new HashMap<>();
+    used.forEach((column, version) -> {
+      if (saved.find(column.table()).orElse(null) instanceof Relation.Table table
+          && StagedName.of(table).isEmpty()
+          && (isDropped(table, column.place(), draft) || losesSource(table, saved, draft))) {
+        versions.merge(table.id(), version, Math::min);
+      }
+    });
+    return versions;
+  }
+
+  private static boolean isDropped(Relation.Table table, int place, Catalog draft) {
+    return draft.find(table.id()).map(now -> DroppedColumns.since(table, now).contains(place)).orElse(true);
+  }
+
+  private static boolean losesSource(Relation.Table table, Catalog saved, Catalog draft) {
+    return saved.connectors().all().stream()
+        .filter(connector -> connector.kind() == Connector.Kind.SOURCE && connector.uses(table.name()))
+        .anyMatch(source -> draft.connectors().isDropped(source.id()));
+  }
+
+  private void takeLast() {
+    Read read = last;
+    last = null;
+    if (read != null) {
+      add(ColumnPruning.apply(read.plan()), read);
+    }
+  }
+
+  private void add(Rel pruned, Read read) {
+    if (pruned instanceof Rel.Project(Rel.Scan scan, List<Expr> columns)) {
+      add(scan.relation(), columns.stream().flatMapToInt(column -> column.inputs().stream()), read);
+    } else if (pruned instanceof Rel.Scan scan) {
+      add(scan.relation(), IntStream.range(0, scan.types().size()), read);
+    } else {
+      Rels.inputs(pruned).forEach(input -> add(input, read));
+    }
+  }
+
+  private void add(RelationId relation, IntStream places, Read read) {
+    boolean isKnown = unused.containsKey(new Column(relation, ROWS));
+    IntStream.concat(IntStream.of(ROWS), places)
+        .forEach(place -> unused.merge(new Column(relation, place), read.version(), Math::min));
+    if (!isKnown && read.catalog().find(relation).orElse(null) instanceof Relation.View view) {
+      add(ColumnPruning.apply(view.query()), read);
+    }
+  }
+}
