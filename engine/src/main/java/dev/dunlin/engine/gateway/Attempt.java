@@ -1,10 +1,9 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.core.RelationId;
-import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Bytes;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.api.Database;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
@@ -107,7 +107,12 @@ final class Attempt {
     byTicket.put(id, this);
     write.open.keySet().forEach(shardWrite -> held.add(shardWrite.shard.id()));
     write.terms.naming().ifPresent(naming -> held.add(home(naming)));
-    if (write.terms.sealing().isPresent() || write.terms.definition().filter(defining -> !defining.unchangedSince().isEmpty()).isPresent()) {
+    if (write.terms.sealing().isPresent()
+        || write
+            .terms
+            .definition()
+            .filter(defining -> !defining.unchangedSince().isEmpty())
+            .isPresent()) {
       gatewayContext.place().ring().roster().shards().forEach(shard -> held.add(shard.id()));
     }
     unreserved.addAll(held);
@@ -132,7 +137,8 @@ final class Attempt {
       write.open.keySet().forEach(shardWrite -> prepare(new Cursor(shardWrite, shardWrite.copy())));
       fillWindow();
       write.terms.sealing().ifPresent(sealing -> held.forEach(shard -> prepare(shard, sealing)));
-      write.terms.definition().ifPresent(defining -> held.forEach(shard -> guard(shard, defining))); write.terms.naming().ifPresent(this::prepare);
+      write.terms.definition().ifPresent(defining -> held.forEach(shard -> guard(shard, defining)));
+      write.terms.naming().ifPresent(this::prepare);
     }
   }
 
@@ -263,13 +269,28 @@ final class Attempt {
   }
 
   private void guard(ShardId shard, PendingWrite.Defining defining) {
- List<RelationId> stages = write.terms.sealing().stream().flatMap(sealing -> sealing.staging().stagingTables().stream()).map(StagingTable::id).toList();
- new TreeMap<>(defining.unchangedSince()).forEach((table, version) -> {
- long readEpoch = gatewayContext.numbering().epochOf(version).orElse(0);
- Command guard = new Command.Guard(gatewayContext.place().self(), id, defining.id(), shard, table, readEpoch, stages);
- prepare(shard, Optional.empty(), OptionalLong.empty(), guard.encode()); }); }
+    List<RelationId> stages =
+        write.terms.sealing().stream()
+            .flatMap(sealing -> sealing.staging().stagingTables().stream())
+            .map(StagingTable::id)
+            .toList();
+    new TreeMap<>(defining.unchangedSince())
+        .forEach((table, version) -> {
+          long readEpoch = gatewayContext.numbering().epochOf(version).orElse(0);
+          Command guard =
+              new Command.Guard(
+                  gatewayContext.place().self(),
+                  id,
+                  defining.id(),
+                  shard,
+                  table,
+                  readEpoch,
+                  stages);
+          prepare(shard, Optional.empty(), OptionalLong.empty(), guard.encode());
+        });
+  }
 
- /** The shard that has answered last is the surest to have the epoch open still. */
+  /** The shard that has answered last is the surest to have the epoch open still. */
   private void decide(ShardId shard) {
     if (write.isOrphan(false)) {
       listener.orphaned(write);

@@ -1,6 +1,5 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.plan.Definition;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
@@ -18,6 +17,7 @@ import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.overlay.Ring;
+import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.Violations;
@@ -48,9 +48,15 @@ final class PendingWrite {
     COMMITTING
   }
 
-  /** A definition that counts together with a commit, and how it has ended. Its guards go by {@code id}. */
- record Defining(Command.Define command, WriteId id, CompletableFuture<Database.Defined> result) {
- Map<RelationId, Long> unchangedSince() { return ((Definition.Batch) command.definition()).scope().unchangedSince(); } }
+  /**
+   * A definition that counts together with a commit, and how it has ended. Its guards go by {@code
+   * id}.
+   */
+  record Defining(Command.Define command, WriteId id, CompletableFuture<Database.Defined> result) {
+    Map<RelationId, Long> unchangedSince() {
+      return ((Definition.Batch) command.definition()).scope().unchangedSince();
+    }
+  }
 
   /** The commit of a large write, whose pieces were staged under this id if they were named. */
   record Sealing(WriteId id, Database.Staging staging) {}

@@ -91,8 +91,10 @@ final class WriteRequests {
     // A seal adds no row, and giving up now would waste all that is staged.
     boolean onlyDeletes =
         sealing.isPresent()
-            || ((!splits.isEmpty() || commit.tables().isPresent()) && commit.writes().stream().allMatch(write -> write.mutation().onlyDeletes()));
-    Optional<PendingWrite.Defining> defining = commit.tables().map(tables -> defining(tables, caller));
+            || ((!splits.isEmpty() || commit.tables().isPresent())
+                && commit.writes().stream().allMatch(write -> write.mutation().onlyDeletes()));
+    Optional<PendingWrite.Defining> defining =
+        commit.tables().map(tables -> defining(tables, caller));
     PendingWrite.Terms terms =
         new PendingWrite.Terms(
             commit.naming(),
@@ -121,7 +123,9 @@ final class WriteRequests {
   private PendingWrite.Defining defining(Database.TableChanges tables, Caller caller) {
     Authorship.check(tables.change(), tables.author(), state.epochCatalog().catalog());
     return new PendingWrite.Defining(
-        new Command.Define(gatewayContext.newTicket(), tables.author(), tables.change()), name(caller), new CompletableFuture<>());
+        new Command.Define(gatewayContext.newTicket(), tables.author(), tables.change()),
+        name(caller),
+        new CompletableFuture<>());
   }
 
   /** Ends once a commit's rows are saved, and its definition governs too. */

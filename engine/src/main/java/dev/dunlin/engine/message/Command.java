@@ -41,7 +41,8 @@ public sealed interface Command {
   byte PREPARE = 42;
   byte DECIDE = 43;
   byte STAGE = 44;
-  byte SEAL = 45; byte GUARD = 114;
+  byte SEAL = 45;
+  byte GUARD = 114;
   byte SETTLE = 46;
   byte RENUMBER = 59;
   byte UPGRADE = 60;
@@ -281,12 +282,20 @@ public sealed interface Command {
   }
 
   /**
-   * Lets a commit win only if no other write has changed a table after an epoch. Every shard prepares
-   * it. If it wins, the writes that have waited behind it are refused.
+   * Lets a commit win only if no other write has changed a table after an epoch. Every shard
+   * prepares it. If it wins, the writes that have waited behind it are refused.
    *
    * @param stages the commit's own
    */
-  record Guard(NodeId gateway, long ticket, WriteId id, ShardId shard, RelationId table, long readEpoch, List<RelationId> stages) implements OfPiece {
+  record Guard(
+      NodeId gateway,
+      long ticket,
+      WriteId id,
+      ShardId shard,
+      RelationId table,
+      long readEpoch,
+      List<RelationId> stages)
+      implements OfPiece {
     @Override
     public int from() {
       return Register.PLACE;

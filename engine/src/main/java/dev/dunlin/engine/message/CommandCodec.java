@@ -1,6 +1,5 @@
 package dev.dunlin.engine.message;
 
-import dev.dunlin.engine.message.Command.Guard;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.MalformedException;
@@ -19,6 +18,7 @@ import dev.dunlin.engine.message.Command.Cut;
 import dev.dunlin.engine.message.Command.Decide;
 import dev.dunlin.engine.message.Command.Define;
 import dev.dunlin.engine.message.Command.Forget;
+import dev.dunlin.engine.message.Command.Guard;
 import dev.dunlin.engine.message.Command.Horizon;
 import dev.dunlin.engine.message.Command.Interest;
 import dev.dunlin.engine.message.Command.Load;
@@ -104,10 +104,14 @@ final class CommandCodec {
             .writeList(seal.targets(), (table, to) -> to.writeInt(table.number()));
       }
       case Guard guard -> {
- out.writeByte(Command.GUARD).writeInt(guard.gateway().number()).writeLong(guard.ticket());
- guard.id().write(out);
- out.writeInt(guard.shard().number()).writeInt(guard.table().number()).writeLong(guard.readEpoch()).writeList(guard.stages(), RelationId::write); }
- case Load load ->
+        out.writeByte(Command.GUARD).writeInt(guard.gateway().number()).writeLong(guard.ticket());
+        guard.id().write(out);
+        out.writeInt(guard.shard().number())
+            .writeInt(guard.table().number())
+            .writeLong(guard.readEpoch())
+            .writeList(guard.stages(), RelationId::write);
+      }
+      case Load load ->
           load.block()
               .write(
                   out.writeByte(Command.LOAD)
@@ -244,8 +248,16 @@ final class CommandCodec {
               new ShardId(in.readInt()),
               in.readList(from -> new RelationId(from.readInt())),
               in.readList(from -> new RelationId(from.readInt())));
-      case Command.GUARD -> new Guard(new NodeId(in.readInt()), in.readLong(), WriteId.read(in), new ShardId(in.readInt()), new RelationId(in.readInt()), in.readLong(), in.readList(RelationId::read));
- case Command.LOAD ->
+      case Command.GUARD ->
+          new Guard(
+              new NodeId(in.readInt()),
+              in.readLong(),
+              WriteId.read(in),
+              new ShardId(in.readInt()),
+              new RelationId(in.readInt()),
+              in.readLong(),
+              in.readList(RelationId::read));
+      case Command.LOAD ->
           new Load(
               new NodeId(in.readInt()),
               in.readLong(),

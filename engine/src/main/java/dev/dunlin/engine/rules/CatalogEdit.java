@@ -1,23 +1,22 @@
 package dev.dunlin.engine.rules;
 
-import dev.dunlin.plan.StaleWrites;
-import dev.dunlin.plan.DroppedColumns;
-import java.util.TreeSet;
-import dev.dunlin.plan.CommitScope;
-import dev.dunlin.plan.Level;
-import dev.dunlin.plan.Renaming;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Alteration;
+import dev.dunlin.plan.CommitScope;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.Index;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Migration;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Renaming;
 import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.StagingTable;
+import dev.dunlin.plan.StaleWrites;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.plan.access.AccessChanges;
@@ -33,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /**
@@ -67,9 +67,9 @@ final class CatalogEdit {
   Optional<ViewChange> toPrepare = Optional.empty();
 
   /** See {@link CommitScope#tablesToHide}. */
- List<RelationId> hidden = List.of();
+  List<RelationId> hidden = List.of();
 
- private final Builds builds;
+  private final Builds builds;
   private final long version;
   private final CatalogVersion start;
   private CatalogVersion catalog;
@@ -100,7 +100,8 @@ final class CatalogEdit {
             .toList();
     List<Relation.View> replaced =
         views.stream()
-            .flatMap(view -> requireNonNull(predecessors.get(view.id())).stream().map(old -> namedAs(view, old)))
+            .flatMap(view ->
+                requireNonNull(predecessors.get(view.id())).stream().map(old -> namedAs(view, old)))
             .toList();
     return views.isEmpty() ? Optional.empty() : Optional.of(new ViewChange(views, replaced));
   }
@@ -169,7 +170,11 @@ final class CatalogEdit {
 
   private void decide(Definition.Batch batch, long author) {
     List<RelationId> readyToHide =
-        batch.preparation().flatMap(catalog::preparedBy).map(PreparedCommit::hidden).orElse(List.of());
+        batch
+            .preparation()
+            .flatMap(catalog::preparedBy)
+            .map(PreparedCommit::hidden)
+            .orElse(List.of());
     if (batch.preparation().isPresent()) {
       commitPrepared(batch, author);
     } else {
@@ -187,15 +192,19 @@ final class CatalogEdit {
   }
 
   private void commit(Definition.Batch batch, long author) {
-    batch.scope().names().forEach(name -> name.check(catalog)); keep(Set.copyOf(batch.kept()));
+    batch.scope().names().forEach(name -> name.check(catalog));
+    keep(Set.copyOf(batch.kept()));
     DraftNumbers numbers = new DraftNumbers();
     for (int place = 0; place < batch.steps().size(); place++) {
       int firstNumber = catalog.lastNumber() + 1;
-      if (catalog.level().isAtLeast(Level.V8) && catalog.migrations().count() > start.migrations().count()) {
- catalog.migrations().checkAllWereSeenBy(batch.steps().get(place)); }
- apply(numbers.translate(batch.steps().get(place)), author);
+      if (catalog.level().isAtLeast(Level.V8)
+          && catalog.migrations().count() > start.migrations().count()) {
+        catalog.migrations().checkAllWereSeenBy(batch.steps().get(place));
+      }
+      apply(numbers.translate(batch.steps().get(place)), author);
       numbers.note(batch.draftNumbers().get(place), firstNumber, catalog.lastNumber());
-    } hidden = batch.scope().tablesToHide(start, catalog);
+    }
+    hidden = batch.scope().tablesToHide(start, catalog);
     changeTables(new Definition.ChangeTables(List.of(), batch.stages()));
   }
 
@@ -219,7 +228,10 @@ final class CatalogEdit {
         catalog.withPrepared(
             batch.preparation().orElseThrow(),
             new PreparedCommit(
-                catalog.lastNumber() + 1, dryRun.catalog.lastNumber(), List.copyOf(tables), dryRun.hidden));
+                catalog.lastNumber() + 1,
+                dryRun.catalog.lastNumber(),
+                List.copyOf(tables),
+                dryRun.hidden));
   }
 
   /** Its relations get the same numbers as in the dry run, under which its views were built. */
@@ -265,8 +277,11 @@ final class CatalogEdit {
         // That version was never live, so subscribers go straight from the one before it.
         catalog = catalog.without(List.of(last.get()));
         last = requireNonNull(predecessors.get(last.get().id()));
-        last.map(saved -> catalog.level().isAtLeast(Level.V8) ? namedAs(numbered, saved) : start.require(saved.id()))
- .ifPresent(saved -> catalog = catalog.withEntryOf(start, saved));
+        last.map(saved ->
+                catalog.level().isAtLeast(Level.V8)
+                    ? namedAs(numbered, saved)
+                    : start.require(saved.id()))
+            .ifPresent(saved -> catalog = catalog.withEntryOf(start, saved));
       }
       predecessors.put(numbered.id(), last);
       catalog =

@@ -80,7 +80,8 @@ public final class CatalogStateMachine {
 
   // Of the epoch that is being applied. They wait for its definitions.
   private final List<Command.Horizon> horizonSteps = new ArrayList<>();
-  private final Set<RelationId> restarted = new HashSet<>(); private final Set<RelationId> hidden = new HashSet<>();
+  private final Set<RelationId> restarted = new HashSet<>();
+  private final Set<RelationId> hidden = new HashSet<>();
 
   /** With the version at which each came, the oldest first. */
   private final SequencedMap<Long, Long> ticketsSeen = new LinkedHashMap<>();
@@ -127,7 +128,8 @@ public final class CatalogStateMachine {
    * changed tables, on which commits may depend.
    */
   Set<Long> apply(List<Command.ControlRecord> controlRecords, long version) {
-    tableChanges.clear(); hidden.clear();
+    tableChanges.clear();
+    hidden.clear();
     CatalogVersion before = catalog;
     controlRecords.forEach(controlRecord -> take(controlRecord, version));
     if (!catalog.equals(before)) {
@@ -504,7 +506,8 @@ public final class CatalogStateMachine {
     edit.replacedPlainViews.forEach(viewChanges::abandonAllThatNeed);
     catalog = edit.catalog();
     if (definition instanceof Definition.ChangeTables || definition instanceof Definition.Batch) {
-      tableChanges.add(ticket); hidden.addAll(edit.hidden);
+      tableChanges.add(ticket);
+      hidden.addAll(edit.hidden);
     }
     if (!viewChanges.isWaiting(ticket)) {
       listener.defined(ticket, version, isChanged);

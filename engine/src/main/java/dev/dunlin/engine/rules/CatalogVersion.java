@@ -446,14 +446,17 @@ public final class CatalogVersion implements Catalog {
   }
 
   List<RelationId> tablesToBeHidden() {
- return uncommitted.prepared().values().stream().flatMap(commit -> commit.hidden().stream()).toList(); }
+    return uncommitted.prepared().values().stream()
+        .flatMap(commit -> commit.hidden().stream())
+        .toList();
+  }
 
- public Optional<Relation.Table> preparedTable(RelationId id) {
+  public Optional<Relation.Table> preparedTable(RelationId id) {
     return preparedTables().stream().filter(table -> table.id().equals(id)).findAny();
   }
 
   /** With a relation, and the query versions that an earlier catalog had for it. */
- CatalogVersion withEntryOf(CatalogVersion earlier, Relation relation) {
+  CatalogVersion withEntryOf(CatalogVersion earlier, Relation relation) {
     CatalogVersion next = without(List.of());
     next.put(new Entry(relation, earlier.queryVersions(relation)));
     return next;

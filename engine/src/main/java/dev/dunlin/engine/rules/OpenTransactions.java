@@ -1,9 +1,9 @@
 package dev.dunlin.engine.rules;
 
-import dev.dunlin.plan.Level;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.StagedName;
 import java.util.Collection;
 import java.util.HashMap;

@@ -26,7 +26,8 @@ import java.util.stream.Collectors;
  * They run from the epoch that commits the write's {@link StagingTable}s through the one that drops
  * them, for each table of the write and each view over one. Relations are named by their origins.
  *
- * <p>A commit's definitions govern from the epoch after its rows. If they end a view over those rows, that one epoch is partial too.
+ * <p>A commit's definitions govern from the epoch after its rows. If they end a view over those
+ * rows, that one epoch is partial too.
  *
  * <p>The rules after an epoch say finally whether it is partial. A node has those before it has the
  * epoch's rows, since its own shard applies a commit only once the barrier has come. Immutable.
@@ -49,7 +50,10 @@ public final class PartialVersions {
   /** For a relation whose oldest spans are no longer kept, the first epoch after those. */
   private final Map<RelationId, Long> knownFrom;
 
-  /** The relations over the tables of stages and prepared commits. A commit may make the open epoch partial for them. */
+  /**
+   * The relations over the tables of stages and prepared commits. A commit may make the open epoch
+   * partial for them.
+   */
   private final Set<RelationId> overStages;
 
   /** All that the relations of the latest partial epochs read. */
@@ -119,14 +123,16 @@ public final class PartialVersions {
     return knownFrom.isEmpty() || knownFrom.getOrDefault(origin, 0L) <= epoch;
   }
 
-  /** Follows a change of the catalog, which governs from {@code epoch}.
- *
- * @param hidden the tables for which the epoch before has rows without their definitions
- */
-  PartialVersions after(CatalogVersion before, CatalogVersion catalog, Set<RelationId> hidden, long epoch) {
- List<StagingTable> stagingTables = StagingTable.allIn(catalog);
- Set<RelationId> mayBeHidden = new HashSet<>(targets(stagingTables, _ -> true));
- mayBeHidden.addAll(catalog.tablesToBeHidden());
+  /**
+   * Follows a change of the catalog, which governs from {@code epoch}.
+   *
+   * @param hidden the tables for which the epoch before has rows without their definitions
+   */
+  PartialVersions after(
+      CatalogVersion before, CatalogVersion catalog, Set<RelationId> hidden, long epoch) {
+    List<StagingTable> stagingTables = StagingTable.allIn(catalog);
+    Set<RelationId> mayBeHidden = new HashSet<>(targets(stagingTables, _ -> true));
+    mayBeHidden.addAll(catalog.tablesToBeHidden());
     if (!catalog.level().isAtLeast(Level.V7) || (mayBeHidden.isEmpty() && overStages.isEmpty())) {
       return this;
     }
@@ -136,15 +142,15 @@ public final class PartialVersions {
     // Writes that waited behind a commit may move some of its rows in the commit's own epoch.
     if (before.level().isAtLeast(Level.V7)) {
       Set<RelationId> partial = readersOf(moving, before);
-      partial.addAll(at(epoch - 1)); partial.addAll(readersOf(hidden, before));
+      partial.addAll(at(epoch - 1));
+      partial.addAll(readersOf(hidden, before));
       setFrom(epoch - 1, partial, next);
       addInputs(partial, before, read);
     }
     Set<RelationId> partial = readersOf(moving, catalog);
     setFrom(epoch, partial, next);
     addInputs(partial, catalog, read);
-    return trimmed(
-        next, readersOf(mayBeHidden, catalog), Set.copyOf(read), catalog);
+    return trimmed(next, readersOf(mayBeHidden, catalog), Set.copyOf(read), catalog);
   }
 
   /** Adds the ids of some relations, and of all that they read. */

@@ -1,11 +1,11 @@
 package dev.dunlin.engine.rules;
 
 import dev.dunlin.core.RelationId;
-import dev.dunlin.plan.Level;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.DefinitionCodec;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Relation;
 import java.util.List;
 
@@ -16,17 +16,22 @@ import java.util.List;
  * @param tables those that it makes or adds columns to, as they will be
  * @param hidden those whose changes in its epoch will be netted with the next epoch's
  */
-record PreparedCommit(int firstNumber, int lastNumber, List<Relation.Table> tables, List<RelationId> hidden) {
+record PreparedCommit(
+    int firstNumber, int lastNumber, List<Relation.Table> tables, List<RelationId> hidden) {
   void write(WireWriter out, Level level) {
     out.writeInt(firstNumber)
         .writeInt(lastNumber)
-        .writeList(tables, DefinitionCodec::writeRelation); if (level.isAtLeast(Level.V8)) { out.writeList(hidden, RelationId::write); }
+        .writeList(tables, DefinitionCodec::writeRelation);
+    if (level.isAtLeast(Level.V8)) {
+      out.writeList(hidden, RelationId::write);
+    }
   }
 
   static PreparedCommit read(WireReader in, Level level) {
     return new PreparedCommit(
         in.readInt(),
         in.readInt(),
-        in.readList(from -> (Relation.Table) DefinitionCodec.readRelation(from)), level.isAtLeast(Level.V8) ? in.readList(RelationId::read) : List.of());
+        in.readList(from -> (Relation.Table) DefinitionCodec.readRelation(from)),
+        level.isAtLeast(Level.V8) ? in.readList(RelationId::read) : List.of());
   }
 }

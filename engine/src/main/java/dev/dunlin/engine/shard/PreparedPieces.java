@@ -38,7 +38,8 @@ final class PreparedPieces {
   private final List<Runnable> waiting = new ArrayList<>();
   private final LongObjectHashMap<List<Long>> attemptsByKey = new LongObjectHashMap<>();
   private final Set<Long> blind = new HashSet<>();
-  private boolean knowsAllKeys = true; private boolean hasGuards;
+  private boolean knowsAllKeys = true;
+  private boolean hasGuards;
 
   /** The keys of one that is not {@code judged} stay unknown. */
   void add(Command.Prepare prepare, boolean judged) {
@@ -53,7 +54,10 @@ final class PreparedPieces {
       tables.add(write.table());
     } else if (prepare.piece() instanceof Command.Seal seal) {
       tables.addAll(seal.targets());
-    } else if (prepare.piece() instanceof Command.Guard guard) { tables.add(guard.table()); hasGuards = true; }
+    } else if (prepare.piece() instanceof Command.Guard guard) {
+      tables.add(guard.table());
+      hasGuards = true;
+    }
     knowsAllKeys &= judged;
   }
 
@@ -75,17 +79,24 @@ final class PreparedPieces {
       rivals.removeAll(blind);
     }
     if (hasGuards) {
- prepares.stream().map(Taken::prepare).filter(other -> guardsAgainst(prepare, other) || guardsAgainst(other, prepare)).forEach(other -> rivals.add(other.attempt())); }
- // Two tries under one name are rivals even where they share no row.
+      prepares.stream()
+          .map(Taken::prepare)
+          .filter(other -> guardsAgainst(prepare, other) || guardsAgainst(other, prepare))
+          .forEach(other -> rivals.add(other.attempt()));
+    }
+    // Two tries under one name are rivals even where they share no row.
     want(prepare.id().hash(), alone, rivals);
     rivals.remove(prepare.attempt());
     return List.copyOf(rivals);
   }
 
   private static boolean guardsAgainst(Command.Prepare one, Command.Prepare other) {
- return one.piece() instanceof Command.Guard guard && other.piece() instanceof Command.Write write && write.table().equals(guard.table()); }
+    return one.piece() instanceof Command.Guard guard
+        && other.piece() instanceof Command.Write write
+        && write.table().equals(guard.table());
+  }
 
- boolean wantsAny(RelationId table, long[] keyHashes) {
+  boolean wantsAny(RelationId table, long[] keyHashes) {
     return tables.contains(table)
         && Arrays.stream(keyHashes)
             .anyMatch(hash -> attemptsByKey.containsKey(Hashing.combine(hash, table.number())));
@@ -124,10 +135,15 @@ final class PreparedPieces {
     waiting.forEach(Runnable::run);
   }
 
-  /** Other winners share no key, and keep the order of the log. A guard follows its own commit's rows. */
- private long placeOf(Command.Prepare prepare) {
- if (prepare.piece() instanceof Command.Guard) { return Long.MAX_VALUE; }
- return blind.contains(prepare.attempt()) ? prepare.attempt() : Long.MIN_VALUE;
+  /**
+   * Other winners share no key, and keep the order of the log. A guard follows its own commit's
+   * rows.
+   */
+  private long placeOf(Command.Prepare prepare) {
+    if (prepare.piece() instanceof Command.Guard) {
+      return Long.MAX_VALUE;
+    }
+    return blind.contains(prepare.attempt()) ? prepare.attempt() : Long.MIN_VALUE;
   }
 
   boolean isEmpty() {

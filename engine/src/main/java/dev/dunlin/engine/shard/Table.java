@@ -49,9 +49,8 @@ final class Table {
   private KnownRows noTombstones;
   private Level level;
 
- /** No write has changed its rows after this epoch. Checkpoints do not keep it. */
- private long lastWritten;
-
+  /** No write has changed its rows after this epoch. Checkpoints do not keep it. */
+  private long lastWritten;
 
   private final WidestRow widestRow;
 
@@ -121,11 +120,15 @@ final class Table {
     return DryRun.deletes(requireNonNull(tombstones).found(keys), definition);
   }
 
-  void noteWrite(long epoch) { lastWritten = epoch; }
+  void noteWrite(long epoch) {
+    lastWritten = epoch;
+  }
 
- boolean mayBeWrittenAfter(long epoch) { return lastWritten > epoch; }
+  boolean mayBeWrittenAfter(long epoch) {
+    return lastWritten > epoch;
+  }
 
- long widestRowBytes() {
+  long widestRowBytes() {
     return Math.max(widestRow.bytes(), measuredRowBytes);
   }
 
@@ -147,7 +150,10 @@ final class Table {
     Batch all = judge.rows().changesOf(effects.puts());
     // A source's or a large write's rows were judged earlier. One may have expired on its way.
     Batch changes = horizon.latest().kept(all);
-    widestRow.note(epoch, changes); if (!changes.isEmpty()) { noteWrite(epoch); }
+    widestRow.note(epoch, changes);
+    if (!changes.isEmpty()) {
+      noteWrite(epoch);
+    }
     change(epoch, changes);
     if (sweep != null && pace != null) {
       sweep.written(changes);

@@ -85,7 +85,9 @@ final class TableWrites {
                     epoch,
                     piece -> apply(piece, epoch, catalog),
                     unusual::add);
-            if (routed.shard().equals(shard.id()) && isPlain(rows.table(), catalog) && !tables.isStale(rows.puts().width(), tables.table(rows.table(), catalog))) {
+            if (routed.shard().equals(shard.id())
+                && isPlain(rows.table(), catalog)
+                && !tables.isStale(rows.puts().width(), tables.table(rows.table(), catalog))) {
               batch.applyTo(
                   new PieceBatch.Target(
                       tables.table(rows.table(), catalog),
@@ -119,7 +121,9 @@ final class TableWrites {
         piece -> {
           if (piece instanceof Command.Seal seal) {
             stagedWrites.seal(seal, epoch, catalog);
-          } else if (piece instanceof Command.Guard guard) { tables.guarded.add(guard.table()); } else if (!(piece instanceof Command.Register receipt)) {
+          } else if (piece instanceof Command.Guard guard) {
+            tables.guarded.add(guard.table());
+          } else if (!(piece instanceof Command.Register receipt)) {
             // Its gateway has had the outcome since it was prepared.
             var _ = apply(piece, epoch, catalog, false);
           } else if (tables.deduplicationStore().earlier(receipt.id(), receipt.from()) == null) {
@@ -132,7 +136,8 @@ final class TableWrites {
                     new Outcome.Committed(epoch, receipt.description()));
           }
         });
-    prepared = new PreparedPieces(); tables.guarded.clear();
+    prepared = new PreparedPieces();
+    tables.guarded.clear();
   }
 
   Outcome apply(Command.OfPiece command, long epoch, CatalogVersion catalog) {
@@ -173,7 +178,8 @@ final class TableWrites {
           case Command.Claim _,
               Command.Prepare _,
               Command.StagedWrite _,
-              Command.Seal _, Command.Guard _,
+              Command.Seal _,
+              Command.Guard _,
               Command.Load _ ->
               throw new IllegalArgumentException("it settles no piece: " + command);
         };
@@ -252,9 +258,13 @@ final class TableWrites {
       });
     }
     if (prepare.piece() instanceof Command.Guard guard) {
- return orRejected(() -> { check(guard, catalog);
- return new Outcome.Prepared(Outcome.Passed.NO_ROWS, prepared.rivalsOf(prepare, new long[0])); }); }
- Outcome earlier = earlier(prepare.piece(), prepare.from(), catalog);
+      return orRejected(() -> {
+        check(guard, catalog);
+        return new Outcome.Prepared(
+            Outcome.Passed.NO_ROWS, prepared.rivalsOf(prepare, new long[0]));
+      });
+    }
+    Outcome earlier = earlier(prepare.piece(), prepare.from(), catalog);
     if (earlier instanceof Outcome.Rejected) {
       return earlier;
     }
@@ -287,7 +297,8 @@ final class TableWrites {
   private void check(Command.Guard guard, CatalogVersion catalog) {
     Table table = tables.table(guard.table(), catalog);
     if (table.mayBeWrittenAfter(guard.readEpoch())
-        || tables.stagingTables.on(guard.table()).stream().anyMatch(stage -> !guard.stages().contains(stage.stagingTable.id()))) {
+        || tables.stagingTables.on(guard.table()).stream()
+            .anyMatch(stage -> !guard.stages().contains(stage.stagingTable.id()))) {
       throw Violations.conflict(
           "Others may have written to \"%s\" since the transaction read it, and it drops that table, a column that it read, or a source of it. Stop the writers first."
               .formatted(table.definition().name()));

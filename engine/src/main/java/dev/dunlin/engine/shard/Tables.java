@@ -1,8 +1,5 @@
 package dev.dunlin.engine.shard;
 
-import dev.dunlin.plan.Level;
-import dev.dunlin.plan.StaleWrites;
-import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Arc;
@@ -27,16 +24,19 @@ import dev.dunlin.engine.rules.Horizons;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.HiddenTables;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
+import dev.dunlin.plan.StaleWrites;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.RowSet;
 import dev.dunlin.store.Probe;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -55,9 +55,8 @@ final class Tables {
   final StagingTables stagingTables = new StagingTables();
   final SubscribedTables subscribedTables = new SubscribedTables();
 
- /** The tables whose {@link Command.Guard} has won the epoch that is closing. */
- final Set<RelationId> guarded = new HashSet<>();
-
+  /** The tables whose {@link Command.Guard} has won the epoch that is closing. */
+  final Set<RelationId> guarded = new HashSet<>();
 
   private final Map<RelationId, Table> tables = new TreeMap<>();
 
@@ -116,7 +115,9 @@ final class Tables {
     followed = CatalogVersion.EMPTY;
     for (Relation relation : Lists.concat(catalog.relations(), List.copyOf(HiddenTables.ALL))) {
       if (relation instanceof Relation.Table) {
-        Table table = table(relation.id(), catalog); table.noteWrite(cut); publishWidth(table);
+        Table table = table(relation.id(), catalog);
+        table.noteWrite(cut);
+        publishWidth(table);
         deduplicationStore.openAnswersOf(relation.id());
       }
     }
@@ -305,7 +306,11 @@ final class Tables {
     }
     Consumer<Batch> fitting = out;
     Relation.Table wider = catalogThen.preparedTable(id).map(RowIds::stored).orElse(null);
-    if (wider != null && !AddedColumns.startsWith(table.definition(), wider) && !AddedColumns.startsWith(table.definition(), RowIds.stored(withPreparedColumns(catalogThen.require(id), catalogThen)))) {
+    if (wider != null
+        && !AddedColumns.startsWith(table.definition(), wider)
+        && !AddedColumns.startsWith(
+            table.definition(),
+            RowIds.stored(withPreparedColumns(catalogThen.require(id), catalogThen)))) {
       int savedWidth = RowIds.widthIn(wider) + catalogThen.require(id).fields().size();
       fitting = rows -> out.accept(AddedColumns.fit(AddedColumns.first(rows, savedWidth), wider));
     }
@@ -396,12 +401,17 @@ final class Tables {
     requireReached(write.id(), epoch, catalog);
     Table table = table(write.table(), catalog);
     subscribedTables.checkMayWrite(write.id(), write.table());
- if (isStale(write.mutation().width(), table)) { throw StaleWrites.conflict(table.definition()); }
- return table; }
+    if (isStale(write.mutation().width(), table)) {
+      throw StaleWrites.conflict(table.definition());
+    }
+    return table;
+  }
 
- /** Whether a write of so many columns was made before a migration that has not seen it. */
- boolean isStale(int width, Table table) {
- return guarded.contains(table.definition().id()) || StaleWrites.isFencedOff(width, table.definition()); }
+  /** Whether a write of so many columns was made before a migration that has not seen it. */
+  boolean isStale(int width, Table table) {
+    return guarded.contains(table.definition().id())
+        || StaleWrites.isFencedOff(width, table.definition());
+  }
 
   static void requireReached(WriteId id, long epoch, CatalogVersion catalog) {
     if (id.isDatedAfter(catalog.numbering().versionOf(epoch))) {
@@ -422,7 +432,10 @@ final class Tables {
     Relation.Table table = (Relation.Table) declared;
     return catalog
         .preparedTable(table.id())
-        .map(wider -> catalog.level().isAtLeast(Level.V8) ? AddedColumns.widened(table, wider) : AddedColumns.widenedAsInFormat7(table, wider))
+        .map(wider ->
+            catalog.level().isAtLeast(Level.V8)
+                ? AddedColumns.widened(table, wider)
+                : AddedColumns.widenedAsInFormat7(table, wider))
         .orElse(table);
   }
 }

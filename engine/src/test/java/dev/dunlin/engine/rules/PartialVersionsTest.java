@@ -1,6 +1,5 @@
 package dev.dunlin.engine.rules;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Field;
@@ -15,6 +14,7 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.StagingTable;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 

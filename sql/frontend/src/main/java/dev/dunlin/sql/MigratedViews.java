@@ -1,7 +1,5 @@
 package dev.dunlin.sql;
 
-import java.util.function.IntFunction;
-import java.util.Optional;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -13,13 +11,14 @@ import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.sql.query.Binding;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -39,9 +38,9 @@ final class MigratedViews {
 
   private final Replacement withoutChanged;
   private final List<Integer> dropped;
-  /** A catalog with all the changes but the new types, if there are any. */
- private final Optional<Replacement> withOldTypes;
 
+  /** A catalog with all the changes but the new types, if there are any. */
+  private final Optional<Replacement> withOldTypes;
 
   private final Map<String, Boolean> isAffected = new HashMap<>();
   private final Map<String, List<Field>> plainColumns = new HashMap<>();
@@ -53,7 +52,19 @@ final class MigratedViews {
     IntPredicate isDropped = isChanged.and(c -> next.fields().get(c).isDropped());
     dropped = IntStream.range(0, old.fields().size()).filter(isDropped).boxed().toList();
     after = Replacement.showing(next, binding);
- withOldTypes = old.types().equals(next.types()) ? Optional.empty() : Optional.of(Replacement.showing(withFields(next, c -> new Field(next.fields().get(c).name(), old.fields().get(c).type(), next.fields().get(c).nullable())), binding));
+    withOldTypes =
+        old.types().equals(next.types())
+            ? Optional.empty()
+            : Optional.of(
+                Replacement.showing(
+                    withFields(
+                        next,
+                        c ->
+                            new Field(
+                                next.fields().get(c).name(),
+                                old.fields().get(c).type(),
+                                next.fields().get(c).nullable())),
+                    binding));
     withoutDropped = Replacement.showing(hiding(old, isDropped), binding);
     withoutChanged = Replacement.showing(hiding(old, isChanged), binding);
   }
@@ -88,7 +99,8 @@ final class MigratedViews {
               : follow(before.find(input.name()).orElseThrow(Violations::dropped));
     }
     if (mustBind) {
-      checked(view, () -> bindAgain(view)); withOldTypes.ifPresent(narrow -> checked(view, () -> checkComputesTheSame(view, narrow)));
+      checked(view, () -> bindAgain(view));
+      withOldTypes.ifPresent(narrow -> checked(view, () -> checkComputesTheSame(view, narrow)));
     }
     isAffected.put(view.name(), mustBind);
     return mustBind;
@@ -117,7 +129,8 @@ final class MigratedViews {
     if (changed.isPresent()) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,
-          "its %s could give other results for the new type, unless a cast fixes the type there".formatted(changed.get()));
+          "its %s could give other results for the new type, unless a cast fixes the type there"
+              .formatted(changed.get()));
     }
     if (view instanceof Relation.View materialized) {
       narrow.bindAgain(materialized, Supplier::get);
@@ -128,9 +141,12 @@ final class MigratedViews {
     if (view instanceof Relation.PlainView plain) {
       List<Type> types = after.rowsOf(plain).shown().types();
       // A function has declared its parameters, whether they are strict, and its result.
- List<Field> fields = plain.kind() == Relation.Kind.FUNCTION ? plain.fields() : IntStream.range(0, types.size())
-              .mapToObj(c -> new Field(plain.fields().get(c).name(), types.get(c), true))
-              .toList();
+      List<Field> fields =
+          plain.kind() == Relation.Kind.FUNCTION
+              ? plain.fields()
+              : IntStream.range(0, types.size())
+                  .mapToObj(c -> new Field(plain.fields().get(c).name(), types.get(c), true))
+                  .toList();
       plainColumns.put(plain.name(), fields);
       after.show(plain.with(plain.name(), fields, plain.inputs()));
     } else {
@@ -157,10 +173,11 @@ final class MigratedViews {
 
   private static Relation.Table hiding(Relation.Table table, IntPredicate isHidden) {
     List<Field> old = table.fields();
- return withFields(table, c -> isHidden.test(c) ? old.get(c).dropped(c) : old.get(c)); }
+    return withFields(table, c -> isHidden.test(c) ? old.get(c).dropped(c) : old.get(c));
+  }
 
- private static Relation.Table withFields(Relation.Table table, IntFunction<Field> fieldAt) {
- List<Field> fields = IntStream.range(0, table.fields().size()).mapToObj(fieldAt).toList();
+  private static Relation.Table withFields(Relation.Table table, IntFunction<Field> fieldAt) {
+    List<Field> fields = IntStream.range(0, table.fields().size()).mapToObj(fieldAt).toList();
     return new Relation.Table(
         table.id(), table.name(), fields, table.primaryKey(), table.defaults(), table.options());
   }

@@ -1,28 +1,60 @@
 package dev.dunlin.sql;
 
-import java.util.stream.Stream;
-import java.util.Optional;
-import java.util.HashMap;
-import java.util.Set;
-import java.util.Map;
-import java.util.List;
-import dev.dunlin.expr.Ops;
-import dev.dunlin.plan.Rels;
-import dev.dunlin.plan.Rel;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
+import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Rels;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Tells whether a text computes the same once it is bound to wider columns. A sum of INTEGER is a
  * BIGINT and one of BIGINT is a NUMERIC, so the same text may come to call other functions.
  */
 final class TypedOperations {
-  /** These give the same value for whole numbers, whichever type holds them. No other is trusted. */
+  /**
+   * These give the same value for whole numbers, whichever type holds them. No other is trusted.
+   */
   private static final Set<String> BY_VALUE =
-      Set.of("+", "-", "*", "%", "mod", "abs", Ops.EQUAL, Ops.NOT_EQUAL, Ops.LESS, Ops.LESS_OR_EQUAL,
-          Ops.GREATER, Ops.GREATER_OR_EQUAL, Ops.NOT_DISTINCT, Ops.IS_NULL, Ops.IN, Ops.CASE, Ops.COALESCE,
-          Ops.NULLIF, Ops.GREATEST, Ops.LEAST, Ops.CANONICAL, Ops.CAST, Ops.IS_ERROR, Ops.UNLESS_ERROR,
-          Ops.MASKED, Ops.AT_MOST_ONE, "concat", "concat_ws", "format", "to_char", "to_jsonb",  "jsonb_build_object",  "jsonb_build_array");
+      Set.of(
+          "+",
+          "-",
+          "*",
+          "%",
+          "mod",
+          "abs",
+          Ops.EQUAL,
+          Ops.NOT_EQUAL,
+          Ops.LESS,
+          Ops.LESS_OR_EQUAL,
+          Ops.GREATER,
+          Ops.GREATER_OR_EQUAL,
+          Ops.NOT_DISTINCT,
+          Ops.IS_NULL,
+          Ops.IN,
+          Ops.CASE,
+          Ops.COALESCE,
+          Ops.NULLIF,
+          Ops.GREATEST,
+          Ops.LEAST,
+          Ops.CANONICAL,
+          Ops.CAST,
+          Ops.IS_ERROR,
+          Ops.UNLESS_ERROR,
+          Ops.MASKED,
+          Ops.AT_MOST_ONE,
+          "concat",
+          "concat_ws",
+          "format",
+          "to_char",
+          "to_jsonb",
+          "jsonb_build_object",
+          "jsonb_build_array");
 
   private record Operation(String name, List<Type.Kind> arguments) {}
 
@@ -38,22 +70,30 @@ final class TypedOperations {
   }
 
   private static void count(Rel plan, int step, Map<Operation, Integer> counts) {
-    var _ = Rels.mapExpressions(plan, expr -> {
-      operationsOf(expr).forEach(operation -> counts.merge(operation, step, Integer::sum));
-      return expr;
-    });
+    var _ =
+        Rels.mapExpressions(
+            plan,
+            expr -> {
+              operationsOf(expr).forEach(operation -> counts.merge(operation, step, Integer::sum));
+              return expr;
+            });
   }
 
   private static Stream<Operation> operationsOf(Expr expr) {
-    
+
     if (!(expr instanceof Expr.Call call)) {
       return Stream.empty();
     }
     Operation own =
-        new Operation(call.function(), call.arguments().stream().map(TypedOperations::family).toList());
+        new Operation(
+            call.function(), call.arguments().stream().map(TypedOperations::family).toList());
     // Beside a CHAR, trailing spaces count in a TEXT, and not in a VARCHAR.
- return Stream.concat(
-        BY_VALUE.contains(call.function()) && call.type().kind() != Type.Kind.CHAR && !own.arguments().contains(Type.Kind.CHAR) ? Stream.empty() : Stream.of(own),
+    return Stream.concat(
+        BY_VALUE.contains(call.function())
+                && call.type().kind() != Type.Kind.CHAR
+                && !own.arguments().contains(Type.Kind.CHAR)
+            ? Stream.empty()
+            : Stream.of(own),
         call.arguments().stream().flatMap(TypedOperations::operationsOf));
   }
 

@@ -29,10 +29,15 @@ public final class AddedColumns {
     int to = wider.fields().size();
     TableOptions own = table.options();
     List<Expr.Literal> fills = wider.options().fills();
-    return new Relation.Table(table.id(), table.name(),
-        Lists.concat(table.fields(), wider.fields().subList(from, to)), table.primaryKey(),
+    return new Relation.Table(
+        table.id(),
+        table.name(),
+        Lists.concat(table.fields(), wider.fields().subList(from, to)),
+        table.primaryKey(),
         Lists.concat(table.defaults(), wider.defaults().subList(from, to)),
-        own.with(Lists.concat(own.fills(), fills.subList(fills.size() - (to - from), fills.size())), own.checks()));
+        own.with(
+            Lists.concat(own.fills(), fills.subList(fills.size() - (to - from), fills.size())),
+            own.checks()));
   }
 
   /** Level 7 also took over what the wider definition had changed in the older columns. */

@@ -1,16 +1,16 @@
 package dev.dunlin.plan;
 
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
-import java.util.Locale;
-import java.util.Collections;
-import java.util.TreeMap;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.Map;
-import java.util.List;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
-import dev.dunlin.core.RelationId;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * What a commit's definitions rest on, and which rows go with them.
@@ -61,7 +61,10 @@ public record CommitScope(
 
   void write(WireWriter out) {
     out.writeList(names, (name, to) -> name.object().write(to.writeLong(name.identity())))
-        .writeMap(new TreeMap<>(unchangedSince), RelationId::write, (version, to) -> to.writeLong(version))
+        .writeMap(
+            new TreeMap<>(unchangedSince),
+            RelationId::write,
+            (version, to) -> to.writeLong(version))
         .writeList(written, RelationId::write);
   }
 

@@ -85,14 +85,22 @@ public sealed interface Definition {
       List<Definition> steps,
       List<Integer> draftNumbers,
       Optional<StagedName> preparation,
-      List<ChangeTables.Altered> stages, CommitScope scope) implements Definition {
+      List<ChangeTables.Altered> stages,
+      CommitScope scope)
+      implements Definition {
     public static final Batch EMPTY =
         new Batch(List.of(), List.of(), List.of(), Optional.empty(), List.of());
 
-    public Batch(List<StagedName> kept, List<Definition> steps, List<Integer> draftNumbers, Optional<StagedName> preparation, List<ChangeTables.Altered> stages) {
- this(kept, steps, draftNumbers, preparation, stages, CommitScope.NONE); }
+    public Batch(
+        List<StagedName> kept,
+        List<Definition> steps,
+        List<Integer> draftNumbers,
+        Optional<StagedName> preparation,
+        List<ChangeTables.Altered> stages) {
+      this(kept, steps, draftNumbers, preparation, stages, CommitScope.NONE);
+    }
 
- public Batch withStages(List<ChangeTables.Altered> others) {
+    public Batch withStages(List<ChangeTables.Altered> others) {
       return new Batch(kept, steps, draftNumbers, preparation, others, scope);
     }
   }

@@ -25,7 +25,8 @@ public final class DefinitionCodec {
   private static final byte RESTORE = 70;
   private static final byte UNCOMMITTED = 80;
   private static final byte ROLLBACK = 81;
-  private static final byte BATCH = 82; private static final byte SCOPED_BATCH = 113;
+  private static final byte BATCH = 82;
+  private static final byte SCOPED_BATCH = 113;
   private static final byte PREPARE = 83;
   private static final byte MIGRATE = 110;
   private static final byte REPLACE = 4;
@@ -91,8 +92,16 @@ public final class DefinitionCodec {
       case Definition.Rollback(List<StagedName> holders) ->
           out.writeByte(ROLLBACK).writeList(holders, StagedName::write);
       case Definition.Prepare prepare -> write(prepare.batch(), out.writeByte(PREPARE));
-      case Definition.Batch batch -> batch.scope().write(
- out.writeByte(SCOPED_BATCH).writeList(batch.kept(), StagedName::write).writeList(batch.steps(), DefinitionCodec::write).writeInts(batch.draftNumbers()).writeList(batch.preparation().stream().toList(), StagedName::write).writeList(batch.stages(), DefinitionCodec::writeAltered));
+      case Definition.Batch batch ->
+          batch
+              .scope()
+              .write(
+                  out.writeByte(SCOPED_BATCH)
+                      .writeList(batch.kept(), StagedName::write)
+                      .writeList(batch.steps(), DefinitionCodec::write)
+                      .writeInts(batch.draftNumbers())
+                      .writeList(batch.preparation().stream().toList(), StagedName::write)
+                      .writeList(batch.stages(), DefinitionCodec::writeAltered));
       case Definition.ChangeAccess(AccessChange change) -> change.write(out.writeByte(ACCESS));
       case Definition.ChangeConnector(ConnectorChange change) ->
           change.write(out.writeByte(CONNECTOR));
@@ -135,7 +144,8 @@ public final class DefinitionCodec {
               in.readList(DefinitionCodec::read),
               in.readInts(),
               in.readList(StagedName::read).stream().findFirst(),
-              in.readList(DefinitionCodec::readAltered), tag == BATCH ? CommitScope.NONE : CommitScope.read(in));
+              in.readList(DefinitionCodec::readAltered),
+              tag == BATCH ? CommitScope.NONE : CommitScope.read(in));
       case ACCESS -> new Definition.ChangeAccess(AccessChange.read(in));
       case CONNECTOR -> new Definition.ChangeConnector(ConnectorChange.read(in));
       case RESTORE -> new Definition.Restore(RestoreStep.read(in));

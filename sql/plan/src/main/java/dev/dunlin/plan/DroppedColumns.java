@@ -29,7 +29,9 @@ public final class DroppedColumns {
 
   /** The places of the columns that a table has lost since it was like {@code before}. */
   public static List<Integer> since(Relation before, Relation now) {
-    return livePlaces(before.fields()).stream().filter(c -> now.fields().get(c).isDropped()).toList();
+    return livePlaces(before.fields()).stream()
+        .filter(c -> now.fields().get(c).isDropped())
+        .toList();
   }
 
   public static boolean areIn(Relation relation) {

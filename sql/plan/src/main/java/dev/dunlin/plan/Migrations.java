@@ -1,6 +1,5 @@
 package dev.dunlin.plan;
 
-import java.util.stream.LongStream;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
@@ -11,6 +10,7 @@ import dev.dunlin.core.WireWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /**
  * What the catalog remembers of {@link Migration}s, so that it can tell a definition or a client

@@ -1,19 +1,18 @@
 package dev.dunlin.plan;
 
-import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.Set;
-import dev.dunlin.plan.connect.ConnectorChange;
-import dev.dunlin.plan.access.AccessChange;
-import java.util.stream.Stream;
-import java.util.List;
-import java.util.Optional;
 import dev.dunlin.core.Field;
-import dev.dunlin.plan.connect.Connector;
-import dev.dunlin.plan.access.User;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
-import dev.dunlin.core.RelationId;
+import dev.dunlin.plan.access.AccessChange;
+import dev.dunlin.plan.access.User;
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.ConnectorChange;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A name in a definition. Another session may give it to another object before that definition's
@@ -39,8 +38,12 @@ public record NamedObject(Kind kind, String name, RelationId table) {
         switch (kind) {
           case RELATION -> catalog.find(name).map(relation -> relation.origin().number());
           case COLUMN ->
-              catalog.find(table).map(found -> found.fields().stream().map(Field::name).toList().indexOf(name));
-          case SCHEMA -> Optional.ofNullable(catalog.access().schemas().byName().get(name)).map(schema -> schema.id());
+              catalog
+                  .find(table)
+                  .map(found -> found.fields().stream().map(Field::name).toList().indexOf(name));
+          case SCHEMA ->
+              Optional.ofNullable(catalog.access().schemas().byName().get(name))
+                  .map(schema -> schema.id());
           case USER -> catalog.access().user(name).map(User::id);
           case CONNECTOR -> catalog.connectors().find(name).map(Connector::id);
         };
@@ -48,8 +51,8 @@ public record NamedObject(Kind kind, String name, RelationId table) {
   }
 
   /**
-   * All the names that a definition looks up in the catalog that it fits. A name that it only
-   * gives is left out, since taking that is an error of its own.
+   * All the names that a definition looks up in the catalog that it fits. A name that it only gives
+   * is left out, since taking that is an error of its own.
    */
   public static Set<NamedObject> allIn(Definition definition, Catalog catalog) {
     return Stream.concat(
@@ -65,10 +68,14 @@ public record NamedObject(Kind kind, String name, RelationId table) {
       case Definition.ReplacePlain replace -> replaced(replace.view());
       case Definition.Drop drop -> all(Kind.RELATION, drop.names());
       case Definition.Alter alter ->
-          withColumns(alter.table(), alter.actions().stream().flatMap(NamedObject::columnsIn), catalog);
+          withColumns(
+              alter.table(), alter.actions().stream().flatMap(NamedObject::columnsIn), catalog);
       case Definition.Migrate(Migration migration) ->
           Stream.concat(
-              withColumns(migration.name(), migration.changes().stream().flatMap(NamedObject::columnsIn), catalog),
+              withColumns(
+                  migration.name(),
+                  migration.changes().stream().flatMap(NamedObject::columnsIn),
+                  catalog),
               migration.newName().stream().flatMap(name -> schemaOf(name, catalog)));
       case Definition.ChangeAccess(AccessChange change) -> in(change);
       case Definition.ChangeConnector(ConnectorChange.Create create) ->
@@ -87,8 +94,10 @@ public record NamedObject(Kind kind, String name, RelationId table) {
 
   private static Stream<NamedObject> in(AccessChange change) {
     return switch (change) {
-      case AccessChange.Grant grant -> Stream.concat(all(Kind.RELATION, grant.relations()), all(Kind.USER, grant.users()));
-      case AccessChange.GrantOnSchemas grant -> Stream.concat(all(Kind.SCHEMA, grant.schemas()), all(Kind.USER, grant.users()));
+      case AccessChange.Grant grant ->
+          Stream.concat(all(Kind.RELATION, grant.relations()), all(Kind.USER, grant.users()));
+      case AccessChange.GrantOnSchemas grant ->
+          Stream.concat(all(Kind.SCHEMA, grant.schemas()), all(Kind.USER, grant.users()));
       case AccessChange.Empower empower -> all(Kind.USER, empower.users());
       case AccessChange.CreateSchema create -> one(Kind.USER, create.owner());
       case AccessChange.DropSchemas drop -> all(Kind.SCHEMA, drop.names());
@@ -96,7 +105,8 @@ public record NamedObject(Kind kind, String name, RelationId table) {
           one(comment.subject().isSchema() ? Kind.SCHEMA : Kind.RELATION, comment.subject().name());
       case AccessChange.DropUsers drop -> all(Kind.USER, drop.users());
       case AccessChange.SetUser set -> set.creates() ? Stream.empty() : one(Kind.USER, set.name());
-      case AccessChange.Reassign reassign -> Stream.concat(all(Kind.USER, reassign.users()), one(Kind.USER, reassign.standby()));
+      case AccessChange.Reassign reassign ->
+          Stream.concat(all(Kind.USER, reassign.users()), one(Kind.USER, reassign.standby()));
     };
   }
 
@@ -104,7 +114,8 @@ public record NamedObject(Kind kind, String name, RelationId table) {
     return switch (action) {
       case Alteration.SetRetention set -> set.eventTime().stream();
       case Alteration.AddColumn add -> Stream.of(add.field().name());
-      case Alteration.DropRetention _, Alteration.ExpectWidth _, Alteration.Rename _ -> Stream.empty();
+      case Alteration.DropRetention _, Alteration.ExpectWidth _, Alteration.Rename _ ->
+          Stream.empty();
     };
   }
 
@@ -120,9 +131,11 @@ public record NamedObject(Kind kind, String name, RelationId table) {
     };
   }
 
-  private static Stream<NamedObject> withColumns(String table, Stream<String> columns, Catalog catalog) {
+  private static Stream<NamedObject> withColumns(
+      String table, Stream<String> columns, Catalog catalog) {
     RelationId id = catalog.find(table).map(Relation::id).orElse(Relation.UNASSIGNED);
-    return Stream.concat(one(Kind.RELATION, table), columns.map(name -> new NamedObject(Kind.COLUMN, name, id)));
+    return Stream.concat(
+        one(Kind.RELATION, table), columns.map(name -> new NamedObject(Kind.COLUMN, name, id)));
   }
 
   private static Stream<NamedObject> replaced(Relation view) {

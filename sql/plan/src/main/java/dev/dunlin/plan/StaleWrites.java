@@ -1,14 +1,14 @@
 package dev.dunlin.plan;
 
-import dev.dunlin.core.Type;
-import dev.dunlin.core.SqlException;
-import java.util.stream.IntStream;
-import java.util.Objects;
-import dev.dunlin.core.Lists;
-import java.util.List;
-import java.util.BitSet;
-import dev.dunlin.expr.Expr;
 import dev.dunlin.core.Field;
+import dev.dunlin.core.Lists;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.Expr;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 
 /** Refuses the writes that were made for a table as it was before a column was dropped. */
 public final class StaleWrites {
@@ -27,7 +27,8 @@ public final class StaleWrites {
     return new Relation.Table(
         table.id(),
         table.name(),
-        Lists.concat(table.fields(), List.of(new Field(dropped.name() + FENCE, Type.BOOLEAN, true))),
+        Lists.concat(
+            table.fields(), List.of(new Field(dropped.name() + FENCE, Type.BOOLEAN, true))),
         table.primaryKey(),
         Lists.concat(table.defaults(), List.copyOf(none)),
         options.with(Lists.concat(options.fills(), none), options.checks()));
@@ -61,7 +62,8 @@ public final class StaleWrites {
   }
 
   private static boolean hasValues(Mutation mutation, int column, Relation.Table table) {
-    Object usual = table.defaults().get(column) instanceof Expr.Literal literal ? literal.cell() : null;
+    Object usual =
+        table.defaults().get(column) instanceof Expr.Literal literal ? literal.cell() : null;
     return !(mutation instanceof Mutation.Update || mutation instanceof Mutation.Delete)
         && IntStream.range(0, mutation.rows().size())
             .anyMatch(row -> !Objects.equals(mutation.rows().column(column).cell(row), usual));

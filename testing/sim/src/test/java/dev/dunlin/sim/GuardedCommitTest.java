@@ -1,25 +1,26 @@
 package dev.dunlin.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.engine.Settings;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.rules.DraftCatalog;
+import dev.dunlin.plan.CommitScope;
+import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.access.User;
 import dev.dunlin.sim.world.Cluster;
-import dev.dunlin.engine.Settings;
-import org.junit.jupiter.params.provider.MethodSource;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
+import dev.dunlin.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
-import java.util.Optional;
-import java.util.Map;
-import java.util.List;
-import dev.dunlin.sql.Statement;
-import dev.dunlin.plan.CommitScope;
-import dev.dunlin.plan.Definition;
-import dev.dunlin.engine.rules.DraftCatalog;
-import dev.dunlin.engine.api.Database;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A commit drops a column that it has read, while writes to that column are on their way. */
 class GuardedCommitTest {
@@ -33,14 +34,23 @@ class GuardedCommitTest {
     Definition.Batch batch =
         new Definition.Batch(
             List.of(),
-            List.of(((Statement.Define) Console.bind(database(1), "ALTER TABLE t DROP n")).definition()),
+            List.of(
+                ((Statement.Define) Console.bind(database(1), "ALTER TABLE t DROP n"))
+                    .definition()),
             List.of(DraftCatalog.FIRST_NUMBER),
             Optional.empty(),
             List.of(),
-            new CommitScope(List.of(), Map.of(database(1).catalog().find("t").orElseThrow().id(), read), List.of()));
+            new CommitScope(
+                List.of(),
+                Map.of(database(1).catalog().find("t").orElseThrow().id(), read),
+                List.of()));
     commit =
-        new Database.Commit(List.of(), Optional.empty(),
-            Optional.of(new Database.TableChanges(batch, User.ADMIN.id())), false, Optional.empty());
+        new Database.Commit(
+            List.of(),
+            Optional.empty(),
+            Optional.of(new Database.TableChanges(batch, User.ADMIN.id())),
+            false,
+            Optional.empty());
   }
 
   static IntStream seeds() {
@@ -51,7 +61,8 @@ class GuardedCommitTest {
   @MethodSource("seeds")
   void onlyOneOfTheTwoIsSaved(int seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    Database.Write write = insert(seed % 2 == 0 ? "(1, 1)" : "(1, 1), (2, 2), (3, 3)", seed % 4 < 2);
+    Database.Write write =
+        insert(seed % 2 == 0 ? "(1, 1)" : "(1, 1), (2, 2), (3, 3)", seed % 4 < 2);
     List<CompletableFuture<Database.Saved>> calls = new ArrayList<>();
     calls.add(database(1).commit(commit, database(1).caller()));
     console.scheduler.runFor(random.nextLong(1L << random.nextInt(8, 16)));
@@ -77,13 +88,16 @@ class GuardedCommitTest {
     console.await(database(2).write(insert("(1, 1)", false)));
     console.scheduler.runFor(70_000_000);
     restartAll();
-    assertThat(console.outcome(database(1).commit(commit, database(1).caller()))).isEqualTo("40001");
+    assertThat(console.outcome(database(1).commit(commit, database(1).caller())))
+        .isEqualTo("40001");
   }
 
   private Database.Write insert(String rows, boolean isPut) {
-    Statement.Write insert = (Statement.Write) Console.bind(database(2), "INSERT INTO t VALUES " + rows);
+    Statement.Write insert =
+        (Statement.Write) Console.bind(database(2), "INSERT INTO t VALUES " + rows);
     Mutation mutation = isPut ? new Mutation.Put(insert.mutation().rows()) : insert.mutation();
-    return new Database.Write(Optional.empty(), insert.table(), mutation, false, Optional.empty(), true);
+    return new Database.Write(
+        Optional.empty(), insert.table(), mutation, false, Optional.empty(), true);
   }
 
   private void restartAll() {

@@ -1,6 +1,5 @@
 package dev.dunlin.sim;
 
-import dev.dunlin.plan.Relation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.engine.Settings;
@@ -8,6 +7,7 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.rules.DraftCatalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Migrations;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.Schemas;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sql.Statement;
@@ -172,7 +172,8 @@ class MigrationCasesTest {
   @Test
   void aCommitsOwnMigrationDoesNotPassForAnothers() {
     Relation.PlainView view =
-        (Relation.PlainView) ((Definition.Create) bind("CREATE VIEW late AS SELECT m FROM t")).relation();
+        (Relation.PlainView)
+            ((Definition.Create) bind("CREATE VIEW late AS SELECT m FROM t")).relation();
     Relation.PlainView.Input input = view.inputs().getFirst();
     Relation.PlainView.Input inDraft =
         new Relation.PlainView.Input("t", input.id(), input.columns(), input.boundAt() + 1);

@@ -1,20 +1,21 @@
 package dev.dunlin.node.postgres;
 
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import java.util.Random;
-import java.util.stream.Stream;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.List;
-import java.sql.SQLException;
-import java.sql.Connection;
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.dunlin.node.postgres.SqlCluster.number;
 import static dev.dunlin.node.postgres.SqlCluster.outcome;
-import static dev.dunlin.node.postgres.SqlCluster.run;
 import static dev.dunlin.node.postgres.SqlCluster.rows;
+import static dev.dunlin.node.postgres.SqlCluster.run;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Another session acts while a transaction with definitions is open. The tables, and each version
@@ -30,7 +31,9 @@ class RandomDefinitionsTest {
       List.of(
           "ALTER TABLE t ADD w bigint; UPDATE t SET w = n; ALTER TABLE t DROP n; ALTER TABLE t RENAME w TO n",
           "UPDATE t SET m = m * 10 WHERE id = 1;" + REPLACE + "sum(m / 10) FROM t",
-          "CREATE TABLE u AS SELECT * FROM t WHERE id = 1; DELETE FROM t WHERE id = 1;" + REPLACE + "sum(m) FROM (SELECT m FROM t UNION ALL SELECT m FROM u) b",
+          "CREATE TABLE u AS SELECT * FROM t WHERE id = 1; DELETE FROM t WHERE id = 1;"
+              + REPLACE
+              + "sum(m) FROM (SELECT m FROM t UNION ALL SELECT m FROM u) b",
           "ALTER TABLE t ALTER n TYPE bigint; INSERT INTO t (id, n) VALUES (9, 5000000000)",
           "ALTER TABLE t ALTER m DROP NOT NULL",
           "ALTER TABLE t DROP n",
@@ -60,7 +63,8 @@ class RandomDefinitionsTest {
     List<Case> all = new ArrayList<>();
     for (String transaction : DEFINITIONS) {
       Stream.concat(DEFINITIONS.stream(), WRITES.stream())
-          .forEach(meanwhile -> ENDS.forEach(end -> all.add(new Case(transaction, meanwhile, end))));
+          .forEach(
+              meanwhile -> ENDS.forEach(end -> all.add(new Case(transaction, meanwhile, end))));
     }
     Collections.shuffle(all, new Random(1));
     return all.subList(0, Math.min(CASES, all.size()));
@@ -119,7 +123,9 @@ class RandomDefinitionsTest {
     for (Connection session : sessions) {
       run(session, "SET search_path = s" + schemaCount);
     }
-    run(sessions[0], """
+    run(
+        sessions[0],
+        """
         CREATE TABLE t (id INT PRIMARY KEY, n INT, m INT NOT NULL DEFAULT 0); CREATE TABLE kept (id INT);
         CREATE MATERIALIZED VIEW v AS SELECT sum(m) FROM t;
         INSERT INTO t VALUES (1, 10, 100), (2, 20, 200); INSERT INTO kept VALUES (1)\

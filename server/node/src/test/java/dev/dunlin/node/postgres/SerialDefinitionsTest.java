@@ -1,22 +1,23 @@
 package dev.dunlin.node.postgres;
 
-import org.postgresql.PGConnection;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.extension.RegisterExtension;
+import static dev.dunlin.node.postgres.SqlCluster.number;
+import static dev.dunlin.node.postgres.SqlCluster.outcome;
+import static dev.dunlin.node.postgres.SqlCluster.rows;
+import static dev.dunlin.node.postgres.SqlCluster.run;
+import static dev.dunlin.node.postgres.SqlCluster.stateOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import java.util.List;
-import java.sql.SQLException;
-import java.sql.Connection;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.dunlin.node.postgres.SqlCluster.number;
-import static dev.dunlin.node.postgres.SqlCluster.outcome;
-import static dev.dunlin.node.postgres.SqlCluster.stateOf;
-import static dev.dunlin.node.postgres.SqlCluster.run;
-import static dev.dunlin.node.postgres.SqlCluster.rows;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 /** A commit with definitions, and what others do meanwhile, end as in some serial order. */
 class SerialDefinitionsTest {
@@ -29,8 +30,12 @@ class SerialDefinitionsTest {
   void createTable() throws SQLException {
     db = CLUSTER.connect(0);
     other = CLUSTER.connect(1);
-    run(db, "DROP SCHEMA IF EXISTS s CASCADE; DROP TABLE IF EXISTS t, u CASCADE; DROP USER IF EXISTS ann");
-    run(db, "CREATE TABLE t (id INT PRIMARY KEY, n INT, m INT); INSERT INTO t VALUES (1, 150, 1), (2, 1, 2)");
+    run(
+        db,
+        "DROP SCHEMA IF EXISTS s CASCADE; DROP TABLE IF EXISTS t, u CASCADE; DROP USER IF EXISTS ann");
+    run(
+        db,
+        "CREATE TABLE t (id INT PRIMARY KEY, n INT, m INT); INSERT INTO t VALUES (1, 150, 1), (2, 1, 2)");
   }
 
   @AfterEach
@@ -75,7 +80,9 @@ class SerialDefinitionsTest {
 
   @Test
   void aFunctionStaysStrict() throws SQLException {
-    run(db, "CREATE FUNCTION uses(k INT) RETURNS bigint STRICT LANGUAGE sql AS 'SELECT count(*) FROM t WHERE n = k'");
+    run(
+        db,
+        "CREATE FUNCTION uses(k INT) RETURNS bigint STRICT LANGUAGE sql AS 'SELECT count(*) FROM t WHERE n = k'");
     run(db, "ALTER TABLE t ALTER n TYPE bigint");
     assertThat(rows(other, "SELECT uses(NULL), uses(1)")).containsExactly("null|1");
   }
@@ -86,7 +93,6 @@ class SerialDefinitionsTest {
         "MATERIALIZED VIEW v AS SELECT m / 2 AS a, avg(n) FROM t GROUP BY m HAVING sum(n) / 100 > 1",
         "VIEW v AS SELECT id FROM t GROUP BY id ORDER BY sum(n) / 1000",
         "VIEW v AS SELECT sqrt(sum(n) OVER ()) FROM t",
-        
         "MATERIALIZED VIEW v AS SELECT sum(n) FROM t; CREATE VIEW w AS SELECT sum / 2 AS x FROM v",
         "FUNCTION f(k INT) RETURNS bigint STRICT LANGUAGE sql AS 'SELECT sum(n) / k FROM t'"
       })
@@ -107,7 +113,9 @@ class SerialDefinitionsTest {
 
   @Test
   void aWideningThatKeepsAllAnswersIsMade() throws SQLException {
-    run(db, """
+    run(
+        db,
+        """
         CREATE MATERIALIZED VIEW v AS SELECT n / 7 AS a, sum(n) / 100.0 AS b, avg(n) AS c, -sum(n) * 2 % 7 AS d,
           coalesce(abs(sum(n)), 0) || 'c' AS e, rank() OVER (ORDER BY sum(n)) AS f, stddev(n) AS g,
           sum(n)::bigint / 100 AS h, jsonb_build_object('n', sum(n)) AS i, sum(DISTINCT n) AS j
@@ -124,7 +132,9 @@ class SerialDefinitionsTest {
     try (Follower view = new Follower(CLUSTER.connect(2), "v");
         Follower table = new Follower(CLUSTER.connect(2), "t")) {
       var _ = view.through(view.snapshotVersion());
-      run(db, """
+      run(
+          db,
+          """
           CREATE TABLE u AS SELECT * FROM t WHERE id = 1; DELETE FROM t WHERE id = 1; UPDATE t SET n = 2;
           CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT m % 1 AS k, sum(n) FROM (TABLE t UNION ALL TABLE u) b GROUP BY 1\
           """);
@@ -139,7 +149,11 @@ class SerialDefinitionsTest {
   void aDroppedViewEndsBeforeTheRowsOfItsCommit(String again) throws SQLException {
     run(db, "CREATE MATERIALIZED VIEW v AS SELECT id, n FROM t");
     run(other, "BEGIN; DECLARE c CURSOR FOR SUBSCRIBE v; FETCH 1 c");
-    run(db, "DROP MATERIALIZED VIEW v; ALTER TABLE t ALTER n TYPE bigint;" + again + "INSERT INTO t VALUES (3, 5000000000)");
+    run(
+        db,
+        "DROP MATERIALIZED VIEW v; ALTER TABLE t ALTER n TYPE bigint;"
+            + again
+            + "INSERT INTO t VALUES (3, 5000000000)");
     for (List<String> got = List.of(); !got.equals(List.of("42P01")); ) {
       got = outcome(other, "FETCH 1 c");
       assertThat(got).noneMatch(row -> row.endsWith("|5000000000") || row.equals("25P02"));
@@ -184,7 +198,9 @@ class SerialDefinitionsTest {
   @Test
   void aLargeCommitChangesAType() throws SQLException {
     run(db, "INSERT INTO t SELECT i, 1 FROM generate_series(3, 270000) i");
-    run(db, "ALTER TABLE t ADD w numeric; UPDATE t SET w = n; ALTER TABLE t DROP n; ALTER TABLE t RENAME w TO n");
+    run(
+        db,
+        "ALTER TABLE t ADD w numeric; UPDATE t SET w = n; ALTER TABLE t DROP n; ALTER TABLE t RENAME w TO n");
     run(other, "UPDATE t SET n = n + 1");
     assertThat(rows(other, "SELECT sum(n) FROM t")).containsExactly("540149");
   }

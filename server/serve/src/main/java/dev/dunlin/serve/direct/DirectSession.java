@@ -1,6 +1,5 @@
 package dev.dunlin.serve.direct;
 
-import dev.dunlin.plan.StaleWrites;
 import dev.dunlin.client.RelationInfo;
 import dev.dunlin.client.protocol.CellCheck;
 import dev.dunlin.client.protocol.Frames;
@@ -27,6 +26,7 @@ import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.Migrations;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.StaleWrites;
 import dev.dunlin.plan.TableOptions;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.Privilege;
@@ -415,9 +415,10 @@ public final class DirectSession {
           "cannot change materialized view \"" + relation.name() + "\"");
     }
     database.checkRoomForWrite();
- if (StaleWrites.isFencedOff(target.columns().size(), table)) {
- throw StaleWrites.conflict(table); }
- Batch sent = BatchCodec.read(new WireReader(request.rows().array()), CellCheck.CELLS_MAX);
+    if (StaleWrites.isFencedOff(target.columns().size(), table)) {
+      throw StaleWrites.conflict(table);
+    }
+    Batch sent = BatchCodec.read(new WireReader(request.rows().array()), CellCheck.CELLS_MAX);
     List<Integer> places = new ArrayList<>();
     List<Field> known = new ArrayList<>();
     for (int place : DroppedColumns.livePlaces(target.columns())) {

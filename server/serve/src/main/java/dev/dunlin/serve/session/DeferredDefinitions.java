@@ -1,6 +1,5 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.serve.transaction.TableReads;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.api.Database;
@@ -14,6 +13,7 @@ import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.User;
 import dev.dunlin.serve.transaction.PendingColumns;
 import dev.dunlin.serve.transaction.PendingDefinitions;
+import dev.dunlin.serve.transaction.TableReads;
 import dev.dunlin.sql.Statement;
 import java.util.List;
 import java.util.Optional;
@@ -181,7 +181,10 @@ final class DeferredDefinitions {
   }
 
   /** As {@link DefinitionCommit#run}. */
-  void commit(Set<RelationId> written, TableReads reads, Consumer<Optional<Database.TableChanges>> saveRows) {
+  void commit(
+      Set<RelationId> written,
+      TableReads reads,
+      Consumer<Optional<Database.TableChanges>> saveRows) {
     new DefinitionCommit(session, pending, Optional::empty).run(written, reads, saveRows);
   }
 

@@ -1,6 +1,5 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.serve.transaction.TableReads;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.RelationId;
@@ -18,6 +17,7 @@ import dev.dunlin.plan.TextGrowth;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.serve.transaction.Commit;
 import dev.dunlin.serve.transaction.SavedRows;
+import dev.dunlin.serve.transaction.TableReads;
 import dev.dunlin.serve.transaction.Workspace;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
@@ -59,7 +59,8 @@ final class DeferredWrites {
 
   private @Nullable Workspace workspace;
   private @Nullable Naming naming;
-  private TableReads reads = new TableReads(); private boolean isDeferring;
+  private TableReads reads = new TableReads();
+  private boolean isDeferring;
 
   /** Whether the statements that were sent along with the running one have had a write_id. */
   private boolean requestHasName;
@@ -78,9 +79,11 @@ final class DeferredWrites {
     return definitions;
   }
 
-  TableReads reads() { return reads; }
+  TableReads reads() {
+    return reads;
+  }
 
- /** Whether the running write waits for a commit. */
+  /** Whether the running write waits for a commit. */
   boolean isDeferring() {
     return isDeferring;
   }
@@ -286,7 +289,8 @@ final class DeferredWrites {
               "writing to a table in the transaction that has changed a column which its materialized views use")
           .withDetail("Write before the ALTER TABLE, or after the COMMIT.");
     }
-    Naming names = naming(); reads.noteUse(table, mutation);
+    Naming names = naming();
+    reads.noteUse(table, mutation);
     Mutation filled = NewRows.prepare(TextGrowth.limit(mutation), table, Optional.empty(), session);
     Workspace.Written written =
         write(table, filled, new WriteId(names.seed, ++names.writeCount), returning);
@@ -349,7 +353,8 @@ final class DeferredWrites {
     }
   }
 
-  private void saveRows(Optional<Database.TableChanges> tables) { if (naming == null && tables.isEmpty()) {
+  private void saveRows(Optional<Database.TableChanges> tables) {
+    if (naming == null && tables.isEmpty()) {
       return;
     }
     Commit commit =
@@ -373,7 +378,8 @@ final class DeferredWrites {
     }
     named().ifPresent(NamedTransaction::close);
     naming = null;
-    otherFailures.clear(); reads = new TableReads();
+    otherFailures.clear();
+    reads = new TableReads();
     definitions.discard();
     if (workspace != null) {
       workspace.close();

@@ -1,19 +1,19 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.serve.transaction.TableReads;
-import dev.dunlin.plan.Catalog;
-import dev.dunlin.plan.CommitScope;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Ticket;
 import dev.dunlin.engine.shard.Conflicts;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.CommitScope;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.serve.transaction.PendingDefinitions;
+import dev.dunlin.serve.transaction.TableReads;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -49,16 +49,25 @@ final class DefinitionCommit {
    * @param written the tables that the transaction has rows for
    * @param saveRows saves those, together with the definitions
    */
-  void run(Set<RelationId> written, TableReads reads, Consumer<Optional<Database.TableChanges>> saveRows) {
+  void run(
+      Set<RelationId> written,
+      TableReads reads,
+      Consumer<Optional<Database.TableChanges>> saveRows) {
     try {
       for (int attempt = 0; ; attempt++) {
         CommitScope scope = CommitScope.NONE;
- boolean needsPreparing = false;
- if (pending.stepCount() > 0) {
- Catalog whole = Catalogs.confirmed(session.database());
- scope = pending.scope(written, reads, whole);
- needsPreparing = pending.needsPreparing(scope, whole); }
- try { tryOnce(scope, needsPreparing, !written.isEmpty() || !scope.unchangedSince().isEmpty(), saveRows);
+        boolean needsPreparing = false;
+        if (pending.stepCount() > 0) {
+          Catalog whole = Catalogs.confirmed(session.database());
+          scope = pending.scope(written, reads, whole);
+          needsPreparing = pending.needsPreparing(scope, whole);
+        }
+        try {
+          tryOnce(
+              scope,
+              needsPreparing,
+              !written.isEmpty() || !scope.unchangedSince().isEmpty(),
+              saveRows);
           return;
         } catch (SqlException error) {
           if (!error.state().equals(SqlState.OUTDATED_PLAN) || Conflicts.isConflict(error)) {
@@ -78,11 +87,13 @@ final class DefinitionCommit {
     }
   }
 
-  private void tryOnce(CommitScope scope, boolean needsPreparing, boolean hasRows, Consumer<Optional<Database.TableChanges>> saveRows) {
+  private void tryOnce(
+      CommitScope scope,
+      boolean needsPreparing,
+      boolean hasRows,
+      Consumer<Optional<Database.TableChanges>> saveRows) {
     Optional<StagedName> holder =
-        needsPreparing
-            ? Optional.of(session.database().stagedNames().take())
-            : Optional.empty();
+        needsPreparing ? Optional.of(session.database().stagedNames().take()) : Optional.empty();
     Definition.Batch batch = pending.batch(holder, scope);
     try {
       if (holder.isPresent()) {

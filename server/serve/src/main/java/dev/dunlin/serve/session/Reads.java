@@ -103,7 +103,8 @@ record Reads(Session session) {
         session.confirmGrants();
       }
       session.checkBinding();
-      saw(query, answer); noteRead(query, answer);
+      saw(query, answer);
+      noteRead(query, answer);
       if (answer.stale()) {
         // Under "latest", only a suspended view gives a stale answer.
         session.warn(StaleAnswers.warningOrThrow(asked, answer, latest));
@@ -170,14 +171,23 @@ record Reads(Session session) {
   /** The rows that a write is made from. Stale ones would leave out rows that it should change. */
   Batch readForWrite(Query query) throws IOException {
     Database.Answer answer = new SettledSearch(session, query).run(() -> search(query));
- noteReadForWrite(query, answer);
- return answer.rows(); }
+    noteReadForWrite(query, answer);
+    return answer.rows();
+  }
 
- private void noteRead(Query query, Database.Answer answer) {
- answer.catalog().ifPresent(catalog -> session.deferred().reads().noteRead(query.rows(), answer.version(), catalog)); }
+  private void noteRead(Query query, Database.Answer answer) {
+    answer
+        .catalog()
+        .ifPresent(catalog ->
+            session.deferred().reads().noteRead(query.rows(), answer.version(), catalog));
+  }
 
- private void noteReadForWrite(Query query, Database.Answer answer) {
- if (session.deferred().isDeferring()) { noteRead(query, answer); session.deferred().reads().noteUse(); } }
+  private void noteReadForWrite(Query query, Database.Answer answer) {
+    if (session.deferred().isDeferring()) {
+      noteRead(query, answer);
+      session.deferred().reads().noteUse();
+    }
+  }
 
   /** The same for any number of rows. The caller must close the answer's spool. */
   Database.Answer readInPages(Query query, RelationId table) throws IOException {
@@ -190,7 +200,8 @@ record Reads(Session session) {
     } catch (SqlException outdated) {
       answer.more().ifPresent(Spool::close);
       throw outdated;
-    } noteReadForWrite(query, answer);
+    }
+    noteReadForWrite(query, answer);
     if (session.deferred().isDeferring() || session.versions().nextWriteId().isEmpty()) {
       saw(query, answer);
     }

@@ -1,6 +1,5 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.plan.StaleWrites;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Field;
@@ -20,6 +19,7 @@ import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.SortKey;
+import dev.dunlin.plan.StaleWrites;
 import dev.dunlin.plan.TextGrowth;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.AccessChange;
@@ -540,9 +540,14 @@ record Writes(Session session, Reads reads) {
       return SessionMeter.running(
           session, () -> session.deferred().save(table, mutation, returning.isWanted()));
     }
-    session.database().catalog().find(table.id()).filter(now -> !now.fields().equals(table.fields()))
- .ifPresent(now -> StaleWrites.checkNoneIsDropped(StaleWrites.columnsGivenBy(mutation, table), now));
- Optional<WriteId> id = given.map(session.principal()::scoped);
+    session
+        .database()
+        .catalog()
+        .find(table.id())
+        .filter(now -> !now.fields().equals(table.fields()))
+        .ifPresent(now ->
+            StaleWrites.checkNoneIsDropped(StaleWrites.columnsGivenBy(mutation, table), now));
+    Optional<WriteId> id = given.map(session.principal()::scoped);
     // Only a named write can be repeated.
     Optional<Database.Stretch> toMark = searched.filter(_ -> id.isPresent());
     if (mutation.rows().isEmpty() && toMark.isEmpty()) {

@@ -92,7 +92,9 @@ public final class Commit {
       ClientMemory memory,
       Optional<Name> name,
       Optional<Database.TableChanges> tables) {
-    if (drafts.isEmpty() && name.isEmpty() && tables.stream().allMatch(own -> own.change().scope().unchangedSince().isEmpty())) {
+    if (drafts.isEmpty()
+        && name.isEmpty()
+        && tables.stream().allMatch(own -> own.change().scope().unchangedSince().isEmpty())) {
       tables.ifPresent(alone ->
           saved.accept(waiting.outcome(database.define(alone.change(), alone.author())).version()));
       return true;

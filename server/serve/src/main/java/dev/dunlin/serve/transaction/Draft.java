@@ -1,19 +1,19 @@
 package dev.dunlin.serve.transaction;
 
-import dev.dunlin.plan.Mutation;
-import dev.dunlin.plan.StaleWrites;
-import java.util.BitSet;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.engine.shard.KnownRows;
 import dev.dunlin.plan.AddedColumns;
+import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Mutation.CompareAndSet;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
+import dev.dunlin.plan.StaleWrites;
 import dev.dunlin.segment.Layout;
 import dev.dunlin.segment.ScratchRows;
 import dev.dunlin.serve.room.ClientMemory;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -26,7 +26,8 @@ import java.util.function.Consumer;
  */
 final class Draft {
   private final ClientMemory memory;
-  private final BitSet givenColumns = new BitSet(); private ScratchRows entries;
+  private final BitSet givenColumns = new BitSet();
+  private ScratchRows entries;
   private Relation.Table table;
 
   private boolean isDiscarded;
@@ -53,14 +54,16 @@ final class Draft {
   }
 
   synchronized void noteColumnsOf(Mutation mutation, Relation.Table bound) {
- givenColumns.or(StaleWrites.columnsGivenBy(mutation, bound)); }
+    givenColumns.or(StaleWrites.columnsGivenBy(mutation, bound));
+  }
 
- /** Follows the saved table. Throws if that has lost a column to which values were written. */
- synchronized void commitTo(Relation.Table saved) {
- StaleWrites.checkNoneIsDropped(givenColumns, saved);
- follow(saved); }
+  /** Follows the saved table. Throws if that has lost a column to which values were written. */
+  synchronized void commitTo(Relation.Table saved) {
+    StaleWrites.checkNoneIsDropped(givenColumns, saved);
+    follow(saved);
+  }
 
- synchronized void fitTo(Relation.Table other) {
+  synchronized void fitTo(Relation.Table other) {
     boolean isSameWidth = other.fields().size() == table.fields().size();
     table = other;
     if (!isSameWidth && !isDiscarded) {

@@ -1,25 +1,23 @@
 package dev.dunlin.serve.transaction;
 
-import dev.dunlin.plan.Violations;
-import dev.dunlin.engine.shard.Conflicts;
-import dev.dunlin.plan.NamedObject;
-import dev.dunlin.plan.CommitScope;
 import dev.dunlin.core.Lists;
-import dev.dunlin.core.Marks;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.rules.DraftCatalog;
+import dev.dunlin.engine.shard.Conflicts;
 import dev.dunlin.plan.Alteration;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.CommitScope;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.NamedObject;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.StagedName;
+import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.Access;
 import dev.dunlin.plan.access.AccessChange;
-import dev.dunlin.plan.access.User;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -187,7 +185,11 @@ public final class PendingDefinitions {
                     binder,
                     widened,
                     Optional.empty(),
-                    Stream.of(definition, pinned).flatMap(form -> NamedObject.allIn(form, before.catalog()).stream()).distinct().map(object -> CommitScope.Name.of(object, whole)).toList())));
+                    Stream.of(definition, pinned)
+                        .flatMap(form -> NamedObject.allIn(form, before.catalog()).stream())
+                        .distinct()
+                        .map(object -> CommitScope.Name.of(object, whole))
+                        .toList())));
     nextNumber = after.nextNumber();
     draft = after;
     return true;
@@ -208,15 +210,22 @@ public final class PendingDefinitions {
   }
 
   /** What its commit rests on. Throws as {@link #visible} does. */
- public CommitScope scope(Set<RelationId> written, TableReads reads, Catalog whole) {
- Catalog visible = visible(whole);
- return new CommitScope(steps.stream().flatMap(step -> step.names().stream()).distinct().toList(),
- reads.endedBetween(whole.committed(), visible), written.stream().sorted().toList()); }
+  public CommitScope scope(Set<RelationId> written, TableReads reads, Catalog whole) {
+    Catalog visible = visible(whole);
+    return new CommitScope(
+        steps.stream().flatMap(step -> step.names().stream()).distinct().toList(),
+        reads.endedBetween(whole.committed(), visible),
+        written.stream().sorted().toList());
+  }
 
- /** Whether its commit builds a view, or has rows for a table to which it adds columns, or under a view that it ends. */
- public boolean needsPreparing(CommitScope scope, Catalog whole) {
+  /**
+   * Whether its commit builds a view, or has rows for a table to which it adds columns, or under a
+   * view that it ends.
+   */
+  public boolean needsPreparing(CommitScope scope, Catalog whole) {
     return steps.stream().anyMatch(step -> !step.definition().viewsToBuild().isEmpty())
-        || savedWidths().keySet().stream().anyMatch(scope.written()::contains) || !scope.tablesToHide(beforeSteps(whole), visible(whole)).isEmpty();
+        || savedWidths().keySet().stream().anyMatch(scope.written()::contains)
+        || !scope.tablesToHide(beforeSteps(whole), visible(whole)).isEmpty();
   }
 
   public Definition.Batch batch(Optional<StagedName> preparation, CommitScope scope) {
@@ -224,10 +233,10 @@ public final class PendingDefinitions {
         holders(),
         steps.stream().map(Step::definition).toList(),
         steps.stream().map(Step::firstNumber).toList(),
-        preparation, List.of(), scope);
+        preparation,
+        List.of(),
+        scope);
   }
-
-  
 
   public boolean rebuildsViewsOver(RelationId table) {
     return steps.stream()
@@ -338,7 +347,8 @@ public final class PendingDefinitions {
         draft = withSteps(whole, !whole.access().equals(boundWith));
       } catch (SqlException error) {
         // Binding the running statement again would not help.
-        throw (error.state().equals(SqlState.OUTDATED_PLAN) && !Conflicts.isConflict(error) ? Violations.conflict(error.getMessage())
+        throw (error.state().equals(SqlState.OUTDATED_PLAN) && !Conflicts.isConflict(error)
+                ? Violations.conflict(error.getMessage())
                 : error)
             .withContext("an earlier definition of this transaction");
       }
@@ -349,7 +359,8 @@ public final class PendingDefinitions {
   }
 
   /** Once one view has had to be bound again, those after it need the new numbers. */
-  private DraftCatalog withSteps(Catalog whole, boolean hasOtherRights) { DraftCatalog next = start(whole);
+  private DraftCatalog withSteps(Catalog whole, boolean hasOtherRights) {
+    DraftCatalog next = start(whole);
     boolean isRebinding = hasOtherRights;
     for (int place = 0; place < steps.size(); place++) {
       Step step = steps.get(place);
@@ -366,10 +377,13 @@ public final class PendingDefinitions {
       }
       isRebinding = true;
       Definition again = step.binder().apply(next.catalog());
- for (NamedObject object : NamedObject.allIn(again, next.catalog())) {
- // Its text may find what it did not at first: by IF EXISTS, or earlier on the search path.
- CommitScope.Name name = CommitScope.Name.of(object, whole);
- if (!step.names().contains(name)) { throw name.conflict(); } }
+      for (NamedObject object : NamedObject.allIn(again, next.catalog())) {
+        // Its text may find what it did not at first: by IF EXISTS, or earlier on the search path.
+        CommitScope.Name name = CommitScope.Name.of(object, whole);
+        if (!step.names().contains(name)) {
+          throw name.conflict();
+        }
+      }
       steps.set(
           place,
           new Step(again, nextNumber, step.binder(), step.widened(), step.staged(), step.names()));
@@ -379,8 +393,11 @@ public final class PendingDefinitions {
     return next;
   }
 
-  private DraftCatalog after(DraftCatalog before, Definition definition, int firstNumber, Catalog whole) {
- if (before.catalog().migrations().count() > whole.migrations().count()) { before.catalog().migrations().checkAllWereSeenBy(definition); }
+  private DraftCatalog after(
+      DraftCatalog before, Definition definition, int firstNumber, Catalog whole) {
+    if (before.catalog().migrations().count() > whole.migrations().count()) {
+      before.catalog().migrations().checkAllWereSeenBy(definition);
+    }
     long epoch = before.catalog().numbering().firstEpochFrom(database.status().version());
     return before.after(definition, author.getAsLong(), firstNumber, epoch);
   }

@@ -1,25 +1,21 @@
 package dev.dunlin.serve.transaction;
 
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.Comparator;
-import java.util.stream.Stream;
-import java.util.BitSet;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.List;
-import dev.dunlin.plan.StagedName;
-import dev.dunlin.plan.connect.Connector;
-import dev.dunlin.operators.rewrite.ColumnPruning;
-import dev.dunlin.plan.DroppedColumns;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.operators.rewrite.ColumnPruning;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
-import dev.dunlin.plan.Rel;
-import dev.dunlin.plan.Catalog;
-import dev.dunlin.core.RelationId;
+import dev.dunlin.plan.StagedName;
+import dev.dunlin.plan.connect.Connector;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a transaction has searched of each table, and at which version. If it then writes, and drops
@@ -82,12 +78,16 @@ public final class TableReads {
   }
 
   private static boolean isDropped(Relation.Table table, int place, Catalog draft) {
-    return draft.find(table.id()).map(now -> DroppedColumns.since(table, now).contains(place)).orElse(true);
+    return draft
+        .find(table.id())
+        .map(now -> DroppedColumns.since(table, now).contains(place))
+        .orElse(true);
   }
 
   private static boolean losesSource(Relation.Table table, Catalog saved, Catalog draft) {
     return saved.connectors().all().stream()
-        .filter(connector -> connector.kind() == Connector.Kind.SOURCE && connector.uses(table.name()))
+        .filter(
+            connector -> connector.kind() == Connector.Kind.SOURCE && connector.uses(table.name()))
         .anyMatch(source -> draft.connectors().isDropped(source.id()));
   }
 

@@ -79,7 +79,9 @@ public final class Workspace implements AutoCloseable {
     share.grow(0);
     Mutation mutation = CheckedWrites.stored(table, asBound, id);
     Draft draft = drafts.computeIfAbsent(table.id(), _ -> new Draft(table, memory));
-    draft.follow(table); draft.noteColumnsOf(asBound, table); boolean hadSavepoints = keepsUndo;
+    draft.follow(table);
+    draft.noteColumnsOf(asBound, table);
+    boolean hadSavepoints = keepsUndo;
     int start = undoLog.size();
     try {
       return writeInSteps(draft, table, mutation, saved, returning);
