@@ -117,7 +117,7 @@ public final class StatementMeter extends Meter implements AutoCloseable {
           .withDetail("Narrow it with WHERE or LIMIT, or make it a materialized view.");
     }
     // What fills it may be other queries, or the parts of this one that wait on its gateway.
-    if (!fits && bytes > 0 && !isSmall()) {
+    if (!fits && bytes > 0 && !(isSmall() && memory.admitsSmall(heldBytes))) {
       throw new SqlException(SqlState.OUT_OF_MEMORY, "a node has no memory left for this query")
           .withDetail("Try again later, or ask for fewer rows.");
     }

@@ -1,5 +1,8 @@
 package dev.dunlin.plan;
 
+import dev.dunlin.core.Hashing;
+import java.util.HashSet;
+import java.util.Set;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.SqlException;
@@ -43,7 +46,7 @@ public final class Pins {
       return Optional.empty();
     }
     BatchBuilder rows = new BatchBuilder(types, ways.size());
-    for (Map<Integer, Object> key : new LinkedHashSet<>(ways)) {
+    for (Map<Integer, Object> key : distinct(ways)) {
       for (int place = 0; place < types.size(); place++) {
         rows.column(place).add(key.get(place));
       }
@@ -83,7 +86,7 @@ public final class Pins {
     }
     return switch (function) {
       case Ops.OR -> either(arguments, key);
-      case Ops.AND -> arguments.stream().map(part -> ways(part, key)).reduce(ANY, Pins::both);
+      case Ops.AND -> all(arguments, key);
       case Ops.EQUAL ->
           oneOf(
               arguments.getFirst() instanceof Expr.Literal ? arguments.reversed() : arguments, key);
@@ -96,21 +99,52 @@ public final class Pins {
   private static List<Map<Integer, Object>> either(List<Expr> conditions, List<Integer> key) {
     List<Map<Integer, Object>> ways = new ArrayList<>();
     for (Expr condition : conditions) {
-      ways.addAll(ways(condition, key));
-      if (ways.size() > 2 * COMBINATIONS_MAX) {
+      List<Map<Integer, Object>> more = ways(condition, key);
+ways.addAll(more); if (more.equals(ANY) || ways.size() > 2 * COMBINATIONS_MAX) {
         return ANY;
       }
     }
-    return ways.stream().distinct().toList();
+    return distinct(ways); }
+
+  /** A map's own hash is a sum, which takes few values for pairs of small numbers. */
+  private static List<Map<Integer, Object>> distinct(List<Map<Integer, Object>> ways) {
+    record Hashed(long hash, Map<Integer, Object> way) {}
+    Set<Hashed> seen = new HashSet<>();
+    List<Map<Integer, Object>> distinct = new ArrayList<>();
+    for (Map<Integer, Object> way : ways) {
+      long hash = 0;
+      for (Map.Entry<Integer, Object> cell : way.entrySet()) {
+        hash += Hashing.combine(Hashing.combine(0, cell.getKey()), cell.getValue().hashCode());
+      }
+      if (seen.add(new Hashed(hash, way))) {
+        distinct.add(way);
+      }
+    }
+    return distinct;
+  }
+
+  /** The ways so far are copied only for a condition that says something of a further column. */
+  private static List<Map<Integer, Object>> all(List<Expr> conditions, List<Integer> key) {
+    List<Map<Integer, Object>> ways = ANY;
+    Set<Integer> pinned = new HashSet<>();
+    for (Expr condition : conditions) {
+      List<Map<Integer, Object>> more = ways(condition, key);
+      if (more.isEmpty()) {
+        return more;
+      }
+      boolean areFew = ways.size() == 1 || more.size() == 1 || (long) ways.size() * more.size() <= COMBINATIONS_MAX;
+      if (areFew && !more.stream().allMatch(way -> pinned.containsAll(way.keySet()))) {
+        List<Map<Integer, Object>> combined = both(ways, more);
+        key.stream().filter(column -> combined.stream().allMatch(way -> way.containsKey(column))).forEach(pinned::add);
+        ways = combined;
+      }
+    }
+    return ways;
   }
 
   private static List<Map<Integer, Object>> both(
       List<Map<Integer, Object>> first, List<Map<Integer, Object>> second) {
-    if (first.size() > 1
-        && second.size() > 1
-        && (long) first.size() * second.size() > COMBINATIONS_MAX) {
-      return first;
-    }
+    
     List<Map<Integer, Object>> ways = new ArrayList<>();
     for (Map<Integer, Object> one : first) {
       for (Map<Integer, Object> other : second) {

@@ -16,8 +16,12 @@ public final class ClientMemory {
   private static final int LASTING_PART = 4;
   private static final int TRANSACTION_PART = 16;
 
+/** This makes an eighth of the heap. */
+private static final int FILTER_EIGHTHS = 3;
+
   private final long bytesMax;
   private final Scratch disk;
+private final FilterMemory filters;
   private final RequestMemory.Account heldByAll;
 
   /** With no disk to spill to. */
@@ -29,6 +33,7 @@ public final class ClientMemory {
     heldByAll = requests.newAccount();
     this.bytesMax = bytesMax;
     this.disk = disk;
+filters = new FilterMemory(bytesMax / 8 * FILTER_EIGHTHS, requests);
   }
 
   /** Past this, a transaction's writes go to {@link #disk}. */
@@ -41,7 +46,9 @@ public final class ClientMemory {
     return bytesMax / 2;
   }
 
-  public Scratch disk() {
+  public FilterMemory filters() { return filters; }
+
+public Scratch disk() {
     return disk;
   }
 

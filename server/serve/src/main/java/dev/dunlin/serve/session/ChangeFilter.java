@@ -1,5 +1,6 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.serve.room.FilterMemory;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.ChangeCause;
 import dev.dunlin.core.ChangeOp;
@@ -21,9 +22,12 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a relation's changes into those of its rows that meet the WHERE of a SUBSCRIBE. */
-final class ChangeFilter {
+final class ChangeFilter implements AutoCloseable {
   private static final long SHOWN_BYTES_MAX = 16 << 20;
   private static final int ENTRY_BYTES = 200;
+
+/** Memory is taken in steps, since all subscribers share its lock. */
+private static final int STEP_BYTES = 4 << 10;
 
   private final Evaluator condition;
 
@@ -33,9 +37,11 @@ final class ChangeFilter {
   /** A replace lacks its old values, so the rows that the subscriber has are kept, by key. */
   private final Map<List<@Nullable Object>, Batch> shown = new HashMap<>();
 
-  private long shownBytes;
+  private final FilterMemory.Share memory;
+private long shownBytes;
 
-  ChangeFilter(Relation relation, Expr where) {
+  ChangeFilter(Relation relation, Expr where, FilterMemory filters) {
+memory = filters.open();
     condition = Evaluator.compile(where);
     key = relation.key().filter(_ -> !Statement.Subscribe.isResumable(relation, where));
   }
@@ -88,7 +94,10 @@ final class ChangeFilter {
         changes.complete());
   }
 
-  /** Returns the row that the key had. */
+  @Override
+public void close() { shown.clear(); shownBytes = 0; memory.close(); }
+
+/** Returns the row that the key had. */
   private @Nullable Batch show(List<@Nullable Object> cells, @Nullable Batch row) {
     Batch last = row == null ? shown.remove(cells) : shown.put(cells, row);
     shownBytes += bytesOf(row) - bytesOf(last);
@@ -97,7 +106,9 @@ final class ChangeFilter {
               SqlState.LIMIT_EXCEEDED, "the WHERE of the subscription holds for too many rows")
           .withDetail("Make it a materialized view, and subscribe to that.");
     }
-    return last;
+    long spareBytes = memory.heldBytes() - shownBytes;
+if (spareBytes < 0 || spareBytes > 2 * STEP_BYTES) { memory.add(STEP_BYTES - spareBytes); }
+return last;
   }
 
   private static long bytesOf(@Nullable Batch row) {

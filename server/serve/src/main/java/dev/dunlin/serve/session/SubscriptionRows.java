@@ -46,7 +46,7 @@ final class SubscriptionRows implements Rows {
   private final Session session;
   private final Relation relation;
   private final Subscription subscription;
-  private final UnaryOperator<Changes> filter;
+  private final Optional<ChangeFilter> filter;
   private final FailedRows failedRows;
   private final Batch noRows;
   private final boolean showsCause;
@@ -85,8 +85,8 @@ final class SubscriptionRows implements Rows {
     failedRows = new FailedRows(session.principal(), relation, resumeAfter.isPresent());
     filter =
         statement.where().equals(Ops.TRUE)
-            ? UnaryOperator.identity()
-            : new ChangeFilter(DroppedColumns.hiddenIn(relation), statement.where())::apply;
+            ? Optional.empty()
+            : Optional.of(new ChangeFilter(DroppedColumns.hiddenIn(relation), statement.where(), session.memory().filters()));
     boolean looksUp =
         statement.snapshot() && !statement.where().equals(Ops.TRUE) && !failedRows.areHidden();
     boolean snapshot = statement.snapshot() && !looksUp;
@@ -113,8 +113,7 @@ final class SubscriptionRows implements Rows {
           accept(start);
         }
       } catch (IOException | RuntimeException failure) {
-        subscription.close();
-        throw failure;
+        close(); throw failure;
       }
     }
   }
@@ -189,6 +188,7 @@ final class SubscriptionRows implements Rows {
   @Override
   public void close() {
     subscription.close();
+filter.ifPresent(ChangeFilter::close);
   }
 
   /** An end comes after a progress row for all that was before it. */
@@ -217,7 +217,7 @@ final class SubscriptionRows implements Rows {
     if (all.version() <= lookedUpAt) {
       return;
     }
-    Changes changes = filter.apply(all);
+    Changes changes = filter.map(where -> where.apply(all)).orElse(all);
     if (!changes.rows().isEmpty()) {
       unsent.add(changes);
       progressOwed = true;

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.room;
 
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -66,6 +67,26 @@ class RequestMemoryTest {
     }
     firm.set(0);
     assertThat(memory.cacheBytes()).isEqualTo(memory.cacheBytesMax());
+  }
+
+  @Test
+  void smallQueriesPassAFullMemoryButACrowdOfThemDoesNot() {
+    newQuery().charge(30 * MB);
+    newQuery().charge(30 * MB);
+    long smallBytes = 0;
+    for (int query = 0; query < 240; query++) {
+      StatementMeter small = newQuery();
+      try {
+        small.charge(MB);
+        smallBytes += MB;
+      } catch (SqlException refusal) {
+        assertThat(refusal.state()).isEqualTo(SqlState.OUT_OF_MEMORY);
+        small.close();
+      }
+    }
+
+    assertThat(smallBytes).isEqualTo(15 * MB);
+    assertThatNoException().isThrownBy(() -> newQuery().charge(1_000));
   }
 
   /** Takes memory until it is refused, and says how much it got. */

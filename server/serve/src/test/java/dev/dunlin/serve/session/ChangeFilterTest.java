@@ -1,0 +1,67 @@
+package dev.dunlin.serve.session;
+
+import dev.dunlin.core.ChangeCause;
+import dev.dunlin.core.ChangeOp;
+import dev.dunlin.core.Changes;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.disk.MemoryScratch;
+import dev.dunlin.serve.room.ClientMemory;
+import dev.dunlin.core.meter.RequestMemory;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.core.Field;
+import dev.dunlin.expr.Functions;
+import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.core.Type;
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.Batch;
+import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class ChangeFilterTest {
+  private static final long HEAP_BYTES = 24 << 20;
+  private static final Expr ONE = new Expr.Literal(Type.BIGINT, 1L);
+  private static final Relation.Table ORDERS =
+      new Relation.Table(Relation.UNASSIGNED, "orders", List.of(new Field("id", Type.BIGINT, false), new Field("region", Type.BIGINT, false)), List.of(0), List.of(ONE, ONE));
+
+  private final RequestMemory requests = new RequestMemory(HEAP_BYTES, HEAP_BYTES);
+  private final ClientMemory memory = new ClientMemory(HEAP_BYTES / 3, new MemoryScratch(() -> true), requests);
+
+  @Test
+  void largeFiltersAreEndedOnceAllHoldTooMuchAndASmallOneGoesOn() {
+    ChangeFilter small = newFilter();
+    List<ChangeFilter> large = new ArrayList<>(Stream.generate(this::newFilter).limit(30).toList());
+    for (long id = 0; id < 3_000; id++) {
+      for (ChangeFilter filter : List.copyOf(large)) {
+        try {
+          insert(filter, id);
+        } catch (SqlException refusal) {
+          assertThat(refusal.state()).isEqualTo(SqlState.OUT_OF_MEMORY);
+          filter.close();
+          large.remove(filter);
+        }
+      }
+      insert(small, id / 50);
+      assertThat(HEAP_BYTES - requests.spareBytes()).isBetween(1L, HEAP_BYTES / 8);
+    }
+
+    assertThat(large).hasSizeBetween(1, 3);
+    large.forEach(ChangeFilter::close);
+    small.close();
+    assertThat(requests.spareBytes()).isEqualTo(HEAP_BYTES);
+  }
+
+  private ChangeFilter newFilter() {
+    return new ChangeFilter(ORDERS, Functions.call(Ops.EQUAL, List.of(new Expr.Input(1, Type.BIGINT), ONE)), memory.filters());
+  }
+
+  private static void insert(ChangeFilter filter, long id) {
+    Batch row = new BatchBuilder(ORDERS.types(), 1).add(1, id, 1L).build();
+    Changes changes = new Changes(id, 1, List.of(ChangeOp.INSERT), ChangeCause.SNAPSHOT, row, true);
+    assertThat(filter.apply(changes).rows().size()).isOne();
+  }
+}
