@@ -69,7 +69,8 @@ final class IndexWalk {
               overTerms,
               IntStream.range(0, count).boxed().toList(),
               Ops.types(terms.subList(0, count)));
-      if (keys.isPresent()) {
+      // Lists of several terms multiply, and each combination would become a constant.
+      if (keys.isPresent() && (count == 1 || keys.get().size() <= Prober.KEYS_MAX)) {
         return keys.get();
       }
     }

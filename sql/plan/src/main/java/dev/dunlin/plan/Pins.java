@@ -1,10 +1,8 @@
 package dev.dunlin.plan;
 
-import dev.dunlin.core.Hashing;
-import java.util.HashSet;
-import java.util.Set;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.Hashing;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Casts;
@@ -20,10 +18,11 @@ import dev.dunlin.expr.value.Zones;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -100,11 +99,13 @@ public final class Pins {
     List<Map<Integer, Object>> ways = new ArrayList<>();
     for (Expr condition : conditions) {
       List<Map<Integer, Object>> more = ways(condition, key);
-ways.addAll(more); if (more.equals(ANY) || ways.size() > 2 * COMBINATIONS_MAX) {
+      ways.addAll(more);
+      if (more.equals(ANY) || ways.size() > 2 * COMBINATIONS_MAX) {
         return ANY;
       }
     }
-    return distinct(ways); }
+    return distinct(ways);
+  }
 
   /** A map's own hash is a sum, which takes few values for pairs of small numbers. */
   private static List<Map<Integer, Object>> distinct(List<Map<Integer, Object>> ways) {
@@ -132,10 +133,15 @@ ways.addAll(more); if (more.equals(ANY) || ways.size() > 2 * COMBINATIONS_MAX) {
       if (more.isEmpty()) {
         return more;
       }
-      boolean areFew = ways.size() == 1 || more.size() == 1 || (long) ways.size() * more.size() <= COMBINATIONS_MAX;
+      boolean areFew =
+          ways.size() == 1
+              || more.size() == 1
+              || (long) ways.size() * more.size() <= COMBINATIONS_MAX;
       if (areFew && !more.stream().allMatch(way -> pinned.containsAll(way.keySet()))) {
         List<Map<Integer, Object>> combined = both(ways, more);
-        key.stream().filter(column -> combined.stream().allMatch(way -> way.containsKey(column))).forEach(pinned::add);
+        key.stream()
+            .filter(column -> combined.stream().allMatch(way -> way.containsKey(column)))
+            .forEach(pinned::add);
         ways = combined;
       }
     }
@@ -144,7 +150,7 @@ ways.addAll(more); if (more.equals(ANY) || ways.size() > 2 * COMBINATIONS_MAX) {
 
   private static List<Map<Integer, Object>> both(
       List<Map<Integer, Object>> first, List<Map<Integer, Object>> second) {
-    
+
     List<Map<Integer, Object>> ways = new ArrayList<>();
     for (Map<Integer, Object> one : first) {
       for (Map<Integer, Object> other : second) {

@@ -1,17 +1,18 @@
 package dev.dunlin.plan;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Folding;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Functions;
 import dev.dunlin.expr.Ops;
-import dev.dunlin.expr.Expr;
-import dev.dunlin.core.Type;
-import dev.dunlin.core.Folding;
-import dev.dunlin.core.Batch;
-import java.util.stream.LongStream;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Timeout;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Timeout;
 
 class PinsTest {
   private static final List<Type> TYPES = List.of(Type.BIGINT, Type.BIGINT, Type.BIGINT);
@@ -22,10 +23,15 @@ class PinsTest {
   void pairsOfSmallNumbersAreListedOnceWhateverConditionsFollow() {
     List<Expr> conditions = new ArrayList<>(List.of(below(0, 300), below(1, 300)));
     for (int more = 0; more < 20_000; more++) {
-      conditions.add(Functions.call(Ops.NOT_EQUAL, List.of(new Expr.Input(2, Type.BIGINT), new Expr.Literal(Type.BIGINT, (long) more))));
+      conditions.add(
+          Functions.call(
+              Ops.NOT_EQUAL,
+              List.of(new Expr.Input(2, Type.BIGINT), new Expr.Literal(Type.BIGINT, (long) more))));
     }
 
-    Batch keys = Pins.of(new Expr.Call(Ops.AND, conditions, Type.BOOLEAN), List.of(0, 1), TYPES).orElseThrow();
+    Batch keys =
+        Pins.of(new Expr.Call(Ops.AND, conditions, Type.BOOLEAN), List.of(0, 1), TYPES)
+            .orElseThrow();
 
     assertThat(keys.size()).isEqualTo(90_000);
     assertThat(Folding.consolidate(keys).size()).isEqualTo(90_000);

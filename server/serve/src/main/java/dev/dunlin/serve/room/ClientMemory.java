@@ -16,12 +16,12 @@ public final class ClientMemory {
   private static final int LASTING_PART = 4;
   private static final int TRANSACTION_PART = 16;
 
-/** This makes an eighth of the heap. */
-private static final int FILTER_EIGHTHS = 3;
+  /** This makes an eighth of the heap. */
+  private static final int FILTER_EIGHTHS = 3;
 
   private final long bytesMax;
   private final Scratch disk;
-private final FilterMemory filters;
+  private final FilterMemory filters;
   private final RequestMemory.Account heldByAll;
 
   /** With no disk to spill to. */
@@ -33,7 +33,7 @@ private final FilterMemory filters;
     heldByAll = requests.newAccount();
     this.bytesMax = bytesMax;
     this.disk = disk;
-filters = new FilterMemory(bytesMax / 8 * FILTER_EIGHTHS, requests);
+    filters = new FilterMemory(bytesMax / 8 * FILTER_EIGHTHS, requests);
   }
 
   /** Past this, a transaction's writes go to {@link #disk}. */
@@ -46,9 +46,11 @@ filters = new FilterMemory(bytesMax / 8 * FILTER_EIGHTHS, requests);
     return bytesMax / 2;
   }
 
-  public FilterMemory filters() { return filters; }
+  public FilterMemory filters() {
+    return filters;
+  }
 
-public Scratch disk() {
+  public Scratch disk() {
     return disk;
   }
 

@@ -1,12 +1,12 @@
 package dev.dunlin.serve.room;
 
-import dev.dunlin.core.meter.RequestMemory;
-import dev.dunlin.core.SqlState;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.meter.RequestMemory;
 
 /**
- * What a node's filtered subscriptions keep of the rows that they have shown. They keep it for good,
- * so it has a limit of its own, and leaves the sessions' memory to statements.
+ * What a node's filtered subscriptions keep of the rows that they have shown. They keep it for
+ * good, so it has a limit of its own, and leaves the sessions' memory to statements.
  */
 public final class FilterMemory {
   private final long bytesMax;

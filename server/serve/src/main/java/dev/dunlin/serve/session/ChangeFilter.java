@@ -1,6 +1,5 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.serve.room.FilterMemory;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.ChangeCause;
 import dev.dunlin.core.ChangeOp;
@@ -13,6 +12,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.serve.room.FilterMemory;
 import dev.dunlin.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,8 +26,8 @@ final class ChangeFilter implements AutoCloseable {
   private static final long SHOWN_BYTES_MAX = 16 << 20;
   private static final int ENTRY_BYTES = 200;
 
-/** Memory is taken in steps, since all subscribers share its lock. */
-private static final int STEP_BYTES = 4 << 10;
+  /** Memory is taken in steps, since all subscribers share its lock. */
+  private static final int STEP_BYTES = 4 << 10;
 
   private final Evaluator condition;
 
@@ -38,10 +38,10 @@ private static final int STEP_BYTES = 4 << 10;
   private final Map<List<@Nullable Object>, Batch> shown = new HashMap<>();
 
   private final FilterMemory.Share memory;
-private long shownBytes;
+  private long shownBytes;
 
   ChangeFilter(Relation relation, Expr where, FilterMemory filters) {
-memory = filters.open();
+    memory = filters.open();
     condition = Evaluator.compile(where);
     key = relation.key().filter(_ -> !Statement.Subscribe.isResumable(relation, where));
   }
@@ -95,9 +95,13 @@ memory = filters.open();
   }
 
   @Override
-public void close() { shown.clear(); shownBytes = 0; memory.close(); }
+  public void close() {
+    shown.clear();
+    shownBytes = 0;
+    memory.close();
+  }
 
-/** Returns the row that the key had. */
+  /** Returns the row that the key had. */
   private @Nullable Batch show(List<@Nullable Object> cells, @Nullable Batch row) {
     Batch last = row == null ? shown.remove(cells) : shown.put(cells, row);
     shownBytes += bytesOf(row) - bytesOf(last);
@@ -107,8 +111,10 @@ public void close() { shown.clear(); shownBytes = 0; memory.close(); }
           .withDetail("Make it a materialized view, and subscribe to that.");
     }
     long spareBytes = memory.heldBytes() - shownBytes;
-if (spareBytes < 0 || spareBytes > 2 * STEP_BYTES) { memory.add(STEP_BYTES - spareBytes); }
-return last;
+    if (spareBytes < 0 || spareBytes > 2 * STEP_BYTES) {
+      memory.add(STEP_BYTES - spareBytes);
+    }
+    return last;
   }
 
   private static long bytesOf(@Nullable Batch row) {

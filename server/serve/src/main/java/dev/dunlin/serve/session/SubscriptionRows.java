@@ -35,7 +35,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +85,11 @@ final class SubscriptionRows implements Rows {
     filter =
         statement.where().equals(Ops.TRUE)
             ? Optional.empty()
-            : Optional.of(new ChangeFilter(DroppedColumns.hiddenIn(relation), statement.where(), session.memory().filters()));
+            : Optional.of(
+                new ChangeFilter(
+                    DroppedColumns.hiddenIn(relation),
+                    statement.where(),
+                    session.memory().filters()));
     boolean looksUp =
         statement.snapshot() && !statement.where().equals(Ops.TRUE) && !failedRows.areHidden();
     boolean snapshot = statement.snapshot() && !looksUp;
@@ -113,7 +116,8 @@ final class SubscriptionRows implements Rows {
           accept(start);
         }
       } catch (IOException | RuntimeException failure) {
-        close(); throw failure;
+        close();
+        throw failure;
       }
     }
   }
@@ -188,7 +192,7 @@ final class SubscriptionRows implements Rows {
   @Override
   public void close() {
     subscription.close();
-filter.ifPresent(ChangeFilter::close);
+    filter.ifPresent(ChangeFilter::close);
   }
 
   /** An end comes after a progress row for all that was before it. */

@@ -1,35 +1,42 @@
 package dev.dunlin.serve.session;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.ChangeCause;
 import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
-import dev.dunlin.core.SqlState;
-import dev.dunlin.core.SqlException;
-import dev.dunlin.core.disk.MemoryScratch;
-import dev.dunlin.serve.room.ClientMemory;
-import dev.dunlin.core.meter.RequestMemory;
-import dev.dunlin.plan.Relation;
 import dev.dunlin.core.Field;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
+import dev.dunlin.core.disk.MemoryScratch;
+import dev.dunlin.core.meter.RequestMemory;
+import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Functions;
 import dev.dunlin.expr.Ops;
-import dev.dunlin.expr.Expr;
-import dev.dunlin.core.Type;
-import dev.dunlin.core.BatchBuilder;
-import dev.dunlin.core.Batch;
-import java.util.stream.Stream;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.serve.room.ClientMemory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class ChangeFilterTest {
   private static final long HEAP_BYTES = 24 << 20;
   private static final Expr ONE = new Expr.Literal(Type.BIGINT, 1L);
   private static final Relation.Table ORDERS =
-      new Relation.Table(Relation.UNASSIGNED, "orders", List.of(new Field("id", Type.BIGINT, false), new Field("region", Type.BIGINT, false)), List.of(0), List.of(ONE, ONE));
+      new Relation.Table(
+          Relation.UNASSIGNED,
+          "orders",
+          List.of(new Field("id", Type.BIGINT, false), new Field("region", Type.BIGINT, false)),
+          List.of(0),
+          List.of(ONE, ONE));
 
   private final RequestMemory requests = new RequestMemory(HEAP_BYTES, HEAP_BYTES);
-  private final ClientMemory memory = new ClientMemory(HEAP_BYTES / 3, new MemoryScratch(() -> true), requests);
+  private final ClientMemory memory =
+      new ClientMemory(HEAP_BYTES / 3, new MemoryScratch(() -> true), requests);
 
   @Test
   void largeFiltersAreEndedOnceAllHoldTooMuchAndASmallOneGoesOn() {
@@ -56,7 +63,10 @@ class ChangeFilterTest {
   }
 
   private ChangeFilter newFilter() {
-    return new ChangeFilter(ORDERS, Functions.call(Ops.EQUAL, List.of(new Expr.Input(1, Type.BIGINT), ONE)), memory.filters());
+    return new ChangeFilter(
+        ORDERS,
+        Functions.call(Ops.EQUAL, List.of(new Expr.Input(1, Type.BIGINT), ONE)),
+        memory.filters());
   }
 
   private static void insert(ChangeFilter filter, long id) {
