@@ -34,7 +34,10 @@ public interface Backups {
    */
   CompletableFuture<List<HeldShard>> hold(long backup, long epoch);
 
-  /** Every replica of a shard gives the same rows for a section and an arc. */
+  /**
+   * Every replica of a shard gives the same rows for a section and an arc. If they would take too
+   * much memory, it fails with {@code 54000}: ask for each half of the arc.
+   */
   CompletableFuture<List<BackupBlock>> read(long backup, ShardId shard, long section, Arc arc);
 
   void release(long backup);

@@ -7,6 +7,8 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.RowBytes;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WriteId;
@@ -29,6 +31,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 
 /**
  * Turns a shard's stores at a checkpoint into the blocks of a backup. It reads only immutable
@@ -40,6 +44,9 @@ public final class ShardExport {
 
   /** A block is one logged command of a restore. */
   private static final long BLOCK_BYTES = 1 << 20;
+
+  /** Packed lengths tell little of unpacked ones, so a read counts what it really holds. */
+  private static final long READ_BYTES_MAX = 16 << 20;
 
   private final HashRange range;
   private final SegmentManifest files;
@@ -58,21 +65,27 @@ public final class ShardExport {
     for (long store : files.stores()) {
       kindOf(store)
           .ifPresent(kind -> {
-            // The rows of a store with no key all lie on one point of the circle.
-            boolean isKeyed = !files.layoutOf(store).orElseThrow().key().isEmpty();
-            long arcs = isKeyed ? 1 + rowsOf(store).scanCostRows() / ARC_ROWS : 1;
+            long arcs = isKeyed(store) ? 1 + rowsOf(store).scanCostRows() / ARC_ROWS : 1;
             sections.add(new Backups.Section(store, kind, (int) Store.idOf(store), (int) arcs));
           });
     }
     return sections;
   }
 
+  /** See {@link Backups#read}. */
   public List<BackupBlock> read(long store, Arc arc) {
     Kind kind = kindOf(store).orElseThrow();
+    LongConsumer charge = limitFor(store, arc);
     List<Batch> parts = new ArrayList<>();
     // Another replica may list a store whose rows have all cancelled out here.
     if (files.layoutOf(store).isPresent()) {
-      rowsOf(store).scan(arc, parts::add);
+      rowsOf(store)
+          .scan(
+              arc,
+              part -> {
+                charge.accept(RowBytes.of(part));
+                parts.add(part);
+              });
     }
     if (parts.isEmpty()) {
       return List.of();
@@ -84,7 +97,8 @@ public final class ShardExport {
           case KEY_ORDER ->
               KeyOrder.forBackup(
                   stored, store, state.open(store, files.layoutOf(store).orElseThrow()));
-          case WRITES -> Store.PLAIN_OUTCOMES.has(store) ? plainWrites(stored) : writes(stored);
+          case WRITES ->
+              Store.PLAIN_OUTCOMES.has(store) ? plainWrites(stored) : writes(stored, charge);
           case FORGOTTEN_WRITES -> traces(stored, Store.of(store));
           case SOURCE_POSITIONS -> positions(stored, Store.of(store));
         };
@@ -94,6 +108,22 @@ public final class ShardExport {
       blocks.add(BackupBlock.of(kind, (int) Store.idOf(store), rows.slice(from, to)));
     }
     return blocks;
+  }
+
+  /** What lies on one point of the circle cannot be read in parts. */
+  private LongConsumer limitFor(long store, Arc arc) {
+    boolean isDivisible = arc.to() - arc.from() > 1 && isKeyed(store);
+    AtomicLong held = new AtomicLong();
+    return bytes -> {
+      if (held.addAndGet(bytes) > READ_BYTES_MAX && isDivisible) {
+        throw new SqlException(SqlState.LIMIT_EXCEEDED, "the arc has too many rows for one read");
+      }
+    };
+  }
+
+  /** The rows of a store with no key all lie on one point of the circle. */
+  private boolean isKeyed(long store) {
+    return files.layoutOf(store).filter(layout -> !layout.key().isEmpty()).isPresent();
   }
 
   /** A new kind of store must be given its place here. */
@@ -118,7 +148,7 @@ public final class ShardExport {
     return state.open(store, files.layoutOf(store).orElseThrow()).latest();
   }
 
-  private Batch writes(Batch stored) {
+  private Batch writes(Batch stored, LongConsumer charge) {
     Set<WriteId> names = new LinkedHashSet<>();
     for (int row = 0; row < stored.size(); row++) {
       WriteId name = OutcomeStore.nameOf(stored, row);
@@ -128,7 +158,7 @@ public final class ShardExport {
     }
     OutcomeStore outcomes = new OutcomeStore(state, Store.OUTCOMES.number(0));
     BatchBuilder rows = new BatchBuilder(BackupBlock.WRITE_TYPES, names.size());
-    names.forEach(name -> addWrite(name, outcomes.piecesOf(name, 0), rows));
+    names.forEach(name -> charge.accept(addWrite(name, outcomes.piecesOf(name, 0), rows)));
     return rows.build();
   }
 
@@ -147,8 +177,11 @@ public final class ShardExport {
     return !name.isOfGateway() && !StagingTables.isOwnName(name);
   }
 
-  /** Claims are left out: they only fence tries that ran in this cluster. */
-  private void addWrite(WriteId name, List<Piece> pieces, BatchBuilder rows) {
+  /**
+   * Claims are left out: they only fence tries that ran in this cluster. Gives the outcomes'
+   * length.
+   */
+  private long addWrite(WriteId name, List<Piece> pieces, BatchBuilder rows) {
     List<RestoredWrite> parts = new ArrayList<>();
     List<Piece> own = new ArrayList<>();
     for (Piece piece : pieces) {
@@ -169,12 +202,16 @@ public final class ShardExport {
               own.stream().map(Piece::from).toList(),
               own.stream().map(piece -> outcomeOf(name, piece)).toList()));
     }
+    long bytes = 0;
     for (RestoredWrite whole : parts) {
       RestoredWrite part = whole.within(range);
       if (!part.range().isEmpty()) {
-        addWrite(name, 0, part.range(), new Bytes(WireWriter.encode(part.outcome()::write)), rows);
+        byte[] outcome = WireWriter.encode(part.outcome()::write);
+        addWrite(name, 0, part.range(), new Bytes(outcome), rows);
+        bytes += outcome.length;
       }
     }
+    return bytes;
   }
 
   private static void addWrite(

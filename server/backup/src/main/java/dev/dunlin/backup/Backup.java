@@ -3,6 +3,8 @@ package dev.dunlin.backup;
 import dev.dunlin.client.Login;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.ShardId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.engine.api.Backups;
 import dev.dunlin.engine.message.BackupBlock;
@@ -11,8 +13,10 @@ import dev.dunlin.plan.SavedCatalog;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -37,7 +41,7 @@ public final class Backup {
   /** Some write their files while others read. */
   private static final int WORKERS_FOR_EACH_READ = 3;
 
-  /** What one call reads. */
+  /** What one call reads, unless it turns out too large. */
   private record Piece(ShardId shard, long section, Arc arc) {}
 
   private final HeldCheckpoint held;
@@ -115,24 +119,36 @@ public final class Backup {
     List<BackupBlock> blocks = new ArrayList<>();
     long bytes = 0;
     for (Piece piece = left.poll(); piece != null; piece = left.poll()) {
-      for (BackupBlock block : read(piece)) {
-        blocks.add(block);
-        bytes += block.encodedRows().array().length;
-        rowsRead.addAndGet(BackupFiles.rowsIn(block));
+      for (Deque<Arc> arcs = new ArrayDeque<>(List.of(piece.arc())); !arcs.isEmpty(); ) {
+        for (BackupBlock block : readFirst(piece, arcs)) {
+          blocks.add(block);
+          bytes += block.encodedRows().array().length;
+          rowsRead.addAndGet(BackupFiles.rowsIn(block));
+        }
+        if (bytes >= FILE_BYTES) {
+          write(blocks);
+          bytes = 0;
+        }
       }
       piecesRead.incrementAndGet();
-      if (bytes >= FILE_BYTES) {
-        write(blocks);
-        bytes = 0;
-      }
     }
     write(blocks);
   }
 
-  private List<BackupBlock> read(Piece piece) throws InterruptedException {
+  /** Takes the first arc and reads it, or puts its halves back if it has too much. */
+  private List<BackupBlock> readFirst(Piece piece, Deque<Arc> arcs) throws InterruptedException {
+    Arc arc = arcs.pop();
     reads.acquire();
     try {
-      return held.read(piece.shard(), piece.section(), piece.arc());
+      return held.read(piece.shard(), piece.section(), arc);
+    } catch (SqlException error) {
+      long middle = (arc.from() + arc.to()) / 2;
+      if (!error.state().equals(SqlState.LIMIT_EXCEEDED) || middle == arc.from()) {
+        throw error;
+      }
+      arcs.push(new Arc(middle, arc.to()));
+      arcs.push(new Arc(arc.from(), middle));
+      return List.of();
     } finally {
       reads.release();
     }

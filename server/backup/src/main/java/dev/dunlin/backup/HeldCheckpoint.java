@@ -90,7 +90,8 @@ final class HeldCheckpoint implements AutoCloseable {
           return holders;
         },
         // One replica may have restarted, or have a damaged file.
-        error -> !error.state().equals(SqlState.PERMISSION_DENIED));
+        error ->
+            !List.of(SqlState.PERMISSION_DENIED, SqlState.LIMIT_EXCEEDED).contains(error.state()));
   }
 
   @Override

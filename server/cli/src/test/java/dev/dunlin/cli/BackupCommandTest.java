@@ -3,6 +3,7 @@ package dev.dunlin.cli;
 import static dev.dunlin.cli.EveryKind.assertFails;
 import static dev.dunlin.cli.EveryKind.sql;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -29,6 +30,7 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -36,6 +38,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Backups of one quiet cluster, which has {@link EveryKind} of thing, and their restores. */
@@ -106,6 +110,34 @@ class BackupCommandTest {
     while (sql(second, "SELECT k FROM past WHERE k = 3").isEmpty()) {
       Thread.sleep(100);
     }
+  }
+
+  /** The files' lengths tell little of the memory that either kind takes. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void manyColumnsAndLongAnswersAreReadInBoundedParts(boolean isOfAnswers) throws Exception {
+    LocalCluster first = start("first", 3, "--shards-per-node=1");
+    String columns =
+        IntStream.range(0, 500).mapToObj(", f%d INT DEFAULT 0"::formatted).collect(joining());
+    sql(first, "CREATE TABLE t (k INT PRIMARY KEY, file TEXT%s)".formatted(columns));
+    sql(first, "INSERT INTO t (k, file) VALUES (0, repeat('x', 1000000))");
+    String write =
+        isOfAnswers
+            ? "SET write_id = 'desk:%d'; UPDATE t SET f0 = f0 + 750 WHERE k = 0 RETURNING file"
+            : "INSERT INTO t (k, f0) SELECT %d * 3000 + i, 1 FROM generate_series(1, 3000) i";
+    for (int number = 1; number <= (isOfAnswers ? 120 : 30); number++) {
+      sql(first, write.formatted(number));
+    }
+    backUp(first, folder.resolve("large")).assertSuccess();
+    assertThat(first.nodes()).allMatch(node -> node.process().isPresent());
+    first.nodes().forEach(NodeProcess::kill);
+
+    LocalCluster second = start("second", 3, "--shards-per-node=1");
+    restore(second, folder.resolve("large")).assertSuccess();
+    if (isOfAnswers) {
+      sql(second, write.formatted(17));
+    }
+    assertThat(sql(second, "SELECT sum(f0) FROM t")).containsExactly("90000");
   }
 
   @Test
