@@ -1,5 +1,6 @@
 package dev.dunlin.operators;
 
+import dev.dunlin.plan.WindowFinder;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.RelationId;
@@ -48,7 +49,7 @@ public final class Faults {
     Rel rewritten =
         new SafeColumns(relations)
             .carrierFor(view)
-            .rewrite(prepared(view, relations), view.key(), view.sortColumnCount());
+            .rewrite(prepared(view.withQuery(new WindowFinder(relations.andThen(Optional::of)).mark(view.query())), relations), view.key(), view.sortColumnCount());
     return rewritten.equals(view.query()) ? view.query() : rewritten;
   }
 

@@ -1,5 +1,9 @@
 package dev.dunlin.dataflow;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.Set;
+import dev.dunlin.expr.kernel.Windows;
 import dev.dunlin.core.Section;
 import dev.dunlin.dataflow.normal.FilterProject;
 import dev.dunlin.dataflow.normal.Step;
@@ -75,15 +79,13 @@ final class JoinInputs {
         .noneMatch(way -> way.omitted().get(inSide(step, column)));
   }
 
-  /**
-   * Whether some stored rows of an operator, which need not be a join, have a column of its result
-   * rounded.
-   */
-  static boolean rounds(Operator join, int column) {
-    return join.step() instanceof Step.Join step
-        && feedsOf(join, sideOf(step, column)).stream()
-            .map(edge -> (ExchangeInput.JoinSide) edge.exchangeInput())
-            .anyMatch(way -> way.preaggregation().rounded().containsKey(inSide(step, column)));
+  /** The windows to which a join's stored rows have a column of its result rounded. */
+  static Set<Windows> roundings(Operator join, int column) {
+    Step.Join step = (Step.Join) join.step();
+    return feedsOf(join, sideOf(step, column)).stream()
+        .map(edge -> ((ExchangeInput.JoinSide) edge.exchangeInput()).preaggregation())
+        .flatMap(way -> Stream.ofNullable(way.rounded().get(inSide(step, column))))
+        .collect(Collectors.toSet());
   }
 
   /** The side that can have many rows with one key, if only one can. 0 is the left. */

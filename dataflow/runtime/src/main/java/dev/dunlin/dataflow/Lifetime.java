@@ -1,5 +1,8 @@
 package dev.dunlin.dataflow;
 
+import java.util.Set;
+import dev.dunlin.expr.value.Timestamps;
+import dev.dunlin.expr.kernel.Windows;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.expr.function.EventTime;
 import java.util.Map;
@@ -9,10 +12,9 @@ import java.util.OptionalLong;
  * How an operator's stored rows leave as a table's horizon moves, with no retraction.
  *
  * @param column the one that has {@code time}, in the rows that the operator gives
+ * @param roundings the windows to which a {@linkplain Preaggregation join} has rounded that column
  */
-record Lifetime(RelationId table, int column, EventTime time, Kind kind) {
-  /** A window leaves whole if it is at most this part of the retention. */
-  private static final int WINDOW_PART = 4;
+record Lifetime(RelationId table, int column, EventTime time, Kind kind, Set<Windows> roundings) {
 
   /** Which rows leave. */
   enum Kind {
@@ -24,21 +26,25 @@ record Lifetime(RelationId table, int column, EventTime time, Kind kind) {
     PAST_WINDOWS
   }
 
+  Lifetime roundedTo(Set<Windows> windows) {
+    return new Lifetime(table, column, time, kind, windows);
+  }
+
   /** The least value of the column that stays under these horizons, or the least long. */
   long floor(Map<RelationId, TableHorizon> horizons) {
     TableHorizon horizon = horizons.get(table);
-    // A longer retention stops the horizon, and must not take the windows that were long until
-    // then.
-    OptionalLong highest =
-        horizon == null || !isShort(time, horizon.retentionMicros())
-            ? OptionalLong.empty()
-            : time.highestBefore(time.spanMicros() > 0 ? horizon.micros() : horizon.cutoffMicros());
-    return highest.isEmpty()
-        ? Long.MIN_VALUE
-        : highest.getAsLong() + (kind == Kind.PAST_WINDOWS ? 0 : 1);
-  }
-
-  static boolean isShort(EventTime window, long retentionMicros) {
-    return window.spanMicros() <= retentionMicros / WINDOW_PART;
+    if (horizon == null) {
+      return Long.MIN_VALUE;
+    }
+    long floor = horizon.floorOf(time);
+    if (kind == Kind.PAST_WINDOWS) {
+      floor = Math.min(floor, time.highestBefore(horizon.micros()).orElse(Long.MIN_VALUE));
+    }
+    // A rounded row stands for later ones too, which may be within the retention.
+    long start = horizon.startMicros();
+    for (Windows windows : roundings) {
+      floor = Math.min(floor, start - Timestamps.intoWindow(start, windows.stride(), windows.origin()));
+    }
+    return floor;
   }
 }

@@ -201,7 +201,10 @@ final class PrefilterDesign {
     List<Expr> windows = new ArrayList<>(input.columns());
     windows.removeAll(placingKey(aggregate));
     List<Limit> limits = limits(aggregate, floors);
-    return windows.size() != 1 || limits.isEmpty()
+    // A prefilter drops its old windows, and tells no member.
+    boolean needsRetractions =
+        aggregate.planVersion() >= RowLifetimes.WRITTEN_WINDOWS_FROM && ((Step.Aggregate) aggregate.step()).windows().isEmpty();
+    return windows.size() != 1 || limits.isEmpty() || needsRetractions
         ? Optional.empty()
         : FixedWindow.of(windows.getFirst())
             .map(fixed -> new Member(aggregate, input, windows.getFirst(), fixed, limits));

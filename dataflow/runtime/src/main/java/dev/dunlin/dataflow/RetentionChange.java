@@ -34,10 +34,10 @@ record RetentionChange(RowLifetimes before, RowLifetimes after, Set<RelationId> 
       Lifetime next = after.of(operator, nodes);
       if (old != null
           && (old.kind() != Lifetime.Kind.FOLLOWS_INPUT
-              || JoinInputs.rounds(operator, old.column()))
+              || !old.roundings().isEmpty())
           && (restarted.contains(old.table()) || !old.equals(next))) {
         lacking.add(operator.number());
-      } else if (next != null && JoinInputs.rounds(operator, next.column())) {
+      } else if (next != null && !next.roundings().isEmpty()) {
         // Its rows will leave too early for these readers. Their rebuild makes its times exact.
         node.allFeeds().stream()
             .filter(edge -> after.needsRetractions(edge, nodes))

@@ -1,5 +1,9 @@
 package dev.dunlin.dataflow;
 
+import java.util.function.Predicate;
+import dev.dunlin.plan.GroupWindow;
+import dev.dunlin.plan.RetentionZone;
+import dev.dunlin.plan.TableOptions;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.RelationId;
@@ -36,7 +40,10 @@ import org.jspecify.annotations.Nullable;
 final class RowLifetimes {
   static final RowLifetimes NONE = new RowLifetimes(Map.of(), Map.of());
 
-  private static final Times NO_TIMES = new Times(List.of(), null, Set.of());
+  /** The first plan version whose aggregates name the windows by which they may leave whole. */
+ static final int WRITTEN_WINDOWS_FROM = 8;
+
+ private static final Times NO_TIMES = new Times(List.of(), null, Set.of());
 
   /**
    * A column that follows from a table's event time.
@@ -106,11 +113,12 @@ final class RowLifetimes {
 
   @Nullable Lifetime of(Operator operator, IntTrie<Node> nodes) {
     Lifetime lifetime = timesOf(operator, nodes).lifetime();
-    return lifetime != null
-            && operator.step() instanceof Step.Join
-            && !JoinInputs.carries(operator, lifetime.column())
-        ? null
-        : lifetime;
+    if (lifetime == null || !(operator.step() instanceof Step.Join)) {
+      return lifetime;
+    }
+    return JoinInputs.carries(operator, lifetime.column())
+        ? lifetime.roundedTo(JoinInputs.roundings(operator, lifetime.column()))
+        : null;
   }
 
   /** Whether an edge's target has to be given the rows that its source drops. */
@@ -136,7 +144,7 @@ final class RowLifetimes {
     Lifetime own = of(nodes.get(edge.target()).operator(), nodes);
     return own == null
         || needsRetractions(edge, nodes)
-        || !Lifetime.isShort(own.time(), requireNonNull(shortestMicros.get(own.table())));
+        || !GroupWindow.isShort(own.time(), requireNonNull(shortestMicros.get(own.table())));
   }
 
   /** Frees what it knows of an operator that has left the plan. */
@@ -168,7 +176,7 @@ final class RowLifetimes {
       case Step.Constants _ -> NO_TIMES;
       case Step.Table table -> ofTable(table.scan().relation());
       case Step.Join join -> ofJoin(join, operator.lineage(), nodes);
-      case Step.Aggregate _ -> ofAggregate(input, nodes);
+      case Step.Aggregate aggregate -> operator.planVersion() < WRITTEN_WINDOWS_FROM ? ofGroups(input, this::isShortWindow, nodes) : ofAggregate(aggregate, nodes);
       case Step.HavingPrefilter _ -> ofPrefilter(input, keyCount - 1, nodes);
       case Step.Materialize _ -> ofRows(columnsOf(input, nodes), _ -> true, input, nodes);
       case Step.Partitioned rows when !(rows.rel() instanceof Rel.Repeat) ->
@@ -183,7 +191,7 @@ final class RowLifetimes {
     EventTime time = EventTime.of(retained.type());
     return new Times(
         List.of(new Timed(table, retained.column(), time, true, List.of())),
-        new Lifetime(table, retained.column(), time, Lifetime.Kind.FOLLOWS_INPUT),
+        new Lifetime(table, retained.column(), time, Lifetime.Kind.FOLLOWS_INPUT, Set.of()),
         Set.of());
   }
 
@@ -225,12 +233,35 @@ final class RowLifetimes {
         .orElseGet(() -> new Times(columns, null, Set.of()));
   }
 
+  private Times ofAggregate(Step.Aggregate step, IntTrie<Node> nodes) {
+    List<FilterProject> input = step.input();
+    GroupWindow window = GroupWindow.leavingWhole(step.windows(), this::retentionOf).orElse(null);
+    if (window == null) {
+      return ofGroups(input, _ -> false, nodes);
+    }
+    // Where the time cannot be followed through the operators, it gets retractions, and drops them.
+    List<Timed> key = new ArrayList<>(columnsOf(input, nodes));
+    Optional<Timed> followed = key.stream().filter(each -> each.column() == window.key()).findAny();
+    followed.ifPresent(key::remove);
+    Timed by =
+        new Timed(window.table(), window.key(), window.time(), true,
+            followed.map(Timed::sourceColumns).orElse(Collections.nCopies(input.size(), -1)));
+    key.add(by);
+    key.sort(Comparator.comparingInt(Timed::column));
+    boolean isCut = followed.filter(Timed::isCut).isPresent();
+    return dropping(key, by, isCut ? Lifetime.Kind.FOLLOWS_INPUT : Lifetime.Kind.WHOLE_WINDOWS, input, nodes);
+  }
+
+  private Optional<TableOptions.Retention> retentionOf(RelationId table) {
+    return Optional.ofNullable(tables.get(table)).map(kept -> new TableOptions.Retention(kept.column(), kept.micros(), RetentionZone.UTC));
+  }
+
   /** Of several times in its key, the finest says what a group is. */
-  private Times ofAggregate(List<FilterProject> input, IntTrie<Node> nodes) {
+  private Times ofGroups(List<FilterProject> input, Predicate<Timed> leavesWhole, IntTrie<Node> nodes) {
     List<Timed> key = columnsOf(input, nodes);
     Timed finest =
         key.stream()
-            .filter(each -> each.isCut() || isShortWindow(each))
+            .filter(each -> each.isCut() || leavesWhole.test(each))
             .min(Comparator.comparingLong(each -> each.time().spanMicros()))
             .orElse(null);
     if (finest == null) {
@@ -257,7 +288,7 @@ final class RowLifetimes {
 
   private boolean isShortWindow(Timed column) {
     return column.time().spanMicros() > 0
-        && Lifetime.isShort(column.time(), requireNonNull(tables.get(column.table())).micros());
+        && GroupWindow.isShort(column.time(), requireNonNull(tables.get(column.table())).micros());
   }
 
   private Times dropping(
@@ -275,7 +306,7 @@ final class RowLifetimes {
         followed.remove(source);
       }
     }
-    return new Times(columns, new Lifetime(by.table(), by.column(), by.time(), kind), followed);
+    return new Times(columns, new Lifetime(by.table(), by.column(), by.time(), kind, Set.of()), followed);
   }
 
   /** The columns that all arms of an input compute from one table's time, and in one way. */
@@ -306,7 +337,7 @@ final class RowLifetimes {
         .flatMap(from ->
             from
                 .time()
-                .through(arm.columns().get(column), from.column())
+                .through(arm.columns().get(column), from.column()).filter(time -> !time.isLoose())
                 .map(time ->
                     new Timed(
                         from.table(),

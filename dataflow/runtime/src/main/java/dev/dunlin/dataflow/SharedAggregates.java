@@ -84,7 +84,7 @@ final class SharedAggregates {
   /** A slow measure halts its whole operator, which must not take views with it that lack it. */
   private boolean mayShare(Step.Aggregate held, Step.Aggregate wanted) {
     return graph.planVersion() == Relation.View.FIRST_PLAN_VERSION
-        || openEnded(held).equals(openEnded(wanted));
+        || (held.windows().equals(wanted.windows()) && openEnded(held).equals(openEnded(wanted)));
   }
 
   private static Set<Measure> openEnded(Step.Aggregate aggregate) {

@@ -61,7 +61,7 @@ final class CheckedRun implements FakeCluster.Observer {
   private final Map<RelationId, Window> windows = new HashMap<>();
 
   private long retentionMicros;
-  private TableHorizon horizon = new TableHorizon(Long.MIN_VALUE, Long.MIN_VALUE, 0);
+  private TableHorizon horizon = new TableHorizon(Long.MIN_VALUE, Long.MIN_VALUE, 0, Long.MIN_VALUE);
   private boolean slow;
   private boolean followsAll;
   private boolean finishing;
@@ -208,7 +208,7 @@ final class CheckedRun implements FakeCluster.Observer {
 
   /** Moves a table's horizon in the next epoch, past these rows. */
   void expire(RelationId table, long to, Batch rows) {
-    horizon = new TableHorizon(to, to, retentionMicros);
+    horizon = new TableHorizon(to, to, retentionMicros, to + retentionMicros / 4);
     cluster.expire(table, horizon, rows);
     contents.computeIfPresent(
         table,

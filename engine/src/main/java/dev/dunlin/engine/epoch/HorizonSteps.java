@@ -1,5 +1,6 @@
 package dev.dunlin.engine.epoch;
 
+import dev.dunlin.engine.rules.ShortWindows;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.LongColumn;
@@ -89,7 +90,7 @@ final class HorizonSteps {
     for (RelationId table : new TreeSet<>(catalog.tableDates().retainedFrom().keySet())) {
       long target =
           Math.max(
-              Horizons.retentionOf(table, catalog).orElseThrow().horizon(time.earliestMicros()),
+              epochCatalog.horizons().roughTarget(table, Horizons.retentionOf(table, catalog).orElseThrow(), time.earliestMicros()),
               epochCatalog.horizons().times().getOrDefault(table, Long.MIN_VALUE));
       Limit limit = new Limit(hasRoom ? target : Long.MIN_VALUE, false, false);
       long lastStaging = lastStagingOn(table, catalog);
@@ -140,23 +141,32 @@ final class HorizonSteps {
         || (!catalog.equals(before) && lastStagingOn(table, catalog) == catalogHistory.current())) {
       return Optional.empty();
     }
-    long horizon = epochCatalog.horizons().times().getOrDefault(table, Long.MIN_VALUE);
-    if (!time.isInDoubt()
-        && horizon > retention.horizon(time.latestMicros()) + retention.micros()) {
+    Horizons horizons = epochCatalog.horizons();
+    Command.Horizon last = horizons.lastStepOf(table).orElse(null);
+    long horizon = last == null ? Long.MIN_VALUE : last.micros();
+    long lastStart = last == null ? Long.MIN_VALUE : last.startMicros();
+    if (!time.isInDoubt() && lastStart > retention.horizon(time.latestMicros()) + retention.micros()) {
       return Optional.of(new Command.RestartHorizon(table));
     }
-    Command.Horizon last = epochCatalog.horizons().lastStepOf(table).orElse(null);
+    ShortWindows windows = horizons.windowsOf(table);
+    long passed = retention.horizon(time.earliestMicros());
+    long next = horizon;
     if (last != null && last.isDraining()) {
-      return limit.isCrowded() || limit.micros() < horizon
-          ? Optional.empty()
-          : Optional.of(new Command.Horizon(table, horizon, last.retentionMicros(), time, false));
+      // The step hides the rows that no sweep has taken, so a window that has become short since
+      // the last one must leave with it.
+      if (limit.isCrowded() || limit.micros() < horizon || !windows.haveEnded(horizon, Math.max(passed, lastStart))) {
+        return Optional.empty();
+      }
+    } else {
+      if (limit.isDue() || horizons.isStale(table, retention, time.earliestMicros())) {
+        next = Math.min(limit.micros(), windows.horizonFor(passed));
+      }
+      if (next <= horizon) {
+        return Optional.empty();
+      }
     }
-    long target = retention.horizon(time.earliestMicros());
-    long next = Math.min(limit.micros(), target);
-    boolean isStale = Horizons.isStale(horizon, retention, time.earliestMicros());
-    return next > horizon && (limit.isDue() || isStale)
-        ? Optional.of(new Command.Horizon(table, next, retention.micros(), time, limit.isCrowded()))
-        : Optional.empty();
+    long start = Math.max(lastStart, Math.min(passed, windows.endAfter(next)));
+    return Optional.of(new Command.Horizon(table, next, retention.micros(), time, limit.isCrowded(), start));
   }
 
   /** The first epoch of a table's newest staging table, or 0. */

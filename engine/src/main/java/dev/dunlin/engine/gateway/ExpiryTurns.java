@@ -115,7 +115,7 @@ final class ExpiryTurns {
 
   private boolean isOverdue(RelationId table) {
     return Horizons.retentionOf(table, searched)
-        .filter(kept -> Horizons.isStale(horizonOf(table), kept, gatewayContext.clockMicros))
+        .filter(kept -> gatewayContext.horizons.isStale(table, kept, gatewayContext.clockMicros))
         .isPresent();
   }
 

@@ -592,7 +592,7 @@ final class Reads {
 
   private VersionTimes timesOf(long epoch) {
     EpochCatalog epochCatalog = requireNonNull(gatewayContext.readable()).rulesAfter(epoch - 1);
-    return new VersionTimes(epoch, epochCatalog.clock(), epochCatalog.horizons());
+    return new VersionTimes(epoch, epochCatalog.clock(), epochCatalog.horizons(), epochCatalog.catalog());
   }
 
   static SplitQuery split(
@@ -604,7 +604,7 @@ final class Reads {
                   case Expr.ReadVersion _ -> new Expr.Literal(Type.BIGINT, version);
                   default -> times.valueOf(leaf);
                 });
-    Rel rows = Rels.mapExpressions(query.rows(), withVersion);
+    Rel rows = Rels.mapExpressions(times.withoutLeftWindows(query.rows()), withVersion);
     return SplitQuery.of(
         new Query(
             query.keepsErrors() ? rows : Faults.carry(rows, relations, query.hidesRows()),

@@ -1,5 +1,13 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.plan.GroupWindow;
+import dev.dunlin.expr.Functions;
+import dev.dunlin.expr.Ops;
+import dev.dunlin.plan.Rels;
+import java.util.List;
+import dev.dunlin.engine.rules.CatalogVersion;
+import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Catalog;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
 import dev.dunlin.engine.rules.Horizons;
@@ -8,8 +16,8 @@ import dev.dunlin.expr.Expr;
 import java.util.OptionalLong;
 
 /** The times of the version that a query reads. One that is no longer known is NULL. */
-record VersionTimes(long epoch, VersionClock clock, Horizons horizons) {
-  static final VersionTimes NONE = new VersionTimes(0, VersionClock.NONE, Horizons.NONE);
+record VersionTimes(long epoch, VersionClock clock, Horizons horizons, Catalog catalog) {
+  static final VersionTimes NONE = new VersionTimes(0, VersionClock.NONE, Horizons.NONE, CatalogVersion.EMPTY);
 
   /** The literal for a leaf that stands for one of them, or else that leaf. */
   Expr valueOf(Expr leaf) {
@@ -18,9 +26,28 @@ record VersionTimes(long epoch, VersionClock clock, Horizons horizons) {
         OptionalLong micros = clock.timeOf(epoch);
         yield new Expr.Literal(leaf.type(), micros.isPresent() ? micros.getAsLong() : null);
       }
-      case Expr.TableHorizon(int table, Type type) ->
-          new Expr.Literal(type, horizons.at(new RelationId(table), epoch).orElse(null));
+      case Expr.TableHorizon(int table, boolean isStart, Type type) ->
+          new Expr.Literal(type, horizons.at(new RelationId(table), epoch).map(horizon -> isStart ? horizon.startMicros() : horizon.micros()).orElse(null));
       default -> leaf;
     };
+  }
+
+  /** A transaction computes views from their queries. Those lack the same windows as the views. */
+  Rel withoutLeftWindows(Rel rel) {
+    Rel rows = Rels.map(rel, this::withoutLeftWindows, expr -> expr);
+    if (!(rows instanceof Rel.Aggregate groups)) {
+      return rows;
+    }
+    GroupWindow window = GroupWindow.leavingWhole(groups.windows(), GroupWindow.Retentions.in(catalog)).orElse(null);
+    if (window == null) {
+      return rows;
+    }
+    long floor = horizons.at(window.table(), epoch).map(horizon -> horizon.floorOf(window.time())).orElse(Long.MIN_VALUE);
+    if (floor == Long.MIN_VALUE) {
+      return rows;
+    }
+    Expr key = Ops.identity(groups.types()).get(window.key());
+    Expr stays = Functions.call(">", List.of(key, new Expr.Literal(key.type(), floor - 1)));
+    return new Rel.Filter(groups, Functions.call(Ops.OR, List.of(stays, Ops.isNull(key))));
   }
 }

@@ -51,6 +51,7 @@ public sealed interface Command {
   byte ROUTED_WRITES = 90;
   byte HORIZON = 81;
   byte RESTART_HORIZON = 82;
+  byte HORIZON_BEHIND = 111;
 
   /** Never logged. A replay gives it to the writes that format 4 logged. */
   byte FORMAT_4_WRITE = 61;
@@ -409,10 +410,9 @@ public sealed interface Command {
    * @param now dates their tombstones
    * @param isDraining whether the rows of the last microsecond before it are too many for one
    *     version. Their windows leave now, sweeps then take the rows, and a later step ends that
+   * @param startMicros the rows before it have passed the retention. It is after the horizon if views have short windows
    */
-  record Horizon(
-      RelationId table, long micros, long retentionMicros, ClusterTime now, boolean isDraining)
-      implements ControlRecord {
+  record Horizon(RelationId table, long micros, long retentionMicros, ClusterTime now, boolean isDraining, long startMicros) implements ControlRecord {
     /** The stores hide the rows before this time. */
     public long cutoffMicros() {
       return isDraining ? micros - 1 : micros;

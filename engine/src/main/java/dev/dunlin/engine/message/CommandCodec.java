@@ -141,12 +141,16 @@ final class CommandCodec {
       case Cut _ -> out.writeByte(Command.CUT);
       case CatalogSnapshot _ -> out.writeByte(Command.RECAP);
       case Horizon horizon -> {
-        horizon.table().write(out.writeByte(Command.HORIZON));
+        boolean isBehind = horizon.micros() != horizon.startMicros();
+ horizon.table().write(out.writeByte(isBehind ? Command.HORIZON_BEHIND : Command.HORIZON));
         out.writeLong(horizon.micros())
             .writeLong(horizon.retentionMicros())
             .writeLong(horizon.now().earliestMicros())
             .writeLong(horizon.now().latestMicros())
             .writeBoolean(horizon.isDraining());
+ if (isBehind) {
+ out.writeLong(horizon.startMicros());
+ }
       }
       case RestartHorizon restart -> restart.table().write(out.writeByte(Command.RESTART_HORIZON));
       case Clock clock -> out.writeByte(Command.CLOCK).writeLong(clock.micros());
@@ -282,13 +286,8 @@ final class CommandCodec {
       case Command.ROUTED_WRITES ->
           new RoutedWrites(new ShardId(in.readInt()), in.readList(RoutedRows::read));
       case Command.CUT -> new Cut();
-      case Command.HORIZON ->
-          new Horizon(
-              RelationId.read(in),
-              in.readLong(),
-              in.readLong(),
-              new ClusterTime(in.readLong(), in.readLong()),
-              in.readBoolean());
+      case Command.HORIZON -> readHorizon(in, false);
+      case Command.HORIZON_BEHIND -> readHorizon(in, true);
       case Command.RESTART_HORIZON -> new RestartHorizon(RelationId.read(in));
       case Command.CLOCK -> new Clock(in.readLong());
       case Command.RECAP -> new CatalogSnapshot();
@@ -311,5 +310,11 @@ final class CommandCodec {
               in.readEnum(Interest.class));
       default -> throw new MalformedException("unknown kind of command " + tag);
     };
+  }
+
+  private static Horizon readHorizon(WireReader in, boolean isBehind) {
+    RelationId table = RelationId.read(in);
+    long micros = in.readLong();
+    return new Horizon(table, micros, in.readLong(), new ClusterTime(in.readLong(), in.readLong()), in.readBoolean(), isBehind ? in.readLong() : micros);
   }
 }

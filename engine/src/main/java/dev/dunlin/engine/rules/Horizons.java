@@ -19,7 +19,7 @@ import java.util.TreeMap;
  * replay. Immutable.
  */
 public final class Horizons {
-  public static final Horizons NONE = new Horizons(new TreeMap<>());
+  public static final Horizons NONE = new Horizons(new TreeMap<>(), Map.of());
 
   /**
    * While no row is due, a horizon moves only once it lags by this, or by this part of the
@@ -33,16 +33,18 @@ public final class Horizons {
   private record Entry(Command.Horizon step, long since) {}
 
   private final SortedMap<RelationId, Entry> byTable;
+ private final Map<RelationId, ShortWindows> windows;
   private final Map<RelationId, Long> times = new TreeMap<>();
   private final Map<RelationId, TableHorizon> forViews = new TreeMap<>();
 
-  private Horizons(SortedMap<RelationId, Entry> byTable) {
+  private Horizons(SortedMap<RelationId, Entry> byTable, Map<RelationId, ShortWindows> windows) {
+ this.windows = windows;
     this.byTable = byTable;
     byTable.forEach((table, entry) -> {
       Command.Horizon step = entry.step();
       times.put(table, step.micros());
       forViews.put(
-          table, new TableHorizon(step.micros(), step.cutoffMicros(), step.retentionMicros()));
+          table, new TableHorizon(step.micros(), step.cutoffMicros(), step.retentionMicros(), step.startMicros()));
     });
   }
 
@@ -54,10 +56,18 @@ public final class Horizons {
         : Optional.empty();
   }
 
+  public ShortWindows windowsOf(RelationId table) {
+    return windows.getOrDefault(table, ShortWindows.NONE);
+  }
+
+  /** About where the clock would have a table's horizon. No answer may rest on it. */
+  public long roughTarget(RelationId table, TableOptions.Retention retention, long nowMicros) {
+    return windowsOf(table).roughHorizonFor(retention.horizon(nowMicros));
+  }
+
   /** Whether a horizon lags so far that it is to move even if no row is due. */
-  public static boolean isStale(long horizon, TableOptions.Retention retention, long nowMicros) {
-    return horizon
-        < retention.horizon(nowMicros)
+  public boolean isStale(RelationId table, TableOptions.Retention retention, long nowMicros) {
+    return times.getOrDefault(table, Long.MIN_VALUE) < roughTarget(table, retention, nowMicros)
             - Math.min(IDLE_LAG_MICROS_MAX, retention.micros() / IDLE_LAG_PART);
   }
 
@@ -76,11 +86,11 @@ public final class Horizons {
    * horizon is, as after the retention was made longer, or while the clock is unknown.
    */
   public long clockFor(Relation.Table table, long clockMicros) {
-    Long horizon = times.get(table.id());
+    TableHorizon horizon = forViews.get(table.id());
     Optional<TableOptions.Retention> retention = table.options().retention();
     return horizon == null || retention.isEmpty()
         ? clockMicros
-        : Math.max(clockMicros, horizon + retention.get().lagMicros());
+        : Math.max(clockMicros, horizon.startMicros() + retention.get().lagMicros());
   }
 
   public Optional<Command.Horizon> lastStepOf(RelationId table) {
@@ -88,10 +98,14 @@ public final class Horizons {
   }
 
   /** A table's horizon in an epoch up to the one that these are of, if that is still known. */
-  public Optional<Long> at(RelationId table, long epoch) {
+  public Optional<TableHorizon> at(RelationId table, long epoch) {
     return Optional.ofNullable(byTable.get(table))
         .filter(entry -> entry.since() <= epoch)
-        .map(entry -> entry.step().micros());
+        .map(_ -> forViews.get(table));
+  }
+
+  Horizons with(Map<RelationId, ShortWindows> others) {
+    return others.equals(windows) ? this : new Horizons(byTable, others);
   }
 
   Horizons after(Command.Horizon step, long epoch) {
@@ -103,7 +117,7 @@ public final class Horizons {
     }
     SortedMap<RelationId, Entry> next = new TreeMap<>(byTable);
     next.put(step.table(), new Entry(step, epoch));
-    return new Horizons(next);
+    return new Horizons(next, windows);
   }
 
   /** A longer retention leaves a horizon where it is. None, or another event time, ends it. */
@@ -112,7 +126,7 @@ public final class Horizons {
     next.keySet()
         .removeIf(table ->
             restarted.contains(table) || !columnOf(table, before).equals(columnOf(table, catalog)));
-    return next.size() == byTable.size() ? this : new Horizons(next);
+    return next.size() == byTable.size() ? this : new Horizons(next, windows);
   }
 
   /** Records with the effect of all so far, which checkpoints keep in their place. */

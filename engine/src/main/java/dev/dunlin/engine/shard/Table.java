@@ -1,5 +1,6 @@
 package dev.dunlin.engine.shard;
 
+import dev.dunlin.engine.rules.Horizons;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Arc;
@@ -65,6 +66,9 @@ final class Table {
 
   /** While its horizon {@linkplain Command.Horizon#isDraining drains}, an epoch that had that. */
   private long drainsAfterEpoch = NOT_DRAINING;
+
+ /** For so long after the horizon, rows have passed the retention, and stay for short windows. */
+ private long graceMicros;
 
   Table(Relation.Table declared, Level level, LsmTree state) {
     this.level = level;
@@ -178,19 +182,19 @@ final class Table {
         .options()
         .retention()
         .filter(kept -> kept.column() == cutoff.column())
-        .map(kept -> Math.max(clockMicros, cutoff.time() + kept.lagMicros()))
+        .map(kept -> Math.max(clockMicros, cutoff.time() + graceMicros + kept.lagMicros()))
         .orElse(clockMicros);
   }
 
   /** Takes the horizon of the cut that the shard is opened at. */
   void openAt(long cut, Optional<Command.Horizon> step) {
-    followDraining(cut, step);
+    followStep(cut, step);
     horizon.moveTo(cut, cutoffOf(step));
   }
 
   /** Takes the horizon of an epoch, before any of its input. */
   void enter(long epoch, Optional<Command.Horizon> step) {
-    followDraining(epoch, step);
+    followStep(epoch, step);
     Cutoff cutoff = cutoffOf(step);
     if (cutoff.equals(horizon.latest())) {
       return;
@@ -218,7 +222,8 @@ final class Table {
     horizon.close(epoch);
   }
 
-  private void followDraining(long epoch, Optional<Command.Horizon> step) {
+  private void followStep(long epoch, Optional<Command.Horizon> step) {
+ graceMicros = step.map(to -> to.startMicros() - to.micros()).orElse(0L);
     drainsAfterEpoch =
         step.filter(Command.Horizon::isDraining).isPresent()
             ? Math.min(drainsAfterEpoch, epoch)
@@ -262,7 +267,7 @@ final class Table {
   }
 
   /** Reports on its sweeps, and gives its horizon's next step. It has a retention. */
-  ExpiryPlan.Step planExpiry(long epoch, long nowMicros, Consumer<ExpiryPlan.Due> out) {
+  ExpiryPlan.Step planExpiry(long epoch, long nowMicros, Horizons horizons, Consumer<ExpiryPlan.Due> out) {
     TableOptions.Retention retention = definition.options().retention().orElseThrow();
     ExpiryPlan.Progress sizes =
         requireNonNull(sweep).progress(rows.estimatedSize(), rows.meanRowBytes());
@@ -272,7 +277,7 @@ final class Table {
             .next(
                 epoch,
                 horizon.latest().time(),
-                retention.horizon(nowMicros),
+                horizons.roughTarget(definition.id(), retention, nowMicros),
                 retention.micros() / SAMPLED_PART,
                 rows,
                 sizes);

@@ -155,8 +155,28 @@ public sealed interface Rel {
     }
   }
 
-  /** The keys, then the calls. With no keys there is always exactly one row. */
-  record Aggregate(Rel input, List<Expr> keys, List<AggregateCall> calls) implements Rel {
+  /**
+   * The keys, then the calls. With no keys there is always exactly one row.
+   *
+   * @param writtenKeys the places of the keys that the user's query groups by
+   * @param windows those of them by which a view's groups may leave whole. {@link WindowFinder}
+   *     sets them before a view runs, and they are not stored
+   */
+  record Aggregate(Rel input, List<Expr> keys, List<AggregateCall> calls, List<Integer> writtenKeys, List<GroupWindow> windows) implements Rel {
+    /** Groups that the planner adds. They never leave whole. */
+    public Aggregate(Rel input, List<Expr> keys, List<AggregateCall> calls) {
+      this(input, keys, calls, List.of(), List.of());
+    }
+
+    /** The same groups, computed in another way. Each key keeps its place. */
+    public Aggregate with(Rel otherInput, List<Expr> otherKeys, List<AggregateCall> otherCalls) {
+      return new Aggregate(otherInput, otherKeys, otherCalls, writtenKeys, windows);
+    }
+
+    public Aggregate withWindows(List<GroupWindow> others) {
+      return new Aggregate(input, keys, calls, writtenKeys, others);
+    }
+
     @Override
     public List<Type> types() {
       return Stream.concat(keys.stream().map(Expr::type), calls.stream().map(AggregateCall::type))

@@ -23,6 +23,7 @@ public final class RelCodec {
   private static final byte REPEAT = 10;
   private static final byte TIMED = 11;
   private static final byte AS_OF = 12;
+  private static final byte WRITTEN_AGGREGATE = 111;
 
   private RelCodec() {}
 
@@ -51,8 +52,11 @@ public final class RelCodec {
             .writeInt(join.count());
       }
       case Rel.Aggregate aggregate -> {
-        writeExpressions(aggregate.keys(), out.writeByte(AGGREGATE));
+        writeExpressions(aggregate.keys(), out.writeByte(aggregate.writtenKeys().isEmpty() ? AGGREGATE : WRITTEN_AGGREGATE));
         out.writeList(aggregate.calls(), RelCodec::writeCall);
+        if (!aggregate.writtenKeys().isEmpty()) {
+          out.writeInts(aggregate.writtenKeys());
+        }
       }
       case Rel.Rank rank -> {
         writeExpressions(rank.partition(), out.writeByte(RANK).writeEnum(rank.kind()));
@@ -98,7 +102,8 @@ public final class RelCodec {
       case AGGREGATE ->
           new Rel.Aggregate(
               inputs.getFirst(), readExpressions(in), in.readList(RelCodec::readCall));
-      case RANK ->
+      case WRITTEN_AGGREGATE -> new Rel.Aggregate(inputs.getFirst(), readExpressions(in), in.readList(RelCodec::readCall), in.readInts(), List.of());
+ case RANK ->
           new Rel.Rank(
               inputs.getFirst(),
               in.readEnum(Rel.RankKind.class),

@@ -49,7 +49,7 @@ public final class Rels {
       case Rel.AsOf join ->
           join.with(input.apply(join.left()), expr, input.apply(join.right()), expr);
       case Rel.Aggregate aggregate ->
-          new Rel.Aggregate(
+          aggregate.with(
               input.apply(aggregate.input()),
               each(aggregate.keys(), expr),
               each(aggregate.calls(), call -> call.map(expr)));

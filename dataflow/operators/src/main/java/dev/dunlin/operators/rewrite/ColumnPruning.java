@@ -113,7 +113,7 @@ public final class ColumnPruning {
         kept.stream().skip(keyCount).mapToObj(at -> aggregate.calls().get(at - keyCount)).toList();
     List<Expr> read = new ArrayList<>(aggregate.keys());
     calls.forEach(call -> read.addAll(List.of(call.argument(), call.filter())));
-    Rel fewer = new Rel.Aggregate(aggregate.input(), aggregate.keys(), calls);
+    Rel fewer = aggregate.with(aggregate.input(), aggregate.keys(), calls);
     return narrow(over(fewer, union(new BitSet(), read)), kept, wanted);
   }
 

@@ -269,7 +269,7 @@ public final class FaultCarrier {
         fallible.set(at);
       }
     }
-    Rel groups = new Rel.Aggregate(input.rel(), keys, calls);
+    Rel groups = aggregate.with(input.rel(), keys, calls);
     Carried carried =
         new Carried(groups, width, faults, fallible, ColumnPruning.range(keys.size()));
     if (faults.isEmpty()) {

@@ -1,5 +1,8 @@
 package dev.dunlin.operators.rewrite;
 
+import dev.dunlin.core.Type;
+import java.util.Optional;
+import dev.dunlin.plan.GroupWindow;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Failures;
 import dev.dunlin.expr.Ops;
@@ -52,19 +55,40 @@ final class Slices {
     List<Expr> finer = slices.shared.stream().map(part -> asKey(part, keys)).toList();
     // With no key there would be a group even for no rows.
     TwoSteps steps = new TwoSteps(finer.isEmpty() ? List.of(Ops.TRUE) : finer, calls);
-    Rel partials = steps.first(FilterPushdown.filter(repeat.input(), early));
+    // The finer groups may leave whole only along with all the groups that they add up to.
+    List<GroupWindow> windows =
+        aggregate.windows().stream().flatMap(window -> slices.ofFinerGroups(window, keys.get(window.key())).stream()).toList();
+    Rel partials = steps.first(FilterPushdown.filter(repeat.input(), early), windows.size() == aggregate.windows().size() ? windows.stream().distinct().toList() : List.of());
     UnaryOperator<Expr> lift = expr -> slices.lift(expr, partials.types().size());
     Rel copies = new Rel.Repeat(partials, lift.apply(repeat.count()));
     return steps.second(
         FilterPushdown.filter(copies, late.stream().map(lift).toList()),
-        keys.stream().map(lift).toList());
+        keys.stream().map(lift).toList(), aggregate.windows());
+  }
+
+  /** The window of the finer groups for one of the aggregate, whose key has this {@code part}. */
+  private Optional<GroupWindow> ofFinerGroups(GroupWindow window, Expr part) {
+    if (shared.contains(part)) {
+      return Optional.of(window.at(shared.indexOf(part)));
+    }
+    if (!(part instanceof Expr.Call call)) {
+      return Optional.empty();
+    }
+    List<Expr> arguments = call.arguments();
+    if (call.function().equals(PlanFunctions.WINDOW_BOUND)) {
+      int slice = shared.indexOf(arguments.get(1));
+      return slice >= 0 && arguments.getLast().equals(new Expr.Literal(Type.BIGINT, window.time().windowMicros()))
+          ? window.time().startOfSlidingWindow().map(start -> window.at(slice, start))
+          : Optional.empty();
+    }
+    return arguments.stream().filter(each -> !isShared(each)).findFirst().flatMap(each -> ofFinerGroups(window, each));
   }
 
   private boolean isShared(Expr expr) {
     return !expr.inputs().get(number);
   }
 
-  /** The finer groups may expire as windows only if those that they add up to do. */
+  
   private static Expr asKey(Expr part, List<Expr> keys) {
     boolean isBound =
         part instanceof Expr.Call call && call.function().equals(PlanFunctions.WINDOW_BOUND);

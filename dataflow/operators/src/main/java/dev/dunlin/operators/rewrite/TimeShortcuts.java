@@ -50,7 +50,7 @@ public record TimeShortcuts(int planVersion) {
       }
       case Rel.Aggregate written -> {
         Rel.Aggregate aggregate =
-            new Rel.Aggregate(rewrite(written.input()), written.keys(), written.calls());
+            written.with(rewrite(written.input()), written.keys(), written.calls());
         yield switch (Chain.sourceOf(aggregate.input())) {
           case Rel.Repeat repeat -> Slices.apply(aggregate, repeat);
           case Rel.Window window -> SessionEnds.apply(aggregate, window);

@@ -1,5 +1,6 @@
 package dev.dunlin.operators.rewrite;
 
+import dev.dunlin.plan.GroupWindow;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
@@ -43,13 +44,20 @@ final class TwoSteps {
         };
   }
 
-  /** Its columns start with the fine keys. */
   Rel first(Rel input) {
-    return new Rel.Aggregate(input, keys, partialCalls);
+ return first(input, List.of());
+ }
+
+ /** Its columns start with the fine keys. */
+  Rel first(Rel input, List<GroupWindow> windows) { return new Rel.Aggregate(input, keys, partialCalls).withWindows(windows);
   }
 
-  /** The whole aggregate, from rows that start with the columns of the first step. */
   Rel second(Rel partials, List<Expr> coarseKeys) {
+ return second(partials, coarseKeys, List.of());
+ }
+
+ /** The whole aggregate, from rows that start with the columns of the first step. */
+  Rel second(Rel partials, List<Expr> coarseKeys, List<GroupWindow> windows) {
     List<Expr> columns = Ops.identity(partials.types());
     List<AggregateCall> totals = new ArrayList<>();
     List<Expr> results = new ArrayList<>(Ops.identity(Ops.types(coarseKeys)));
@@ -70,7 +78,7 @@ final class TwoSteps {
       }
       results.add(result);
     }
-    return new Rel.Project(new Rel.Aggregate(partials, coarseKeys, totals), results);
+    return new Rel.Project(new Rel.Aggregate(partials, coarseKeys, totals).withWindows(windows), results);
   }
 
   /** A part's sum has no bound, since the whole may fit its type when a part does not. */

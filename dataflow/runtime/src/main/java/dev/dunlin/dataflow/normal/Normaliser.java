@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow.normal;
 
+import dev.dunlin.plan.GroupWindow;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
@@ -213,8 +214,9 @@ public final class Normaliser {
       asWritten.add(
           new Expr.Input(keys.size() + measures.indexOf(measure), measure.shape().type()));
     }
-    return operators.share(
-        new Step.Aggregate(FilterProject.project(input, keys), measures),
+    List<GroupWindow> windows =
+        aggregate.windows().stream().map(window -> window.at(keys.indexOf(aggregate.keys().get(window.key())))).distinct().toList();
+    return operators.share(new Step.Aggregate(FilterProject.project(input, keys), measures, windows),
         groups -> groups.project(asWritten).filter(having));
   }
 

@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow.normal;
 
+import dev.dunlin.plan.GroupWindow;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
@@ -128,8 +129,8 @@ public sealed interface Step {
     }
   }
 
-  /** The input's columns are the group key. */
-  record Aggregate(List<FilterProject> input, List<Measure> measures) implements Step {
+  /** The input's columns are the group key. Its groups leave whole only by its {@code windows}. */
+ record Aggregate(List<FilterProject> input, List<Measure> measures, List<GroupWindow> windows) implements Step {
 
     public List<CallShape> calls() {
       return measures.stream().map(Measure::shape).toList();
@@ -137,7 +138,7 @@ public sealed interface Step {
 
     /** This aggregate, followed by those measures of another over the same input that it lacks. */
     public Aggregate merge(Aggregate other) {
-      return new Aggregate(input, concat(measures, other.measures).stream().distinct().toList());
+      return new Aggregate(input, concat(measures, other.measures).stream().distinct().toList(), windows);
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.dunlin.dataflow.normal;
 
+import java.util.List;
+import dev.dunlin.plan.GroupWindow;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
@@ -20,6 +22,7 @@ public final class StepCodec {
   private static final byte JOIN = 16;
   private static final byte TIME_INDEX = 17;
   private static final byte TIME_TEST = 18;
+  private static final byte WINDOWED_AGGREGATE = 111;
 
   private StepCodec() {}
 
@@ -39,9 +42,14 @@ public final class StepCodec {
         out.writeEnum(join.storage());
       }
       case Step.Aggregate aggregate ->
-          out.writeByte(AGGREGATE)
-              .writeList(aggregate.input(), StepCodec::writeArm)
-              .writeList(aggregate.measures(), StepCodec::writeMeasure);
+          {
+        out.writeByte(aggregate.windows().isEmpty() ? AGGREGATE : WINDOWED_AGGREGATE)
+            .writeList(aggregate.input(), StepCodec::writeArm)
+            .writeList(aggregate.measures(), StepCodec::writeMeasure);
+        if (!aggregate.windows().isEmpty()) {
+          out.writeList(aggregate.windows(), GroupWindow::write);
+        }
+      }
       case Step.Partitioned rows ->
           RelCodec.write(
               rows.rel(), out.writeByte(PARTITIONED).writeList(rows.input(), StepCodec::writeArm));
@@ -79,8 +87,7 @@ public final class StepCodec {
               in.readList(WireReader::readBoolean),
               ExprCodec.read(in),
               tag == JOIN ? in.readEnum(Step.Join.Storage.class) : Step.Join.Storage.WHOLE_ROWS);
-      case AGGREGATE ->
-          new Step.Aggregate(in.readList(StepCodec::readArm), in.readList(StepCodec::readMeasure));
+      case AGGREGATE, WINDOWED_AGGREGATE -> new Step.Aggregate(in.readList(StepCodec::readArm), in.readList(StepCodec::readMeasure), tag == AGGREGATE ? List.of() : in.readList(GroupWindow::read));
       case PARTITIONED ->
           new Step.Partitioned(
               in.readList(StepCodec::readArm), (Rel.Partitioned) RelCodec.read(in));

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.transaction;
 
+import dev.dunlin.plan.WindowFinder;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
@@ -30,6 +31,7 @@ final class OverlayPlanner {
   private final Catalog catalog;
   private final PendingColumns columns;
   private final Expr start;
+ private final WindowFinder windows;
 
   /** For each changed table that is read, the only keys that matter, if the query pins them. */
   private final Map<RelationId, Optional<Batch>> pinned = new HashMap<>();
@@ -40,6 +42,7 @@ final class OverlayPlanner {
     this.drafts = drafts;
     this.columns = columns;
     catalog = columns.catalog();
+ windows = new WindowFinder(catalog::find);
   }
 
   Query plan(Query query) {
@@ -65,7 +68,7 @@ final class OverlayPlanner {
   private Rel withViewsInlined(Rel rel) {
     if (rel instanceof Rel.Scan scan
         && catalog.find(scan.relation()).orElse(null) instanceof Relation.View view) {
-      Rel query = withViewsInlined(DraftCatalog.isDraft(view.id()) ? atStart(view) : view.query());
+      Rel query = withViewsInlined(windows.mark(DraftCatalog.isDraft(view.id()) ? atStart(view) : view.query()));
       return DraftCatalog.isDraft(view.id())
               || Rels.relations(query).stream().anyMatch(drafts::containsKey)
           ? Rels.firstColumns(query, scan.types().size())

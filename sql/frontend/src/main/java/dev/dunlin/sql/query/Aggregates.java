@@ -198,7 +198,7 @@ final class Aggregates {
       }
       computed.put(call, entry.getValue());
     }
-    return ranked.group(keys, ties, computed);
+    return ranked.groupAsWritten(keys, ties, computed);
   }
 
   private Expr symbol(AggregateCall call) {

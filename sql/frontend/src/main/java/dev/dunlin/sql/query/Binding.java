@@ -125,17 +125,17 @@ public final class Binding {
     throw Errors.unsupported(node, "version_time() outside a SELECT or a materialized view");
   }
 
-  /** What {@code retention_horizon} gives. */
-  Expr horizonOf(ParserRuleContext node, List<Expr> arguments) {
+  /** What {@code retention_horizon} or {@code retention_start} gives. */
+ Expr horizonOf(ParserRuleContext node, String function, List<Expr> arguments) {
     if (!readsOneVersion || isStanding || storedIn.isPresent()) {
-      throw Errors.unsupported(node, "retention_horizon() outside a SELECT");
+      throw Errors.unsupported(node, function + "() outside a SELECT");
     }
     if (arguments.size() != 1
         || !(arguments.getFirst() instanceof Expr.Literal(Type _, String name))) {
       throw Errors.at(
           node,
           SqlState.INVALID_PARAMETER,
-          "retention_horizon() takes a table's name as a constant");
+          function + "() takes a table's name as a constant");
     }
     if (!(searchPath().find(List.of(name)).or(() -> catalog.find(name)).orElse(null)
         instanceof Relation.Table table)) {
@@ -149,7 +149,7 @@ public final class Binding {
             .retention()
             .map(kept -> Type.of(table.types().get(kept.column()).kind()))
             .orElse(Type.TIMESTAMPTZ);
-    return new Expr.TableHorizon(table.id().number(), type);
+    return new Expr.TableHorizon(table.id().number(), function.equals("retention_start"), type);
   }
 
   public void refuseParameters(String definition) {

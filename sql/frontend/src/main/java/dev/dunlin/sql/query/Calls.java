@@ -156,8 +156,7 @@ public final class Calls {
     if (late.isPresent()) {
       return late.get();
     }
-    if (name.equals("retention_horizon")) {
-      return binding.horizonOf(node, arguments);
+    if (name.equals("retention_horizon") || name.equals("retention_start")) { return binding.horizonOf(node, name, arguments);
     }
     Optional<Expr> ofVersion =
         arguments.isEmpty() ? binding.ofVersionTime(node, name) : Optional.empty();

@@ -85,7 +85,7 @@ record NullMatches(
     Map<AggregateCall, Expr> counts = new LinkedHashMap<>();
     Expr found = Subqueries.isPositive(matches(unknown, List.of(), counts));
     return outer.lookUp(
-        inner.groupSubquery(joined.partition("IN"), counts),
+        inner.group(joined.partition("IN"), counts),
         joined.conditions(),
         symbol,
         foundBefore.equals(Ops.FALSE) ? found : apply(Ops.OR, foundBefore, found));

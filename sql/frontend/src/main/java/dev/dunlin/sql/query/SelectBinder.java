@@ -308,7 +308,7 @@ final class SelectBinder {
     List<Expr> ties = correlation.partition("DISTINCT");
     List<Expr> keys = new ArrayList<>(ties);
     keys.addAll(values.isEmpty() ? List.of(Ops.TRUE) : values);
-    return flow.group(keys, ties, Map.of());
+    return flow.groupAsWritten(keys, ties, Map.of());
   }
 
   private void checkLeading(List<Expr> on, List<SortKey> order) {

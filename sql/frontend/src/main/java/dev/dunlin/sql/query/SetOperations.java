@@ -56,7 +56,7 @@ final class SetOperations {
             : match(
                 node, Flow.of(symbols, inputs.getFirst(), held), held, inputs.getLast(), symbols);
     if (node.ALL() == null) {
-      flow = flow.group(held.isEmpty() ? List.of(Ops.TRUE) : held, Map.of());
+      flow = flow.groupAsWritten(held.isEmpty() ? List.of(Ops.TRUE) : held, List.of(), Map.of());
     }
     return Block.of(flow, outputs);
   }

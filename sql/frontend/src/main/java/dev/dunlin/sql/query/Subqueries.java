@@ -218,7 +218,7 @@ final class Subqueries {
     Expr checked = apply(Ops.UNLESS_ERROR, only, apply(Ops.AT_MOST_ONE, count));
     return outer.join(
         Rel.JoinKind.LEFT,
-        block.flow().groupSubquery(partition, calls).extend(symbol, checked),
+        block.flow().group(partition, calls).extend(symbol, checked),
         on);
   }
 
@@ -235,7 +235,7 @@ final class Subqueries {
     }
     Expr count = symbols.fresh(Type.BIGINT);
     return outer.lookUp(
-        inner.groupSubquery(joined.partition("EXISTS"), Map.of(COUNT_ROWS, count)),
+        inner.group(joined.partition("EXISTS"), Map.of(COUNT_ROWS, count)),
         joined.conditions(),
         symbol,
         isPositive(count));
@@ -329,7 +329,7 @@ final class Subqueries {
       Correlation correlation = block.correlation();
       return flow.providing(any.value)
           .lookUp(
-              any.inner.groupSubquery(correlation.partition("ANY or ALL"), calls),
+              any.inner.group(correlation.partition("ANY or ALL"), calls),
               correlation.conditions(),
               symbol,
               apply(Ops.AND, hasRows, apply(Ops.OR, outcomes.toArray(Expr[]::new))));

@@ -228,16 +228,14 @@ public final class Flow {
    * @param calls each aggregate with its symbol, in order
    */
   public Flow group(List<Expr> keys, Map<AggregateCall, Expr> calls) {
-    return group(keys, List.of(), calls);
+    return groupAsWritten(keys, keys, calls);
   }
 
-  /** As {@link #group}, by the values that tie a subquery to its outer row. */
-  public Flow groupSubquery(List<Expr> keys, Map<AggregateCall, Expr> calls) {
-    return group(keys, keys, calls);
-  }
-
-  /** Of the keys, the {@code ties} are only there to tie a subquery to its outer row. */
-  public Flow group(List<Expr> keys, List<Expr> ties, Map<AggregateCall, Expr> calls) {
+  /**
+   * As {@link #group}, for the groups that the user has asked for. Only those may leave a view
+   * whole. Of the keys, the {@code ties} are only there to tie a subquery to its outer row.
+   */
+  public Flow groupAsWritten(List<Expr> keys, List<Expr> ties, Map<AggregateCall, Expr> calls) {
     List<Expr> needed = new ArrayList<>(keys);
     calls.keySet().forEach(call -> needed.addAll(List.of(call.argument(), call.filter())));
     Flow source = providing(needed);
@@ -248,10 +246,7 @@ public final class Flow {
             ? List.of(Ops.TRUE)
             : varying.stream()
                 .map(key ->
-                    Casts.canonical(
-                        ties.contains(key)
-                            ? EventTime.markNoWindow(source.lower(key))
-                            : source.lower(key)))
+                    Casts.canonical(source.lower(key)))
                 .toList();
     Map<Expr, Expr> kept = new HashMap<>();
     List<AggregateCall> lowered = new ArrayList<>();
@@ -274,8 +269,9 @@ public final class Flow {
     }
     Set<Expr> gone = new HashSet<>(source.ungrouped);
     gone.addAll(source.columns.keySet());
-    return new Flow(
-        symbols, new Rel.Aggregate(source.rel, cells, List.copyOf(lowered)), kept, gone);
+    List<Integer> written =
+        varying.stream().filter(key -> !ties.contains(key)).map(varying::indexOf).toList();
+    return new Flow(symbols, new Rel.Aggregate(source.rel, cells, List.copyOf(lowered), written, List.of()), kept, gone);
   }
 
   /** Adds each row's place in its partition, as the symbol {@code place}. */

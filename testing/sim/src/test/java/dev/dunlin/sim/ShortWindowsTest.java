@@ -1,0 +1,147 @@
+package dev.dunlin.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.Collectors;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import java.time.Instant;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.Settings;
+import dev.dunlin.sql.Statement;
+import dev.dunlin.sim.model.Row;
+import dev.dunlin.core.Field;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Times are virtual. A retention of 30 days begins in the middle of a day, which has rows. */
+class ShortWindowsTest {
+  private static final long SECOND = 1_000_000;
+  private static final String RETAIN = "ALTER TABLE pay SET (event_time = 'at', retention = '30 days')";
+  private static final String DAILY = "SELECT @day, count(*) FROM pay GROUP BY 1";
+
+  private final Console console = Console.quick(3, Settings.DEFAULT, 1L << 30);
+  private final Database database = console.cluster.processes().getFirst().database();
+  private final Instant now = console.cluster.calendar();
+  private long sequence;
+
+  ShortWindowsTest() {
+    define("CREATE TABLE pay (id INT PRIMARY KEY, shop INT, at TIMESTAMPTZ)");
+    define("CREATE TABLE fees (shop INT PRIMARY KEY, since TIMESTAMPTZ)");
+    console.write(database, ++sequence, "INSERT INTO fees VALUES (0, '2000-01-01'), (1, '2001-01-01')");
+    pay(0, 720);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {
+    "SELECT id, (SELECT count(*) FROM fees WHERE since <= day) FROM (SELECT id, @day AS day FROM pay) p",
+    "SELECT extract(epoch FROM window_end), count(*) FROM hop(pay, at, INTERVAL '5 hours', INTERVAL '24 hours') GROUP BY 1",
+    "SELECT n, count(*) c, count(DISTINCT @day) FROM pay, generate_series(0, shop) n GROUP BY 1",
+    "SELECT @day, count(*) FROM (SELECT at FROM pay ORDER BY at LIMIT 5) p GROUP BY 1",
+    "SELECT @day, count(*) FROM (SELECT at FROM pay QUALIFY row_number() OVER (PARTITION BY shop ORDER BY at) = 1) p GROUP BY 1"
+  })
+  void aViewWithNoWindowOfItsOwnEqualsItsQuery(String query) {
+    pay(720, 800);
+    define("CREATE MATERIALIZED VIEW daily AS " + DAILY);
+    define("CREATE MATERIALIZED VIEW v AS " + query);
+    retain();
+
+    assertEqual("TABLE v", query);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {
+    DAILY,
+    "SELECT window_end, count(*) FROM hop(pay, at, INTERVAL '5 hours', INTERVAL '24 hours') GROUP BY 1",
+    "SELECT @day, count(*) FROM pay p ASOF JOIN fees f ON f.shop = p.shop AND since <= at GROUP BY 1",
+    "SELECT @day, count(*) FROM pay WHERE (SELECT count(*) FROM fees WHERE since <= at) > 1 GROUP BY 1",
+    "SELECT date_trunc('week', date_add(at, '1 day', 'America/New_York')), count(*) FROM pay GROUP BY 1",
+    "SELECT date_trunc('week', at + INTERVAL '1 month'), count(*) FROM pay GROUP BY 1",
+    "SELECT date_trunc('day', date_bin('23 hours', at, '2000-01-01')), count(*) FROM pay GROUP BY 1"
+  })
+  void aWindowKeepsItsTotalWhileAnyOfItsRowsIsWithinTheRetention(String query) {
+    pay(720, 1000);
+    define("CREATE MATERIALIZED VIEW v AS " + query);
+    List<Row> whole = rows("TABLE v");
+    retain();
+
+    assertThat(rows("TABLE v")).isSubsetOf(whole).hasSizeLessThan(whole.size());
+    String alias = query.contains("pay p") ? "" : " pay";
+    String within = query.contains("hop") ? query.replace("GROUP", "WHERE id < 720 GROUP")
+        : query.replace("FROM pay", "FROM (SELECT * FROM pay WHERE id < 720)" + alias);
+    assertThat(rows("SELECT k FROM (%s) q (k) EXCEPT SELECT k FROM v q (k)".formatted(within))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {DAILY, "SELECT @day, count(*) FROM pay JOIN fees USING (shop) GROUP BY 1",
+    "SELECT window_end, count(*) FROM hop(pay, at, INTERVAL '5 hours', INTERVAL '24 hours') GROUP BY 1"})
+  void theHorizonWaitsForAViewThatComesLater(String query) {
+    retain();
+    define("CREATE MATERIALIZED VIEW v AS " + query);
+    List<Row> horizon = rows("SELECT retention_horizon('pay')");
+    define("ALTER TABLE pay SET (retention = '715 hours')");
+    console.scheduler.runFor(15 * SECOND);
+
+    assertThat(rows("SELECT retention_horizon('pay')")).isEqualTo(horizon);
+    assertEqual("TABLE v", query);
+    List<Row> first = rows("TABLE v");
+    define("ALTER TABLE pay SET (retention = '28 days')");
+    console.scheduler.runFor(15 * SECOND);
+    assertThat(rows("TABLE v")).isSubsetOf(first).hasSizeLessThan(first.size());
+  }
+
+  @Test
+  void rowsThatStayedForAViewLeaveOnceItIsDropped() {
+    pay(720, 800);
+    define("CREATE MATERIALIZED VIEW v AS " + DAILY);
+    retain();
+    assertThat(rows("TABLE pay")).hasSize(744);
+
+    define("DROP MATERIALIZED VIEW v");
+    console.scheduler.runFor(15 * SECOND);
+    assertThat(rows("TABLE pay")).hasSize(720);
+  }
+
+  @Test
+  void aLongerRetentionTakesNoRowForAWindowThatHasLeft() {
+    define("CREATE MATERIALIZED VIEW v AS " + DAILY);
+    retain();
+    define("ALTER TABLE pay SET (retention = '60 days')");
+
+    assertThat(console.outcome(console.startWrite(database, ++sequence, payments(740, 741)))).isEqualTo("23514");
+  }
+
+  private void retain() {
+    define(RETAIN);
+    console.scheduler.runFor(15 * SECOND);
+  }
+
+  private void pay(int fromHours, int toHours) {
+    console.write(database, ++sequence, payments(fromHours, toHours));
+  }
+
+  /** One for each hour. Its id is its age. */
+  private String payments(int fromHours, int toHours) {
+    return IntStream.range(fromHours, toHours)
+        .mapToObj(age -> "(%d, %d, '%s')".formatted(age, age % 2, now.minusSeconds(3600L * age + 1800)))
+        .collect(Collectors.joining(", ", "INSERT INTO pay VALUES ", ""));
+  }
+
+  private void assertEqual(String view, String query) {
+    assertThat(rows(view)).isNotEmpty().containsExactlyInAnyOrderElementsOf(rows(query));
+  }
+
+  private List<Row> rows(String query) {
+    String sql = withDays(query);
+    List<Field> fields = ((Statement.Select) Console.bind(database, sql)).query().fields();
+    return Row.allOf(console.read(database, sql, true).rows(), Field.types(fields));
+  }
+
+  private void define(String sql) {
+    console.define(database, withDays(sql));
+  }
+
+  private String withDays(String sql) {
+    return sql.replace("@day", "date_bin('1 day', at, TIMESTAMPTZ '%s')".formatted(now.minusSeconds(12 * 3600)));
+  }
+}
