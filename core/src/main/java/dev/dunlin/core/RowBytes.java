@@ -90,6 +90,14 @@ public final class RowBytes {
     return bytes;
   }
 
+  public static long ofRow(Batch rows, int row) {
+    long bytes = Long.BYTES * (rows.width() + 1L);
+    for (Column column : rows.columns()) {
+      bytes += column instanceof ObjectColumn objects ? length(objects, row) : 0;
+    }
+    return bytes;
+  }
+
   /** No row is wider than this. */
   public static long widest(Batch rows) {
     long bytes = Long.BYTES * (rows.width() + 1L);

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.shard;
 
+import dev.dunlin.core.RowBytes;
 import com.carrotsearch.hppc.LongArrayList;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
@@ -15,7 +16,7 @@ import java.util.Arrays;
  * leave in one version, and some views get a retraction for each. So a step may pass little more
  * than has been written since the last, and a backlog leaves over many versions.
  *
- * <p>It goes by a sample of the times that are about to expire. No answer rests on it.
+ * <p>It goes by a sample of the rows that are about to expire, and by all the {@link WideRows} among them. No answer rests on it.
  */
 final class HorizonPace {
   private static final long STEP_BYTES_MIN = 2 << 20;
@@ -27,7 +28,7 @@ final class HorizonPace {
   private static final int SAMPLES_PER_STEP = 64;
 
   private static final int STRIDE_MAX = 64;
-  private static final int SAMPLES_MAX = 1 << 14;
+  
 
   /** Past this, wide rows are sampled more thinly, since a sample is read in one turn. */
   private static final long SAMPLED_BYTES_MAX = 64 << 20;
@@ -39,29 +40,40 @@ final class HorizonPace {
   private final long stepRowsMin;
   private final long[] writtenRows = new long[PAYING_EPOCHS];
 
-  /** In order: the times of one in {@link #stride} of the rows before {@link #sampledTo}. */
-  private long[] samples = {};
+  private final long[] writtenBytes = new long[PAYING_EPOCHS];
 
+  /** One in {@link #stride} of the rows. */
+  private EarliestRows samples = new EarliestRows(Long.MIN_VALUE);
+
+  private final WideRows wideRows;
   private long stride = 1;
-  private long sampledTo = Long.MIN_VALUE;
   private long unsampledRows;
+  private long unsampledBytes;
   private boolean isCrowded;
 
   HorizonPace(int timeColumn, SegmentSettings settings) {
     stepRowsMin = Math.ceilDiv(settings.stepRows(), 2);
     this.timeColumn = timeColumn;
+ wideRows = new WideRows(timeColumn);
   }
 
   void written(long epoch, Batch changes) {
     writtenRows[(int) (epoch % PAYING_EPOCHS)] += changes.size();
+ writtenBytes[(int) (epoch % PAYING_EPOCHS)] += RowBytes.of(changes);
+ wideRows.written(changes);
+ long sampledTo = samples.end();
     LongColumn times = (LongColumn) changes.column(timeColumn);
     for (int row = 0; row < times.size(); row++) {
-      unsampledRows += times.values()[row] < sampledTo && times.mark(row) == Marks.VALUE ? 1 : 0;
+      if (times.values()[row] < sampledTo && times.mark(row) == Marks.VALUE) {
+ unsampledRows++;
+ unsampledBytes += Math.min(RowBytes.ofRow(changes, row), WideRows.NARROW_BYTES);
+ }
     }
   }
 
   void stepped() {
     Arrays.fill(writtenRows, 0);
+ Arrays.fill(writtenBytes, 0);
     isCrowded = false;
   }
 
@@ -70,7 +82,8 @@ final class HorizonPace {
    */
   void swept(Arc arc) {
     if (arc.to() >= Arc.TURN) {
-      sampledTo = Long.MIN_VALUE;
+      samples = new EarliestRows(Long.MIN_VALUE);
+ wideRows.forget();
     }
   }
 
@@ -80,80 +93,48 @@ final class HorizonPace {
    * @param target where the clock would have the horizon
    * @param aheadMicros how far past that a new sample goes
    */
-  ExpiryPlan.Step next(
-      long epoch,
-      long horizon,
-      long target,
-      long aheadMicros,
-      TableRows rows,
-      ExpiryPlan.Progress sizes) {
+  ExpiryPlan.Step next(long epoch, long horizon, long target, long aheadMicros, TableRows rows, ExpiryPlan.Progress sizes, long widestRowBytes) {
     long baseRows = Math.clamp(STEP_BYTES_MIN / Math.max(1, sizes.rowBytes()), 1, stepRowsMin);
-    if (sampledTo <= horizon
-        || (sampledTo < target && samples.length < SAMPLES_MAX)
-        || unsampledRows > (samples.length == 0 && stride == 1 ? 0 : baseRows / 2)) {
-      long affordable =
-          Math.max(
-              Math.ceilDiv(baseRows, SAMPLES_PER_STEP),
-              sizes.rowCount() * sizes.rowBytes() / SAMPLED_BYTES_MAX);
+    long tableBytes = sizes.rowCount() * sizes.rowBytes();
+    TimeRange range = new TimeRange(Math.max(horizon, Long.MIN_VALUE + 1), Math.max(horizon, target) + aheadMicros);
+    boolean isExactlyEmpty = stride == 1 && !samples.hasRowBetween(Long.MIN_VALUE, Long.MAX_VALUE);
+    if (samples.end() <= horizon
+        || (samples.end() < target && !samples.isFull())
+        || unsampledRows > (isExactlyEmpty ? 0 : baseRows / 2)
+        || unsampledBytes > STEP_BYTES_MIN) {
+      long affordable = Math.max(Math.ceilDiv(baseRows, SAMPLES_PER_STEP), tableBytes / SAMPLED_BYTES_MAX);
       stride = Math.clamp(sizes.rowCount() / baseRows, 1, Math.min(affordable, STRIDE_MAX));
-      sample(
-          rows,
-          new TimeRange(
-              Math.max(horizon, Long.MIN_VALUE + 1), Math.max(horizon, target) + aheadMicros));
+      sample(rows, range);
     }
-    long written = Arrays.stream(writtenRows).sum();
-    writtenRows[(int) ((epoch + 1) % PAYING_EPOCHS)] = 0;
+    long stepSamples = Math.ceilDiv(baseRows + paid(writtenRows, epoch), stride);
+    long stepBytes = STEP_BYTES_MIN + paid(writtenBytes, epoch);
+    EarliestRows wide =
+        widestRowBytes <= WideRows.NARROW_BYTES
+            ? new EarliestRows(Long.MAX_VALUE)
+            : wideRows.search(range, rows, tableBytes).orElse(null);
+    if (wide == null) {
+      return new ExpiryPlan.Step(horizon, true, isCrowded);
+    }
 
-    long stepSamples = Math.ceilDiv(baseRows + written + written / 2, stride);
-    int first = countBefore(horizon);
-    long limit =
-        first + stepSamples < samples.length ? samples[(int) (first + stepSamples)] : sampledTo;
-    boolean isDue = first < samples.length && samples[first] < target;
-    int crowd = countBefore(horizon + 1) - first;
-    isCrowded = crowd > (isCrowded ? 0 : CROWD_STEPS_MAX * stepSamples) || crowd == SAMPLES_MAX;
-    return new ExpiryPlan.Step(
-        isCrowded ? horizon + 1 : Math.max(limit, horizon + 1), isDue, isCrowded);
+    long limit = Math.min(samples.timeAfter(horizon, stepSamples, stepBytes / stride), wide.timeAfter(horizon, Long.MAX_VALUE, stepBytes));
+    boolean isDue = samples.hasRowBetween(horizon, target) || wide.hasRowBetween(horizon, target);
+    int crowd = samples.countAt(horizon);
+    long crowdBytes = samples.bytesAt(horizon) * stride + wide.bytesAt(horizon);
+    isCrowded = crowdBytes > (isCrowded ? 0 : CROWD_STEPS_MAX * stepBytes) || crowd > CROWD_STEPS_MAX * stepSamples || crowd == EarliestRows.SIZE_MAX;
+    return new ExpiryPlan.Step(isCrowded ? horizon + 1 : Math.max(limit, horizon + 1), isDue, isCrowded);
   }
 
-  private int countBefore(long time) {
-    int low = 0;
-    for (int high = samples.length; low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (samples[middle] < time) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
+  /** What recent writes pay for. Makes room for those of the next epoch. */
+  private static long paid(long[] byEpoch, long epoch) {
+    long written = Arrays.stream(byEpoch).sum();
+    byEpoch[(int) ((epoch + 1) % PAYING_EPOCHS)] = 0;
+    return written + written / 2;
   }
 
   private void sample(TableRows rows, TimeRange range) {
-    LongArrayList times = new LongArrayList();
-    rows.scan(
-        new Arc(Arc.TURN - Arc.TURN / stride, Arc.TURN),
-        range,
-        some -> {
-          times.add(
-              ((LongColumn)
-                      new Cutoff(timeColumn, range.latest() + 1).expired(some).column(timeColumn))
-                  .values());
-          if (times.size() > 4 * SAMPLES_MAX) {
-            keepEarliest(times);
-          }
-        });
-    keepEarliest(times);
-    samples = times.toArray();
-    // A full sample may lack rows of its last time, unless those are a crowd anyway.
-    sampledTo =
-        samples.length < SAMPLES_MAX
-            ? range.latest() + 1
-            : Math.max(samples[0] + 1, samples[SAMPLES_MAX - 1]);
+    samples = new EarliestRows(range.latest() + 1);
+    rows.scan(new Arc(Arc.TURN - Arc.TURN / stride, Arc.TURN), range, some -> samples.add(some, timeColumn, 0, WideRows.NARROW_BYTES));
     unsampledRows = 0;
-  }
-
-  private static void keepEarliest(LongArrayList times) {
-    Arrays.sort(times.buffer, 0, times.size());
-    times.resize(Math.min(times.size(), SAMPLES_MAX));
+    unsampledBytes = 0;
   }
 }

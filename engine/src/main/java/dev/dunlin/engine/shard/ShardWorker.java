@@ -86,7 +86,10 @@ public final class ShardWorker {
   /** A shard that is catching up may hold as much of recent changes as this many memtables. */
   private static final int CATCH_UP_MEMTABLES_MAX = 16;
 
-  private final Shard shard;
+  /** More than a step of a horizon takes from a shard, even for a crowd of one time. */
+ private static final long OLD_STEP_BYTES_MAX = 24 << 20;
+
+ private final Shard shard;
   private final Turns turns;
   private final EventLoop eventLoop;
   private final LsmTree state;
@@ -403,7 +406,12 @@ public final class ShardWorker {
 
   private void showExpired(long epoch, EpochCatalog epochCatalog) {
     for (RelationId table : epochCatalog.horizons().times().keySet()) {
-      if (epochCatalog.watches().byRelation().containsKey(table)) {
+      if (!epochCatalog.watches().byRelation().containsKey(table)) {
+        continue;
+      }
+      if (!epochCatalog.catalog().level().isAtLeast(Level.V8) && isTooLargeToShow(table, epoch)) {
+        history.forgetThrough(epoch, 0);
+      } else {
         Steps expired = tables.expiredIn(table, epoch)::advance;
         expired.finish(rows ->
             outputs.add(
@@ -413,6 +421,19 @@ public final class ShardWorker {
                 epochCatalog));
       }
     }
+  }
+
+  /**
+   * Format 7 logged steps that no heap could hold. Nobody is subscribed in their replay, and
+   * whoever resumes from before one has to take a new snapshot.
+   */
+  private boolean isTooLargeToShow(RelationId table, long epoch) {
+    LongRead.Slices expired = tables.expiredIn(table, epoch);
+    long[] bytes = {0};
+    for (boolean more = true; more && bytes[0] <= OLD_STEP_BYTES_MAX; ) {
+      more = expired.advance(rows -> bytes[0] += RowBytes.of(rows));
+    }
+    return bytes[0] > OLD_STEP_BYTES_MAX;
   }
 
   private void feed(int stage, long epoch) {

@@ -279,8 +279,7 @@ final class Table {
                 horizon.latest().time(),
                 horizons.roughTarget(definition.id(), retention, nowMicros),
                 retention.micros() / SAMPLED_PART,
-                rows,
-                sizes);
+                rows, sizes, widestRowBytes());
     out.accept(
         new ExpiryPlan.Due(
             definition.id(), false, isDraining && step.isCrowded() ? 0 : Long.MAX_VALUE, sizes));

@@ -55,7 +55,7 @@ class ShortWindowsTest {
     "SELECT window_end, count(*) FROM hop(pay, at, INTERVAL '5 hours', INTERVAL '24 hours') GROUP BY 1",
     "SELECT @day, count(*) FROM pay p ASOF JOIN fees f ON f.shop = p.shop AND since <= at GROUP BY 1",
     "SELECT @day, count(*) FROM pay WHERE (SELECT count(*) FROM fees WHERE since <= at) > 1 GROUP BY 1",
-    "SELECT date_trunc('week', date_add(at, '1 day', 'America/New_York')), count(*) FROM pay GROUP BY 1",
+    "SELECT date_trunc('week', at AT TIME ZONE 'Europe/Paris' AT TIME ZONE 'America/New_York'), count(*) FROM pay GROUP BY 1",
     "SELECT date_trunc('week', at + INTERVAL '1 month'), count(*) FROM pay GROUP BY 1",
     "SELECT date_trunc('day', date_bin('23 hours', at, '2000-01-01')), count(*) FROM pay GROUP BY 1"
   })
