@@ -1,6 +1,5 @@
 package dev.dunlin.operators;
 
-import dev.dunlin.plan.WindowFinder;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.RelationId;
@@ -10,6 +9,7 @@ import dev.dunlin.plan.FilterPushdown;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
+import dev.dunlin.plan.WindowFinder;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -49,7 +49,13 @@ public final class Faults {
     Rel rewritten =
         new SafeColumns(relations)
             .carrierFor(view)
-            .rewrite(prepared(view.withQuery(new WindowFinder(relations.andThen(Optional::of)).mark(view.query())), relations), view.key(), view.sortColumnCount());
+            .rewrite(
+                prepared(
+                    view.withQuery(
+                        new WindowFinder(relations.andThen(Optional::of)).mark(view.query())),
+                    relations),
+                view.key(),
+                view.sortColumnCount());
     return rewritten.equals(view.query()) ? view.query() : rewritten;
   }
 

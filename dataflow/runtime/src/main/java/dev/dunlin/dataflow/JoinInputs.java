@@ -1,20 +1,20 @@
 package dev.dunlin.dataflow;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.Set;
-import dev.dunlin.expr.kernel.Windows;
 import dev.dunlin.core.Section;
 import dev.dunlin.dataflow.normal.FilterProject;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.kernel.Windows;
 import dev.dunlin.plan.Rel;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What the two inputs of a join must carry, and where their rows go. Only the columns that

@@ -1,12 +1,11 @@
 package dev.dunlin.dataflow;
 
-import java.util.Set;
-import dev.dunlin.expr.value.Timestamps;
-import dev.dunlin.expr.kernel.Windows;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.expr.function.EventTime;
+import dev.dunlin.expr.kernel.Windows;
+import dev.dunlin.expr.value.Timestamps;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Set;
 
 /**
  * How an operator's stored rows leave as a table's horizon moves, with no retraction.
@@ -43,7 +42,8 @@ record Lifetime(RelationId table, int column, EventTime time, Kind kind, Set<Win
     // A rounded row stands for later ones too, which may be within the retention.
     long start = horizon.startMicros();
     for (Windows windows : roundings) {
-      floor = Math.min(floor, start - Timestamps.intoWindow(start, windows.stride(), windows.origin()));
+      floor =
+          Math.min(floor, start - Timestamps.intoWindow(start, windows.stride(), windows.origin()));
     }
     return floor;
   }

@@ -203,7 +203,8 @@ final class PrefilterDesign {
     List<Limit> limits = limits(aggregate, floors);
     // A prefilter drops its old windows, and tells no member.
     boolean needsRetractions =
-        aggregate.planVersion() >= RowLifetimes.WRITTEN_WINDOWS_FROM && ((Step.Aggregate) aggregate.step()).windows().isEmpty();
+        aggregate.planVersion() >= RowLifetimes.WRITTEN_WINDOWS_FROM
+            && ((Step.Aggregate) aggregate.step()).windows().isEmpty();
     return windows.size() != 1 || limits.isEmpty() || needsRetractions
         ? Optional.empty()
         : FixedWindow.of(windows.getFirst())

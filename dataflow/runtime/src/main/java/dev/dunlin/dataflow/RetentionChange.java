@@ -33,8 +33,7 @@ record RetentionChange(RowLifetimes before, RowLifetimes after, Set<RelationId> 
       Lifetime old = before.of(operator, nodes);
       Lifetime next = after.of(operator, nodes);
       if (old != null
-          && (old.kind() != Lifetime.Kind.FOLLOWS_INPUT
-              || !old.roundings().isEmpty())
+          && (old.kind() != Lifetime.Kind.FOLLOWS_INPUT || !old.roundings().isEmpty())
           && (restarted.contains(old.table()) || !old.equals(next))) {
         lacking.add(operator.number());
       } else if (next != null && !next.roundings().isEmpty()) {

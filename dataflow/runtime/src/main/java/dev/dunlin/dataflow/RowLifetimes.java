@@ -1,9 +1,5 @@
 package dev.dunlin.dataflow;
 
-import java.util.function.Predicate;
-import dev.dunlin.plan.GroupWindow;
-import dev.dunlin.plan.RetentionZone;
-import dev.dunlin.plan.TableOptions;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.RelationId;
@@ -13,7 +9,10 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.dataflow.normal.FilterProject;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.function.EventTime;
+import dev.dunlin.plan.GroupWindow;
 import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.RetentionZone;
+import dev.dunlin.plan.TableOptions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -26,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -41,9 +41,9 @@ final class RowLifetimes {
   static final RowLifetimes NONE = new RowLifetimes(Map.of(), Map.of());
 
   /** The first plan version whose aggregates name the windows by which they may leave whole. */
- static final int WRITTEN_WINDOWS_FROM = 8;
+  static final int WRITTEN_WINDOWS_FROM = 8;
 
- private static final Times NO_TIMES = new Times(List.of(), null, Set.of());
+  private static final Times NO_TIMES = new Times(List.of(), null, Set.of());
 
   /**
    * A column that follows from a table's event time.
@@ -176,7 +176,10 @@ final class RowLifetimes {
       case Step.Constants _ -> NO_TIMES;
       case Step.Table table -> ofTable(table.scan().relation());
       case Step.Join join -> ofJoin(join, operator.lineage(), nodes);
-      case Step.Aggregate aggregate -> operator.planVersion() < WRITTEN_WINDOWS_FROM ? ofGroups(input, this::isShortWindow, nodes) : ofAggregate(aggregate, nodes);
+      case Step.Aggregate aggregate ->
+          operator.planVersion() < WRITTEN_WINDOWS_FROM
+              ? ofGroups(input, this::isShortWindow, nodes)
+              : ofAggregate(aggregate, nodes);
       case Step.HavingPrefilter _ -> ofPrefilter(input, keyCount - 1, nodes);
       case Step.Materialize _ -> ofRows(columnsOf(input, nodes), _ -> true, input, nodes);
       case Step.Partitioned rows when !(rows.rel() instanceof Rel.Repeat) ->
@@ -244,20 +247,27 @@ final class RowLifetimes {
     Optional<Timed> followed = key.stream().filter(each -> each.column() == window.key()).findAny();
     followed.ifPresent(key::remove);
     Timed by =
-        new Timed(window.table(), window.key(), window.time(), true,
+        new Timed(
+            window.table(),
+            window.key(),
+            window.time(),
+            true,
             followed.map(Timed::sourceColumns).orElse(Collections.nCopies(input.size(), -1)));
     key.add(by);
     key.sort(Comparator.comparingInt(Timed::column));
     boolean isCut = followed.filter(Timed::isCut).isPresent();
-    return dropping(key, by, isCut ? Lifetime.Kind.FOLLOWS_INPUT : Lifetime.Kind.WHOLE_WINDOWS, input, nodes);
+    return dropping(
+        key, by, isCut ? Lifetime.Kind.FOLLOWS_INPUT : Lifetime.Kind.WHOLE_WINDOWS, input, nodes);
   }
 
   private Optional<TableOptions.Retention> retentionOf(RelationId table) {
-    return Optional.ofNullable(tables.get(table)).map(kept -> new TableOptions.Retention(kept.column(), kept.micros(), RetentionZone.UTC));
+    return Optional.ofNullable(tables.get(table))
+        .map(kept -> new TableOptions.Retention(kept.column(), kept.micros(), RetentionZone.UTC));
   }
 
   /** Of several times in its key, the finest says what a group is. */
-  private Times ofGroups(List<FilterProject> input, Predicate<Timed> leavesWhole, IntTrie<Node> nodes) {
+  private Times ofGroups(
+      List<FilterProject> input, Predicate<Timed> leavesWhole, IntTrie<Node> nodes) {
     List<Timed> key = columnsOf(input, nodes);
     Timed finest =
         key.stream()
@@ -306,7 +316,8 @@ final class RowLifetimes {
         followed.remove(source);
       }
     }
-    return new Times(columns, new Lifetime(by.table(), by.column(), by.time(), kind, Set.of()), followed);
+    return new Times(
+        columns, new Lifetime(by.table(), by.column(), by.time(), kind, Set.of()), followed);
   }
 
   /** The columns that all arms of an input compute from one table's time, and in one way. */
@@ -337,7 +348,8 @@ final class RowLifetimes {
         .flatMap(from ->
             from
                 .time()
-                .through(arm.columns().get(column), from.column()).filter(time -> !time.isLoose())
+                .through(arm.columns().get(column), from.column())
+                .filter(time -> !time.isLoose())
                 .map(time ->
                     new Timed(
                         from.table(),

@@ -1,8 +1,9 @@
 package dev.dunlin.dataflow;
 
+import dev.dunlin.expr.function.EventTime;
 import dev.dunlin.plan.GroupWindow;
 import java.util.OptionalLong;
-import dev.dunlin.expr.function.EventTime;
+
 /**
  * The time from which a table holds its rows.
  *
@@ -19,7 +20,8 @@ public record TableHorizon(long micros, long cutoffMicros, long retentionMicros,
    * that both happen at once, except in a view that is newer than the horizon.
    */
   public long floorOf(EventTime time) {
-    // A longer retention stops the horizon, and must not take the windows that were long until then.
+    // A longer retention stops the horizon, and must not take the windows that were long until
+    // then.
     if (!GroupWindow.isShort(time, retentionMicros)) {
       return Long.MIN_VALUE;
     }
@@ -28,6 +30,8 @@ public record TableHorizon(long micros, long cutoffMicros, long retentionMicros,
     if (highest.isEmpty()) {
       return Long.MIN_VALUE;
     }
-    return Math.min(highest.getAsLong() + 1, isWindow ? time.lowestFrom(startMicros).orElse(Long.MAX_VALUE) : Long.MAX_VALUE);
+    return Math.min(
+        highest.getAsLong() + 1,
+        isWindow ? time.lowestFrom(startMicros).orElse(Long.MAX_VALUE) : Long.MAX_VALUE);
   }
 }

@@ -72,7 +72,9 @@ record ValueSplit(Operator aggregate, Step.Aggregate step) {
     return new Step.Aggregate(
         step.input(),
         step.measures().stream()
-            .map(each -> split.contains(each) ? idle(each, step.input().size()) : each).toList(), step.windows());
+            .map(each -> split.contains(each) ? idle(each, step.input().size()) : each)
+            .toList(),
+        step.windows());
   }
 
   Step.Aggregate helper(Measure measure) {
@@ -86,7 +88,8 @@ record ValueSplit(Operator aggregate, Step.Aggregate step) {
               filterProject.conditions(),
               Step.concat(filterProject.columns(), finer)));
     }
-    return new Step.Aggregate(filterProjects, isCount(measure) ? List.of() : List.of(measure), step.windows());
+    return new Step.Aggregate(
+        filterProjects, isCount(measure) ? List.of() : List.of(measure), step.windows());
   }
 
   /** What it takes from a measure's helper, whose keys and measures are these {@code rows}. */
@@ -101,7 +104,9 @@ record ValueSplit(Operator aggregate, Step.Aggregate step) {
         List.of(FilterProject.of(rows.source(), columns.subList(0, keyCount))),
         step.measures().stream()
             .map(each ->
-                each.equals(measure) ? new Measure(each.shape(), List.of(operands)) : idle(each, 1)).toList(), step.windows());
+                each.equals(measure) ? new Measure(each.shape(), List.of(operands)) : idle(each, 1))
+            .toList(),
+        step.windows());
   }
 
   private static Measure idle(Measure measure, int armCount) {

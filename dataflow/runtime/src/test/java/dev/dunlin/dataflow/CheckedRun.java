@@ -61,7 +61,8 @@ final class CheckedRun implements FakeCluster.Observer {
   private final Map<RelationId, Window> windows = new HashMap<>();
 
   private long retentionMicros;
-  private TableHorizon horizon = new TableHorizon(Long.MIN_VALUE, Long.MIN_VALUE, 0, Long.MIN_VALUE);
+  private TableHorizon horizon =
+      new TableHorizon(Long.MIN_VALUE, Long.MIN_VALUE, 0, Long.MIN_VALUE);
   private boolean slow;
   private boolean followsAll;
   private boolean finishing;

@@ -1,6 +1,5 @@
 package dev.dunlin.engine.epoch;
 
-import dev.dunlin.engine.rules.ShortWindows;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.LongColumn;
@@ -14,6 +13,7 @@ import dev.dunlin.engine.rules.CatalogHistory;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.Horizons;
+import dev.dunlin.engine.rules.ShortWindows;
 import dev.dunlin.engine.shard.ExpiryPlan;
 import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.plan.Level;
@@ -90,7 +90,12 @@ final class HorizonSteps {
     for (RelationId table : new TreeSet<>(catalog.tableDates().retainedFrom().keySet())) {
       long target =
           Math.max(
-              epochCatalog.horizons().roughTarget(table, Horizons.retentionOf(table, catalog).orElseThrow(), time.earliestMicros()),
+              epochCatalog
+                  .horizons()
+                  .roughTarget(
+                      table,
+                      Horizons.retentionOf(table, catalog).orElseThrow(),
+                      time.earliestMicros()),
               epochCatalog.horizons().times().getOrDefault(table, Long.MIN_VALUE));
       Limit limit = new Limit(hasRoom ? target : Long.MIN_VALUE, false, false);
       long lastStaging = lastStagingOn(table, catalog);
@@ -145,7 +150,8 @@ final class HorizonSteps {
     Command.Horizon last = horizons.lastStepOf(table).orElse(null);
     long horizon = last == null ? Long.MIN_VALUE : last.micros();
     long lastStart = last == null ? Long.MIN_VALUE : last.startMicros();
-    if (!time.isInDoubt() && lastStart > retention.horizon(time.latestMicros()) + retention.micros()) {
+    if (!time.isInDoubt()
+        && lastStart > retention.horizon(time.latestMicros()) + retention.micros()) {
       return Optional.of(new Command.RestartHorizon(table));
     }
     ShortWindows windows = horizons.windowsOf(table);
@@ -154,7 +160,9 @@ final class HorizonSteps {
     if (last != null && last.isDraining()) {
       // The step hides the rows that no sweep has taken, so a window that has become short since
       // the last one must leave with it.
-      if (limit.isCrowded() || limit.micros() < horizon || !windows.haveEnded(horizon, Math.max(passed, lastStart))) {
+      if (limit.isCrowded()
+          || limit.micros() < horizon
+          || !windows.haveEnded(horizon, Math.max(passed, lastStart))) {
         return Optional.empty();
       }
     } else {
@@ -166,7 +174,8 @@ final class HorizonSteps {
       }
     }
     long start = Math.max(lastStart, Math.min(passed, windows.endAfter(next)));
-    return Optional.of(new Command.Horizon(table, next, retention.micros(), time, limit.isCrowded(), start));
+    return Optional.of(
+        new Command.Horizon(table, next, retention.micros(), time, limit.isCrowded(), start));
   }
 
   /** The first epoch of a table's newest staging table, or 0. */

@@ -592,7 +592,8 @@ final class Reads {
 
   private VersionTimes timesOf(long epoch) {
     EpochCatalog epochCatalog = requireNonNull(gatewayContext.readable()).rulesAfter(epoch - 1);
-    return new VersionTimes(epoch, epochCatalog.clock(), epochCatalog.horizons(), epochCatalog.catalog());
+    return new VersionTimes(
+        epoch, epochCatalog.clock(), epochCatalog.horizons(), epochCatalog.catalog());
   }
 
   static SplitQuery split(

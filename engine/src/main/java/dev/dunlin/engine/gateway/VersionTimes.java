@@ -1,23 +1,24 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.plan.GroupWindow;
-import dev.dunlin.expr.Functions;
-import dev.dunlin.expr.Ops;
-import dev.dunlin.plan.Rels;
-import java.util.List;
-import dev.dunlin.engine.rules.CatalogVersion;
-import dev.dunlin.plan.Rel;
-import dev.dunlin.plan.Catalog;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
+import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.engine.rules.Horizons;
 import dev.dunlin.engine.rules.VersionClock;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Functions;
+import dev.dunlin.expr.Ops;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.GroupWindow;
+import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Rels;
+import java.util.List;
 import java.util.OptionalLong;
 
 /** The times of the version that a query reads. One that is no longer known is NULL. */
 record VersionTimes(long epoch, VersionClock clock, Horizons horizons, Catalog catalog) {
-  static final VersionTimes NONE = new VersionTimes(0, VersionClock.NONE, Horizons.NONE, CatalogVersion.EMPTY);
+  static final VersionTimes NONE =
+      new VersionTimes(0, VersionClock.NONE, Horizons.NONE, CatalogVersion.EMPTY);
 
   /** The literal for a leaf that stands for one of them, or else that leaf. */
   Expr valueOf(Expr leaf) {
@@ -27,7 +28,12 @@ record VersionTimes(long epoch, VersionClock clock, Horizons horizons, Catalog c
         yield new Expr.Literal(leaf.type(), micros.isPresent() ? micros.getAsLong() : null);
       }
       case Expr.TableHorizon(int table, boolean isStart, Type type) ->
-          new Expr.Literal(type, horizons.at(new RelationId(table), epoch).map(horizon -> isStart ? horizon.startMicros() : horizon.micros()).orElse(null));
+          new Expr.Literal(
+              type,
+              horizons
+                  .at(new RelationId(table), epoch)
+                  .map(horizon -> isStart ? horizon.startMicros() : horizon.micros())
+                  .orElse(null));
       default -> leaf;
     };
   }
@@ -38,11 +44,16 @@ record VersionTimes(long epoch, VersionClock clock, Horizons horizons, Catalog c
     if (!(rows instanceof Rel.Aggregate groups)) {
       return rows;
     }
-    GroupWindow window = GroupWindow.leavingWhole(groups.windows(), GroupWindow.Retentions.in(catalog)).orElse(null);
+    GroupWindow window =
+        GroupWindow.leavingWhole(groups.windows(), GroupWindow.Retentions.in(catalog)).orElse(null);
     if (window == null) {
       return rows;
     }
-    long floor = horizons.at(window.table(), epoch).map(horizon -> horizon.floorOf(window.time())).orElse(Long.MIN_VALUE);
+    long floor =
+        horizons
+            .at(window.table(), epoch)
+            .map(horizon -> horizon.floorOf(window.time()))
+            .orElse(Long.MIN_VALUE);
     if (floor == Long.MIN_VALUE) {
       return rows;
     }

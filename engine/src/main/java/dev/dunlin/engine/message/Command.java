@@ -410,9 +410,17 @@ public sealed interface Command {
    * @param now dates their tombstones
    * @param isDraining whether the rows of the last microsecond before it are too many for one
    *     version. Their windows leave now, sweeps then take the rows, and a later step ends that
-   * @param startMicros the rows before it have passed the retention. It is after the horizon if views have short windows
+   * @param startMicros the rows before it have passed the retention. It is after the horizon if
+   *     views have short windows
    */
-  record Horizon(RelationId table, long micros, long retentionMicros, ClusterTime now, boolean isDraining, long startMicros) implements ControlRecord {
+  record Horizon(
+      RelationId table,
+      long micros,
+      long retentionMicros,
+      ClusterTime now,
+      boolean isDraining,
+      long startMicros)
+      implements ControlRecord {
     /** The stores hide the rows before this time. */
     public long cutoffMicros() {
       return isDraining ? micros - 1 : micros;

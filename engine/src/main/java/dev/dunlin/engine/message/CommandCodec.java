@@ -142,15 +142,15 @@ final class CommandCodec {
       case CatalogSnapshot _ -> out.writeByte(Command.RECAP);
       case Horizon horizon -> {
         boolean isBehind = horizon.micros() != horizon.startMicros();
- horizon.table().write(out.writeByte(isBehind ? Command.HORIZON_BEHIND : Command.HORIZON));
+        horizon.table().write(out.writeByte(isBehind ? Command.HORIZON_BEHIND : Command.HORIZON));
         out.writeLong(horizon.micros())
             .writeLong(horizon.retentionMicros())
             .writeLong(horizon.now().earliestMicros())
             .writeLong(horizon.now().latestMicros())
             .writeBoolean(horizon.isDraining());
- if (isBehind) {
- out.writeLong(horizon.startMicros());
- }
+        if (isBehind) {
+          out.writeLong(horizon.startMicros());
+        }
       }
       case RestartHorizon restart -> restart.table().write(out.writeByte(Command.RESTART_HORIZON));
       case Clock clock -> out.writeByte(Command.CLOCK).writeLong(clock.micros());
@@ -315,6 +315,12 @@ final class CommandCodec {
   private static Horizon readHorizon(WireReader in, boolean isBehind) {
     RelationId table = RelationId.read(in);
     long micros = in.readLong();
-    return new Horizon(table, micros, in.readLong(), new ClusterTime(in.readLong(), in.readLong()), in.readBoolean(), isBehind ? in.readLong() : micros);
+    return new Horizon(
+        table,
+        micros,
+        in.readLong(),
+        new ClusterTime(in.readLong(), in.readLong()),
+        in.readBoolean(),
+        isBehind ? in.readLong() : micros);
   }
 }

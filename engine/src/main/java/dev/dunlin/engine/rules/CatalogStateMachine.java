@@ -80,7 +80,7 @@ public final class CatalogStateMachine {
 
   // Of the epoch that is being applied. They wait for its definitions.
   private final List<Command.Horizon> horizonSteps = new ArrayList<>();
- private final ViewWindows viewWindows = new ViewWindows();
+  private final ViewWindows viewWindows = new ViewWindows();
   private final Set<RelationId> restarted = new HashSet<>();
   private final Set<RelationId> hidden = new HashSet<>();
 
@@ -372,7 +372,7 @@ public final class CatalogStateMachine {
 
   private void publish(List<Command.ControlRecord> controlRecords, long version) {
     Plan plan = planner.endEpoch();
- horizons = horizons.with(viewWindows.in(catalog, viewChanges.waiting()));
+    horizons = horizons.with(viewWindows.in(catalog, viewChanges.waiting()));
     epochCatalog =
         new EpochCatalog(
             catalog,

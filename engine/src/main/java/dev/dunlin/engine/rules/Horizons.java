@@ -33,18 +33,20 @@ public final class Horizons {
   private record Entry(Command.Horizon step, long since) {}
 
   private final SortedMap<RelationId, Entry> byTable;
- private final Map<RelationId, ShortWindows> windows;
+  private final Map<RelationId, ShortWindows> windows;
   private final Map<RelationId, Long> times = new TreeMap<>();
   private final Map<RelationId, TableHorizon> forViews = new TreeMap<>();
 
   private Horizons(SortedMap<RelationId, Entry> byTable, Map<RelationId, ShortWindows> windows) {
- this.windows = windows;
+    this.windows = windows;
     this.byTable = byTable;
     byTable.forEach((table, entry) -> {
       Command.Horizon step = entry.step();
       times.put(table, step.micros());
       forViews.put(
-          table, new TableHorizon(step.micros(), step.cutoffMicros(), step.retentionMicros(), step.startMicros()));
+          table,
+          new TableHorizon(
+              step.micros(), step.cutoffMicros(), step.retentionMicros(), step.startMicros()));
     });
   }
 
@@ -67,7 +69,8 @@ public final class Horizons {
 
   /** Whether a horizon lags so far that it is to move even if no row is due. */
   public boolean isStale(RelationId table, TableOptions.Retention retention, long nowMicros) {
-    return times.getOrDefault(table, Long.MIN_VALUE) < roughTarget(table, retention, nowMicros)
+    return times.getOrDefault(table, Long.MIN_VALUE)
+        < roughTarget(table, retention, nowMicros)
             - Math.min(IDLE_LAG_MICROS_MAX, retention.micros() / IDLE_LAG_PART);
   }
 

@@ -1,9 +1,10 @@
 package dev.dunlin.engine.rules;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
 import dev.dunlin.expr.function.EventTime;
+import java.util.Set;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The short windows of the views over one table. A window leaves its view when it loses its first
  * row, so the table keeps each row until all windows that hold it have passed the retention.
@@ -11,7 +12,9 @@ import java.util.function.LongPredicate;
 public final class ShortWindows {
   static final ShortWindows NONE = new ShortWindows(Set.of());
 
-  /** A window that lasts longer than usual, as a day of 25 hours does, is followed in such parts. */
+  /**
+   * A window that lasts longer than usual, as a day of 25 hours does, is followed in such parts.
+   */
   private static final int SPAN_PART = 16;
 
   /** An estimate of the horizon's lag serves for this part of the longest window. */

@@ -1,15 +1,16 @@
 package dev.dunlin.engine.rules;
 
-import dev.dunlin.plan.GroupWindow;
-import dev.dunlin.plan.WindowFinder;
-import java.util.Optional;
-import java.util.Objects;
-import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.HashMap;
-import dev.dunlin.plan.Relation;
-import java.util.List;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.plan.GroupWindow;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.WindowFinder;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
 /**
  * Keeps track of each table's {@link ShortWindows}. Views count while they are built or suspended
  * too, so that a rebuild finds all rows of their windows.
@@ -28,8 +29,9 @@ final class ViewWindows {
     if (catalog != searched || !builds.equals(searchedBuilds)) {
       searched = catalog;
       searchedBuilds = builds;
-      Map<RelationId, ShortWindows> found = catalog.tableDates().hasRetention() ? search(catalog, building) : Map.of();
- byTable = found.equals(byTable) ? byTable : found;
+      Map<RelationId, ShortWindows> found =
+          catalog.tableDates().hasRetention() ? search(catalog, building) : Map.of();
+      byTable = found.equals(byTable) ? byTable : found;
     }
     return byTable;
   }
@@ -42,7 +44,10 @@ final class ViewWindows {
     Map<RelationId, List<List<GroupWindow>>> known = new HashMap<>();
     for (Relation relation : relations.values()) {
       if (relation instanceof Relation.View view) {
-        known.put(view.id(), Objects.requireNonNullElseGet(byView.get(view.id()), () -> finder.windowsIn(view.query())));
+        known.put(
+            view.id(),
+            Objects.requireNonNullElseGet(
+                byView.get(view.id()), () -> finder.windowsIn(view.query())));
       }
     }
     byView = known;
@@ -51,7 +56,10 @@ final class ViewWindows {
     return known.values().stream()
         .flatMap(List::stream)
         .flatMap(windows -> GroupWindow.leavingWhole(windows, retentions).stream())
-        .collect(Collectors.groupingBy(GroupWindow::table,
-            Collectors.collectingAndThen(Collectors.mapping(GroupWindow::time, Collectors.toSet()), ShortWindows::new)));
+        .collect(
+            Collectors.groupingBy(
+                GroupWindow::table,
+                Collectors.collectingAndThen(
+                    Collectors.mapping(GroupWindow::time, Collectors.toSet()), ShortWindows::new)));
   }
 }

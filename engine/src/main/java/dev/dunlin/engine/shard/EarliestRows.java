@@ -1,12 +1,13 @@
 package dev.dunlin.engine.shard;
 
-import dev.dunlin.core.Marks;
 import dev.dunlin.core.Batch;
-import java.util.Comparator;
 import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.Marks;
 import dev.dunlin.core.RowBytes;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+
 /** The times and widths of the earliest of some rows. */
 final class EarliestRows {
   static final int SIZE_MAX = 1 << 14;
@@ -22,7 +23,10 @@ final class EarliestRows {
     this.end = end;
   }
 
-  /** Takes the stored rows that are wider than {@code overBytes}, each as no more than {@code bytesMax}. */
+  /**
+   * Takes the stored rows that are wider than {@code overBytes}, each as no more than {@code
+   * bytesMax}.
+   */
   void add(Batch some, int timeColumn, long overBytes, long bytesMax) {
     LongColumn times = (LongColumn) some.column(timeColumn);
     for (int row = 0; row < some.size(); row++) {
@@ -54,7 +58,9 @@ final class EarliestRows {
   }
 
   long bytesAt(long time) {
-    return rows.subList(countBefore(time), countBefore(time + 1)).stream().mapToLong(Row::bytes).sum();
+    return rows.subList(countBefore(time), countBefore(time + 1)).stream()
+        .mapToLong(Row::bytes)
+        .sum();
   }
 
   /** The time of the first row from {@code start} on that is past either limit, or else its end. */

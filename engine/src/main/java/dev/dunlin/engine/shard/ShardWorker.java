@@ -87,9 +87,9 @@ public final class ShardWorker {
   private static final int CATCH_UP_MEMTABLES_MAX = 16;
 
   /** More than a step of a horizon takes from a shard, even for a crowd of one time. */
- private static final long OLD_STEP_BYTES_MAX = 24 << 20;
+  private static final long OLD_STEP_BYTES_MAX = 24 << 20;
 
- private final Shard shard;
+  private final Shard shard;
   private final Turns turns;
   private final EventLoop eventLoop;
   private final LsmTree state;

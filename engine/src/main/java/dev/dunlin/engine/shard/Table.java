@@ -1,6 +1,5 @@
 package dev.dunlin.engine.shard;
 
-import dev.dunlin.engine.rules.Horizons;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Arc;
@@ -10,6 +9,7 @@ import dev.dunlin.core.RowBytes;
 import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Slice;
+import dev.dunlin.engine.rules.Horizons;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Relation;
@@ -67,8 +67,8 @@ final class Table {
   /** While its horizon {@linkplain Command.Horizon#isDraining drains}, an epoch that had that. */
   private long drainsAfterEpoch = NOT_DRAINING;
 
- /** For so long after the horizon, rows have passed the retention, and stay for short windows. */
- private long graceMicros;
+  /** For so long after the horizon, rows have passed the retention, and stay for short windows. */
+  private long graceMicros;
 
   Table(Relation.Table declared, Level level, LsmTree state) {
     this.level = level;
@@ -223,7 +223,7 @@ final class Table {
   }
 
   private void followStep(long epoch, Optional<Command.Horizon> step) {
- graceMicros = step.map(to -> to.startMicros() - to.micros()).orElse(0L);
+    graceMicros = step.map(to -> to.startMicros() - to.micros()).orElse(0L);
     drainsAfterEpoch =
         step.filter(Command.Horizon::isDraining).isPresent()
             ? Math.min(drainsAfterEpoch, epoch)
@@ -267,7 +267,8 @@ final class Table {
   }
 
   /** Reports on its sweeps, and gives its horizon's next step. It has a retention. */
-  ExpiryPlan.Step planExpiry(long epoch, long nowMicros, Horizons horizons, Consumer<ExpiryPlan.Due> out) {
+  ExpiryPlan.Step planExpiry(
+      long epoch, long nowMicros, Horizons horizons, Consumer<ExpiryPlan.Due> out) {
     TableOptions.Retention retention = definition.options().retention().orElseThrow();
     ExpiryPlan.Progress sizes =
         requireNonNull(sweep).progress(rows.estimatedSize(), rows.meanRowBytes());
@@ -279,7 +280,9 @@ final class Table {
                 horizon.latest().time(),
                 horizons.roughTarget(definition.id(), retention, nowMicros),
                 retention.micros() / SAMPLED_PART,
-                rows, sizes, widestRowBytes());
+                rows,
+                sizes,
+                widestRowBytes());
     out.accept(
         new ExpiryPlan.Due(
             definition.id(), false, isDraining && step.isCrowded() ? 0 : Long.MAX_VALUE, sizes));

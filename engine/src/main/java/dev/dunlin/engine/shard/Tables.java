@@ -262,7 +262,8 @@ final class Tables {
     List<ExpiryPlan.Due> sweeps = new ArrayList<>();
     Map<RelationId, ExpiryPlan.Step> steps = new TreeMap<>();
     for (RelationId id : new TreeSet<>(catalog.tableDates().retainedFrom().keySet())) {
-      ExpiryPlan.Step step = table(id, catalog).planExpiry(epoch, heardMicros, horizons, sweeps::add);
+      ExpiryPlan.Step step =
+          table(id, catalog).planExpiry(epoch, heardMicros, horizons, sweeps::add);
       steps.put(id, stagingTables.holdHorizonOf(id) ? ExpiryPlan.Step.HELD : step);
     }
     expiryPlan =

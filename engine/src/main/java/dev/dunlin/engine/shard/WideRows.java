@@ -1,9 +1,10 @@
 package dev.dunlin.engine.shard;
 
-import dev.dunlin.core.Batch;
 import dev.dunlin.core.Arc;
+import dev.dunlin.core.Batch;
 import dev.dunlin.segment.TimeRange;
 import java.util.Optional;
+
 /**
  * Finds all the wide rows that are about to expire. A sample could miss a few that fill the heap.
  * The search goes round the hashes, and reads a bounded part of the table in each epoch.
@@ -29,12 +30,15 @@ final class WideRows {
     }
   }
 
-  /** Some of those that it has found have gone. A search that is under way goes on, or it might never end. */
+  /**
+   * Some of those that it has found have gone. A search that is under way goes on, or it might
+   * never end.
+   */
   void forget() {
     if (searchedTo == Arc.TURN) {
- found = new EarliestRows(Long.MIN_VALUE);
- }
- }
+      found = new EarliestRows(Long.MIN_VALUE);
+    }
+  }
 
   /** Those from the start of {@code wanted} on, unless the search has to go on. */
   Optional<EarliestRows> search(TimeRange wanted, TableRows rows, long tableBytes) {

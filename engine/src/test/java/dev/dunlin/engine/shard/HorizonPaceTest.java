@@ -1,21 +1,22 @@
 package dev.dunlin.engine.shard;
 
-import dev.dunlin.engine.message.Command;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.dunlin.plan.TableOptions;
-import dev.dunlin.core.Type;
-import java.util.stream.IntStream;
-import dev.dunlin.plan.Relation;
-import dev.dunlin.core.Field;
-import java.util.Optional;
-import dev.dunlin.core.BatchBuilder;
-import dev.dunlin.plan.Level;
-import dev.dunlin.engine.rules.Horizons;
-import dev.dunlin.core.RelationId;
-import java.util.List;
-import dev.dunlin.plan.RetentionZone;
-import dev.dunlin.engine.message.ClusterTime;
 import static dev.dunlin.expr.value.Timestamps.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.Field;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.Type;
+import dev.dunlin.engine.message.ClusterTime;
+import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.rules.Horizons;
+import dev.dunlin.plan.Level;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.RetentionZone;
+import dev.dunlin.plan.TableOptions;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -23,10 +24,18 @@ class HorizonPaceTest {
   private static final long NOW = 1_800_000_000 * SECOND;
   private static final ClusterTime TIME = new ClusterTime(NOW, NOW);
   private static final Relation.Table DECLARED =
-      new Relation.Table(new RelationId(1), "t",
-              List.of(new Field("k", Type.BIGINT, false), new Field("body", Type.TEXT, false), new Field("at", Type.TIMESTAMP, false)),
-              List.of(0), List.of())
-          .with(TableOptions.NONE.withRetention(Optional.of(new TableOptions.Retention(2, SECOND, RetentionZone.UTC))));
+      new Relation.Table(
+              new RelationId(1),
+              "t",
+              List.of(
+                  new Field("k", Type.BIGINT, false),
+                  new Field("body", Type.TEXT, false),
+                  new Field("at", Type.TIMESTAMP, false)),
+              List.of(0),
+              List.of())
+          .with(
+              TableOptions.NONE.withRetention(
+                  Optional.of(new TableOptions.Retention(2, SECOND, RetentionZone.UTC))));
 
   private final Table table = new Table(DECLARED, Level.NEWEST, SavedTree.empty());
   private long epoch = 1;
@@ -42,7 +51,8 @@ class HorizonPaceTest {
     long expired = 0;
     while (expired < wideCount && epoch < 200) {
       long to = Math.min(plan().limit(), NOW - SECOND);
-      table.enter(++epoch, Optional.of(new Command.Horizon(DECLARED.id(), to, SECOND, TIME, false, to)));
+      table.enter(
+          ++epoch, Optional.of(new Command.Horizon(DECLARED.id(), to, SECOND, TIME, false, to)));
       long passed = Math.clamp(to, 0, wideCount) - expired;
       assertThat(passed * width).isLessThan(8 << 20);
       expired += passed;

@@ -161,7 +161,8 @@ class TombstonesTest {
     long horizon =
         table.definition().options().retention().orElseThrow().horizon(now.earliestMicros());
     table.enter(
-        ++epoch, Optional.of(new Command.Horizon(DECLARED.id(), horizon, RETENTION, now, false, horizon)));
+        ++epoch,
+        Optional.of(new Command.Horizon(DECLARED.id(), horizon, RETENTION, now, false, horizon)));
     table.expire(
         epoch,
         new Slice.OnArc(DECLARED.id(), true, Arc.WHOLE),

@@ -55,8 +55,11 @@ public sealed interface Expr {
     }
   }
 
-  /** The horizon of the table with this number, or else the start of its retention, at the version that a query reads. */
- record TableHorizon(int table, boolean isStart, Type type) implements Expr {}
+  /**
+   * The horizon of the table with this number, or else the start of its retention, at the version
+   * that a query reads.
+   */
+  record TableHorizon(int table, boolean isStart, Type type) implements Expr {}
 
   /** This expression with each leaf, which is anything but a call, replaced. */
   default Expr mapLeaves(UnaryOperator<Expr> change) {

@@ -1,14 +1,15 @@
 package dev.dunlin.plan;
 
-import java.util.stream.Stream;
-import java.util.Collection;
-import dev.dunlin.core.WireWriter;
-import java.util.Optional;
-import dev.dunlin.core.WireReader;
 import dev.dunlin.core.RelationId;
-import java.util.List;
-import java.util.Comparator;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
 import dev.dunlin.expr.function.EventTime;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
 /**
  * A key of an aggregate that is a window of a table's time. If the table has a retention by that
  * time, and the window is short, its groups leave whole.
@@ -17,7 +18,8 @@ import dev.dunlin.expr.function.EventTime;
  * @param column the place of the time in the table's {@linkplain RowIds#stored stored} rows
  * @param joinedTables the tables that its rows are joined to, in order. None may have a retention
  */
-public record GroupWindow(int key, RelationId table, int column, EventTime time, List<RelationId> joinedTables) {
+public record GroupWindow(
+    int key, RelationId table, int column, EventTime time, List<RelationId> joinedTables) {
   /** A window is short if it is at most this part of the retention. */
   private static final int RETENTION_PART = 4;
 
@@ -26,8 +28,11 @@ public record GroupWindow(int key, RelationId table, int column, EventTime time,
     Optional<TableOptions.Retention> of(RelationId table);
 
     static Retentions in(Catalog catalog) {
-      return id -> catalog.find(id).orElse(null) instanceof Relation.Table table && table.options().retention().isPresent()
-          ? RowIds.stored(table).options().retention() : Optional.empty();
+      return id ->
+          catalog.find(id).orElse(null) instanceof Relation.Table table
+                  && table.options().retention().isPresent()
+              ? RowIds.stored(table).options().retention()
+              : Optional.empty();
     }
   }
 
@@ -39,8 +44,12 @@ public record GroupWindow(int key, RelationId table, int column, EventTime time,
   public static Optional<GroupWindow> leavingWhole(List<GroupWindow> all, Retentions retentions) {
     return all.stream()
         .filter(each ->
-            retentions.of(each.table).filter(kept -> kept.column() == each.column && isShort(each.time, kept.micros())).isPresent())
-        .filter(each -> each.joinedTables.stream().allMatch(other -> retentions.of(other).isEmpty()))
+            retentions
+                .of(each.table)
+                .filter(kept -> kept.column() == each.column && isShort(each.time, kept.micros()))
+                .isPresent())
+        .filter(
+            each -> each.joinedTables.stream().allMatch(other -> retentions.of(other).isEmpty()))
         .min(Comparator.comparingLong(each -> each.time.spanMicros()));
   }
 
@@ -53,7 +62,12 @@ public record GroupWindow(int key, RelationId table, int column, EventTime time,
   }
 
   GroupWindow joinedTo(Collection<RelationId> more) {
-    return new GroupWindow(key, table, column, time, Stream.concat(joinedTables.stream(), more.stream()).distinct().sorted().toList());
+    return new GroupWindow(
+        key,
+        table,
+        column,
+        time,
+        Stream.concat(joinedTables.stream(), more.stream()).distinct().sorted().toList());
   }
 
   public void write(WireWriter out) {
@@ -63,6 +77,11 @@ public record GroupWindow(int key, RelationId table, int column, EventTime time,
   }
 
   public static GroupWindow read(WireReader in) {
-    return new GroupWindow(in.readInt(), RelationId.read(in), in.readInt(), EventTime.read(in), in.readList(RelationId::read));
+    return new GroupWindow(
+        in.readInt(),
+        RelationId.read(in),
+        in.readInt(),
+        EventTime.read(in),
+        in.readList(RelationId::read));
   }
 }

@@ -162,7 +162,13 @@ public sealed interface Rel {
    * @param windows those of them by which a view's groups may leave whole. {@link WindowFinder}
    *     sets them before a view runs, and they are not stored
    */
-  record Aggregate(Rel input, List<Expr> keys, List<AggregateCall> calls, List<Integer> writtenKeys, List<GroupWindow> windows) implements Rel {
+  record Aggregate(
+      Rel input,
+      List<Expr> keys,
+      List<AggregateCall> calls,
+      List<Integer> writtenKeys,
+      List<GroupWindow> windows)
+      implements Rel {
     /** Groups that the planner adds. They never leave whole. */
     public Aggregate(Rel input, List<Expr> keys, List<AggregateCall> calls) {
       this(input, keys, calls, List.of(), List.of());

@@ -52,7 +52,9 @@ public final class RelCodec {
             .writeInt(join.count());
       }
       case Rel.Aggregate aggregate -> {
-        writeExpressions(aggregate.keys(), out.writeByte(aggregate.writtenKeys().isEmpty() ? AGGREGATE : WRITTEN_AGGREGATE));
+        writeExpressions(
+            aggregate.keys(),
+            out.writeByte(aggregate.writtenKeys().isEmpty() ? AGGREGATE : WRITTEN_AGGREGATE));
         out.writeList(aggregate.calls(), RelCodec::writeCall);
         if (!aggregate.writtenKeys().isEmpty()) {
           out.writeInts(aggregate.writtenKeys());
@@ -102,8 +104,14 @@ public final class RelCodec {
       case AGGREGATE ->
           new Rel.Aggregate(
               inputs.getFirst(), readExpressions(in), in.readList(RelCodec::readCall));
-      case WRITTEN_AGGREGATE -> new Rel.Aggregate(inputs.getFirst(), readExpressions(in), in.readList(RelCodec::readCall), in.readInts(), List.of());
- case RANK ->
+      case WRITTEN_AGGREGATE ->
+          new Rel.Aggregate(
+              inputs.getFirst(),
+              readExpressions(in),
+              in.readList(RelCodec::readCall),
+              in.readInts(),
+              List.of());
+      case RANK ->
           new Rel.Rank(
               inputs.getFirst(),
               in.readEnum(Rel.RankKind.class),

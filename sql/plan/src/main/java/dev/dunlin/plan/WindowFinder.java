@@ -1,24 +1,26 @@
 package dev.dunlin.plan;
 
-import dev.dunlin.core.Lists;
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayDeque;
-import java.util.IdentityHashMap;
-import dev.dunlin.expr.TimeBounds;
-import java.util.Set;
-import java.util.Optional;
-import java.util.Map;
-import java.util.Deque;
-import java.util.ArrayList;
+
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
-import java.util.List;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.TimeBounds;
+import dev.dunlin.expr.function.EventTime;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import dev.dunlin.expr.function.EventTime;
-import java.util.stream.Stream;
-import dev.dunlin.core.Type;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
-import dev.dunlin.expr.Expr;
+import java.util.stream.Stream;
+
 /**
  * Finds the {@link GroupWindow windows} of a view, from its query as it was written. So no rewrite,
  * no sharing and no split of a hot key has a say in which groups leave whole.
@@ -35,8 +37,8 @@ public final class WindowFinder {
   private final Function<RelationId, Optional<Relation>> relations;
   private final Map<RelationId, Found> views = new HashMap<>();
 
- /** The input of each rank. */
- private final IdentityHashMap<Rel, Found> ranked = new IdentityHashMap<>();
+  /** The input of each rank. */
+  private final IdentityHashMap<Rel, Found> ranked = new IdentityHashMap<>();
 
   public WindowFinder(Function<RelationId, Optional<Relation>> relations) {
     this.relations = relations;
@@ -49,11 +51,17 @@ public final class WindowFinder {
 
   /** The windows of each of a query's own aggregates that has some. */
   public List<List<GroupWindow>> windowsIn(Rel query) {
-    return aggregatesIn(mark(query)).map(Rel.Aggregate::windows).filter(some -> !some.isEmpty()).toList();
+    return aggregatesIn(mark(query))
+        .map(Rel.Aggregate::windows)
+        .filter(some -> !some.isEmpty())
+        .toList();
   }
 
   private static boolean groupsByTime(Rel query) {
-    return aggregatesIn(query).anyMatch(groups -> groups.writtenKeys().stream().anyMatch(key -> TimeBounds.isTime(groups.keys().get(key).type())));
+    return aggregatesIn(query)
+        .anyMatch(groups ->
+            groups.writtenKeys().stream()
+                .anyMatch(key -> TimeBounds.isTime(groups.keys().get(key).type())));
   }
 
   private static Stream<Rel.Aggregate> aggregatesIn(Rel query) {
@@ -78,36 +86,41 @@ public final class WindowFinder {
     }
     Rel marked = Rels.map(rel, input -> requireNonNull(byInput.get(input)).marked(), expr -> expr);
     if (rel instanceof Rel.Rank) {
- ranked.put(rel, inputs.getFirst());
- }
- List<GroupWindow> times = timesOf(rel, inputs);
+      ranked.put(rel, inputs.getFirst());
+    }
+    List<GroupWindow> times = timesOf(rel, inputs);
     if (!(marked instanceof Rel.Aggregate groups)) {
       return new Found(marked, times, tables);
     }
     // These are the outer query's values, for which a correlated subquery is computed.
     boolean repeatsOuterRows = groups.writtenKeys().isEmpty() && groups.calls().isEmpty();
-    return new Found(groups.withWindows(windowsOf(groups, times)), times, repeatsOuterRows ? Set.of() : tables);
+    return new Found(
+        groups.withWindows(windowsOf(groups, times)), times, repeatsOuterRows ? Set.of() : tables);
   }
 
   private Found scanned(Rel.Scan scan) {
     Relation relation = relations.apply(scan.relation()).orElse(null);
- if (relation instanceof Relation.Table table) {
+    if (relation instanceof Relation.Table table) {
       int ids = table.primaryKey().isEmpty() ? RowIds.WIDTH : 0;
       List<GroupWindow> times = new ArrayList<>();
       for (int place = 0; place < scan.types().size(); place++) {
         Type type = scan.types().get(place);
         if (type.kind() == Type.Kind.TIMESTAMP || type.kind() == Type.Kind.TIMESTAMPTZ) {
-          times.add(new GroupWindow(place, scan.relation(), ids + place, EventTime.of(type), List.of()));
+          times.add(
+              new GroupWindow(place, scan.relation(), ids + place, EventTime.of(type), List.of()));
         }
       }
       return new Found(scan, times, Set.of(scan.relation()));
     }
     if (relation == null) {
- // The query is out of date, and will not run.
- return new Found(scan, List.of(), Set.of());
- }
- Found view = viewAt(scan.relation());
-    return new Found(scan, view.times().stream().filter(each -> each.key() < scan.types().size()).toList(), view.tables());
+      // The query is out of date, and will not run.
+      return new Found(scan, List.of(), Set.of());
+    }
+    Found view = viewAt(scan.relation());
+    return new Found(
+        scan,
+        view.times().stream().filter(each -> each.key() < scan.types().size()).toList(),
+        view.tables());
   }
 
   /** Takes the views beneath it first, since a long chain of them would overflow the stack. */
@@ -116,7 +129,9 @@ public final class WindowFinder {
     while (!views.containsKey(id)) {
       Rel query = ((Relation.View) relations.apply(waiting.getFirst()).orElseThrow()).query();
       Rels.relations(query).stream()
-          .filter(input -> !views.containsKey(input) && relations.apply(input).orElse(null) instanceof Relation.View)
+          .filter(input ->
+              !views.containsKey(input)
+                  && relations.apply(input).orElse(null) instanceof Relation.View)
           .findFirst()
           .ifPresentOrElse(waiting::push, () -> views.put(waiting.pop(), find(query)));
     }
@@ -152,7 +167,9 @@ public final class WindowFinder {
   private static List<GroupWindow> windowsOf(Rel.Aggregate groups, List<GroupWindow> times) {
     return times.stream()
         .filter(each -> groups.writtenKeys().contains(each.key()))
-        .filter(each -> times.stream().noneMatch(other -> other.time().spanMicros() == 0 && haveOneSource(each, other)))
+        .filter(each ->
+            times.stream()
+                .noneMatch(other -> other.time().spanMicros() == 0 && haveOneSource(each, other)))
         .toList();
   }
 
@@ -170,7 +187,9 @@ public final class WindowFinder {
   }
 
   private static List<GroupWindow> joined(Found side, int offset, Found other) {
-    return side.times().stream().map(each -> each.at(offset + each.key()).joinedTo(other.tables())).toList();
+    return side.times().stream()
+        .map(each -> each.at(offset + each.key()).joinedTo(other.tables()))
+        .toList();
   }
 
   /** The columns that all inputs of a union compute from one table's time, and in one way. */
@@ -181,7 +200,10 @@ public final class WindowFinder {
           times.stream()
               .flatMap(each ->
                   input.times().stream()
-                      .filter(other -> other.key() == each.key() && haveOneSource(each, other) && other.time().equals(each.time()))
+                      .filter(other ->
+                          other.key() == each.key()
+                              && haveOneSource(each, other)
+                              && other.time().equals(each.time()))
                       .map(other -> each.joinedTo(other.joinedTables())))
               .toList();
     }

@@ -46,7 +46,7 @@ class RetentionRebuildTest {
         IntStream.range(0, 3000)
             .mapToObj(key -> "(%d, '%s')".formatted(key, start.plusSeconds(99)))
             .collect(Collectors.joining(", ", "INSERT INTO t VALUES ", "")));
-    console.scheduler.runFor(45 * SECOND);
+    console.scheduler.runFor(145 * SECOND);
     assertThat(console.countRows(database, "TABLE c")).isZero();
   }
 

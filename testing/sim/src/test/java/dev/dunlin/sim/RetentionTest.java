@@ -252,7 +252,7 @@ class RetentionTest {
     console.write(database, ++sequence, "INSERT INTO u VALUES (1, '%s')".formatted(start));
     console.define(database, "ALTER TABLE t SET (event_time = 'at', retention = '100 seconds')");
 
-    console.scheduler.runFor(95 * SECOND);
+    console.scheduler.runFor(120 * SECOND);
     assertThat(console.countRows(database, "TABLE c")).isOne();
     console.scheduler.runFor(25 * SECOND);
     assertThat(console.countRows(database, "TABLE c")).isZero();
@@ -317,7 +317,7 @@ class RetentionTest {
     Subscription changes =
         database.subscribe(
             database.catalog().find("c").orElseThrow(), OptionalLong.empty(), true, 0);
-    console.scheduler.runFor(115 * SECOND);
+    console.scheduler.runFor(140 * SECOND);
     console.define(database, "ALTER TABLE t RESET (retention)");
 
     List<String> seen = new ArrayList<>();
@@ -374,8 +374,10 @@ class RetentionTest {
     }
 
     for (int minutes : new int[] {-1500, -90, -30, 30, 90, 1500}) {
+      // The horizon lags by the longest window.
       long seconds =
           Duration.between(change.plusSeconds(60L * minutes), console.cluster.calendar())
+              .minusDays(7)
               .toSeconds();
       console.define(
           database,

@@ -1,23 +1,25 @@
 package dev.dunlin.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.stream.Collectors;
+
+import dev.dunlin.core.Field;
+import dev.dunlin.engine.Settings;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.sim.model.Row;
+import dev.dunlin.sql.Statement;
+import java.time.Instant;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import java.time.Instant;
-import dev.dunlin.engine.api.Database;
-import dev.dunlin.engine.Settings;
-import dev.dunlin.sql.Statement;
-import dev.dunlin.sim.model.Row;
-import dev.dunlin.core.Field;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Times are virtual. A retention of 30 days begins in the middle of a day, which has rows. */
 class ShortWindowsTest {
   private static final long SECOND = 1_000_000;
-  private static final String RETAIN = "ALTER TABLE pay SET (event_time = 'at', retention = '30 days')";
+  private static final String RETAIN =
+      "ALTER TABLE pay SET (event_time = 'at', retention = '30 days')";
   private static final String DAILY = "SELECT @day, count(*) FROM pay GROUP BY 1";
 
   private final Console console = Console.quick(3, Settings.DEFAULT, 1L << 30);
@@ -28,18 +30,20 @@ class ShortWindowsTest {
   ShortWindowsTest() {
     define("CREATE TABLE pay (id INT PRIMARY KEY, shop INT, at TIMESTAMPTZ)");
     define("CREATE TABLE fees (shop INT PRIMARY KEY, since TIMESTAMPTZ)");
-    console.write(database, ++sequence, "INSERT INTO fees VALUES (0, '2000-01-01'), (1, '2001-01-01')");
+    console.write(
+        database, ++sequence, "INSERT INTO fees VALUES (0, '2000-01-01'), (1, '2001-01-01')");
     pay(0, 720);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    "SELECT id, (SELECT count(*) FROM fees WHERE since <= day) FROM (SELECT id, @day AS day FROM pay) p",
-    "SELECT extract(epoch FROM window_end), count(*) FROM hop(pay, at, INTERVAL '5 hours', INTERVAL '24 hours') GROUP BY 1",
-    "SELECT n, count(*) c, count(DISTINCT @day) FROM pay, generate_series(0, shop) n GROUP BY 1",
-    "SELECT @day, count(*) FROM (SELECT at FROM pay ORDER BY at LIMIT 5) p GROUP BY 1",
-    "SELECT @day, count(*) FROM (SELECT at FROM pay QUALIFY row_number() OVER (PARTITION BY shop ORDER BY at) = 1) p GROUP BY 1"
-  })
+  @ValueSource(
+      strings = {
+        "SELECT id, (SELECT count(*) FROM fees WHERE since <= day) FROM (SELECT id, @day AS day FROM pay) p",
+        "SELECT extract(epoch FROM window_end), count(*) FROM hop(pay, at, INTERVAL '5 hours', INTERVAL '24 hours') GROUP BY 1",
+        "SELECT n, count(*) c, count(DISTINCT @day) FROM pay, generate_series(0, shop) n GROUP BY 1",
+        "SELECT @day, count(*) FROM (SELECT at FROM pay ORDER BY at LIMIT 5) p GROUP BY 1",
+        "SELECT @day, count(*) FROM (SELECT at FROM pay QUALIFY row_number() OVER (PARTITION BY shop ORDER BY at) = 1) p GROUP BY 1"
+      })
   void aViewWithNoWindowOfItsOwnEqualsItsQuery(String query) {
     pay(720, 800);
     define("CREATE MATERIALIZED VIEW daily AS " + DAILY);
@@ -50,15 +54,16 @@ class ShortWindowsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    DAILY,
-    "SELECT window_end, count(*) FROM hop(pay, at, INTERVAL '5 hours', INTERVAL '24 hours') GROUP BY 1",
-    "SELECT @day, count(*) FROM pay p ASOF JOIN fees f ON f.shop = p.shop AND since <= at GROUP BY 1",
-    "SELECT @day, count(*) FROM pay WHERE (SELECT count(*) FROM fees WHERE since <= at) > 1 GROUP BY 1",
-    "SELECT date_trunc('week', at AT TIME ZONE 'Europe/Paris' AT TIME ZONE 'America/New_York'), count(*) FROM pay GROUP BY 1",
-    "SELECT date_trunc('week', at + INTERVAL '1 month'), count(*) FROM pay GROUP BY 1",
-    "SELECT date_trunc('day', date_bin('23 hours', at, '2000-01-01')), count(*) FROM pay GROUP BY 1"
-  })
+  @ValueSource(
+      strings = {
+        DAILY,
+        "SELECT window_end, count(*) FROM hop(pay, at, INTERVAL '5 hours', INTERVAL '24 hours') GROUP BY 1",
+        "SELECT @day, count(*) FROM pay p ASOF JOIN fees f ON f.shop = p.shop AND since <= at GROUP BY 1",
+        "SELECT @day, count(*) FROM pay WHERE (SELECT count(*) FROM fees WHERE since <= at) > 1 GROUP BY 1",
+        "SELECT date_trunc('week', at AT TIME ZONE 'Europe/Paris' AT TIME ZONE 'America/New_York'), count(*) FROM pay GROUP BY 1",
+        "SELECT date_trunc('week', at + INTERVAL '1 month'), count(*) FROM pay GROUP BY 1",
+        "SELECT date_trunc('day', date_bin('23 hours', at, '2000-01-01')), count(*) FROM pay GROUP BY 1"
+      })
   void aWindowKeepsItsTotalWhileAnyOfItsRowsIsWithinTheRetention(String query) {
     pay(720, 1000);
     define("CREATE MATERIALIZED VIEW v AS " + query);
@@ -67,14 +72,21 @@ class ShortWindowsTest {
 
     assertThat(rows("TABLE v")).isSubsetOf(whole).hasSizeLessThan(whole.size());
     String alias = query.contains("pay p") ? "" : " pay";
-    String within = query.contains("hop") ? query.replace("GROUP", "WHERE id < 720 GROUP")
-        : query.replace("FROM pay", "FROM (SELECT * FROM pay WHERE id < 720)" + alias);
-    assertThat(rows("SELECT k FROM (%s) q (k) EXCEPT SELECT k FROM v q (k)".formatted(within))).isEmpty();
+    String within =
+        query.contains("hop")
+            ? query.replace("GROUP", "WHERE id < 720 GROUP")
+            : query.replace("FROM pay", "FROM (SELECT * FROM pay WHERE id < 720)" + alias);
+    assertThat(rows("SELECT k FROM (%s) q (k) EXCEPT SELECT k FROM v q (k)".formatted(within)))
+        .isEmpty();
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {DAILY, "SELECT @day, count(*) FROM pay JOIN fees USING (shop) GROUP BY 1",
-    "SELECT window_end, count(*) FROM hop(pay, at, INTERVAL '5 hours', INTERVAL '24 hours') GROUP BY 1"})
+  @ValueSource(
+      strings = {
+        DAILY,
+        "SELECT @day, count(*) FROM pay JOIN fees USING (shop) GROUP BY 1",
+        "SELECT window_end, count(*) FROM hop(pay, at, INTERVAL '5 hours', INTERVAL '24 hours') GROUP BY 1"
+      })
   void theHorizonWaitsForAViewThatComesLater(String query) {
     retain();
     define("CREATE MATERIALIZED VIEW v AS " + query);
@@ -108,7 +120,8 @@ class ShortWindowsTest {
     retain();
     define("ALTER TABLE pay SET (retention = '60 days')");
 
-    assertThat(console.outcome(console.startWrite(database, ++sequence, payments(740, 741)))).isEqualTo("23514");
+    assertThat(console.outcome(console.startWrite(database, ++sequence, payments(740, 741))))
+        .isEqualTo("23514");
   }
 
   private void retain() {
@@ -123,7 +136,8 @@ class ShortWindowsTest {
   /** One for each hour. Its id is its age. */
   private String payments(int fromHours, int toHours) {
     return IntStream.range(fromHours, toHours)
-        .mapToObj(age -> "(%d, %d, '%s')".formatted(age, age % 2, now.minusSeconds(3600L * age + 1800)))
+        .mapToObj(
+            age -> "(%d, %d, '%s')".formatted(age, age % 2, now.minusSeconds(3600L * age + 1800)))
         .collect(Collectors.joining(", ", "INSERT INTO pay VALUES ", ""));
   }
 
@@ -142,6 +156,7 @@ class ShortWindowsTest {
   }
 
   private String withDays(String sql) {
-    return sql.replace("@day", "date_bin('1 day', at, TIMESTAMPTZ '%s')".formatted(now.minusSeconds(12 * 3600)));
+    return sql.replace(
+        "@day", "date_bin('1 day', at, TIMESTAMPTZ '%s')".formatted(now.minusSeconds(12 * 3600)));
   }
 }

@@ -1,8 +1,6 @@
 package dev.dunlin.operators.rewrite;
 
 import dev.dunlin.core.Type;
-import java.util.Optional;
-import dev.dunlin.plan.GroupWindow;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Failures;
 import dev.dunlin.expr.Ops;
@@ -10,9 +8,11 @@ import dev.dunlin.expr.function.EventTime;
 import dev.dunlin.expr.function.PlanFunctions;
 import dev.dunlin.plan.AggregateCall;
 import dev.dunlin.plan.FilterPushdown;
+import dev.dunlin.plan.GroupWindow;
 import dev.dunlin.plan.Rel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -57,13 +57,21 @@ final class Slices {
     TwoSteps steps = new TwoSteps(finer.isEmpty() ? List.of(Ops.TRUE) : finer, calls);
     // The finer groups may leave whole only along with all the groups that they add up to.
     List<GroupWindow> windows =
-        aggregate.windows().stream().flatMap(window -> slices.ofFinerGroups(window, keys.get(window.key())).stream()).toList();
-    Rel partials = steps.first(FilterPushdown.filter(repeat.input(), early), windows.size() == aggregate.windows().size() ? windows.stream().distinct().toList() : List.of());
+        aggregate.windows().stream()
+            .flatMap(window -> slices.ofFinerGroups(window, keys.get(window.key())).stream())
+            .toList();
+    Rel partials =
+        steps.first(
+            FilterPushdown.filter(repeat.input(), early),
+            windows.size() == aggregate.windows().size()
+                ? windows.stream().distinct().toList()
+                : List.of());
     UnaryOperator<Expr> lift = expr -> slices.lift(expr, partials.types().size());
     Rel copies = new Rel.Repeat(partials, lift.apply(repeat.count()));
     return steps.second(
         FilterPushdown.filter(copies, late.stream().map(lift).toList()),
-        keys.stream().map(lift).toList(), aggregate.windows());
+        keys.stream().map(lift).toList(),
+        aggregate.windows());
   }
 
   /** The window of the finer groups for one of the aggregate, whose key has this {@code part}. */
@@ -77,18 +85,23 @@ final class Slices {
     List<Expr> arguments = call.arguments();
     if (call.function().equals(PlanFunctions.WINDOW_BOUND)) {
       int slice = shared.indexOf(arguments.get(1));
-      return slice >= 0 && arguments.getLast().equals(new Expr.Literal(Type.BIGINT, window.time().windowMicros()))
+      return slice >= 0
+              && arguments
+                  .getLast()
+                  .equals(new Expr.Literal(Type.BIGINT, window.time().windowMicros()))
           ? window.time().startOfSlidingWindow().map(start -> window.at(slice, start))
           : Optional.empty();
     }
-    return arguments.stream().filter(each -> !isShared(each)).findFirst().flatMap(each -> ofFinerGroups(window, each));
+    return arguments.stream()
+        .filter(each -> !isShared(each))
+        .findFirst()
+        .flatMap(each -> ofFinerGroups(window, each));
   }
 
   private boolean isShared(Expr expr) {
     return !expr.inputs().get(number);
   }
 
-  
   private static Expr asKey(Expr part, List<Expr> keys) {
     boolean isBound =
         part instanceof Expr.Call call && call.function().equals(PlanFunctions.WINDOW_BOUND);

@@ -1,10 +1,10 @@
 package dev.dunlin.operators.rewrite;
 
-import dev.dunlin.plan.GroupWindow;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.AggregateCall;
+import dev.dunlin.plan.GroupWindow;
 import dev.dunlin.plan.Rel;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,18 +45,19 @@ final class TwoSteps {
   }
 
   Rel first(Rel input) {
- return first(input, List.of());
- }
+    return first(input, List.of());
+  }
 
- /** Its columns start with the fine keys. */
-  Rel first(Rel input, List<GroupWindow> windows) { return new Rel.Aggregate(input, keys, partialCalls).withWindows(windows);
+  /** Its columns start with the fine keys. */
+  Rel first(Rel input, List<GroupWindow> windows) {
+    return new Rel.Aggregate(input, keys, partialCalls).withWindows(windows);
   }
 
   Rel second(Rel partials, List<Expr> coarseKeys) {
- return second(partials, coarseKeys, List.of());
- }
+    return second(partials, coarseKeys, List.of());
+  }
 
- /** The whole aggregate, from rows that start with the columns of the first step. */
+  /** The whole aggregate, from rows that start with the columns of the first step. */
   Rel second(Rel partials, List<Expr> coarseKeys, List<GroupWindow> windows) {
     List<Expr> columns = Ops.identity(partials.types());
     List<AggregateCall> totals = new ArrayList<>();
@@ -78,7 +79,8 @@ final class TwoSteps {
       }
       results.add(result);
     }
-    return new Rel.Project(new Rel.Aggregate(partials, coarseKeys, totals).withWindows(windows), results);
+    return new Rel.Project(
+        new Rel.Aggregate(partials, coarseKeys, totals).withWindows(windows), results);
   }
 
   /** A part's sum has no bound, since the whole may fit its type when a part does not. */

@@ -1,11 +1,11 @@
 package dev.dunlin.dataflow.normal;
 
-import dev.dunlin.plan.GroupWindow;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.operators.rewrite.AsOfBuckets;
+import dev.dunlin.plan.GroupWindow;
 import dev.dunlin.plan.JoinConditions;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
@@ -215,8 +215,12 @@ public final class Normaliser {
           new Expr.Input(keys.size() + measures.indexOf(measure), measure.shape().type()));
     }
     List<GroupWindow> windows =
-        aggregate.windows().stream().map(window -> window.at(keys.indexOf(aggregate.keys().get(window.key())))).distinct().toList();
-    return operators.share(new Step.Aggregate(FilterProject.project(input, keys), measures, windows),
+        aggregate.windows().stream()
+            .map(window -> window.at(keys.indexOf(aggregate.keys().get(window.key()))))
+            .distinct()
+            .toList();
+    return operators.share(
+        new Step.Aggregate(FilterProject.project(input, keys), measures, windows),
         groups -> groups.project(asWritten).filter(having));
   }
 

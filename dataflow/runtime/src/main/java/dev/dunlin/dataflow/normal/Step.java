@@ -1,9 +1,9 @@
 package dev.dunlin.dataflow.normal;
 
-import dev.dunlin.plan.GroupWindow;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.plan.GroupWindow;
 import dev.dunlin.plan.Rel;
 import java.util.List;
 import java.util.stream.Stream;
@@ -130,7 +130,8 @@ public sealed interface Step {
   }
 
   /** The input's columns are the group key. Its groups leave whole only by its {@code windows}. */
- record Aggregate(List<FilterProject> input, List<Measure> measures, List<GroupWindow> windows) implements Step {
+  record Aggregate(List<FilterProject> input, List<Measure> measures, List<GroupWindow> windows)
+      implements Step {
 
     public List<CallShape> calls() {
       return measures.stream().map(Measure::shape).toList();
@@ -138,7 +139,8 @@ public sealed interface Step {
 
     /** This aggregate, followed by those measures of another over the same input that it lacks. */
     public Aggregate merge(Aggregate other) {
-      return new Aggregate(input, concat(measures, other.measures).stream().distinct().toList(), windows);
+      return new Aggregate(
+          input, concat(measures, other.measures).stream().distinct().toList(), windows);
     }
   }
 

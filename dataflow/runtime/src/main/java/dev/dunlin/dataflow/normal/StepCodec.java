@@ -1,14 +1,14 @@
 package dev.dunlin.dataflow.normal;
 
-import java.util.List;
-import dev.dunlin.plan.GroupWindow;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.expr.ExprCodec;
+import dev.dunlin.plan.GroupWindow;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.RelCodec;
 import java.util.LinkedHashSet;
+import java.util.List;
 
 /** The saved form of steps and their parts. */
 public final class StepCodec {
@@ -41,8 +41,7 @@ public final class StepCodec {
         ExprCodec.write(join.condition(), out);
         out.writeEnum(join.storage());
       }
-      case Step.Aggregate aggregate ->
-          {
+      case Step.Aggregate aggregate -> {
         out.writeByte(aggregate.windows().isEmpty() ? AGGREGATE : WINDOWED_AGGREGATE)
             .writeList(aggregate.input(), StepCodec::writeArm)
             .writeList(aggregate.measures(), StepCodec::writeMeasure);
@@ -87,7 +86,11 @@ public final class StepCodec {
               in.readList(WireReader::readBoolean),
               ExprCodec.read(in),
               tag == JOIN ? in.readEnum(Step.Join.Storage.class) : Step.Join.Storage.WHOLE_ROWS);
-      case AGGREGATE, WINDOWED_AGGREGATE -> new Step.Aggregate(in.readList(StepCodec::readArm), in.readList(StepCodec::readMeasure), tag == AGGREGATE ? List.of() : in.readList(GroupWindow::read));
+      case AGGREGATE, WINDOWED_AGGREGATE ->
+          new Step.Aggregate(
+              in.readList(StepCodec::readArm),
+              in.readList(StepCodec::readMeasure),
+              tag == AGGREGATE ? List.of() : in.readList(GroupWindow::read));
       case PARTITIONED ->
           new Step.Partitioned(
               in.readList(StepCodec::readArm), (Rel.Partitioned) RelCodec.read(in));

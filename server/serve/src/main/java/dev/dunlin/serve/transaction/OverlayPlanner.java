@@ -1,6 +1,5 @@
 package dev.dunlin.serve.transaction;
 
-import dev.dunlin.plan.WindowFinder;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
@@ -18,6 +17,7 @@ import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
+import dev.dunlin.plan.WindowFinder;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
@@ -31,7 +31,7 @@ final class OverlayPlanner {
   private final Catalog catalog;
   private final PendingColumns columns;
   private final Expr start;
- private final WindowFinder windows;
+  private final WindowFinder windows;
 
   /** For each changed table that is read, the only keys that matter, if the query pins them. */
   private final Map<RelationId, Optional<Batch>> pinned = new HashMap<>();
@@ -42,7 +42,7 @@ final class OverlayPlanner {
     this.drafts = drafts;
     this.columns = columns;
     catalog = columns.catalog();
- windows = new WindowFinder(catalog::find);
+    windows = new WindowFinder(catalog::find);
   }
 
   Query plan(Query query) {
@@ -68,7 +68,9 @@ final class OverlayPlanner {
   private Rel withViewsInlined(Rel rel) {
     if (rel instanceof Rel.Scan scan
         && catalog.find(scan.relation()).orElse(null) instanceof Relation.View view) {
-      Rel query = withViewsInlined(windows.mark(DraftCatalog.isDraft(view.id()) ? atStart(view) : view.query()));
+      Rel query =
+          withViewsInlined(
+              windows.mark(DraftCatalog.isDraft(view.id()) ? atStart(view) : view.query()));
       return DraftCatalog.isDraft(view.id())
               || Rels.relations(query).stream().anyMatch(drafts::containsKey)
           ? Rels.firstColumns(query, scan.types().size())

@@ -1,15 +1,15 @@
 package dev.dunlin.expr.function;
 
-import dev.dunlin.core.WireWriter;
-import dev.dunlin.expr.Functions;
-import dev.dunlin.expr.ExprCodec;
-import dev.dunlin.core.WireReader;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Interval;
 import dev.dunlin.core.Type;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
 import dev.dunlin.expr.Constants;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.ExprCodec;
+import dev.dunlin.expr.Functions;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.expr.value.Intervals;
@@ -35,7 +35,13 @@ import java.util.stream.Stream;
  * @param mayRepeat whether it goes back by an hour when a zone's clocks do
  * @param isLoose whether a step can swap two times, so that the two bounds are at times too wide
  */
-public record EventTime(Expr highest, Expr lowest, long windowMicros, boolean keepsOrder, boolean mayRepeat, boolean isLoose) {
+public record EventTime(
+    Expr highest,
+    Expr lowest,
+    long windowMicros,
+    boolean keepsOrder,
+    boolean mayRepeat,
+    boolean isLoose) {
   /** No zone moves its clocks further for the summer. */
   private static final long CLOCK_CHANGE_MICROS_MAX = 2 * Timestamps.HOUR;
 
@@ -55,13 +61,22 @@ public record EventTime(Expr highest, Expr lowest, long windowMicros, boolean ke
   }
 
   public static EventTime read(WireReader in) {
-    return new EventTime(ExprCodec.read(in), ExprCodec.read(in), in.readLong(), in.readBoolean(), in.readBoolean(), in.readBoolean());
+    return new EventTime(
+        ExprCodec.read(in),
+        ExprCodec.read(in),
+        in.readLong(),
+        in.readBoolean(),
+        in.readBoolean(),
+        in.readBoolean());
   }
 
   public void write(WireWriter out) {
     ExprCodec.write(highest, out);
     ExprCodec.write(lowest, out);
-    out.writeLong(windowMicros).writeBoolean(keepsOrder).writeBoolean(mayRepeat).writeBoolean(isLoose);
+    out.writeLong(windowMicros)
+        .writeBoolean(keepsOrder)
+        .writeBoolean(mayRepeat)
+        .writeBoolean(isLoose);
   }
 
   /** Says that {@code bound} is a bound of a window of this size that holds {@code time}. */
@@ -70,9 +85,7 @@ public record EventTime(Expr highest, Expr lowest, long windowMicros, boolean ke
     return new Expr.Call(PlanFunctions.WINDOW_BOUND, List.of(bound, time, micros), bound.type());
   }
 
-  /**
-   * A key in which no time is seen, so that its groups lose their rows only by retractions.
-   */
+  /** A key in which no time is seen, so that its groups lose their rows only by retractions. */
   public static Expr markNoWindow(Expr key) {
     return TimeBounds.isTime(key.type())
         ? new Expr.Call(PlanFunctions.NO_WINDOW, List.of(key), key.type())
@@ -89,12 +102,16 @@ public record EventTime(Expr highest, Expr lowest, long windowMicros, boolean ke
     }
     List<Expr> arguments = call.arguments();
     if (call.function().equals(PlanFunctions.WINDOW_BOUND)) {
-      return through(arguments.get(1), column).map(time -> time.inWindow(call)).filter(EventTime::isSmall);
+      return through(arguments.get(1), column)
+          .map(time -> time.inWindow(call))
+          .filter(EventTime::isSmall);
     }
     List<Expr> varying =
         arguments.stream().filter(each -> !(each instanceof Expr.Literal)).toList();
     return varying.size() == 1
-        ? through(varying.getFirst(), column).flatMap(time -> time.then(call)).filter(EventTime::isSmall)
+        ? through(varying.getFirst(), column)
+            .flatMap(time -> time.then(call))
+            .filter(EventTime::isSmall)
         : Optional.empty();
   }
 
@@ -128,7 +145,10 @@ public record EventTime(Expr highest, Expr lowest, long windowMicros, boolean ke
    * where it does, since that is the last to hold it.
    */
   public Optional<EventTime> startOfSlidingWindow() {
-    return seriesIn(highest).flatMap(high -> seriesIn(lowest).map(low -> new EventTime(high, low, windowMicros, false, mayRepeat, isLoose)));
+    return seriesIn(highest)
+        .flatMap(high ->
+            seriesIn(lowest)
+                .map(low -> new EventTime(high, low, windowMicros, false, mayRepeat, isLoose)));
   }
 
   private static Optional<Expr> seriesIn(Expr bound) {
@@ -173,7 +193,9 @@ public record EventTime(Expr highest, Expr lowest, long windowMicros, boolean ke
 
   /** A bound for a time that is so much later. */
   private static Expr later(Expr bound, long micros) {
-    return micros == 0 ? bound : bound.mapLeaves(leaf -> leaf instanceof Expr.Input ? plus(leaf, micros) : leaf);
+    return micros == 0
+        ? bound
+        : bound.mapLeaves(leaf -> leaf instanceof Expr.Input ? plus(leaf, micros) : leaf);
   }
 
   /** The only other input is the number of a sliding window, and 0 is a row's latest. */
@@ -227,7 +249,8 @@ public record EventTime(Expr highest, Expr lowest, long windowMicros, boolean ke
                     .orElse(false));
     if (from == Type.Kind.TIMESTAMPTZ && changingZone.isPresent()) {
       Expr zone = new Expr.Literal(Type.TEXT, changingZone.get());
-      Expr high = new Expr.Call(PlanFunctions.HIGHEST_READING, List.of(zone, highest), Type.TIMESTAMP);
+      Expr high =
+          new Expr.Call(PlanFunctions.HIGHEST_READING, List.of(zone, highest), Type.TIMESTAMP);
       Expr.Call reading = new Expr.Call("timezone", List.of(zone, lowest), Type.TIMESTAMP);
       Expr low = extreme(Ops.LEAST, reading, lowest, CLOCK_CHANGE_MICROS_MAX);
       UnaryOperator<Expr> date = local -> new Expr.Call(Ops.CAST, List.of(local), Type.DATE);
@@ -239,11 +262,19 @@ public record EventTime(Expr highest, Expr lowest, long windowMicros, boolean ke
       return rounded(call, Timestamps.DAY);
     }
     // A reading that the clocks skip passes a later one, and a lower precision joins two times.
-    return changingZone.isPresent() || from == to ? swapping(call, CLOCK_CHANGE_MICROS_MAX) : inOrder(call);
+    return changingZone.isPresent() || from == to
+        ? swapping(call, CLOCK_CHANGE_MICROS_MAX)
+        : inOrder(call);
   }
 
   private EventTime inOrder(Expr.Call step) {
-    return new EventTime(applied(step, highest), applied(step, lowest), windowMicros, keepsOrder, mayRepeat, isLoose);
+    return new EventTime(
+        applied(step, highest),
+        applied(step, lowest),
+        windowMicros,
+        keepsOrder,
+        mayRepeat,
+        isLoose);
   }
 
   /** After a shift that can swap two times which are under {@code reachMicros} apart. */
@@ -255,7 +286,10 @@ public record EventTime(Expr highest, Expr lowest, long windowMicros, boolean ke
     return new EventTime(
         extreme(Ops.GREATEST, step, highest, -reachMicros),
         extreme(Ops.LEAST, step, lowest, reachMicros),
-        windowMicros, false, mayRepeat, true);
+        windowMicros,
+        false,
+        mayRepeat,
+        true);
   }
 
   /** The greater or lesser of a time's own shift, and of the shift at some distance from it. */
@@ -265,7 +299,8 @@ public record EventTime(Expr highest, Expr lowest, long windowMicros, boolean ke
   }
 
   private static Expr plus(Expr time, long micros) {
-    return Functions.call("+", List.of(time, new Expr.Literal(Type.INTERVAL, new Interval(0, 0, micros))));
+    return Functions.call(
+        "+", List.of(time, new Expr.Literal(Type.INTERVAL, new Interval(0, 0, micros))));
   }
 
   private static Expr applied(Expr.Call step, Expr value) {
@@ -285,7 +320,9 @@ public record EventTime(Expr highest, Expr lowest, long windowMicros, boolean ke
   }
 
   private static int nodeCount(Expr bound) {
-    return bound instanceof Expr.Call call ? 1 + call.arguments().stream().mapToInt(EventTime::nodeCount).sum() : 1;
+    return bound instanceof Expr.Call call
+        ? 1 + call.arguments().stream().mapToInt(EventTime::nodeCount).sum()
+        : 1;
   }
 
   private static long lengthOf(Interval size) {

@@ -126,16 +126,14 @@ public final class Binding {
   }
 
   /** What {@code retention_horizon} or {@code retention_start} gives. */
- Expr horizonOf(ParserRuleContext node, String function, List<Expr> arguments) {
+  Expr horizonOf(ParserRuleContext node, String function, List<Expr> arguments) {
     if (!readsOneVersion || isStanding || storedIn.isPresent()) {
       throw Errors.unsupported(node, function + "() outside a SELECT");
     }
     if (arguments.size() != 1
         || !(arguments.getFirst() instanceof Expr.Literal(Type _, String name))) {
       throw Errors.at(
-          node,
-          SqlState.INVALID_PARAMETER,
-          function + "() takes a table's name as a constant");
+          node, SqlState.INVALID_PARAMETER, function + "() takes a table's name as a constant");
     }
     if (!(searchPath().find(List.of(name)).or(() -> catalog.find(name)).orElse(null)
         instanceof Relation.Table table)) {

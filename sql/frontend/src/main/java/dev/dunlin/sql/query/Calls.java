@@ -156,7 +156,8 @@ public final class Calls {
     if (late.isPresent()) {
       return late.get();
     }
-    if (name.equals("retention_horizon") || name.equals("retention_start")) { return binding.horizonOf(node, name, arguments);
+    if (name.equals("retention_horizon") || name.equals("retention_start")) {
+      return binding.horizonOf(node, name, arguments);
     }
     Optional<Expr> ofVersion =
         arguments.isEmpty() ? binding.ofVersionTime(node, name) : Optional.empty();

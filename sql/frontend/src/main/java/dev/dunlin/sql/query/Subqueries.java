@@ -217,9 +217,7 @@ final class Subqueries {
     calls.put(Flow.representative(value), only);
     Expr checked = apply(Ops.UNLESS_ERROR, only, apply(Ops.AT_MOST_ONE, count));
     return outer.join(
-        Rel.JoinKind.LEFT,
-        block.flow().group(partition, calls).extend(symbol, checked),
-        on);
+        Rel.JoinKind.LEFT, block.flow().group(partition, calls).extend(symbol, checked), on);
   }
 
   /** The outer rows, each with whether an inner row meets the conditions. */

@@ -5,7 +5,6 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
-import dev.dunlin.expr.function.EventTime;
 import dev.dunlin.plan.AggregateCall;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Rel;
@@ -244,10 +243,7 @@ public final class Flow {
     List<Expr> cells =
         varying.isEmpty() && !keys.isEmpty()
             ? List.of(Ops.TRUE)
-            : varying.stream()
-                .map(key ->
-                    Casts.canonical(source.lower(key)))
-                .toList();
+            : varying.stream().map(key -> Casts.canonical(source.lower(key))).toList();
     Map<Expr, Expr> kept = new HashMap<>();
     List<AggregateCall> lowered = new ArrayList<>();
     BiConsumer<AggregateCall, Expr> compute =
@@ -271,7 +267,11 @@ public final class Flow {
     gone.addAll(source.columns.keySet());
     List<Integer> written =
         varying.stream().filter(key -> !ties.contains(key)).map(varying::indexOf).toList();
-    return new Flow(symbols, new Rel.Aggregate(source.rel, cells, List.copyOf(lowered), written, List.of()), kept, gone);
+    return new Flow(
+        symbols,
+        new Rel.Aggregate(source.rel, cells, List.copyOf(lowered), written, List.of()),
+        kept,
+        gone);
   }
 
   /** Adds each row's place in its partition, as the symbol {@code place}. */

@@ -47,7 +47,7 @@ final class WindowDesk {
   private final Deque<String> definitions = new ArrayDeque<>();
   private final Map<ExpiringView, Watcher> watchers = new EnumMap<>(ExpiringView.class);
   private final Map<ExpiringView, Long> firstReadMicros = new EnumMap<>(ExpiringView.class);
- private final List<Recomputed> recomputed = new ArrayList<>();
+  private final List<Recomputed> recomputed = new ArrayList<>();
   private long sequence;
   private int inFlight;
 
@@ -230,8 +230,9 @@ final class WindowDesk {
           view,
           _ -> new Watcher(users, visit.catalog().find(view.sqlName()).orElseThrow(), clockMicros));
     }
-    long firstHorizonMax = firstReadMicros.computeIfAbsent(view, _ -> clockMicros.getAsLong()) - 4 * Timestamps.SECOND;
- String sql =
+    long firstHorizonMax =
+        firstReadMicros.computeIfAbsent(view, _ -> clockMicros.getAsLong()) - 4 * Timestamps.SECOND;
+    String sql =
         "SELECT *, 0 FROM %s UNION ALL SELECT *, 1 FROM (%s) again"
             .formatted(view.sqlName(), view.recomputation(firstHorizonMax));
     Query query = ((Statement.Select) visit.bind(sql)).query();

@@ -1,13 +1,14 @@
 package dev.dunlin.sim.model;
 
-import dev.dunlin.expr.TextFormat;
 import dev.dunlin.core.Type;
+import dev.dunlin.expr.TextFormat;
 import java.util.List;
 import java.util.Locale;
 
 /**
  * Views of {@code events (k, shop, at, amount)}, which has a retention of 4 to 7 seconds, and of
- * {@code shops (shop, region)}, which has none. Braces hold the start and the seconds of each window that leaves whole.
+ * {@code shops (shop, region)}, which has none. Braces hold the start and the seconds of each
+ * window that leaves whole.
  */
 public enum ExpiringView {
   WINDOWS("SELECT shop, %1$s, count(*), sum(amount) FROM events WHERE {%1$s|1} GROUP BY 1, 2"),
@@ -86,6 +87,7 @@ public enum ExpiringView {
     return text.replaceAll(
         "\\{(.*?)\\|(.*?)}",
         "($1 < retention_horizon('events') AND ($1 + INTERVAL '$2 seconds' <= retention_start('events')"
-            + " OR retention_horizon('events') > '%s')) IS NOT TRUE".formatted(TextFormat.format(Type.TIMESTAMP, firstHorizonMax)));
+            + " OR retention_horizon('events') > '%s')) IS NOT TRUE"
+                .formatted(TextFormat.format(Type.TIMESTAMP, firstHorizonMax)));
   }
 }
