@@ -5,6 +5,7 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.resident.ResourcePressure;
+import dev.dunlin.overlay.Hosts;
 import dev.dunlin.overlay.Shard;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,8 @@ import java.util.TreeMap;
 /**
  * Only owners speak in barriers, but a node that owns no shard still stores those that it follows.
  * So it tells one of their owners how full its disk is, and that owner speaks for both. If that
- * disk is full, the owner answers whether others have room.
+ * disk is full, the owner answers whether others have room. A guest that stores nothing tells its
+ * host only whether it has room.
  */
 final class DiskReports {
   private static final long REPEAT_MILLIS = 500;
@@ -35,16 +37,19 @@ final class DiskReports {
 
   void sendIfFollower(Seat seat) {
     List<Shard> kept = seat.ring.keptBy(seat.self);
-    if (seat.isActive && !kept.isEmpty() && seat.ring.ownedBy(seat.self).isEmpty()) {
+    if (seat.isActive
+        && (!kept.isEmpty() || seat.roster.isServing(seat.self))
+        && seat.ring.ownedBy(seat.self).isEmpty()) {
       resourcePressure.review();
-      long shortages = Shortage.ofDisksIn(resourcePressure.shortages());
+      long all = resourcePressure.shortages();
+      long shortages = Shortage.ofSpareIn(all) | (kept.isEmpty() ? 0 : Shortage.ofDisksIn(all));
       if (shortages == lastSent.shortages()
           && clock.nowMillis() - lastSent.atMillis() < REPEAT_MILLIS) {
         return;
       }
       lastSent = new Report(shortages, clock.nowMillis());
       seat.send(
-          kept.getFirst().owner(),
+          kept.isEmpty() ? Hosts.of(seat.roster).hostOf(seat.self) : kept.getFirst().owner(),
           seat.seal(Envelope.DISK_ROOM, out -> out.writeBoolean(false).writeLong(shortages)));
     }
   }
@@ -55,7 +60,7 @@ final class DiskReports {
       resourcePressure.setMostHaveSpareDisk(in.readBoolean());
       return;
     }
-    long shortages = Shortage.ofDisksIn(in.readLong());
+    long shortages = in.readLong();
     reports.put(from, new Report(shortages, clock.nowMillis()));
     if (Shortage.DISK.isIn(shortages)) {
       boolean haveRoom = resourcePressure.haveMostSpareDisk();
@@ -65,11 +70,11 @@ final class DiskReports {
     }
   }
 
-  /** The bits of all that the nodes which report here are short of. */
-  long shortages(Seat seat) {
+  /** For each node that reports here, the bits of what it is short of. */
+  List<Long> shortages(Seat seat) {
     // An owner speaks for itself, and its last report may be from before it was given room.
     reports.keySet().removeIf(node -> !seat.ring.ownedBy(node).isEmpty());
     reports.values().removeIf(report -> clock.nowMillis() - report.atMillis() > KEPT_MILLIS);
-    return reports.values().stream().mapToLong(Report::shortages).reduce(0, (a, b) -> a | b);
+    return reports.values().stream().map(Report::shortages).toList();
   }
 }

@@ -229,7 +229,8 @@ public final class Engine {
     return new Starvation.Reading(
         nowMillis,
         nowMillis - health.awakeMillis(),
-        gateway.versionWaits().ownMillis(VersionWaits.Step.PAUSE));
+        gateway.versionWaits().ownMillis(VersionWaits.Step.PAUSE)
+            + gateway.versionWaits().ownMillisAsGuest());
   }
 
   private void synced(long millis) {
@@ -416,7 +417,15 @@ public final class Engine {
               this::hangUp);
     } else if (guest == null && next.roster.isReadable() && next.roster.isServing(next.self)) {
       NodeId host = Hosts.of(next.roster).hostOf(next.self);
-      guest = new GuestRuntime(next, host, environment, localShards, majority, gateway.events());
+      guest =
+          new GuestRuntime(
+              next,
+              host,
+              environment,
+              localShards,
+              majority,
+              gateway.versionWaits(),
+              gateway.events());
     }
     if (run != null) {
       localShards.reportTo(run);
@@ -446,7 +455,12 @@ public final class Engine {
 
   private void tick() {
     membership.eventLoopMoved();
-    health.probe(logDisk);
+    health.probe(
+        logDisk,
+        seat != null
+            && seat.roster.hasGuests()
+            && log.held().isEmpty()
+            && !environment.disks().room().isNearlyShort());
     workerTimes.tick(seat == null ? List.of() : seat.ring.ownedBy(seat.self));
     gateway.events().tick();
     standDownIfCutOff();

@@ -135,7 +135,7 @@ final class Evacuation {
   }
 
   private void publish() {
-    membership.setFitness(isOutForDisk && health == Fitness.WELL ? Fitness.AILING : health);
+    membership.setFitness(isOutForDisk ? Fitness.FULL : health);
     membership.setSlow(isStraggling || isStarved || isOutForHeap);
   }
 }

@@ -8,6 +8,7 @@ import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.api.Environment;
+import dev.dunlin.engine.api.VersionWaits;
 import dev.dunlin.engine.gateway.Gateway;
 import dev.dunlin.engine.hosting.HostedCluster;
 import dev.dunlin.engine.message.Message;
@@ -30,12 +31,13 @@ final class GuestRuntime implements HostedCluster.Outbox {
       Environment environment,
       LocalShards localShards,
       Majority majority,
+      VersionWaits waits,
       Gateway.Events gateway) {
     this.seat = seat;
     this.host = host;
     this.gateway = gateway;
     this.majority = majority;
-    cluster = new HostedCluster(environment, localShards, gateway, this);
+    cluster = new HostedCluster(environment, localShards, waits, gateway, this);
   }
 
   void receive(NodeId from, Envelope envelope, WireReader in) {

@@ -65,6 +65,7 @@ final class Health {
   private long loggedBytesPerSecond;
 
   private long probedAtMillis;
+  private long diskProbedAtMillis;
   private int probesOut;
 
   Health(Environment environment, Consumer<Fitness> setFitness) {
@@ -104,8 +105,10 @@ final class Health {
   /**
    * Call on each tick. A disk that was slow is probed with as much as its work would bring, or one
    * that is only slow under load would return again and again.
+   *
+   * @param isUnused whether the node keeps no log, so that only a probe would find its disk slow
    */
-  void probe(Disk watched) {
+  void probe(Disk watched, boolean isUnused) {
     long now = awakeMillis();
     awakeAtTickMillis = now;
     tickedMillis = eventLoop.nowMillis();
@@ -126,8 +129,13 @@ final class Health {
           checkpoints.sync(() -> eventLoop.execute(() -> isCheckpointThreadProbeOut = false)));
     }
     isDiskOnTrial &= quickSyncsInARow < QUICK_SYNCS_MIN;
-    if (isDiskOnTrial && syncsAskedAtMillis.isEmpty()) {
-      long bytes = BYTES_FOR_EACH_LOGGED * loggedBytesPerSecond * SYNC_SLOW_MILLIS / PROBE_MILLIS;
+    boolean isDue = isDiskOnTrial || (isUnused && now - diskProbedAtMillis >= PROBE_MILLIS);
+    if (isDue && syncsAskedAtMillis.isEmpty()) {
+      diskProbedAtMillis = now;
+      long bytes =
+          isDiskOnTrial
+              ? BYTES_FOR_EACH_LOGGED * loggedBytesPerSecond * SYNC_SLOW_MILLIS / PROBE_MILLIS
+              : 0;
       watched.append(PROBE_FILE, new byte[Math.clamp(bytes, 1, PROBE_BYTES_MAX)]);
       watched.sync(() -> watched.delete(PROBE_FILE));
     }

@@ -138,6 +138,7 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
             localShards,
             eventLoop,
             steps,
+            waits,
             this);
     epochs =
         new Epochs(

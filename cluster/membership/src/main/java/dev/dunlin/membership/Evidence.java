@@ -113,7 +113,7 @@ final class Evidence {
     List<NodeId> ailing =
         unhealthy.stream()
             .filter(seated::containsKey)
-            .filter(node -> areFew || requireNonNull(seated.get(node)).fitness() == Fitness.STUCK)
+            .filter(node -> areFew || requireNonNull(seated.get(node)).fitness() != Fitness.AILING)
             .toList();
     boolean leavesAGroup =
         view.up.size() - verdict.down().size() - ailing.size() >= Founding.GROUP_SIZE;

@@ -8,5 +8,8 @@ public enum Fitness {
   AILING,
 
   /** Something has not moved for longer than load explains. */
-  STUCK
+  STUCK,
+
+  /** Its disk is nearly full, and most others have room. */
+  FULL
 }

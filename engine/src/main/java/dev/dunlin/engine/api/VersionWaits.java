@@ -5,9 +5,11 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 
 /** The longest step of each recent version, on whichever node that was. Any thread may call. */
@@ -52,12 +54,17 @@ public final class VersionWaits {
 
   private final Deque<Version> recent = new ArrayDeque<>();
   private final Map<Step, Long> ownMillis = new EnumMap<>(Step.class);
+  private final Map<NodeId, Long> closeMillis = new HashMap<>();
+  private long ownMillisAsGuest;
 
   public synchronized void add(Version version, NodeId self) {
     if (recent.size() == VERSIONS_MAX) {
       recent.removeFirst();
     }
     recent.addLast(version);
+    if (version.longest().step() == Step.CLOSE) {
+      closeMillis.merge(version.longest().node(), version.longest().millis(), Long::sum);
+    }
     if (version.longest().node().equals(self)) {
       ownMillis.merge(version.longest().step(), version.longest().millis(), Long::sum);
     }
@@ -71,5 +78,21 @@ public final class VersionWaits {
   /** The sum of this node's steps of one kind that were the longest of their versions. */
   public synchronized long ownMillis(Step step) {
     return ownMillis.getOrDefault(step, 0L);
+  }
+
+  /**
+   * The sum of a node's closes that were the longest steps of their versions, since the last call.
+   */
+  public synchronized long takeCloseMillis(NodeId node) {
+    return Objects.requireNonNullElse(closeMillis.remove(node), 0L);
+  }
+
+  /** A guest hears no reports, so its host tells it its {@link #takeCloseMillis}. */
+  public synchronized void addOwnAsGuest(long millis) {
+    ownMillisAsGuest += millis;
+  }
+
+  public synchronized long ownMillisAsGuest() {
+    return ownMillisAsGuest;
   }
 }

@@ -52,12 +52,7 @@ record Barrier(
 
   /** One shard's part. Most shards are in the same state, so the trees fold those rows to a few. */
   static List<Section> part(long firstHash, List<Bytes> notices, long storedCut, long shortages) {
-    Section state =
-        new Section(
-            STATE,
-            new Section.EveryNode(),
-            0,
-            new BatchBuilder(STATE_TYPES, 1).add(1, storedCut, shortages).build());
+    Section state = state(storedCut, shortages);
     if (notices.isEmpty()) {
       return List.of(state);
     }
@@ -67,6 +62,15 @@ record Barrier(
     }
     return List.of(
         new Section(NOTICES, new Section.EveryNode(), Section.NO_FOLD, rows.build()), state);
+  }
+
+  /** That of one shard, or of a node that owns none and for which that shard speaks. */
+  static Section state(long storedCut, long shortages) {
+    return new Section(
+        STATE,
+        new Section.EveryNode(),
+        0,
+        new BatchBuilder(STATE_TYPES, 1).add(1, storedCut, shortages).build());
   }
 
   /** One node's clock, in whole seconds so that the trees fold most of them to one row. */

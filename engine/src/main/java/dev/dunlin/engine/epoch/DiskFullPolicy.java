@@ -3,6 +3,7 @@ package dev.dunlin.engine.epoch;
 import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.resident.ResourcePressure;
 import dev.dunlin.engine.rules.CatalogHistory;
+import java.util.List;
 
 /**
  * What a node does while some disk of the cluster is nearly full: it limits what expiry may write,
@@ -29,7 +30,7 @@ public final class DiskFullPolicy {
   private final Expiry expiry;
   private final KeptChanges keptChanges;
   private long shortages;
-  private long followersShortages;
+  private List<Long> followersShortages = List.of();
   private long wantsDiskUntilMillis = Long.MIN_VALUE;
   private long cutsUntilMillis = Long.MIN_VALUE;
   private boolean hasHadRemedy;
@@ -58,8 +59,12 @@ public final class DiskFullPolicy {
   }
 
   /** What nodes that own no shard are short of. This node's barriers say so for them. */
-  public void setFollowersShortages(long bits) {
+  public void setFollowersShortages(List<Long> bits) {
     followersShortages = bits;
+  }
+
+  List<Long> followersShortages() {
+    return followersShortages;
   }
 
   /** The bits of the last barrier. */
@@ -74,7 +79,6 @@ public final class DiskFullPolicy {
   /** The bits for this node's next barrier. */
   long ownShortages() {
     return pressure.shortages()
-        | followersShortages
         | (pace.nowMillis() < wantsDiskUntilMillis ? Shortage.DISK_AND_DELETING.bit() : 0);
   }
 

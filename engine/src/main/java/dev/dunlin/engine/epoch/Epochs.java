@@ -370,6 +370,7 @@ public final class Epochs {
                 diskFull.ownShortages() | (pace.isShortOfCpu() ? Shortage.CPU.bit() : 0)));
     if (localShard.equals(localShards.owned().getFirst())) {
       catalogHistory.digestAt(epoch).ifPresent(digest -> part.add(Barrier.digest(digest)));
+      diskFull.followersShortages().forEach(bits -> part.add(Barrier.state(storedCut, bits)));
       part.add(Barrier.clock(calendar.instant()));
       gateways.guestClocksAt(epoch).forEach(clock -> part.add(Barrier.clock(clock)));
       if (gateways.requestRoute()) {

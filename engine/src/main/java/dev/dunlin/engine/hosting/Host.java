@@ -10,6 +10,7 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.engine.api.VersionWaits;
 import dev.dunlin.engine.epoch.Gateways;
 import dev.dunlin.engine.epoch.WriteRoute;
 import dev.dunlin.engine.gateway.Cluster;
@@ -46,6 +47,7 @@ public final class Host implements Gateways {
   private final Loop eventLoop;
   private final Cluster cluster;
   private final StepTimer steps;
+  private final VersionWaits waits;
 
   private long dueEpoch;
   private long askedEpoch;
@@ -60,6 +62,7 @@ public final class Host implements Gateways {
       LocalShards localShards,
       Loop eventLoop,
       StepTimer steps,
+      VersionWaits waits,
       Cluster cluster) {
     guests =
         guestNodes.stream()
@@ -71,6 +74,7 @@ public final class Host implements Gateways {
     this.eventLoop = eventLoop;
     this.cluster = cluster;
     this.steps = steps;
+    this.waits = waits;
     catalogHistory = localShards.catalogHistory();
   }
 
@@ -106,6 +110,8 @@ public final class Host implements Gateways {
     switch (message) {
       case ToHost.Attach(long current, boolean isServing) -> {
         guest.nextBarrier = current;
+        // Its earlier hosts have told it of that.
+        var _ = waits.takeCloseMillis(guest.node);
         guest.phase = isServing ? Guest.Phase.SERVING : Guest.Phase.CATCHING_UP;
       }
       case ToHost.CaughtUp _ -> guest.phase = Guest.Phase.SERVING;
@@ -206,7 +212,11 @@ public final class Host implements Gateways {
     for (Guest guest : guests) {
       if (epoch > dueEpoch && guest.phase == Guest.Phase.SERVING) {
         guest.unsentClose =
-            new ToGuest.Close(epoch, takesWrites, catalogHistory.digestAt(epoch).orElseThrow());
+            new ToGuest.Close(
+                epoch,
+                takesWrites,
+                catalogHistory.digestAt(epoch).orElseThrow(),
+                waits.takeCloseMillis(guest.node));
         guest.askedEpoch = epoch;
         askedEpoch = epoch;
       }

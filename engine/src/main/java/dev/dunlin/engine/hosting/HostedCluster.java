@@ -9,6 +9,7 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.dataflow.ShardFlow;
 import dev.dunlin.engine.api.Environment;
+import dev.dunlin.engine.api.VersionWaits;
 import dev.dunlin.engine.epoch.WriteRoute;
 import dev.dunlin.engine.gateway.Cluster;
 import dev.dunlin.engine.gateway.Gateway;
@@ -51,6 +52,7 @@ public final class HostedCluster implements Cluster {
   private final LocalShards localShards;
   private final CatalogHistory catalogHistory;
   private final Gateway.Events gateway;
+  private final VersionWaits waits;
   private final Outbox out;
   private final HostLink<ToGuest> link;
 
@@ -68,7 +70,12 @@ public final class HostedCluster implements Cluster {
   private long wantedSafeCut;
 
   public HostedCluster(
-      Environment environment, LocalShards localShards, Gateway.Events gateway, Outbox out) {
+      Environment environment,
+      LocalShards localShards,
+      VersionWaits waits,
+      Gateway.Events gateway,
+      Outbox out) {
+    this.waits = waits;
     this.environment = environment;
     this.localShards = localShards;
     this.gateway = gateway;
@@ -186,6 +193,7 @@ public final class HostedCluster implements Cluster {
     long current = catalogHistory.current();
     check(epoch == current, "a guest was asked to close epoch %d in epoch %d", epoch, current);
     catalogHistory.checkShared(epoch, own -> own == close.digest());
+    waits.addOwnAsGuest(close.blamedMillis());
     WriteRoute.Writers writers = gateway.writers();
     writers.admitArrivals();
     firstReadyEpoch = Math.min(firstReadyEpoch, epoch);

@@ -30,8 +30,12 @@ sealed interface ToGuest {
   /**
    * This epoch is due, whose rules have this digest on the host. The guest answers with {@link
    * ToHost.Ready}.
+   *
+   * @param blamedMillis how long versions have waited for the guest above all, since it was last
+   *     told
    */
-  record Close(long epoch, boolean takesWrites, long digest) implements ToGuest {}
+  record Close(long epoch, boolean takesWrites, long digest, long blamedMillis)
+      implements ToGuest {}
 
   /** A round of a feed, or of the outcomes of writes, has ended with this for the guest. */
   record Delivery(int route, long epoch, List<Section> sections) implements ToGuest {}
@@ -54,8 +58,12 @@ sealed interface ToGuest {
               .writeList(barrier.notices(), (notice, to) -> to.writeBytes(notice.array()))
               .writeLong(barrier.digest());
       case Status(HostStatus status) -> status.write(out.writeByte(2));
-      case Close(long epoch, boolean takesWrites, long digest) ->
-          out.writeByte(3).writeLong(epoch).writeBoolean(takesWrites).writeLong(digest);
+      case Close(long epoch, boolean takesWrites, long digest, long blamedMillis) ->
+          out.writeByte(3)
+              .writeLong(epoch)
+              .writeBoolean(takesWrites)
+              .writeLong(digest)
+              .writeLong(blamedMillis);
       case Delivery(int route, long epoch, List<Section> sections) ->
           out.writeByte(4)
               .writeInt(route)
@@ -77,7 +85,7 @@ sealed interface ToGuest {
           new Barrier(
               in.readLong(), in.readList(from -> new Bytes(from.readBytes())), in.readLong());
       case 2 -> new Status(HostStatus.read(in));
-      case 3 -> new Close(in.readLong(), in.readBoolean(), in.readLong());
+      case 3 -> new Close(in.readLong(), in.readBoolean(), in.readLong(), in.readLong());
       case 4 -> new Delivery(in.readInt(), in.readLong(), SectionCodec.readAll(in));
       case 5 -> {
         if (!(Message.read(in) instanceof Message.Ask ask)) {

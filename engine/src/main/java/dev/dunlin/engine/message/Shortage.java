@@ -20,7 +20,7 @@ public enum Shortage {
 
   /** Some disk is at its reserve, and this node has lately had a delete or an expiry. */
   DISK_AND_DELETING(32),
-  /** Room on its disk for another node's shards. A barrier has it only if many owners say so. */
+  /** Room on its disk for another node's shards. A barrier has it only if many nodes say so. */
   SPARE_DISK(64),
   /** The same of memory. */
   SPARE_MEMORY(128),
@@ -44,7 +44,10 @@ public enum Shortage {
     return bit;
   }
 
-  /** What the cluster is short of, given how many shards have each set of bits. */
+  /**
+   * What the cluster is short of, given how many shards, and nodes that own none, have each set of
+   * bits.
+   */
   public static long ofCluster(Map<Long, Long> shardsByShortages) {
     long all = 0;
     long shards = 0;
@@ -69,6 +72,11 @@ public enum Shortage {
   /** Those of these bits that tell of disks. */
   public static long ofDisksIn(long shortages) {
     return shortages & (DISK.bit | DISK_FOR_DELETES.bit | -1L << FIRST_ROOM_BIT);
+  }
+
+  /** Those of these bits that tell whether a node could take another's shards. */
+  public static long ofSpareIn(long shortages) {
+    return shortages & (SPARE_DISK.bit | SPARE_MEMORY.bit);
   }
 
   /** One bit for each power of two that is more than this, so that a union tells of the least. */

@@ -21,7 +21,10 @@ public final class Starvation {
   /** An event loop that loses less of its time is well. */
   private static final double LOST_PART_MIN = 0.05;
 
-  /** A new owner's event loop is busy until its code is compiled. */
+  /** A guest is blamed for the way to its host too, and for the work that its clients bring. */
+  private static final double GUEST_LOST_PART_MIN = 0.4;
+
+  /** A new node's or owner's event loop is busy until its code is compiled. */
   private static final long SETTLING_MILLIS = 20_000;
 
   private static final long FIRST_MARK_MILLIS = 120_000;
@@ -42,13 +45,14 @@ public final class Starvation {
   private Reading last;
   private double lostPart;
   private double blamedPart;
-  private long ownsSinceMillis;
+  private long settlesSinceMillis;
+  private boolean wasOwner;
   private long markMillis = FIRST_MARK_MILLIS;
   private long markedUntilMillis = Long.MIN_VALUE;
 
   public Starvation(Reading first) {
     last = first;
-    ownsSinceMillis = first.nowMillis();
+    settlesSinceMillis = first.nowMillis();
   }
 
   public boolean isDue(long nowMillis) {
@@ -56,23 +60,29 @@ public final class Starvation {
   }
 
   /**
-   * Returns whether the node should be marked slow. Guests are not told whom versions blame, so a
-   * node that loses time also follows a slow one on its own machine.
+   * Returns whether the node should be marked slow. A version blames only one node, so a node that
+   * loses time also follows a slow one on its own machine.
    */
   public boolean judge(Reading reading, boolean isOwner, NodeId self, List<Member> members) {
     long now = reading.nowMillis();
     long length = now - last.nowMillis();
-    if (!isOwner) {
-      ownsSinceMillis = now;
+    if (isOwner && !wasOwner) {
+      settlesSinceMillis = last.nowMillis();
+      blamedPart = 0;
     }
+    wasOwner = isOwner;
     long blamed =
-        now - ownsSinceMillis < SETTLING_MILLIS ? 0 : reading.blamedMillis() - last.blamedMillis();
+        now - settlesSinceMillis < SETTLING_MILLIS
+            ? 0
+            : reading.blamedMillis() - last.blamedMillis();
     lostPart = mean(lostPart, reading.lostMillis() - last.lostMillis(), length);
     blamedPart = mean(blamedPart, blamed, length);
     last = reading;
+    boolean isToBlame =
+        blamedPart >= BLAMED_PART_MIN && (isOwner || lostPart >= GUEST_LOST_PART_MIN);
     if (now >= markedUntilMillis
         && lostPart >= LOST_PART_MIN
-        && (blamedPart >= BLAMED_PART_MIN || hasSlowNeighbor(self, members))) {
+        && (isToBlame || hasSlowNeighbor(self, members))) {
       markedUntilMillis = now + markMillis;
       markMillis = Math.min(MARK_MILLIS_MAX, MARK_GROWTH * markMillis);
     }

@@ -148,6 +148,58 @@ class GuestsTest {
   }
 
   @Test
+  void aGuestThatKeepsStandingStillStandsAside() {
+    NodeId starved = on(spare).status().node();
+    Machine writer = owners.getFirst();
+    List<CompletableFuture<Database.Saved>> writes = new ArrayList<>();
+    console.scheduler.runFor(21 * SECOND);
+    for (int pause = 0; pause < 30; pause++) {
+      spare.process().orElseThrow().pause();
+      writes.addAll(putFor(writer, 2 * SECOND / 5));
+      spare.process().orElseThrow().resume();
+      writes.addAll(putFor(writer, SECOND / 10));
+    }
+
+    assertThat(cluster.rosters().newest().members())
+        .filteredOn(Member::slow)
+        .map(Member::id)
+        .containsExactly(starved);
+    assertThat(console.outcomes(writes)).containsOnly(Console.DONE);
+  }
+
+  /** It would be the first to get a replica when another node fails. */
+  @Test
+  void aGuestWithNoReplicaLeavesWhileItsDiskIsSlow() {
+    spare.drives().forEach(drive -> drive.addLag(SECOND));
+    assertThat(console.scheduler.poll(() -> !cluster.isSeated(spare), 20 * SECOND)).isTrue();
+
+    spare.drives().forEach(drive -> drive.addLag(-SECOND));
+    console.awaitUntil(cluster::isHealthy);
+  }
+
+  /** That is two owners of five, but only two nodes of sixteen. */
+  @Test
+  void fullOwnersLeaveIfTheGuestsHaveRoom() {
+    assertThatAllLeaveOnceFull(owners.subList(0, 2));
+  }
+
+  @Test
+  void fullNodesLeaveThoughTheyAreOverAQuarter() {
+    assertThatAllLeaveOnceFull(
+        roster.shards().stream()
+            .map(shard -> cluster.machine(roster, shard.group().getLast()))
+            .toList());
+  }
+
+  private void assertThatAllLeaveOnceFull(List<Machine> full) {
+    full.forEach(machine -> machine.setNearlyFull(true));
+    console.awaitUntil(() -> full.stream().noneMatch(cluster::isSeated));
+    console.scheduler.runFor(5 * SECOND);
+
+    assertThat(console.outcome(put(spare))).isEqualTo(Console.DONE);
+  }
+
+  @Test
   void theStandbyTakesOverAndTheOwnerReturnsAsAGuest() {
     Shard shard = roster.shards().getFirst();
     Machine victim = owners.getFirst();
