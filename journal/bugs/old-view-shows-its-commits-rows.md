@@ -7,6 +7,7 @@
 **Cause.** A commit's rows are in the epoch of its decision, and its definitions govern from the next.
 
 **Fix.** That epoch is partial for the written tables and all views over them, as in a large write. Applying the rows an epoch later was rejected: prepared pieces would then have to outlast a checkpoint.
+A sink had the same fault: after `DROP SINK; UPDATE ...` it delivered that update. It now looks itself up in the catalog after it takes changes (`aDroppedSinkDeliversNoRowOfItsCommit`).
 
 **Tests.** `SerialDefinitionsTest.noSubscriberSeesACommitsRowsThroughTheQueryThatItReplaces` and `aDroppedViewEndsBeforeTheRowsOfItsCommit`, and `RandomDefinitionsTest`.
 

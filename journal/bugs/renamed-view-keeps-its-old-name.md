@@ -6,7 +6,7 @@
 
 **Cause.** The second replace put back the catalog's entry from before the transaction, with its name. The new version then found nothing to take the place of.
 
-**Fix.** From level 8 the entry comes back under the view's present name. Older logs replay as they did.
+**Fix.** From level 8 the entry comes back under the view's present name. Older logs replay as they did, and the upgrade then removes a past version that has the same origin as a later one, or a table's name (`CatalogVersionTest`).
 
 **Test.** `SerialDefinitionsTest.aViewThatIsRenamedAndReplacedTwiceGivesUpItsName`.
 

@@ -20,7 +20,12 @@ import java.util.List;
 public record ErrorCount(long goodRows, long errorRows, byte mark) {
   /** The query whose answer {@link #of} takes. */
   public static Query query(Relation.View view) {
-    Expr fault = ErrorExprs.any(Ops.identity(view.types()));
+    return query(view.scan());
+  }
+
+  /** The same for a plan whose errors have been carried to its rows. */
+  public static Query query(Rel rows) {
+    Expr fault = ErrorExprs.any(Ops.identity(rows.types()));
     List<AggregateCall> calls =
         List.of(
             ErrorExprs.count(Ops.TRUE),
@@ -28,7 +33,7 @@ public record ErrorCount(long goodRows, long errorRows, byte mark) {
                 AggregateCall.Kind.COUNT, Ops.TRUE, false, ErrorExprs.isError(fault), Type.BIGINT),
             ErrorExprs.count(fault));
     return new Query(
-            new Rel.Aggregate(view.scan(), List.of(), calls),
+            new Rel.Aggregate(rows, List.of(), calls),
             Collections.nCopies(calls.size(), new Field("count", Type.BIGINT, false)),
             List.of(),
             0,

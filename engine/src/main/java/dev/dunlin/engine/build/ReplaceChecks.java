@@ -145,11 +145,11 @@ public final class ReplaceChecks {
   }
 
   /** A view that has some bad input already may still be edited, unless no good row is left. */
-  private static boolean breaks(ErrorCount before, ErrorCount after) {
+  public static boolean breaks(ErrorCount before, ErrorCount after) {
     return before.errorRows() == 0 || (after.goodRows() == 0 && before.goodRows() > 0);
   }
 
-  private static SqlException refusal(Relation.View view, ErrorCount count) {
+  public static SqlException refusal(Relation.View view, ErrorCount count) {
     return count
         .error()
         .withDetail(

@@ -215,8 +215,13 @@ final class Definitions {
     starved.remove(ticket);
     Pending entry = pending.remove(ticket);
     if (entry != null) {
+      // A repeat is told the version of its first try, which the shards may no longer keep.
+      long reached =
+          Math.max(
+              version,
+              Optional.ofNullable(gatewayContext.cluster()).map(Cluster::finished).orElse(0L));
       scatterGather.ask(
-          version,
+          reached,
           new Question.Rows(List.of()),
           _ ->
               entry

@@ -231,7 +231,8 @@ final class CatalogEdit {
                 catalog.lastNumber() + 1,
                 dryRun.catalog.lastNumber(),
                 List.copyOf(tables),
-                dryRun.hidden));
+                dryRun.hidden,
+                batch.scope().hasCheckedViews()));
   }
 
   /** Its relations get the same numbers as in the dry run, under which its views were built. */

@@ -270,7 +270,7 @@ public final class CatalogStateMachine {
           if (isNew(ticket, version)) {
             listener.rejected(ticket, ViewChanges.canceled());
           } else {
-            tellAgain(ticket, version);
+            tellAgain(ticket);
           }
         }
         viewChanges.obey(order, version);
@@ -304,7 +304,7 @@ public final class CatalogStateMachine {
     }
     boolean isFromLevel5 = catalog.level() == Level.V5;
     boolean reachesLevel7 = !catalog.level().isAtLeast(Level.V7) && level.isAtLeast(Level.V7);
-    catalog = viewChanges.distrustAll(catalog, version).with(level);
+    catalog = viewChanges.distrustAll(catalog.withoutPastVersions(), version).with(level);
     recapped = version;
     for (Relation relation : catalog.relations()) {
       if (relation instanceof Relation.Table table) {
@@ -409,20 +409,20 @@ public final class CatalogStateMachine {
       listener.rejected(
           ticket, new SqlException(SqlState.OUTCOME_UNKNOWN, "the catalog no longer remembers it"));
     } else {
-      tellAgain(ticket, version);
+      tellAgain(ticket);
     }
   }
 
   /** Its sender may still wait, if another has used the ticket up. A build tells when it ends. */
-  private void tellAgain(long ticket, long version) {
+  private void tellAgain(long ticket) {
     if (Ticket.isDrawn(ticket) && !viewChanges.isWaiting(ticket)) {
-      listener.tellAgain(ticket, version);
+      listener.tellAgain(ticket);
     }
   }
 
   private void define(Command.Define define, long version) {
     if (!isNew(define.ticket(), version)) {
-      tellAgain(define.ticket(), version);
+      tellAgain(define.ticket());
       return;
     }
     try {
@@ -570,6 +570,9 @@ public final class CatalogStateMachine {
   private void release(List<Relation> dropped) {
     dropped.forEach(relation -> viewChanges.cancel(relation.name()));
     dropped.forEach(viewChanges::abandonAllThatNeed);
+    if (catalog.level().isAtLeast(Level.V8)) {
+      dropped.forEach(viewChanges::abandonAllThatName);
+    }
     for (Relation relation : dropped) {
       if (relation instanceof Relation.View && planner.has(relation.id())) {
         planner.remove(relation.id());

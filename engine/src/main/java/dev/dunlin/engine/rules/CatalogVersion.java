@@ -260,6 +260,26 @@ public final class CatalogVersion implements Catalog {
     return next;
   }
 
+  /** Level 7 could leave a renamed view's past query version behind, under the old name. */
+  CatalogVersion withoutPastVersions() {
+    Map<RelationId, Integer> newest =
+        relations().stream()
+            .collect(Collectors.toMap(Relation::origin, Relation::queryVersion, Math::max));
+    CatalogVersion next = without(List.of());
+    Set<String> tables =
+        relations().stream()
+            .filter(Relation.Table.class::isInstance)
+            .map(Relation::name)
+            .collect(Collectors.toSet());
+    next.byId.clear();
+    next.byName.clear();
+    relations().stream()
+        .filter(relation -> relation.queryVersion() == newest.getOrDefault(relation.origin(), 0))
+        .filter(relation -> relation instanceof Relation.Table || !tables.contains(relation.name()))
+        .forEach(relation -> next.put(entry(relation.id())));
+    return next;
+  }
+
   void write(WireWriter out) {
     tableDates.write(out.writeInt(lastNumber));
     access.write(out);
@@ -443,6 +463,15 @@ public final class CatalogVersion implements Catalog {
         : uncommitted.prepared().values().stream()
             .flatMap(commit -> commit.tables().stream())
             .toList();
+  }
+
+  /** Whether a view is of a prepared commit whose session has checked it for errors. */
+  boolean isChecked(RelationId view) {
+    return uncommitted.prepared().values().stream()
+        .anyMatch(commit ->
+            commit.hasCheckedViews()
+                && commit.firstNumber() <= view.number()
+                && view.number() <= commit.lastNumber());
   }
 
   List<RelationId> tablesToBeHidden() {

@@ -6,6 +6,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.connect.Connector;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Works out what a DROP removes. */
 public final class Drops {
@@ -96,6 +98,16 @@ public final class Drops {
   static List<RelationId> inputs(Relation relation, Catalog catalog) {
     return switch (relation) {
       case Relation.Table _ -> List.of();
+      // A text is bound again, so it needs even what only an unused WITH names.
+      case Relation.View view when catalog.level().isAtLeast(Level.V8) ->
+          Stream.of(
+                  view.plainViews().stream(),
+                  catalog.scannedBy(view).stream(),
+                  view.text().inputs().stream()
+                      .flatMap(input -> catalog.find(input.name()).stream())
+                      .map(Relation::id))
+              .flatMap(ids -> ids)
+              .toList();
       case Relation.View view -> Lists.concat(view.plainViews(), catalog.scannedBy(view));
       case Relation.PlainView view ->
           view.inputs().stream()

@@ -17,13 +17,17 @@ import java.util.List;
  * @param hidden those whose changes in its epoch will be netted with the next epoch's
  */
 record PreparedCommit(
-    int firstNumber, int lastNumber, List<Relation.Table> tables, List<RelationId> hidden) {
+    int firstNumber,
+    int lastNumber,
+    List<Relation.Table> tables,
+    List<RelationId> hidden,
+    boolean hasCheckedViews) {
   void write(WireWriter out, Level level) {
     out.writeInt(firstNumber)
         .writeInt(lastNumber)
         .writeList(tables, DefinitionCodec::writeRelation);
     if (level.isAtLeast(Level.V8)) {
-      out.writeList(hidden, RelationId::write);
+      out.writeList(hidden, RelationId::write).writeBoolean(hasCheckedViews);
     }
   }
 
@@ -32,6 +36,7 @@ record PreparedCommit(
         in.readInt(),
         in.readInt(),
         in.readList(from -> (Relation.Table) DefinitionCodec.readRelation(from)),
-        level.isAtLeast(Level.V8) ? in.readList(RelationId::read) : List.of());
+        level.isAtLeast(Level.V8) ? in.readList(RelationId::read) : List.of(),
+        level.isAtLeast(Level.V8) && in.readBoolean());
   }
 }

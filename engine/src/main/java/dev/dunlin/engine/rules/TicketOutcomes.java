@@ -46,8 +46,9 @@ public final class TicketOutcomes implements CatalogStateMachine.Listener {
   }
 
   /** For a ticket that can no longer take effect, and that has not been forgotten. */
-  void tellAgain(long ticket, long epoch) {
-    if (made.containsKey(ticket)) {
+  void tellAgain(long ticket) {
+    Long epoch = made.get(ticket);
+    if (epoch != null) {
       listener.defined(ticket, epoch, true);
     } else {
       listener.rejected(ticket, notMade());

@@ -40,6 +40,10 @@ public record ViewChange(List<Relation.View> views, List<Relation.View> replaced
       throw Violations.replaced(first.name());
     }
     MigrationRules.checkInputsStayed(first, catalog);
+    if (catalog.level().isAtLeast(Level.V8)
+        && first.text().inputs().stream().anyMatch(input -> catalog.find(input.name()).isEmpty())) {
+      throw Violations.dropped();
+    }
     if (!bound.stream().skip(1).allMatch(view -> MigrationRules.hasLiveNames(view, catalog))) {
       throw Violations.replaced(first.name());
     }
@@ -106,7 +110,7 @@ public record ViewChange(List<Relation.View> views, List<Relation.View> replaced
 
   /** The views of a replace that may hold errors, and so are read before the switch. */
   public List<Relation.View> viewsToCheck(CatalogVersion catalog) {
-    return replaced.isEmpty() || !catalog.level().isAtLeast(Level.V7)
+    return replaced.isEmpty() || catalog.isChecked(id()) || !catalog.level().isAtLeast(Level.V7)
         ? List.of()
         : views.stream()
             .filter(view -> replacedBy(view).isPresent())

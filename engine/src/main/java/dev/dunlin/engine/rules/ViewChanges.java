@@ -32,6 +32,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -652,9 +653,21 @@ final class ViewChanges implements CatalogEdit.Builds {
    */
   void abandonAllThatNeed(Relation relation) {
     postponed.giveUpAllThatNeed(relation);
+    abandonAll(change -> change.needs(relation));
+  }
+
+  /** The same for those whose texts name it, though their plans may not read it. */
+  void abandonAllThatName(Relation relation) {
+    abandonAll(change ->
+        change.views().stream()
+            .flatMap(view -> view.text().inputs().stream())
+            .anyMatch(input -> input.name().equals(relation.name())));
+  }
+
+  private void abandonAll(Predicate<ViewChange> isOutdated) {
     new LinkedHashMap<>(byTicket)
         .forEach((ticket, change) -> {
-          if (change.needs(relation)) {
+          if (isOutdated.test(change)) {
             abandon(ticket, Violations.replaced(change.name()));
           }
         });

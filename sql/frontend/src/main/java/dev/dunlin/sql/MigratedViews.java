@@ -9,7 +9,6 @@ import dev.dunlin.plan.Index;
 import dev.dunlin.plan.Migration;
 import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.Violations;
 import dev.dunlin.sql.query.Binding;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -89,6 +88,8 @@ final class MigratedViews {
     if (known != null) {
       return known;
     }
+    // Before level 8, what an unused WITH named could be dropped, or could name this view.
+    isAffected.put(view.name(), false);
     boolean mustBind =
         view instanceof Relation.View planned
             && dropped.stream().anyMatch(c -> TieBreakers.include(planned.query(), table, c));
@@ -96,7 +97,7 @@ final class MigratedViews {
       mustBind |=
           input.name().equals(table.name())
               ? usesChangedColumn(view)
-              : follow(before.find(input.name()).orElseThrow(Violations::dropped));
+              : before.find(input.name()).filter(this::follow).isPresent();
     }
     if (mustBind) {
       checked(view, () -> bindAgain(view));

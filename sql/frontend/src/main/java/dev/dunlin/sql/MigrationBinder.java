@@ -63,7 +63,9 @@ final class MigrationBinder {
     }
     // The cluster says whether a relation that this node lacks is missing.
     if (target != null) {
-      if (kind != Relation.Kind.TABLE && kind != target.kind()) {
+      if (kind == Relation.Kind.TABLE
+          ? target.kind() == Relation.Kind.FUNCTION
+          : kind != target.kind()) {
         throw isNot(name, kind);
       }
       if (node.alteration(0) instanceof RenameContext rename && rename.column == null) {

@@ -22,10 +22,12 @@ import dev.dunlin.sql.query.PlainViews;
 import dev.dunlin.sql.syntax.Errors;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -76,7 +78,8 @@ final class Replacement implements Catalog {
   static Definition.Replace of(Relation.View view, Binding binding) {
     return switch (binding.catalog().find(view.name()).orElse(null)) {
       case null -> new Definition.Replace(List.of(view), List.of());
-      case Relation.View last -> new Replacement(binding).replace(last, view);
+      case Relation.View last when last.kind() == view.kind() ->
+          new Replacement(binding).replace(last, view);
       default ->
           throw new SqlException(
               SqlState.WRONG_OBJECT_TYPE,
@@ -134,7 +137,8 @@ final class Replacement implements Catalog {
   private Definition.Replace replace(Relation.View last, Relation.View view) {
     List<Relation.View> replaced = Readers.withAllOver(last, before);
     List<RelationId> read = Rels.relations(view.query());
-    if (replaced.stream().anyMatch(old -> read.contains(old.id()))) {
+    if (replaced.stream().anyMatch(old -> read.contains(old.id()))
+        || namesAtAnyDepth(view, new HashSet<>()).contains(view.name())) {
       throw new SqlException(
           RECURSION, "materialized view " + Errors.quote(view.name()) + " would read itself");
     }
@@ -148,6 +152,15 @@ final class Replacement implements Catalog {
       check(plain, last, () -> rowsOf(plain));
     }
     return new Definition.Replace(newViews(), plainReaders.stream().map(Relation::id).toList());
+  }
+
+  private Set<String> namesAtAnyDepth(Relation view, Set<String> found) {
+    for (Relation.PlainView.Input input : Readers.inputsOf(view)) {
+      if (found.add(input.name())) {
+        before.find(input.name()).ifPresent(next -> namesAtAnyDepth(next, found));
+      }
+    }
+    return found;
   }
 
   void bindAgain(Relation.View view, Function<Supplier<DerivedTable>, DerivedTable> checking) {

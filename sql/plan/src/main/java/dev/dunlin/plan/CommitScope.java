@@ -20,10 +20,19 @@ import java.util.TreeMap;
  * @param unchangedSince tables that nobody else may have written after a version. The transaction
  *     has made rows from what it read then, and now drops where they came from
  * @param written the tables that it has rows for
+ * @param hasCheckedViews whether its session has judged its replaces on those rows. The cluster,
+ *     which lacks them, then does not
  */
 public record CommitScope(
-    List<Name> names, Map<RelationId, Long> unchangedSince, List<RelationId> written) {
-  public static final CommitScope NONE = new CommitScope(List.of(), Map.of(), List.of());
+    List<Name> names,
+    Map<RelationId, Long> unchangedSince,
+    List<RelationId> written,
+    boolean hasCheckedViews) {
+  public static final CommitScope NONE = new CommitScope(List.of(), Map.of(), List.of(), false);
+
+  public CommitScope withCheckedViews() {
+    return new CommitScope(names, unchangedSince, written, true);
+  }
 
   /** A name, with its {@link NamedObject#identityIn identity} when it was used. */
   public record Name(NamedObject object, long identity) {
@@ -65,7 +74,8 @@ public record CommitScope(
             new TreeMap<>(unchangedSince),
             RelationId::write,
             (version, to) -> to.writeLong(version))
-        .writeList(written, RelationId::write);
+        .writeList(written, RelationId::write)
+        .writeBoolean(hasCheckedViews);
   }
 
   static CommitScope read(WireReader in) {
@@ -75,6 +85,7 @@ public record CommitScope(
           return new Name(NamedObject.read(from), identity);
         }),
         in.readMap(RelationId::read, WireReader::readLong),
-        in.readList(RelationId::read));
+        in.readList(RelationId::read),
+        in.readBoolean());
   }
 }

@@ -43,7 +43,8 @@ class GuardedCommitTest {
             new CommitScope(
                 List.of(),
                 Map.of(database(1).catalog().find("t").orElseThrow().id(), read),
-                List.of()));
+                List.of(),
+                false));
     commit =
         new Database.Commit(
             List.of(),

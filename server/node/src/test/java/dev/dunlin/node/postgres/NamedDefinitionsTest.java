@@ -207,4 +207,22 @@ class NamedDefinitionsTest {
         message('B', "", "", (short) 0, (short) 0, (short) 0),
         message('E', "", 0));
   }
+
+  @Test
+  void aRepeatIsToldTheVersionOfTheLostTry() throws Exception {
+    String create = "CREATE TABLE b (id INT)";
+    lose(create, true);
+
+    try (Connection fresh = CLUSTER.connect(2)) {
+      run(fresh, name);
+      run(fresh, create);
+      assertThat(SqlCluster.number(fresh, "SHOW last_version"))
+          .isEqualTo(
+              CLUSTER
+                  .catalog()
+                  .queryVersions(CLUSTER.catalog().find("b").orElseThrow())
+                  .live()
+                  .firstVersion());
+    }
+  }
 }

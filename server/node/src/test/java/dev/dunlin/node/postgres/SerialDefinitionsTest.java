@@ -7,9 +7,16 @@ import static dev.dunlin.node.postgres.SqlCluster.run;
 import static dev.dunlin.node.postgres.SqlCluster.stateOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -246,5 +253,94 @@ class SerialDefinitionsTest {
     run(db, "BEGIN;" + deferred);
     run(other, meanwhile);
     assertThat(stateOf(db, "COMMIT")).isEqualTo("40001");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          1 | UPDATE t SET m = 0 WHERE id = 1 | m | 22012
+          0 | UPDATE t SET m = 1 WHERE id = 1 | m |
+          0 | ALTER TABLE t ADD x INT DEFAULT 0; UPDATE t SET x = 1 | x |
+          0 | INSERT INTO t VALUES (3, 3, 3) | m | 22012
+          """)
+  void aReplaceIsJudgedOnTheRowsThatItsCommitLeaves(
+      int saved, String write, String divisor, String state) throws SQLException {
+    run(db, "UPDATE t SET m = " + saved + " WHERE id = 1");
+    run(db, "CREATE MATERIALIZED VIEW v AS SELECT id, n FROM t");
+    String replace =
+        "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT id, n FROM t WHERE n / %s >= 0";
+    assertThat(outcome(db, write + ";" + replace.formatted(divisor)))
+        .isEqualTo(state == null ? List.of() : List.of(state));
+    assertThat(rows(other, "TABLE v ORDER BY 1")).containsExactly("1|150", "2|1");
+  }
+
+  @Test
+  void aViewReadsTheOneThatItsTextHasCreatedBeforeIt() throws SQLException {
+    run(db, "CREATE SCHEMA s; CREATE MATERIALIZED VIEW v AS TABLE t");
+    try (Connection simple = CLUSTER.connect(0, "&preferQueryMode=simple")) {
+      run(simple, "SET search_path = s, public");
+      run(
+          simple,
+          "CREATE MATERIALIZED VIEW v AS SELECT * FROM t WHERE id = 1; CREATE MATERIALIZED VIEW w AS SELECT count(*) FROM v");
+      assertThat(rows(simple, "TABLE w")).containsExactly("1");
+    }
+  }
+
+  @Test
+  void aViewDependsOnAllThatItsTextNames() throws SQLException {
+    run(
+        db,
+        "CREATE TABLE u (id INT); CREATE MATERIALIZED VIEW v AS WITH unused AS (TABLE u) TABLE t");
+    run(db, "CREATE MATERIALIZED VIEW w AS WITH unused AS (TABLE v) TABLE t");
+    assertThat(stateOf(db, "DROP TABLE u")).isEqualTo("2BP01");
+    assertThat(stateOf(db, "CREATE OR REPLACE MATERIALIZED VIEW v AS TABLE w")).isEqualTo("42P17");
+    run(db, "DROP TABLE u CASCADE");
+    assertThat(stateOf(db, "TABLE w")).isEqualTo("42P01");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE OR REPLACE MATERIALIZED VIEW i AS TABLE t",
+        "TABLE \"f()\"",
+        "ALTER TABLE \"f()\" RENAME TO g"
+      })
+  void anIndexOrAFunctionDoesNotPassForAView(String statement) throws SQLException {
+    run(
+        db,
+        "CREATE INDEX i ON t (n); CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT max(n) FROM t'");
+    assertThat(stateOf(db, statement)).isEqualTo("42809");
+  }
+
+  @Test
+  void aDroppedSinkDeliversNoRowOfItsCommit() throws Exception {
+    BlockingQueue<String> bodies = new LinkedBlockingQueue<>();
+    HttpServer hook =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    hook.createContext(
+        "/",
+        request -> {
+          bodies.add(new String(request.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
+          request.sendResponseHeaders(204, -1);
+          request.close();
+        });
+    hook.start();
+    try {
+      String create =
+          "CREATE SINK hook FROM t WITH (url = 'http://127.0.0.1:%d/')"
+              .formatted(hook.getAddress().getPort());
+      for (int round = 0; round < 4; round++) {
+        run(db, "UPDATE t SET n = %d;".formatted(7770 + round) + create);
+        for (String body = ""; !body.contains("\"n\":777" + round); ) {
+          body = bodies.poll(60, TimeUnit.SECONDS);
+          assertThat(body).doesNotContain("123456789");
+        }
+        run(db, "DROP SINK hook; UPDATE t SET n = 123456789");
+      }
+    } finally {
+      hook.stop(0);
+    }
   }
 }

@@ -323,7 +323,7 @@ final class SinkWriter {
 
   private Changes take(Future<Changes> next) {
     Changes changes = shift.await(next);
-    SinkLayout.check(relation, shift.database.catalog());
+    SinkLayout.check(shift.connector, relation, shift.database.catalog());
     return changes;
   }
 

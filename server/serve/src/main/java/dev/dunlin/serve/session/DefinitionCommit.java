@@ -59,7 +59,9 @@ final class DefinitionCommit {
         boolean needsPreparing = false;
         if (pending.stepCount() > 0) {
           Catalog whole = Catalogs.confirmed(session.database());
-          scope = pending.scope(written, reads, whole);
+          scope =
+              new ReplacesOverWrites(session, whole, pending.visible(whole))
+                  .check(pending.scope(written, reads, whole));
           needsPreparing = pending.needsPreparing(scope, whole);
         }
         try {

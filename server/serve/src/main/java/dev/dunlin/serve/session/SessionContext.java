@@ -50,6 +50,7 @@ final class SessionContext implements BindContext, Catalog {
   private final Session session;
   private final List<Expr.Literal> parameters;
   private final List<Relation> named = new ArrayList<>();
+  private final List<String> missed = new ArrayList<>();
   private final List<Relation> read = new ArrayList<>();
   private @Nullable Catalog catalog;
 
@@ -88,7 +89,7 @@ final class SessionContext implements BindContext, Catalog {
   @Override
   public Optional<Relation> find(String name) {
     Optional<Relation> found = fetched().find(name);
-    found.ifPresent(named::add);
+    found.ifPresentOrElse(named::add, () -> missed.add(name));
     return found;
   }
 
@@ -135,6 +136,11 @@ final class SessionContext implements BindContext, Catalog {
     if (isOutdated()) {
       throw new SqlException(SqlState.OUTDATED_PLAN, "a relation was changed by another statement");
     }
+  }
+
+  /** The names that the binder has looked for in vain. */
+  List<String> missedNames() {
+    return missed;
   }
 
   private boolean isOutdated() {

@@ -15,8 +15,8 @@ import java.util.SequencedMap;
 
 /**
  * Runs the statements of one text in order, up to the first error, as one transaction. A new view
- * waits for two epochs, so the views that follow it are started meanwhile. One that does not bind
- * yet waits for its turn.
+ * waits for two epochs, so the views that follow it are started meanwhile. One that looks for a
+ * started one, or does not bind yet, waits for its turn.
  */
 public final class SimpleQuery {
   private static final int STARTED_MAX = 32;
@@ -81,9 +81,11 @@ public final class SimpleQuery {
     try {
       session.transaction().checkNotFailed();
       session.transaction().checkWritable("CREATE MATERIALIZED VIEW");
-      return Binder.bind(sql.parsed(), new SessionContext(session, List.of()))
+      SessionContext context = new SessionContext(session, List.of());
+      return Binder.bind(sql.parsed(), context)
                   instanceof Statement.Define(Definition.Create create)
               && !started.containsKey(create.relation().name())
+              && context.missedNames().stream().noneMatch(started::containsKey)
               && session.deferred().definitions().mayCreateNow(create)
           ? Optional.of(create)
           : Optional.empty();

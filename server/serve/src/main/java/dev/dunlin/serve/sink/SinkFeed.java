@@ -138,7 +138,7 @@ final class SinkFeed implements AutoCloseable {
   /** In place of {@link #begin}, it begins a delivery of one version. */
   Changes take() {
     version = nextVersion();
-    SinkLayout.check(stored, host.database().catalog());
+    SinkLayout.check(host.connector(), stored, host.database().catalog());
     Changes changes = next.resultNow();
     next = subscription.next();
     isComplete = changes.complete();

@@ -42,7 +42,11 @@ public final class SinkLayout {
    * Call with the catalog as it is after some changes were taken, which is no older than they are.
    * A subscription may carry on with the columns that it began with, so it does not tell.
    */
-  public static void check(Relation delivered, Catalog catalog) {
+  public static void check(Connector sink, Relation delivered, Catalog catalog) {
+    if (catalog.connectors().isDropped(sink.id())) {
+      // The changes may be those of the very commit that has dropped it.
+      throw new Changed();
+    }
     // If a view has given way to another origin, its subscription ends after its last version.
     Relation now = catalog.findByOrigin(delivered.origin()).orElse(delivered);
     if (!now.fields().equals(delivered.fields()) || !now.key().equals(delivered.key())) {

@@ -215,7 +215,8 @@ public final class PendingDefinitions {
     return new CommitScope(
         steps.stream().flatMap(step -> step.names().stream()).distinct().toList(),
         reads.endedBetween(whole.committed(), visible),
-        written.stream().sorted().toList());
+        written.stream().sorted().toList(),
+        false);
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.dunlin.sql.query;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.SessionZone;
@@ -257,6 +258,10 @@ public final class PlainViews {
   }
 
   DerivedTable rows(Relation.PlainView view, NameContext name) {
+    if (view.kind() == Relation.Kind.FUNCTION) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, "\"%s\" is a function".formatted(view.name()));
+    }
     expanded.add(view.id());
     try {
       DerivedTable rows = bindAgain(view);
