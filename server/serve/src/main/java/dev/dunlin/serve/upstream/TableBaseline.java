@@ -171,10 +171,11 @@ public record TableBaseline(
   /** The columns whose names have gone to other local ones, by renames or a drop. */
   public List<Finding> movedColumns(UpstreamTable now, Relation.Table local) {
     return now.columnsFollowedBy(local).stream()
-        .filter(column ->
-            columns.get(column.name()) instanceof Column old
+        .filter(column -> {
+            Column old = columns.get(column.name());
+            return old != null
                 && old.place() != null
-                && old.place() != column.placeIn(local).orElseThrow())
+                && old.place() != column.placeIn(local).orElseThrow();})
         .map(column ->
             Check.COLUMNS.found(
                 "the column \"%s\" of %s now fills another column here than it did"
