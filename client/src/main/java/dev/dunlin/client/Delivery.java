@@ -112,9 +112,12 @@ final class Delivery {
     }
   }
 
-  /** Bad data, a broken constraint, or too much to take at once. None of them leaves a doubt. */
+  /**
+   * Bad or unsupported data, a broken constraint, or too much to take at once. None of them leaves
+   * a doubt.
+   */
   private static boolean mayBeOfOneRow(SqlException error) {
-    return Stream.of("22", "23", "54").anyMatch(error.state()::startsWith);
+    return Stream.of("0A", "22", "23", "54").anyMatch(error.state()::startsWith);
   }
 
   /**

@@ -137,8 +137,10 @@ final class Producer {
     writesHeldBack.addAndGet(held);
     CompletableFuture<T> outcome = start.apply(parts(entry, rows, encoded));
     CompletableFuture<T> result = new CompletableFuture<>();
-    long number = lastWrite.incrementAndGet();
-    unfinished.put(number, result);
+    // The user may end the result early, as by a time-out, while the write goes on.
+    CompletableFuture<Boolean> counted = new CompletableFuture<>();
+    alsoAwait(counted);
+    alsoAwait(result);
     // The user's callbacks may write again, so they run after the room is given back.
     var _ =
         outcome.whenCompleteAsync(
@@ -147,12 +149,13 @@ final class Producer {
               writesHeldBack.addAndGet(-held);
               if (error == null) {
                 count.accept(done);
+                counted.complete(true);
                 result.complete(done);
               } else {
                 failed.increment();
+                counted.complete(true);
                 result.completeExceptionally(error);
               }
-              unfinished.remove(number);
             },
             VIRTUAL_THREADS);
     return result;
@@ -182,7 +185,7 @@ final class Producer {
     }
   }
 
-  /** Has {@link #awaitAll} wait for a future that follows from a write's, and that a user holds. */
+  /** Has {@link #awaitAll} wait for a future that follows from a write's. */
   void alsoAwait(CompletableFuture<?> follower) {
     long number = lastWrite.incrementAndGet();
     unfinished.put(number, follower);
@@ -317,9 +320,9 @@ final class Producer {
       Type type = table.fields().get(place).type();
       boolean hasOneForm =
           switch (type.kind()) {
-            case REAL, DOUBLE, INTERVAL, JSONB -> false;
+            case REAL, DOUBLE, INTERVAL -> false;
             case NUMERIC -> type.scale() != Type.ANY;
-            default -> true;
+            default -> !type.isSentAsText();
           };
       if (hasOneForm) {
         key.add(rows.column(place));

@@ -8,13 +8,16 @@ import dev.dunlin.client.protocol.Frames;
 import dev.dunlin.client.protocol.Request;
 import dev.dunlin.client.protocol.Response;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.ChangeCause;
 import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
+import dev.dunlin.core.Field;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WriteId;
 import java.io.IOException;
@@ -22,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -374,6 +378,47 @@ class ClientFaultsTest {
     first.save(1);
     calls.take().save(2);
     writer.join();
+  }
+
+  @Test
+  void twoSpellingsOfOneAddressTakeTurns() {
+    connect(PATIENT);
+    RelationInfo table =
+        new RelationInfo(
+            ScriptedNode.TABLE.id(),
+            "t",
+            true,
+            List.of(new Field("id", Type.INET, false)),
+            Optional.of(List.of(0)));
+    for (String key : List.of("2001:db8:0:0:0:0:0:1", "2001:db8::1")) {
+      var _ = client.write(table, new BatchBuilder(table.types(), 1).add(1, key).build());
+    }
+    assertThat(client.counts().rowsHeldBack()).isOne();
+  }
+
+  @Test
+  void aFlushWaitsForAWriteWhoseFutureTheCallerHasEnded() throws Exception {
+    connect(PATIENT);
+    write(1).cancel(false);
+    Call call = calls.take();
+    Thread flush = Thread.startVirtualThread(client::flush);
+    assertThat(flush.join(Duration.ofMillis(300))).isFalse();
+    call.save(7);
+    flush.join();
+    assertThat(client.lastVersion()).isEqualTo(7);
+  }
+
+  @Test
+  void aRowWithAnUnsupportedValueFailsAlone() throws Exception {
+    connect(PATIENT.withLinger(Duration.ofMinutes(1)));
+    TableWriter writer = client.table("t");
+    List<CompletableFuture<Long>> rows = List.of(writer.upsert(1L), writer.upsert(2L));
+    Thread flush = Thread.startVirtualThread(client::flush);
+    calls.take().fail(SqlState.NOT_SUPPORTED);
+    calls.take().fail(SqlState.NOT_SUPPORTED);
+    calls.take().save(7);
+    flush.join();
+    assertThat(rows).map(CompletableFuture::isCompletedExceptionally).containsExactly(true, false);
   }
 
   @Test

@@ -211,6 +211,11 @@ class CopyTest {
               "2027-01-02|null|1234.000|null",
               "2027-02-01|2027-02-01 10:30:00|-1234.500|01.02.2027 1,5",
               "2027-03-04|null|0.500|null");
+      for (String noHeader : List.of("03.02.2027;;;Bakery\n", ";;1,5;Bakery\n")) {
+        assertThatThrownBy(
+                () -> files.copyIn(sql.replace("csv", "csv, HEADER"), new StringReader(noHeader)))
+            .hasMessageContaining("HEADER would drop it");
+      }
       for (String bad :
           List.of("01.02.27;;;", "01.13.2027;;;", ";;1.5;", ";;0.123;", ";;1,234.5;")) {
         assertThatThrownBy(() -> files.copyIn(sql, new StringReader(bad)))

@@ -80,9 +80,9 @@ record CopyHeader(Relation.Table table, List<Field> columns, CopyOptions options
         && IntStream.of(telling).allMatch(c -> fits(found.get(c), columns.get(c).type()));
   }
 
-  private static boolean fits(String text, Type type) {
+  private boolean fits(String text, Type type) {
     try {
-      TextFormat.parse(type, text);
+      TextFormat.parse(type, options.notation().toSql(type, text));
       return true;
     } catch (SqlException _) {
       return false;

@@ -172,10 +172,11 @@ public record TableBaseline(
   public List<Finding> movedColumns(UpstreamTable now, Relation.Table local) {
     return now.columnsFollowedBy(local).stream()
         .filter(column -> {
-            Column old = columns.get(column.name());
-            return old != null
-                && old.place() != null
-                && old.place() != column.placeIn(local).orElseThrow();})
+          Column old = columns.get(column.name());
+          return old != null
+              && old.place() != null
+              && old.place() != column.placeIn(local).orElseThrow();
+        })
         .map(column ->
             Check.COLUMNS.found(
                 "the column \"%s\" of %s now fills another column here than it did"
