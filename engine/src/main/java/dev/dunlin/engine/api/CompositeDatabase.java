@@ -90,7 +90,12 @@ public abstract class CompositeDatabase implements Database {
   }
 
   @Override
-  public CompletableFuture<Long> nextSourcePlace(int source, long partition) {
+  public CompletableFuture<List<Batch>> sourceLosers(int source, RelationId table, Map<Long, Long> firstPlaces) {
+return writePart().sourceLosers(source, table, firstPlaces);
+}
+
+@Override
+public CompletableFuture<Long> nextSourcePlace(int source, long partition) {
     return writePart().nextSourcePlace(source, partition);
   }
 

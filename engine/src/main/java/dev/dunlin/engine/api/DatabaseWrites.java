@@ -15,6 +15,7 @@ import dev.dunlin.membership.Tenure;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -90,6 +91,12 @@ public interface DatabaseWrites {
    * has the key's columns, one of the partitions and that timestamp.
    */
   CompletableFuture<Optional<Batch>> sourceTie(int source, RelationId table);
+
+  /**
+   * The partitions and places of a source's records that have lost to newer ones of other
+   * partitions, from some partitions' places on. They are kept until the source has passed them.
+   */
+  CompletableFuture<List<Batch>> sourceLosers(int source, RelationId table, Map<Long, Long> firstPlaces);
 
   /** Whom {@link #write(Write)} writes for. */
   default Caller caller() {

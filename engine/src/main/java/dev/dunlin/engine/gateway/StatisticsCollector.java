@@ -86,6 +86,10 @@ final class StatisticsCollector {
         answers -> answers.stream().map(Tagged::rows).findFirst());
   }
 
+  void sourceLosers(Question.SourceLosers question, CompletableFuture<List<Batch>> result) {
+    ask(question, Optional.empty(), true, result, answers -> answers.stream().map(Tagged::rows).toList());
+  }
+
   void nextSourcePlace(Question.SourcePlace question, CompletableFuture<Long> result) {
     ask(
         question,

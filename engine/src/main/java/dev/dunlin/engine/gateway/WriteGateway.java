@@ -22,6 +22,7 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.membership.Tenure;
 import dev.dunlin.plan.Relation;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -147,7 +148,13 @@ final class WriteGateway implements DatabaseWrites {
   }
 
   @Override
-  public CompletableFuture<Long> nextSourcePlace(int source, long partition) {
+  public CompletableFuture<List<Batch>> sourceLosers(int source, RelationId table, Map<Long, Long> firstPlaces) {
+Question.SourceLosers question = new Question.SourceLosers(source, table, firstPlaces);
+ return request(result -> context.eventLoop.execute(() -> statisticsCollector.sourceLosers(question, result)));
+}
+
+@Override
+public CompletableFuture<Long> nextSourcePlace(int source, long partition) {
     Question.SourcePlace question = new Question.SourcePlace(source, partition);
     return request(result ->
         context.eventLoop.execute(() -> statisticsCollector.nextSourcePlace(question, result)));

@@ -115,6 +115,8 @@ final class Answers {
                 List.of(Tagged.of(tables.nextPlace(place), Batch.empty(List.of())));
             case Question.SourceTie tie ->
                 tables.anyTie(tie).stream().map(row -> Tagged.of(0, row)).toList();
+            case Question.SourceLosers losers ->
+ tables.losers(losers).stream().map(rows -> Tagged.of(0, rows)).toList();
             case Question.Uses _ -> List.of(Tagged.of(0, Uses.ofShard(flow.uses())));
             // The event loop has those.
             case Question.Notes _, Question.Sessions _ -> List.of();

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -29,7 +30,7 @@ import java.util.stream.IntStream;
  *
  * <p>It stores an <em>entry</em> for each key's last record. A record that reached Kafka after that
  * one was saved is the newer. Otherwise their Kafka timestamps decide, and an older record is left
- * out. Equal timestamps are a <em>tie</em>, for which the reader stalls. An entry is dropped once
+ * out, for the reader to list. Equal timestamps are a <em>tie</em>, for which it stalls. So is an earlier timestamp on a record that only seems to have come later. An entry is dropped once
  * every record that was in Kafka when it was saved has been saved too.
  */
 final class KeyOrder {
@@ -52,11 +53,15 @@ final class KeyOrder {
   /** A copy of the entries that are ties, so that finding one takes no scan of all. */
   private final RowSet ties;
 
+  /** The records that were left out. Each has its place for a digest. */
+  private final RowSet losers;
+
   KeyOrder(int source, Relation.Table table, LsmTree state) {
     this.table = table;
     keyWidth = table.primaryKey().size();
     long id = (long) source << Integer.SIZE | table.id().number();
     entries = state.open(Store.KEY_ORDER.number(id), layout(table)).withoutPastVersions();
+    losers = state.open(Store.KEY_LOSERS.number(id), layout(table)).withoutPastVersions();
     ties = state.open(Store.KEY_TIES.number(id), layout(table)).withoutPastVersions();
   }
 
@@ -72,6 +77,7 @@ final class KeyOrder {
     if (settled >= entries.discardedBefore()) {
       entries.discardBefore(epoch, settled + 1);
       ties.discardBefore(epoch, settled + 1);
+      losers.discardBefore(epoch, settled + 1);
     }
     Batch rows = Hashing.within(whole.rows(), whole.rows().columns(table.primaryKey()), holds);
     Mutation.Sourced piece = (Mutation.Sourced) whole.withRows(rows);
@@ -106,12 +112,15 @@ final class KeyOrder {
       } else {
         boolean mayBeOlder =
             partitions[entry] != partitions[last] && appendedAfter[row] < savedVersions[last];
-        if (mayBeOlder && timestamps[entry] < timestamps[last]) {
+        boolean seemsLater = Math.abs(appendedAfter[row]) >= savedVersions[last];
+        if (mayBeOlder && !seemsLater && timestamps[entry] < timestamps[last]) {
           outdated.set(row);
           continue;
         }
-        boolean isInDoubt = isTie[last] != 0 || (mayBeOlder && digests[entry] != digests[last]);
-        isTie[entry] = isInDoubt && timestamps[entry] == timestamps[last] ? 1 : 0;
+        boolean staysTied = isTie[last] != 0 && timestamps[entry] == timestamps[last];
+        boolean isInDoubt =
+            mayBeOlder && digests[entry] != digests[last] && timestamps[entry] <= timestamps[last];
+        isTie[entry] = staysTied || isInDoubt ? 1 : 0;
         newest[first[entry]] = entry;
       }
     }
@@ -120,6 +129,12 @@ final class KeyOrder {
     Arrays.setAll(
         weights, entry -> (newest[first[entry]] == entry ? 1 : 0) - (entry < storedCount ? 1 : 0));
     add(all.withWeights(weights).where(entry -> weights[entry] != 0), epoch);
+    if (!outdated.isEmpty()) {
+      List<Column> columns = new ArrayList<>(parts.getLast().columns());
+      columns.set(keyWidth + PARTITION, new LongColumn(piece.partitions()));
+      columns.set(keyWidth + DIGEST, new LongColumn(piece.places()));
+      losers.add(epoch, Batch.inserts(columns, rows.size()).where(outdated::get));
+    }
     return (Mutation.Sourced) piece.withRows(rows.where(row -> !outdated.get(row)));
   }
 
@@ -136,6 +151,23 @@ final class KeyOrder {
                 found.add(rows.slice(0, 1).withColumns(0, keyWidth + 2));
               }
             });
+    return found;
+  }
+
+  /** The partitions and places of the records that were left out, from these places on. */
+  List<Batch> losers(Map<Long, Long> firstPlaces) {
+    List<Batch> found = new ArrayList<>();
+    live(losers)
+        .scan(
+            Arc.WHOLE,
+            rows -> {
+              long[] partitions = values(rows, PARTITION);
+              long[] places = values(rows, DIGEST);
+              found.add(
+                  rows.withColumns(rows.columns(List.of(keyWidth + PARTITION, keyWidth + DIGEST)))
+                      .where(row -> places[row] >= firstPlaces.getOrDefault(partitions[row], Long.MAX_VALUE)));
+            });
+    found.removeIf(Batch::isEmpty);
     return found;
   }
 

@@ -67,7 +67,8 @@ final class Revisions {
           default -> Effects.of(mutation, table, stored, level).puts();
         };
     boolean winsTies = mutation instanceof Mutation.Sourced sourced && sourced.winsTies();
-    Effects effects = new Contest(puts, table, stored, winsTies).effects();
+    boolean beatsTombstones = mutation instanceof Mutation.Sourced ordered && ordered.beatsTombstones();
+    Effects effects = new Contest(puts, table, stored, winsTies, beatsTombstones).effects();
     // A transaction has seen the tombstones, so a row of its commit can only lose to a newer one.
     if (mutation instanceof Mutation.CompareAndSet
         && level.isAtLeast(Level.V6)
@@ -111,6 +112,7 @@ final class Revisions {
 
     private final Batch puts;
     private final boolean winsTies;
+    private final boolean beatsTombstones;
     private final List<Column> keys;
     private final int[] first;
 
@@ -129,9 +131,10 @@ final class Revisions {
     private final long[] leadingRevision;
     private final long[] latestTime;
 
-    Contest(Batch puts, Relation.Table table, KnownRows stored, boolean winsTies) {
+    Contest(Batch puts, Relation.Table table, KnownRows stored, boolean winsTies, boolean beatsTombstones) {
       this.puts = puts;
       this.winsTies = winsTies;
+      this.beatsTombstones = beatsTombstones;
       keys = puts.columns(table.primaryKey());
       first = Grouping.firstRows(keys, puts.size());
       KnownRows.Found found = stored.lookup(puts);
@@ -202,6 +205,7 @@ final class Revisions {
       boolean isFirst = leader[key] == NOTHING;
       if (puts.weights()[row] > 0) {
         if (isFirst
+            || (beatsTombstones && leader[key] == TOMBSTONE)
             || revision > leadingRevision[key]
             || (revision == leadingRevision[key] && (winsTies || leader[key] != TOMBSTONE))) {
           lead(key, row, revision, eventTimes[row]);

@@ -50,6 +50,8 @@ enum Store {
   KEY_ORDER(24),
   /** Those of {@link #KEY_ORDER} that nothing orders, with the same id. */
   KEY_TIES(25),
+  /** The records that {@link #KEY_ORDER} has left out, with the same id. */
+  KEY_LOSERS(119),
   /** How far the shards of a backed-up cluster had come in a source. The id is the source's. */
   RESTORED_PLACES(20),
   /** The usual outcomes of dated producers' writes, from level 7 on. */
@@ -104,7 +106,7 @@ enum Store {
               true;
           case TABLE, TOMBSTONES, OVERTAKEN, WIDTHS, ANSWERS ->
               !epochCatalog.catalog().isDropped(tableOf(number));
-          case KEY_ORDER, KEY_TIES ->
+          case KEY_ORDER, KEY_TIES, KEY_LOSERS ->
               !epochCatalog.catalog().isDropped(tableOf(number))
                   && !epochCatalog.catalog().connectors().isDropped(idOf(number) >>> Integer.SIZE);
           case OPERATOR -> !epochCatalog.plan().isDropped(idOf(number));
@@ -131,7 +133,7 @@ enum Store {
           TableRows.layout(
               storedTable(number, epochCatalog), (int) (idOf(number) >>> Integer.SIZE));
       case TOMBSTONES -> Tombstones.layout(storedTable(number, epochCatalog));
-      case KEY_ORDER, KEY_TIES -> KeyOrder.layout(storedTable(number, epochCatalog));
+      case KEY_ORDER, KEY_TIES, KEY_LOSERS -> KeyOrder.layout(storedTable(number, epochCatalog));
       case OVERTAKEN -> StagedRows.overtakenLayout(storedTable(number, epochCatalog));
       case OPERATOR -> epochCatalog.plan().layoutOf(idOf(number));
       case OUTCOMES, PLAIN_OUTCOMES, ANSWERS -> DeduplicationStore.LAYOUT;

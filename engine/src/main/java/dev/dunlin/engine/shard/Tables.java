@@ -185,6 +185,13 @@ final class Tables {
         : new KeyOrder(question.source(), table.definition(), state).anyTie();
   }
 
+  List<Batch> losers(Question.SourceLosers question) {
+    Table table = tables.get(question.table());
+    return table == null
+        ? List.of()
+        : new KeyOrder(question.source(), table.definition(), state).losers(question.firstPlaces());
+  }
+
   long nextPlace(Question.SourcePlace question) {
     return Math.max(sourcePlaces.next(question), restoredPlaces.next(question));
   }

@@ -2,6 +2,7 @@ package dev.dunlin.engine.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.RelationId;
@@ -11,6 +12,7 @@ import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +46,29 @@ class KeyOrderTest {
     assertThat(isTaken(1, 400, version)).isTrue();
     assertThat(isTaken(0, 400, version)).isTrue();
     assertThat(order().anyTie()).isEmpty();
+  }
+
+  @Test
+  void oneThatOnlySeemsToHaveComeLaterIsATieIfItsTimestampIsEarlier() {
+    assertThat(isTaken(0, 500, 0)).isTrue();
+    assertThat(isTaken(1, 501, -version)).isTrue();
+    assertThat(order().anyTie()).isEmpty();
+    assertThat(isTaken(0, 400, -version)).isTrue();
+    assertThat(order().anyTie()).hasSize(1);
+  }
+
+  @Test
+  void theRecordsThatWereLeftOutAreKeptUntilTheyAreSettled() {
+    assertThat(isTaken(0, 500, 0)).isTrue();
+    assertThat(isTaken(1, 400, 0)).isFalse();
+    assertThat(isTaken(1, 401, 0)).isFalse();
+    Batch losers = Batch.concat(order().losers(Map.of(1L, 3L)));
+    assertThat(losers.size()).isOne();
+    assertThat(losers.row(0)).containsExactly(1L, 3L);
+    assertThat(order().losers(Map.of(0L, 0L))).isEmpty();
+    settledVersion = version;
+    assertThat(isTaken(0, 600, 0)).isTrue();
+    assertThat(order().losers(Map.of(1L, 0L))).isEmpty();
   }
 
   @Test

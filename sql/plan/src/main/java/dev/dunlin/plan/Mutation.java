@@ -162,7 +162,8 @@ public sealed interface Mutation {
    * @param settledVersion present if the rows have <em>stamps</em>, which order a key's records
    *     across partitions. Every record that Kafka had when this version was finished is saved. A
    *     stamp comes before the guard: the record's timestamp, and a version that was finished
-   *     before Kafka had the record
+   *     before Kafka had the record. That is negated if Kafka only seems not to have had it
+   * @param beatsTombstones whether the rows are in the order in which their keys were written, so that one beats a tombstone of any revision
    */
   record Sourced(
       Batch rows,
@@ -170,7 +171,8 @@ public sealed interface Mutation {
       boolean passes,
       boolean winsTies,
       boolean isGuarded,
-      OptionalLong settledVersion)
+      OptionalLong settledVersion,
+ boolean beatsTombstones)
       implements Mutation {
     /** So many of the lowest bits of a row's partition are Kafka's number for it. */
     public static final int PARTITION_BITS = 20;
@@ -192,6 +194,10 @@ public sealed interface Mutation {
       this(rows, source, passes, winsTies, isGuarded, OptionalLong.empty());
     }
 
+    public Sourced(Batch rows, int source, boolean passes, boolean winsTies, boolean isGuarded, OptionalLong settledVersion) {
+      this(rows, source, passes, winsTies, isGuarded, settledVersion, false);
+    }
+
     public Column guards() {
       return rows.columns().getLast();
     }
@@ -204,7 +210,7 @@ public sealed interface Mutation {
               passes,
               winsTies,
               false,
-              settledVersion)
+              settledVersion, beatsTombstones)
           : this;
     }
 
@@ -270,7 +276,7 @@ public sealed interface Mutation {
               sourced.passes(),
               sourced.winsTies(),
               sourced.isGuarded(),
-              sourced.settledVersion());
+              sourced.settledVersion(), sourced.beatsTombstones());
       case Insert insert -> new Insert(others, insert.skipConflicts());
       case Upsert upsert -> new Upsert(others, upsert.condition(), upsert.newRow());
       case Update update -> new Update(others, update.condition(), update.newRow());

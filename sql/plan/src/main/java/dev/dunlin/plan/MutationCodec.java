@@ -23,6 +23,7 @@ public final class MutationCodec {
   private static final byte STAMPED_SOURCED = 11;
   private static final byte COMPARE_AND_SET = 16;
   private static final byte JOINED_DELETE = 24;
+  private static final byte ORDERED_SOURCED = 119;
 
   private MutationCodec() {}
 
@@ -44,6 +45,8 @@ public final class MutationCodec {
               .writeBoolean(sourced.winsTies())
               .writeBoolean(sourced.isGuarded())
               .writeLong(sourced.settledVersion().getAsLong());
+      case Mutation.Sourced sourced when sourced.beatsTombstones() ->
+          out.writeByte(ORDERED_SOURCED).writeInt(sourced.source()).writeBoolean(sourced.passes()).writeBoolean(sourced.isGuarded());
       case Mutation.Sourced sourced when sourced.isGuarded() ->
           out.writeByte(GUARDED_SOURCED)
               .writeInt(sourced.source())
@@ -83,6 +86,8 @@ public final class MutationCodec {
           new Mutation.Sourced(rows, in.readInt(), in.readBoolean(), tag == SOURCED_WINS_TIES);
       case GUARDED_SOURCED ->
           new Mutation.Sourced(rows, in.readInt(), in.readBoolean(), in.readBoolean(), true);
+      case ORDERED_SOURCED ->
+          new Mutation.Sourced(rows, in.readInt(), in.readBoolean(), true, in.readBoolean(), OptionalLong.empty(), true);
       case STAMPED_SOURCED ->
           new Mutation.Sourced(
               rows,

@@ -215,6 +215,48 @@ class CorrectionsTest {
   }
 
   @Test
+  void soDoesOneThatWouldWipeASerialColumn(Rig rig) throws Exception {
+    Feed feed = Feed.create(rig, "ticketed", 1, "(id INT PRIMARY KEY, ticket SERIAL)", "");
+    rig.sql("ALTER TABLE ticketed ALTER ticket DROP NOT NULL");
+    feed.send(1, "{'id':1,'ticket':77}");
+    feed.send(1, "{'id':1}");
+    var _ = feed.awaitStallAt(1, "would wipe");
+  }
+
+  @Test
+  void aPlaceholderInAFlattenedRecordKeepsTheStoredValue(Rig rig) throws Exception {
+    for (String format : List.of("json", "upsert")) {
+      String columns = "(id INT PRIMARY KEY, n SMALLINT, body TEXT)";
+      Feed feed = Feed.create(rig, "unsent_" + format, 1, columns, ", format = '" + format + "'");
+      feed.send(1, "{'id':1,'n':1,'body':'long'}");
+      feed.send(1, "{'id':1,'n':2,'body':'__debezium_unavailable_value'}");
+      assertThat(feed.rows()).containsExactly("1|2|long");
+      feed.send(1, "{'id':1,'n':50000,'body':'longer'}");
+      feed.send(1, "{'id':1,'n':3,'body':'__debezium_unavailable_value'}");
+      rig.sql(feed.awaitStallAt(2, "old row"));
+      var _ = feed.awaitStallAt(3, "a rejected record may have changed it");
+      rig.sql("UPDATE %1$s SET body = 'longer'; DELETE FROM %1$s_rejects".formatted(feed.name()));
+      assertThat(feed.rows()).containsExactly("1|3|longer");
+    }
+  }
+
+  @Test
+  void aKeyThatADatabaseInsertsAgainBeatsItsTombstone(Rig rig) throws Exception {
+    Feed feed = Feed.create(rig, "reused", 1, REVISED, DEBEZIUM + ", unchecked = 'all'");
+    String event = "{'op':'%s','%s':%s,'source':{'connector':'mysql','db':'shop'}}";
+    for (int id = 1; id <= 2; id++) {
+      String row = "{'id':" + id + ",'rev':%d,'amount':7}";
+      feed.send(id, event.formatted("c", "after", row.formatted(5)));
+      feed.send(id, event.formatted("d", "before", row.formatted(5)));
+      if (id == 1) {
+        assertThat(feed.rows()).isEmpty();
+      }
+      feed.send(id, event.formatted("c", "after", row.formatted(1)));
+    }
+    assertThat(feed.rows()).containsExactly("1|1|7", "2|1|7");
+  }
+
+  @Test
   void soDoesOneOfDebeziumsWhateverIsWrongWithIt(Rig rig) throws Exception {
     Map<String, String> corrections =
         Map.of(

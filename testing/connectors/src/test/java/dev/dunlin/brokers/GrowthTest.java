@@ -191,6 +191,36 @@ class GrowthTest {
       slow.commitTransaction();
     }
     assertThat(feed.rows()).containsExactly("1|2", "3|2", "4|1");
+    assertThat(rig.sql("SELECT key FROM lagging_rejects ORDER BY 1")).containsExactly("1", "2", "3");
+  }
+
+  @Test
+  void aRecordThatShowsLateWithAnEarlierTimestampStallsTheSource(Rig rig) throws Exception {
+    Feed feed = Feed.create(rig, "surfaced", 2, PLAIN, UPSERT);
+    long earlier = System.currentTimeMillis();
+    rig.producer.send(new ProducerRecord<>("surfaced", 0, earlier + 1, "1", "{\"n\":2}")).get();
+    assertThat(feed.rows()).containsExactly("1|2");
+    Thread.sleep(3000);
+    rig.producer.send(new ProducerRecord<>("surfaced", 1, earlier, "1", "{\"n\":1}")).get();
+    // A reader that has not looked since the first was saved goes by the timestamps.
+    rig.awaitRows(
+        "SELECT count(*) > 0 OR EXISTS (SELECT 1 FROM surfaced_rejects) FROM dunlin.sources WHERE name = 'surfaced' AND state = 'stalled'",
+        "t");
+  }
+
+  @Test
+  void aTimestampColumnSettlesNoTie(Rig rig) throws Exception {
+    String columns = "(id INT PRIMARY KEY, n INT, at TIMESTAMPTZ) WITH (revision = 'at')";
+    rig.createTopic("stamp_tie", 2);
+    long now = System.currentTimeMillis();
+    for (int part = 0; part < 2; part++) {
+      rig.producer.send(new ProducerRecord<>("stamp_tie", part, now, "1", "{\"n\":" + part + "}")).get();
+    }
+    rig.sql("CREATE TABLE stamp_tie " + columns);
+    rig.createSource("stamp_tie", UPSERT + ", timestamp_column = 'at'");
+    rig.awaitRows(
+        "SELECT DISTINCT state FROM dunlin.sources WHERE name = 'stamp_tie' AND last_error LIKE '%key (1)%'",
+        "stalled");
   }
 
   @Test

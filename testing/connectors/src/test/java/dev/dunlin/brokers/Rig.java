@@ -131,7 +131,7 @@ final class Rig implements AutoCloseable {
   }
 
   /** Returns once the broker goes by the topic's new setting. */
-  void configure(String topic, String name, long value) throws Exception {
+  void configure(String topic, String name, Object value) throws Exception {
     ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     AlterConfigOp change =
         new AlterConfigOp(new ConfigEntry(name, "" + value), AlterConfigOp.OpType.SET);

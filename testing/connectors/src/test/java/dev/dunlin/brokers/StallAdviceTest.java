@@ -21,17 +21,17 @@ class StallAdviceTest {
   private static final String REVISED = PLAIN + " WITH (revision = 'rev')";
 
   @ParameterizedTest
-  @CsvSource({"upsert, true", "upsert, false", "json, false"})
-  void afterACompactedDelete(String format, boolean hasRevisions, Rig rig) throws Exception {
-    String name = "lagged_" + format + "_" + hasRevisions;
+  @CsvSource({"upsert, true, compact", "upsert, false, compact", "json, false, compact", "upsert, false, delete"})
+  void afterACompactedDelete(String format, boolean hasRevisions, String firstPolicy, Rig rig) throws Exception {
+    String name = "lagged_" + format + "_" + hasRevisions + "_" + firstPolicy;
     rig.createTopic(
         name,
         1,
         Map.of(
-            "cleanup.policy", "compact",
+            "cleanup.policy", firstPolicy,
             "segment.ms", "1",
             "min.cleanable.dirty.ratio", "0",
-            "delete.retention.ms", "100"));
+            "delete.retention.ms", firstPolicy.equals("compact") ? "100" : "3600000"));
     String columns = hasRevisions ? REVISED : PLAIN;
     String options = ", format = '" + format + "'";
     rig.sql("CREATE TABLE " + name + columns);
@@ -44,6 +44,8 @@ class StallAdviceTest {
     // Under another key, so that compaction leaves no gap before the source has stalled.
     rig.send(name, 0, "1", "{'id':1,'rev':2,'n':50000}");
     var _ = feed.awaitStallAt(3, "old row");
+    rig.configure(name, "cleanup.policy", "compact");
+    rig.configure(name, "delete.retention.ms", 100);
     ProducerRecord<String, String> delete = new ProducerRecord<>(name, Rig.json("{'id':2}"), null);
     delete.headers().add("_op", "delete".getBytes(UTF_8));
     rig.producer.send(delete).get();

@@ -294,6 +294,16 @@ class UpstreamChecksTest {
   }
 
   @Test
+  void aColumnThatIsFilledThereJustBeforeItIsAddedHereShows() throws Exception {
+    follow("hasty", PLAIN);
+    awaitEqual("hasty");
+    upstream("ALTER TABLE up_hasty ADD risk int; UPDATE up_hasty SET risk = 9, n = 2");
+    rig.awaitRows("SELECT n FROM up_hasty", "2");
+    rig.sql("ALTER TABLE up_hasty ADD risk INT");
+    awaitStall("hasty", "is older than the one here");
+  }
+
+  @Test
   void aDeleteUnderANewReplicaIdentityTakesNoOtherRow() throws Exception {
     follow("reindexed", "(id INT PRIMARY KEY, code TEXT)");
     awaitEqual("reindexed");

@@ -25,15 +25,41 @@ final class Compaction {
   /** The time is saved with the progress, so it moves in steps of this part of the retention. */
   private static final int STEPS = 16;
 
+  private static final long FOREVER_MILLIS = 1L << 40;
+  private static final long SETTINGS_AGE_MILLIS_MAX = 1_000;
+
   /**
    * What is saved with a partition's progress.
    *
-   * @param safeUntilMillis no tombstone that is yet to be read is forgotten before this, or 0
+   * @param caughtUpMillis every unread record was written after this, or 0
+   * @param retentionMillis the shortest time for which the topic was seen to keep tombstones since
    * @param backlogEnd a placeholder before this offset may follow a record that was not read. If it
    *     is negative, gaps before its absolute value are from before the source began
    */
-  record Exposure(long safeUntilMillis, long backlogEnd) {
-    static final Exposure NONE = new Exposure(0, 0);
+  record Exposure(long caughtUpMillis, long retentionMillis, long backlogEnd) {
+    static final Exposure NONE = new Exposure(0, 0, 0);
+
+    /** The retention is stored as the leading bits of a float, which rounds it down. */
+    private static final int RETENTION_BITS = 21;
+
+    private static final int CUT_BITS = Float.SIZE - 1 - RETENTION_BITS;
+
+    /** Before format 8, the cell had the sum of both times. */
+    static Exposure ofStored(long times, long backlogEnd) {
+      if (times >= 0) {
+        return new Exposure(Math.min(times, Long.MAX_VALUE >>> RETENTION_BITS), 0, backlogEnd);
+      }
+      int bits = (int) (-times & ((1 << RETENTION_BITS) - 1)) << CUT_BITS;
+      return new Exposure(-times >>> RETENTION_BITS, (long) Float.intBitsToFloat(bits), backlogEnd);
+    }
+
+    long storedTimes() {
+      return -(caughtUpMillis << RETENTION_BITS | Float.floatToIntBits((float) retentionMillis) >>> CUT_BITS);
+    }
+
+    long safeUntilMillis() {
+      return caughtUpMillis + retentionMillis;
+    }
   }
 
   private record End(long offset, long seenAtMillis) {}
@@ -41,7 +67,9 @@ final class Compaction {
   private final Connector source;
   private final Topic topic;
   private final Supplier<String> reloadAdvice;
-  private final OptionalLong retentionMillis;
+  private final boolean isKeyed;
+  private OptionalLong retentionMillis = OptionalLong.empty();
+  private long settingsAtMillis = Long.MIN_VALUE;
 
   /** For each partition, an end that the source has yet to reach. */
   private final Map<Integer, End> awaited = new HashMap<>();
@@ -57,8 +85,7 @@ final class Compaction {
     this.source = source;
     this.topic = topic;
     trustsGaps = new Unchecked(source).has(Check.PLACEHOLDERS);
-    retentionMillis =
-        table.key().isPresent() ? topic.tombstoneRetentionMillis() : OptionalLong.empty();
+    isKeyed = table.key().isPresent();
   }
 
   void sawEnds(Map<Integer, Long> ends) {
@@ -73,42 +100,53 @@ final class Compaction {
    * @param firstPlaceholder the first whose record needs a stored value, or {@link Long#MAX_VALUE}
    */
   Exposure check(int part, Position from, boolean hasGap, long firstPlaceholder) {
-    if (retentionMillis.isEmpty()) {
+    if (!isKeyed) {
       return Exposure.NONE;
     }
+    long ageMillisMax = hasGap ? SETTINGS_AGE_MILLIS_MAX : Shift.HEARTBEAT_MILLIS;
+    if (settingsAtMillis < Shift.nowMillis() - ageMillisMax) {
+      settingsAtMillis = Shift.nowMillis();
+      retentionMillis = topic.tombstoneRetentionMillis();
+    }
+    boolean mayLackRecords = hasGap && retentionMillis.isPresent();
     long now = System.currentTimeMillis();
-    long safeUntil = safeUntil(part, from, now);
-    if (hasGap && now > safeUntil) {
+    Exposure exposure = renewed(part, from, now, backlogEnd(part, from, mayLackRecords));
+    if (mayLackRecords && now > exposure.safeUntilMillis()) {
       throw missed(
           "deletes",
           "The source was behind for longer than the topic's delete.retention.ms.",
           part,
           from);
     }
-    long backlogEnd = source.format().equals("debezium") ? backlogEnd(part, from, hasGap) : 0;
-    if (firstPlaceholder < backlogEnd) {
+    if (firstPlaceholder < exposure.backlogEnd()) {
       throw missed(
           "changes of large values",
           "A later record has a placeholder for one. REPLICA IDENTITY FULL avoids those. If the gaps in the offsets are only the ends of Kafka transactions, add placeholders to the source's option unchecked.",
           part,
           from);
     }
-    return new Exposure(safeUntil, backlogEnd);
+    return exposure;
   }
 
-  private long safeUntil(int part, Position from, long now) {
-    long saved = from.exposure().safeUntilMillis();
-    long retention = Math.min(retentionMillis.orElseThrow(), Long.MAX_VALUE / 2);
-    // A retention that was raised since brings no tombstone back.
-    long safeUntil = saved == 0 ? now + retention : Math.min(saved, now + retention);
+  private Exposure renewed(int part, Position from, long now, long backlogEnd) {
+    Exposure saved = from.exposure();
+    long retention = Math.min(retentionMillis.orElse(FOREVER_MILLIS), FOREVER_MILLIS);
+    if (saved.caughtUpMillis() == 0) {
+      return new Exposure(now, retention, backlogEnd);
+    }
     End end = awaited.get(part);
     if (end != null && from.offset() >= end.offset()) {
       awaited.remove(part);
-      if (end.seenAtMillis() + retention - safeUntil > retention / STEPS) {
-        safeUntil = end.seenAtMillis() + retention;
+      long step = Math.min(Math.min(saved.retentionMillis(), retention) / STEPS, Shift.HEARTBEAT_MILLIS);
+      if (Math.abs(end.seenAtMillis() - saved.caughtUpMillis()) > step) {
+        return new Exposure(end.seenAtMillis(), retention, backlogEnd);
       }
     }
-    return safeUntil;
+    // A retention that was raised since brings no tombstone back.
+    return new Exposure(
+        Math.min(saved.caughtUpMillis(), now + retention),
+        Math.min(saved.retentionMillis(), retention),
+        backlogEnd);
   }
 
   private long backlogEnd(int part, Position from, boolean hasGap) {

@@ -137,6 +137,8 @@ final class DebeziumDecoder implements Decoder.Format {
       // It is among the rejects.
       return;
     }
+    // For its warning, which a quiet topic must not lose.
+    var _ = doubts.ofOrigin(event);
     lastMarks.put(record.partition(), SnapshotMark.of(event));
     deferredKeys(record).resume(event.transaction());
     if (event.op().equals("d")) {
@@ -243,7 +245,7 @@ final class DebeziumDecoder implements Decoder.Format {
     List<Integer> unsent =
         event.op().equals("r")
             ? List.of()
-            : columns().filter(c -> Placeholder.is(event.after.given(c))).boxed().toList();
+            : Placeholder.columnsIn(event.after, table);
     @Nullable Object[] row = rows.row(event.after, unsent, spelling, record);
     boolean hasMoved =
         old != null

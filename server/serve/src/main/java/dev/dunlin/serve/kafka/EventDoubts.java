@@ -10,9 +10,11 @@ import dev.dunlin.serve.upstream.Finding;
 import dev.dunlin.serve.upstream.TableBaseline;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -21,6 +23,8 @@ import java.util.regex.Pattern;
  */
 final class EventDoubts {
   private static final Pattern ONLY_NULLS = Pattern.compile("\\[(?:null,)*+null]");
+
+  private static final int SEEN_FIELDS_MAX = 4096;
 
   private static final String GIVE_DATABASE =
       "Give the source the option database, so that it can ask.";
@@ -39,6 +43,9 @@ final class EventDoubts {
   private final Optional<TableBaseline> baseline;
   private final Connector source;
   private final Map<Origin, List<Finding>> lackingByOrigin = new HashMap<>();
+  private final Set<String> seenFields = new HashSet<>();
+  private Optional<String> warning = Optional.empty();
+  private boolean isFromDatabase;
   private boolean needsFreshCheck;
   private long lastTruncate;
 
@@ -93,13 +100,30 @@ final class EventDoubts {
 
   /** For an event of any database. Its topic may have been empty at CREATE SOURCE. */
   Optional<SqlException> ofOrigin(ChangeEvent event) {
-    // The sources of earlier releases go on without the checks.
-    if (!event.isFromDatabase() || source.option(Option.NEEDS_CHECKS).isEmpty()) {
+    isFromDatabase = event.isFromDatabase();
+    if (!isFromDatabase) {
       return Optional.empty();
     }
     List<Finding> lacking =
         lackingByOrigin.computeIfAbsent(Origin.of(event), origin -> lacking(source, origin));
-    return lacking.isEmpty() ? Optional.empty() : Optional.of(unchecked.stall(lacking));
+    if (lacking.isEmpty()) {
+      return Optional.empty();
+    }
+    if (source.option(Option.NEEDS_CHECKS).isPresent()) {
+      return Optional.of(unchecked.stall(lacking));
+    }
+    warning = warning.or(() -> Optional.of("reading goes on, but " + Outcomes.describe(unchecked.stall(lacking.subList(0, 1)))));
+    return Optional.empty();
+  }
+
+  /** What a source from before the checks lacks. It is not stopped for that. */
+  Optional<String> warning() {
+    return warning;
+  }
+
+  /** Whether the last event was. */
+  boolean isFromDatabase() {
+    return isFromDatabase;
   }
 
   /** Says once that an event has come which only the catalog as it is now can settle. */
@@ -144,6 +168,12 @@ final class EventDoubts {
   Optional<SqlException> ofNames(ChangeEvent event) {
     if (baseline.isEmpty() || event.after.unknownFields().isEmpty()) {
       return Optional.empty();
+    }
+    // The baseline must have a new column before its values are dropped, or adding it here would pass.
+    for (String field : event.after.unknownFields()) {
+      if (seenFields.size() < SEEN_FIELDS_MAX && seenFields.add(field)) {
+        needsFreshCheck |= baseline.get().lacks(field);
+      }
     }
     for (int c = 0; c < table.fields().size(); c++) {
       if (event.after.has(c) || c == stampedColumn || lacks(c)) {

@@ -19,6 +19,14 @@ final class PartitionEnds {
   /** For each partition. A reader that lags for longer then knows less of when records came. */
   private static final int PAST_ENDS_MAX = 600;
 
+  /**
+   * A partition's end leaves out records that a follower lacks. By default, its leader gives up on
+   * that follower within this time.
+   */
+  static final long HIDDEN_MILLIS_MAX = 45_000;
+
+  private record Look(long version, long clockMillis) {}
+
   private record Open(long offset, long sinceMillis) {}
 
   private final Shift shift;
@@ -27,7 +35,7 @@ final class PartitionEnds {
   private Map<Integer, Long> readable = Map.of();
 
   /** For each partition and each end that it has had, a version that was finished by then. */
-  private final Map<Integer, TreeMap<Long, Long>> pastEnds = new HashMap<>();
+  private final Map<Integer, TreeMap<Long, Look>> pastEnds = new HashMap<>();
 
   PartitionEnds(Shift shift, Topic topic) {
     this.shift = shift;
@@ -42,8 +50,8 @@ final class PartitionEnds {
     readable = topic.offsets(shift.parts, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
     shift.sawEnds(written);
     written.forEach((part, end) -> {
-      TreeMap<Long, Long> past = pastEnds.computeIfAbsent(part, _ -> new TreeMap<>());
-      past.put(end, version);
+      TreeMap<Long, Look> past = pastEnds.computeIfAbsent(part, _ -> new TreeMap<>());
+      past.put(end, new Look(version, System.currentTimeMillis()));
       if (past.size() > PAST_ENDS_MAX) {
         past.pollFirstEntry();
       }
@@ -60,11 +68,15 @@ final class PartitionEnds {
     });
   }
 
-  /** A version that was finished before Kafka had this record, or 0. */
+  /** A version that was finished before Kafka had this record, or 0. It is negated if the record is so recent that Kafka may have been hiding it then. */
   long appendedAfterVersion(ConsumerRecord<byte[], byte[]> record) {
-    TreeMap<Long, Long> past = pastEnds.get(record.partition());
-    Map.Entry<Long, Long> end = past == null ? null : past.floorEntry(record.offset());
-    return end == null ? 0 : end.getValue();
+    TreeMap<Long, Look> past = pastEnds.get(record.partition());
+    Map.Entry<Long, Look> end = past == null ? null : past.floorEntry(record.offset());
+    if (end == null) {
+      return 0;
+    }
+    Look look = end.getValue();
+    return look.clockMillis() - record.timestamp() < HIDDEN_MILLIS_MAX ? -look.version() : look.version();
   }
 
   Map<Integer, Long> readable() {

@@ -1,5 +1,7 @@
 package dev.dunlin.serve.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -35,12 +38,13 @@ final class PartitionOrder {
   private Sample sample = new Sample(0, Map.of());
   private long sampleAtMillis = Shift.nowMillis();
   private long settledVersion;
+  private final TreeMap<Long, Long> pastVersions = new TreeMap<>();
 
-  PartitionOrder(Shift shift, Topic topic, Relation.Table table, boolean stampsAreRevisions) {
+  PartitionOrder(Shift shift, Topic topic, Relation.Table table) {
     this.shift = shift;
     this.topic = topic;
     this.table = table;
-    isNeeded = table.key().isPresent() && shift.connector.partitions() > 1 && !stampsAreRevisions;
+    isNeeded = table.key().isPresent() && shift.connector.partitions() > 1;
     askForTie();
   }
 
@@ -82,9 +86,16 @@ final class PartitionOrder {
   private void advanceSettledVersion() {
     if (Shift.nowMillis() >= sampleAtMillis) {
       sampleAtMillis = Shift.nowMillis() + SAMPLE_MILLIS;
+      // Kafka may yet show records that it had when a later version was finished.
+      pastVersions.put(Shift.nowMillis(), shift.database.status().version());
+      var old = pastVersions.floorEntry(Shift.nowMillis() - PartitionEnds.HIDDEN_MILLIS_MAX);
+      if (old == null) {
+        return;
+      }
+      pastVersions.headMap(old.getKey()).clear();
+      long version = old.getValue();
       if (shift.hasSaved(sample.ends())) {
         settledVersion = sample.version();
-        long version = shift.database.status().version();
         sample = new Sample(version, topic.ends(topic.shape().partitions()));
       }
     }
@@ -101,7 +112,7 @@ final class PartitionOrder {
             SqlState.VERSION_TOO_OLD,
             "keys have moved between the topic's partitions, and nothing tells which of two records is the newer")
         .withDetail(
-            "The key (%s) has different records with the timestamp %s in partition %s and in another. Send its right value again, and each key to one partition. To go on, though such rows may be outdated, use %s"
+            "The key (%s) has different records in two partitions. The one that was read last has the timestamp %s, which is not the later one, and is in partition %s. Send its right value again, and each key to one partition. To go on, though such rows may be outdated, use %s"
                 .formatted(
                     keyText,
                     cells.get(key.size() + 1),

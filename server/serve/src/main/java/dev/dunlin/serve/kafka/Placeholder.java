@@ -2,6 +2,9 @@ package dev.dunlin.serve.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.dunlin.plan.Relation;
+import dev.dunlin.serve.json.JsonRow;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -27,6 +30,16 @@ final class Placeholder {
         && FORMS.contains(given);
   }
 
+  static List<Integer> columnsIn(JsonRow row, Relation.Table table) {
+    List<Integer> columns = new ArrayList<>(0);
+    for (int c = 0; c < table.fields().size(); c++) {
+      if (is(row.given(c))) {
+        columns.add(c);
+      }
+    }
+    return columns;
+  }
+
   /** A text, bytes in each of their modes, a UUID, an array of any of them or of numbers, a map. */
   private static Set<String> forms() {
     byte[] bytes = TEXT.getBytes(UTF_8);
@@ -36,6 +49,7 @@ final class Placeholder {
             Base64.getEncoder().encodeToString(bytes),
             Base64.getUrlEncoder().encodeToString(bytes),
             HexFormat.of().formatHex(bytes),
+            "\\x" + HexFormat.of().formatHex(bytes),
             UUID.nameUUIDFromBytes(bytes).toString());
     String numbers = Arrays.toString(bytes).replace(" ", "");
     return Stream.of(

@@ -94,7 +94,7 @@ public record Progress(
           last == null ? null : (Object) (long) last.leaderEpoch(),
           last == null ? null : (Object) last.checksum(),
           last == null ? null : (Object) last.nextStampMicros(),
-          each.exposure.safeUntilMillis(),
+          each.exposure.storedTimes(),
           each.exposure.backlogEnd());
     }
     return database.write(
@@ -184,7 +184,7 @@ public record Progress(
                 number(cells.get(12))),
         cells.get(14) == null
             ? Compaction.Exposure.NONE
-            : new Compaction.Exposure(number(cells.get(13)), number(cells.get(14))),
+            : Compaction.Exposure.ofStored(number(cells.get(13)), number(cells.get(14))),
         (Long) cells.get(3),
         (Long) cells.get(4),
         number(cells.get(5)) != 0,

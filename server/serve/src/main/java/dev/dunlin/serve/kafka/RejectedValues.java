@@ -8,14 +8,17 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.serve.json.FieldPaths;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
 
 /**
  * A placeholder stands for the value that its row had last. That is not the stored one if a record
@@ -44,6 +47,7 @@ final class RejectedValues {
   private final Relation.Table table;
   private final Envelope envelope;
   private final ChangeEvent event;
+  private final Consumer<JsonParser> reader;
   private final Set<String> wanted;
 
   /** For each key and column, the offset of the first reject that had a value there. */
@@ -58,6 +62,10 @@ final class RejectedValues {
     this.table = table;
     envelope = new Envelope(source);
     event = new ChangeEvent(table.fields());
+    reader =
+        source.format().equals("debezium")
+            ? event::read
+            : new FieldPaths(event.after, SourcePaths.ofValues(source, table))::read;
     wanted =
         events.stream()
             .filter(each -> each.record().key() != null)
@@ -150,7 +158,7 @@ final class RejectedValues {
   /** A long value is cut off among the rejects. */
   private boolean parse(String value) {
     try {
-      var _ = envelope.open(value.getBytes(UTF_8), event::read);
+      var _ = envelope.open(value.getBytes(UTF_8), reader);
       return true;
     } catch (SqlException _) {
       return false;

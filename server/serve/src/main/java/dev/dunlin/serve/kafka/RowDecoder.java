@@ -146,8 +146,10 @@ final class RowDecoder implements Decoder.Format {
   }
 
   private Effect store(ConsumerRecord<byte[], byte[]> record) {
-    @Nullable Object[] row = withKey(rows.row(value, List.of(), plain, record), record);
-    return new Effect(null, row, new Needs(List.of(), rows.omitted(value), null, null));
+    // Debezium's flattened records have placeholders too.
+    List<Integer> unsent = table.key().isPresent() ? Placeholder.columnsIn(value, table) : List.of();
+    @Nullable Object[] row = withKey(rows.row(value, unsent, plain, record), record);
+    return new Effect(null, row, new Needs(unsent, rows.omitted(value), null, null));
   }
 
   private Effect delete(ConsumerRecord<byte[], byte[]> record, boolean mayHaveFillers) {

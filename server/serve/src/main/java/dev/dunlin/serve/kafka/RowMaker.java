@@ -128,7 +128,7 @@ final class RowMaker {
           && !isStamped(c)
           && !table.fields().get(c).isDropped()
           && !table.primaryKey().contains(c)
-          && table.defaults().get(c) instanceof Expr.Literal) {
+          && (table.defaults().get(c) instanceof Expr.Literal || hasNoDefault(c))) {
         omitted.add(c);
       }
     }

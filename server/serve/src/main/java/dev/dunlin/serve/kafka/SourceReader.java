@@ -10,6 +10,7 @@ import dev.dunlin.serve.kafka.Gathering.Stop;
 import dev.dunlin.serve.kafka.Gathering.Taken;
 import dev.dunlin.serve.session.Clocks;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -84,7 +85,7 @@ final class SourceReader {
     newPartitions = new NewPartitions(shift, topic, writes.table());
     backlog = new BacklogBarrier(shift);
     movedKeys = new MovedKeys(source, writes.table());
-    order = new PartitionOrder(shift, topic, writes.table(), decoder.rows.stampsAreRevisions);
+    order = new PartitionOrder(shift, topic, writes.table());
     partitionCount = topic.shape().partitions();
     compaction = new Compaction(source, writes.table(), topic, this::reloadAdvice);
     continuity = new Continuity(shift, topic, consumer, account);
@@ -167,7 +168,7 @@ final class SourceReader {
       order.rowsWereSent();
     }
     if (!writes.start(
-        batch, partitionCount == 1, decoder.rows.stampsAreRevisions, order.settledVersion())) {
+        batch, partitionCount == 1, decoder.doubts.isFromDatabase(), decoder.rows.stampsAreRevisions, order.settledVersion())) {
       return false;
     }
     if (batch.stall().isPresent()) {
@@ -253,13 +254,13 @@ final class SourceReader {
   }
 
   private void settle() {
-    writes.finish();
+    writes.settle();
     boolean isRunning = !shift.hasStalled() || hasGotOn();
     sent.forEach((part, at) -> {
       Optional<String> obstacle =
           ends.obstacle(part, at.offset())
               .or(() -> shift.standstill.obstacle(part, at.offset()))
-              .or(shift.upstream::warning);
+              .or(shift.upstream::warning).or(decoder.doubts::warning);
       if (isRunning && obstacle.isEmpty()) {
         shift.reached(part, at, shift.lagAt(part, at.offset()));
       } else {
@@ -394,9 +395,7 @@ final class SourceReader {
     shift.introduce(
         IntStream.range(source.partitions(), partitionCount).boxed().toList(),
         shift.parts.stream()
-            .mapToLong(part -> shift.exposure(part).safeUntilMillis())
-            .min()
-            .orElse(0));
+            .map(shift::exposure).min(Comparator.comparingLong(Compaction.Exposure::safeUntilMillis)).orElseThrow());
     Map<Option, String> learned = new TreeMap<>();
     learned.put(Option.PARTITIONS, Integer.toString(partitionCount));
     learned.putAll(movedKeys.optionsForGrowth(partitionCount));

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Mutation;
@@ -144,6 +145,30 @@ final class SourceRows {
         Outcomes.describe(error),
         quote(record.key()),
         quote(record.value()));
+  }
+
+  /** {@code losers} have the partitions and places of rows that the shards have left out. */
+  void rejectLosers(List<ConsumerRecord<byte[], byte[]>> records, List<Batch> losers) {
+    if (losers.isEmpty()) {
+      return;
+    }
+    Batch all = Batch.concat(losers);
+    Set<List<@Nullable Object>> places = new HashSet<>();
+    for (int row = 0; row < all.size(); row++) {
+      places.add(all.row(row));
+    }
+    SqlException why =
+        new SqlException(
+            SqlState.VERSION_TOO_OLD,
+            "another partition has a record of this key with a later timestamp");
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      long partition = partition(record, rewinds);
+      long place = place(record.offset());
+      if (places.contains(List.<Object>of(partition, place))
+          || places.contains(List.<Object>of(partition, place + 1))) {
+        reject(record, why);
+      }
+    }
   }
 
   static @Nullable String quote(byte @Nullable [] data) {

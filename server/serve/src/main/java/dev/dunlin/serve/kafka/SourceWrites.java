@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -51,6 +52,9 @@ final class SourceWrites {
   private final KeyLookup lookup;
   private Optional<Sent> sent = Optional.empty();
 
+  /** The last batch's records, if the shards may leave some out. */
+  private List<ConsumerRecord<byte[], byte[]>> stamped = List.of();
+
   SourceWrites(Shift shift, PartitionEnds ends) {
     this.shift = shift;
     this.ends = ends;
@@ -70,7 +74,7 @@ final class SourceWrites {
   }
 
   boolean isSettled() {
-    return sent.isEmpty();
+    return sent.isEmpty() && stamped.isEmpty();
   }
 
   boolean isBusy() {
@@ -84,7 +88,9 @@ final class SourceWrites {
    * @return false if the table or the source has been altered, so that the batch must be read again
    */
   boolean start(
-      SourceBatch batch, boolean hasOnePartition, boolean winsTies, OptionalLong settledVersion) {
+      SourceBatch batch, boolean hasOnePartition, boolean isFromDatabase, boolean winsTies, OptionalLong settledVersion) {
+    // A database may insert a deleted key again, with any revision.
+    boolean beatsTombstones = isFromDatabase && hasOnePartition && table.options().revision().isPresent();
     Optional<PartitionEnds> stamps =
         settledVersion.isPresent() ? Optional.of(ends) : Optional.empty();
     int source = shift.connector.id();
@@ -104,34 +110,58 @@ final class SourceWrites {
       }
       Waves.Wave wave = waves.next();
       if (!wave.rejects().isEmpty()) {
-        Relation.Table rejects =
-            (Relation.Table)
-                shift
-                    .database
-                    .catalog()
-                    .find(shift.connector.rejects())
-                    .orElseThrow(Violations::dropped);
-        send(rejects, new Mutation.Insert(AddedColumns.fit(wave.rejects(), rejects), true));
-        finish();
-        shift.rejects.add(shift.connector, wave.rejects().size());
+        list(wave.rejects());
       }
       if (!wave.ahead().isEmpty()) {
         send(
             table,
-            new Mutation.Sourced(wave.ahead(), source, false, winsTies, false, settledVersion));
+            new Mutation.Sourced(wave.ahead(), source, false, winsTies, false, settledVersion, beatsTombstones));
         finish();
       }
       if (!wave.rows().isEmpty()) {
         send(
             table,
             new Mutation.Sourced(
-                wave.rows(), source, true, winsTies, wave.isGuarded(), settledVersion));
+                wave.rows(), source, true, winsTies, wave.isGuarded(), settledVersion, beatsTombstones));
       }
       if (wave.isGuarded() && !haveGuardsHeld()) {
         waves.takeBack();
       }
     }
+    if (stamps.isPresent()) {
+      stamped = batch.events().subList(0, batch.end()).stream().map(SourceBatch.Event::record).toList();
+    }
     return true;
+  }
+
+  private void list(Batch records) {
+    Relation.Table rejects = findRejects();
+    send(rejects, new Mutation.Insert(AddedColumns.fit(records, rejects), true));
+    finish();
+    shift.rejects.add(shift.connector, records.size());
+  }
+
+  private Relation.Table findRejects() {
+    return (Relation.Table) shift.database.catalog().find(shift.connector.rejects()).orElseThrow(Violations::dropped);
+  }
+
+  /** Returns once the last batch is saved, and the records that the shards left out are listed. */
+  void settle() {
+    finish();
+    if (stamped.isEmpty()) {
+      return;
+    }
+    Map<Integer, Long> rewinds = Offsets.rewindsOf(shift.connector);
+    Map<Long, Long> firstPlaces = new TreeMap<>();
+    stamped.forEach(record ->
+        firstPlaces.putIfAbsent(SourceRows.partition(record, rewinds), SourceRows.place(record.offset())));
+    SourceRows losers = new SourceRows(shift.connector, table, Optional.empty(), (_, _) -> {});
+    losers.rejectLosers(
+        stamped, shift.await(shift.database.sourceLosers(shift.connector.id(), table.id(), firstPlaces)));
+    if (!losers.reasons().isEmpty()) {
+      list(losers.sort().rejects());
+    }
+    stamped = List.of();
   }
 
   /** It asks the shards once for each partition, and keeps their answers in {@code nextPlaces}. */
@@ -228,13 +258,7 @@ final class SourceWrites {
   }
 
   private List<RejectedValues.Reject> rejectsOf(List<String> keys) {
-    Relation.Table rejects =
-        (Relation.Table)
-            shift
-                .database
-                .catalog()
-                .find(shift.connector.rejects())
-                .orElseThrow(Violations::dropped);
+    Relation.Table rejects = findRejects();
     List<String> names = rejects.fields().stream().map(Field::name).toList();
     int key = names.indexOf("key");
     List<Expr> keyAndChoices = new ArrayList<>(List.of(new Expr.Input(key, Type.TEXT)));

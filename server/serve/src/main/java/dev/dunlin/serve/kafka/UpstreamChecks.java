@@ -81,7 +81,7 @@ final class UpstreamChecks {
   static Map<Option, String> preflight(Connector source, Set<Option> given, Relation.Table local) {
     boolean callsForCheck = given.stream().anyMatch(UpstreamChecks::callsForCheck);
     if (!source.format().equals("debezium")) {
-      if (callsForCheck || given.contains(Option.UNCHECKED)) {
+      if (callsForCheck || !source.list(Option.UNCHECKED).stream().map(String::strip).allMatch(Check.PLACEHOLDERS.word()::equalsIgnoreCase)) {
         throw Option.FORMAT.invalid(
             "Only the format debezium has a connector and a database to check.");
       }

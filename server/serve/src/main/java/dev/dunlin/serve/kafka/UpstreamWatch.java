@@ -38,6 +38,7 @@ final class UpstreamWatch {
   private UpstreamChecks.@Nullable Answers answers;
   private @Nullable Future<UpstreamChecks.Answers> asking;
   private long askAtMillis;
+  private boolean isUrgent;
   private Optional<String> warning = Optional.empty();
 
   UpstreamWatch(Shift shift, Connector source) {
@@ -74,7 +75,9 @@ final class UpstreamWatch {
   void reviewAfresh(Relation.Table local) {
     answers = null;
     asking = null;
+    isUrgent = true;
     review(local);
+    isUrgent = false;
   }
 
   /** A truncate gives all partitions new files, as a partition's own, which is not sent, does. */
@@ -154,9 +157,9 @@ final class UpstreamWatch {
     save(Map.of(option, value));
   }
 
-  /** Only the first partition's reader does. The host ends it during the pause. */
+  /** Only the first partition's reader does, or one whose batch waits for it. The host ends it during the pause. */
   private void save(Map<Option, String> learned) {
-    if (shift.parts.contains(0)) {
+    if (isUrgent || shift.parts.contains(0)) {
       shift.checkRunning();
       shift.alter(learned);
       shift.pause(PAUSE_MILLIS_MIN);

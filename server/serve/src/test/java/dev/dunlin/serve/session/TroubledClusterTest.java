@@ -246,7 +246,12 @@ class TroubledClusterTest {
     }
 
     @Override
-    public CompletableFuture<Long> nextSourcePlace(int source, long partition) {
+    public CompletableFuture<List<Batch>> sourceLosers(int source, RelationId table, Map<Long, Long> firstPlaces) {
+throw new UnsupportedOperationException();
+}
+
+@Override
+public CompletableFuture<Long> nextSourcePlace(int source, long partition) {
       throw new UnsupportedOperationException();
     }
 

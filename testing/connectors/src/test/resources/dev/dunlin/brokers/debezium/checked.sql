@@ -60,3 +60,5 @@ CREATE TABLE up_fees (id int PRIMARY KEY, n int, fee int DEFAULT 0);
 INSERT INTO up_fees VALUES (1, 1, 10);
 CREATE TABLE up_ledger (id int PRIMARY KEY, n int);
 INSERT INTO up_ledger SELECT generate_series(1, 1000), 0;
+CREATE TABLE up_hasty (id int PRIMARY KEY, n int);
+INSERT INTO up_hasty VALUES (1, 1);
