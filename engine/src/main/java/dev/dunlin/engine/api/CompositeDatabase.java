@@ -90,12 +90,13 @@ public abstract class CompositeDatabase implements Database {
   }
 
   @Override
-  public CompletableFuture<List<Batch>> sourceLosers(int source, RelationId table, Map<Long, Long> firstPlaces) {
-return writePart().sourceLosers(source, table, firstPlaces);
-}
+  public CompletableFuture<List<Batch>> sourceLosers(
+      int source, RelationId table, Map<Long, Long> firstPlaces) {
+    return writePart().sourceLosers(source, table, firstPlaces);
+  }
 
-@Override
-public CompletableFuture<Long> nextSourcePlace(int source, long partition) {
+  @Override
+  public CompletableFuture<Long> nextSourcePlace(int source, long partition) {
     return writePart().nextSourcePlace(source, partition);
   }
 

@@ -96,7 +96,8 @@ public interface DatabaseWrites {
    * The partitions and places of a source's records that have lost to newer ones of other
    * partitions, from some partitions' places on. They are kept until the source has passed them.
    */
-  CompletableFuture<List<Batch>> sourceLosers(int source, RelationId table, Map<Long, Long> firstPlaces);
+  CompletableFuture<List<Batch>> sourceLosers(
+      int source, RelationId table, Map<Long, Long> firstPlaces);
 
   /** Whom {@link #write(Write)} writes for. */
   default Caller caller() {

@@ -87,7 +87,12 @@ final class StatisticsCollector {
   }
 
   void sourceLosers(Question.SourceLosers question, CompletableFuture<List<Batch>> result) {
-    ask(question, Optional.empty(), true, result, answers -> answers.stream().map(Tagged::rows).toList());
+    ask(
+        question,
+        Optional.empty(),
+        true,
+        result,
+        answers -> answers.stream().map(Tagged::rows).toList());
   }
 
   void nextSourcePlace(Question.SourcePlace question, CompletableFuture<Long> result) {

@@ -148,13 +148,15 @@ final class WriteGateway implements DatabaseWrites {
   }
 
   @Override
-  public CompletableFuture<List<Batch>> sourceLosers(int source, RelationId table, Map<Long, Long> firstPlaces) {
-Question.SourceLosers question = new Question.SourceLosers(source, table, firstPlaces);
- return request(result -> context.eventLoop.execute(() -> statisticsCollector.sourceLosers(question, result)));
-}
+  public CompletableFuture<List<Batch>> sourceLosers(
+      int source, RelationId table, Map<Long, Long> firstPlaces) {
+    Question.SourceLosers question = new Question.SourceLosers(source, table, firstPlaces);
+    return request(result ->
+        context.eventLoop.execute(() -> statisticsCollector.sourceLosers(question, result)));
+  }
 
-@Override
-public CompletableFuture<Long> nextSourcePlace(int source, long partition) {
+  @Override
+  public CompletableFuture<Long> nextSourcePlace(int source, long partition) {
     Question.SourcePlace question = new Question.SourcePlace(source, partition);
     return request(result ->
         context.eventLoop.execute(() -> statisticsCollector.nextSourcePlace(question, result)));

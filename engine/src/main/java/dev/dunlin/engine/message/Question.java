@@ -10,8 +10,8 @@ import dev.dunlin.plan.RelCodec;
 import dev.dunlin.plan.StagingTable;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 
 /** What a gateway asks of every shard, about one version. */
@@ -117,7 +117,8 @@ public sealed interface Question {
   record SourceTie(int source, RelationId table) implements Question {}
 
   /** Asks which records of a source have lost to newer ones of other partitions. */
-  record SourceLosers(int source, RelationId table, Map<Long, Long> firstPlaces) implements Question {}
+  record SourceLosers(int source, RelationId table, Map<Long, Long> firstPlaces)
+      implements Question {}
 
   /** What each operator costs. */
   record Uses() implements Question {}
@@ -144,8 +145,13 @@ public sealed interface Question {
           graves.keys().write(out.writeByte(41).writeInt(graves.table().number()));
       case SourceTie tie -> out.writeByte(90).writeInt(tie.source()).writeInt(tie.table().number());
       case SourceLosers losers ->
-          out.writeByte(119).writeInt(losers.source()).writeInt(losers.table().number())
-              .writeMap(new TreeMap<>(losers.firstPlaces()), (partition, to) -> to.writeLong(partition), (place, to) -> to.writeLong(place));
+          out.writeByte(119)
+              .writeInt(losers.source())
+              .writeInt(losers.table().number())
+              .writeMap(
+                  new TreeMap<>(losers.firstPlaces()),
+                  (partition, to) -> to.writeLong(partition),
+                  (place, to) -> to.writeLong(place));
       case SourcePlace place ->
           out.writeByte(81).writeInt(place.source()).writeLong(place.partition());
       case Uses _ -> out.writeByte(21);
@@ -175,7 +181,11 @@ public sealed interface Question {
               in.readInt());
       case 41 -> new Tombstones(new RelationId(in.readInt()), Tagged.read(in));
       case 90 -> new SourceTie(in.readInt(), new RelationId(in.readInt()));
-      case 119 -> new SourceLosers(in.readInt(), new RelationId(in.readInt()), in.readMap(WireReader::readLong, WireReader::readLong));
+      case 119 ->
+          new SourceLosers(
+              in.readInt(),
+              new RelationId(in.readInt()),
+              in.readMap(WireReader::readLong, WireReader::readLong));
       case 81 -> new SourcePlace(in.readInt(), in.readLong());
       case 21 -> new Uses();
       case 22 -> new Withdrawal();

@@ -116,7 +116,7 @@ final class Answers {
             case Question.SourceTie tie ->
                 tables.anyTie(tie).stream().map(row -> Tagged.of(0, row)).toList();
             case Question.SourceLosers losers ->
- tables.losers(losers).stream().map(rows -> Tagged.of(0, rows)).toList();
+                tables.losers(losers).stream().map(rows -> Tagged.of(0, rows)).toList();
             case Question.Uses _ -> List.of(Tagged.of(0, Uses.ofShard(flow.uses())));
             // The event loop has those.
             case Question.Notes _, Question.Sessions _ -> List.of();

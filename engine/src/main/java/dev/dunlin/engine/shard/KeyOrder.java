@@ -30,8 +30,9 @@ import java.util.stream.IntStream;
  *
  * <p>It stores an <em>entry</em> for each key's last record. A record that reached Kafka after that
  * one was saved is the newer. Otherwise their Kafka timestamps decide, and an older record is left
- * out, for the reader to list. Equal timestamps are a <em>tie</em>, for which it stalls. So is an earlier timestamp on a record that only seems to have come later. An entry is dropped once
- * every record that was in Kafka when it was saved has been saved too.
+ * out, for the reader to list. Equal timestamps are a <em>tie</em>, for which it stalls. So is an
+ * earlier timestamp on a record that only seems to have come later. An entry is dropped once every
+ * record that was in Kafka when it was saved has been saved too.
  */
 final class KeyOrder {
   // An entry's columns, after those of its key. The digest is of the row's values.
@@ -165,7 +166,9 @@ final class KeyOrder {
               long[] places = values(rows, DIGEST);
               found.add(
                   rows.withColumns(rows.columns(List.of(keyWidth + PARTITION, keyWidth + DIGEST)))
-                      .where(row -> places[row] >= firstPlaces.getOrDefault(partitions[row], Long.MAX_VALUE)));
+                      .where(row ->
+                          places[row]
+                              >= firstPlaces.getOrDefault(partitions[row], Long.MAX_VALUE)));
             });
     found.removeIf(Batch::isEmpty);
     return found;

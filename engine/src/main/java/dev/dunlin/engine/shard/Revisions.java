@@ -67,7 +67,8 @@ final class Revisions {
           default -> Effects.of(mutation, table, stored, level).puts();
         };
     boolean winsTies = mutation instanceof Mutation.Sourced sourced && sourced.winsTies();
-    boolean beatsTombstones = mutation instanceof Mutation.Sourced ordered && ordered.beatsTombstones();
+    boolean beatsTombstones =
+        mutation instanceof Mutation.Sourced ordered && ordered.beatsTombstones();
     Effects effects = new Contest(puts, table, stored, winsTies, beatsTombstones).effects();
     // A transaction has seen the tombstones, so a row of its commit can only lose to a newer one.
     if (mutation instanceof Mutation.CompareAndSet
@@ -131,7 +132,12 @@ final class Revisions {
     private final long[] leadingRevision;
     private final long[] latestTime;
 
-    Contest(Batch puts, Relation.Table table, KnownRows stored, boolean winsTies, boolean beatsTombstones) {
+    Contest(
+        Batch puts,
+        Relation.Table table,
+        KnownRows stored,
+        boolean winsTies,
+        boolean beatsTombstones) {
       this.puts = puts;
       this.winsTies = winsTies;
       this.beatsTombstones = beatsTombstones;

@@ -139,7 +139,16 @@ public final class ShardExport {
       case SOURCE_PLACES, RESTORED_PLACES -> Optional.of(Kind.SOURCE_POSITIONS);
       case KEY_ORDER -> Optional.of(Kind.KEY_ORDER);
       // Answers are read along with their outcomes. A restored cluster makes the others anew.
-      case ANSWERS, OPERATOR, HISTORY, CHANGES, CLOCK, DATES, OVERTAKEN, WIDTHS, KEY_TIES, KEY_LOSERS ->
+      case ANSWERS,
+          OPERATOR,
+          HISTORY,
+          CHANGES,
+          CLOCK,
+          DATES,
+          OVERTAKEN,
+          WIDTHS,
+          KEY_TIES,
+          KEY_LOSERS ->
           Optional.empty();
     };
   }

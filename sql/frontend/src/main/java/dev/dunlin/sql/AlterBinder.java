@@ -1,11 +1,15 @@
 package dev.dunlin.sql;
 
 import dev.dunlin.core.Field;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Alteration;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Identity;
+import dev.dunlin.plan.LocalEventTime;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.sql.grammar.SqlParser.AddColumnContext;
 import dev.dunlin.sql.grammar.SqlParser.AlterTableContext;
 import dev.dunlin.sql.grammar.SqlParser.AlterationContext;
@@ -19,6 +23,7 @@ import dev.dunlin.sql.query.Defaults;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Names;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 
@@ -47,10 +52,40 @@ final class AlterBinder {
                   Names.keyword(node.alteration(0).getStart())));
     }
     String table = binding.searchPath().ofExisting(node.name());
-    return new Definition.Alter(
-        table,
-        node.EXISTS() != null,
-        node.alteration().stream().map(action -> bind(action, table, binding)).toList());
+    List<Alteration> actions =
+        node.alteration().stream().map(action -> bind(action, table, binding)).toList();
+    for (Connector source : binding.catalog().connectors().all()) {
+      if (source.kind() == Connector.Kind.SOURCE
+          && source.relation().equals(table)
+          && binding.catalog().find(table).orElse(null) instanceof Relation.Table before) {
+        checkRevisionsDoNotFall(source, before, actions);
+      }
+    }
+    return new Definition.Alter(table, node.EXISTS() != null, actions);
+  }
+
+  /** A source converts its records' times to the zone of the retention. */
+  private static void checkRevisionsDoNotFall(
+      Connector source, Relation.Table before, List<Alteration> actions) {
+    Relation.Table after = before;
+    for (Alteration action : actions) {
+      after = action.applyTo(after);
+    }
+    if (revisionOffsetSeconds(after) < revisionOffsetSeconds(before)) {
+      throw new SqlException(
+              SqlState.DEPENDENTS_EXIST,
+              "later records of %s would get lower revisions than the rows of \"%s\""
+                  .formatted(source, before.name()))
+          .withDetail(
+              "Its revision column would hold times of a zone further west. Keep its timezone, which is UTC with no retention.");
+    }
+  }
+
+  private static int revisionOffsetSeconds(Relation.Table table) {
+    return LocalEventTime.of(table)
+        .filter(LocalEventTime::isRevision)
+        .map(time -> time.zone().offsetSeconds())
+        .orElse(0);
   }
 
   private static Alteration bind(AlterationContext node, String table, Binding binding) {

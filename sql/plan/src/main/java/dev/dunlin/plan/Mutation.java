@@ -163,7 +163,8 @@ public sealed interface Mutation {
    *     across partitions. Every record that Kafka had when this version was finished is saved. A
    *     stamp comes before the guard: the record's timestamp, and a version that was finished
    *     before Kafka had the record. That is negated if Kafka only seems not to have had it
-   * @param beatsTombstones whether the rows are in the order in which their keys were written, so that one beats a tombstone of any revision
+   * @param beatsTombstones whether the rows are in the order in which their keys were written, so
+   *     that one beats a tombstone of any revision
    */
   record Sourced(
       Batch rows,
@@ -172,7 +173,7 @@ public sealed interface Mutation {
       boolean winsTies,
       boolean isGuarded,
       OptionalLong settledVersion,
- boolean beatsTombstones)
+      boolean beatsTombstones)
       implements Mutation {
     /** So many of the lowest bits of a row's partition are Kafka's number for it. */
     public static final int PARTITION_BITS = 20;
@@ -194,7 +195,13 @@ public sealed interface Mutation {
       this(rows, source, passes, winsTies, isGuarded, OptionalLong.empty());
     }
 
-    public Sourced(Batch rows, int source, boolean passes, boolean winsTies, boolean isGuarded, OptionalLong settledVersion) {
+    public Sourced(
+        Batch rows,
+        int source,
+        boolean passes,
+        boolean winsTies,
+        boolean isGuarded,
+        OptionalLong settledVersion) {
       this(rows, source, passes, winsTies, isGuarded, settledVersion, false);
     }
 
@@ -210,7 +217,8 @@ public sealed interface Mutation {
               passes,
               winsTies,
               false,
-              settledVersion, beatsTombstones)
+              settledVersion,
+              beatsTombstones)
           : this;
     }
 
@@ -276,7 +284,8 @@ public sealed interface Mutation {
               sourced.passes(),
               sourced.winsTies(),
               sourced.isGuarded(),
-              sourced.settledVersion(), sourced.beatsTombstones());
+              sourced.settledVersion(),
+              sourced.beatsTombstones());
       case Insert insert -> new Insert(others, insert.skipConflicts());
       case Upsert upsert -> new Upsert(others, upsert.condition(), upsert.newRow());
       case Update update -> new Update(others, update.condition(), update.newRow());

@@ -46,7 +46,10 @@ public final class MutationCodec {
               .writeBoolean(sourced.isGuarded())
               .writeLong(sourced.settledVersion().getAsLong());
       case Mutation.Sourced sourced when sourced.beatsTombstones() ->
-          out.writeByte(ORDERED_SOURCED).writeInt(sourced.source()).writeBoolean(sourced.passes()).writeBoolean(sourced.isGuarded());
+          out.writeByte(ORDERED_SOURCED)
+              .writeInt(sourced.source())
+              .writeBoolean(sourced.passes())
+              .writeBoolean(sourced.isGuarded());
       case Mutation.Sourced sourced when sourced.isGuarded() ->
           out.writeByte(GUARDED_SOURCED)
               .writeInt(sourced.source())
@@ -87,7 +90,14 @@ public final class MutationCodec {
       case GUARDED_SOURCED ->
           new Mutation.Sourced(rows, in.readInt(), in.readBoolean(), in.readBoolean(), true);
       case ORDERED_SOURCED ->
-          new Mutation.Sourced(rows, in.readInt(), in.readBoolean(), true, in.readBoolean(), OptionalLong.empty(), true);
+          new Mutation.Sourced(
+              rows,
+              in.readInt(),
+              in.readBoolean(),
+              true,
+              in.readBoolean(),
+              OptionalLong.empty(),
+              true);
       case STAMPED_SOURCED ->
           new Mutation.Sourced(
               rows,

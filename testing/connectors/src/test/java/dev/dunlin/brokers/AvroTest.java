@@ -54,6 +54,9 @@ class AvroTest {
         'boolean' | true | BOOLEAN | t
         'long' | -9223372036854775808 | BIGINT | -9223372036854775808
         'float' | 0.1 | REAL | 0.1
+        'float' | 123456792 | FLOAT8 | 123456792
+        'double' | 5 | BIGINT | 5
+        {'type':'long','logicalType':'timestamp-millis'} | -62135600400000 | TIMESTAMP | 0001-12-31 23:00:00 BC
         'double' | 'NaN' | FLOAT8 | NaN
         'string' | 'é\\n😀' | TEXT | é\\n😀
         'bytes' | '\\u0000\\u00ff' | TEXT | \\x00ff
@@ -93,6 +96,42 @@ class AvroTest {
     rig.awaitRead(feed.name());
     assertThat(rig.sql("SELECT reason FROM avro_types_rejects")).isEmpty();
     assertThat(feed.rows()).containsExactly(String.join("|", cells));
+  }
+
+  @Test
+  void aValueThatCannotBeConvertedHarmsOnlyItsOwnColumn(Rig rig) throws Exception {
+    Feed feed =
+        Feed.create(
+            rig, "avro_unused", 1, "(id INT PRIMARY KEY)", ", format = 'avro'" + topics.options());
+    send(
+        feed,
+        null,
+        ID
+            + ",{'name':'never','type':{'type':'long','logicalType':'timestamp-millis'}}"
+            + ",{'name':'doc','type':{'type':'string','connect.name':'io.debezium.data.Json'}}",
+        "{'id':1,'never':9223372036854775807,'doc':'__debezium_unavailable_value'}");
+    assertThat(feed.rows()).containsExactly("1");
+  }
+
+  @Test
+  void onlyTheFirstReferenceToANameCounts(Rig rig) throws Exception {
+    Feed feed =
+        Feed.create(
+            rig, "avro_twice", 1, "(id INT PRIMARY KEY)", ", format = 'avro'" + topics.options());
+    String money = "{'type':'record','name':'Money','fields':[{'name':'%s','type':'null'}]}";
+    String fee = "{'type':'record','name':'Fee','fields':[{'name':'m','type':'Money'}]}";
+    String reference = "{'name':'%1$s','subject':'twice.%1$s','version':%2$d}";
+    topics.register("twice.Money", money.formatted("old"), "");
+    topics.register("twice.Money", money.formatted("new"), "");
+    topics.register("twice.Fee", fee, "'references':[" + reference.formatted("Money", 1) + "]");
+    int id =
+        topics.register(
+            "avro_twice-value",
+            record(ID + ",{'name':'m','type':'Money'},{'name':'f','type':'Fee'}"),
+            "'references':[%s,%s]"
+                .formatted(reference.formatted("Money", 2), reference.formatted("Fee", 1)));
+    topics.send(feed.name(), null, AvroTopics.avro(id, record(ID), "{'id':1}"));
+    assertThat(feed.rows()).containsExactly("1");
   }
 
   @Test

@@ -48,6 +48,23 @@ class FieldValuesTest {
   }
 
   @Test
+  void aJsonArrayFillsAnArrayColumn(Rig rig) throws Exception {
+    Feed feed = Feed.create(rig, "listed", 1, "(id INT PRIMARY KEY, tags TEXT[], ns INT[])", "");
+    feed.send(1, "{'id':1,'tags':['a,b','NULL',null,'\\\\'],'ns':[1,2]}");
+    feed.send(2, "{'id':2,'tags':[],'ns':[1.5]}");
+    assertThat(feed.rows()).containsExactly("1|{\"a,b\",\"NULL\",NULL,\"\\\\\"}|{1,2}");
+  }
+
+  @Test
+  void aTimeOfDayDoesNotLoseItsOffset(Rig rig) throws Exception {
+    Feed feed = Feed.create(rig, "clocked", 1, "(id INT PRIMARY KEY, t TIME)", "");
+    feed.send(1, "{'id':1,'t':'12:00:00+02'}");
+    feed.send(2, "{'id':2,'t':'01:00:00+00:00'}");
+    assertThat(feed.rows()).containsExactly("2|01:00:00");
+    assertThat(feed.rejects()).containsExactly("0|22023");
+  }
+
+  @Test
   void pathsReachNestedFields(Rig rig) throws Exception {
     Feed feed =
         Feed.create(

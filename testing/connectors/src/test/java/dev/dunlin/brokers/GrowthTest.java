@@ -191,7 +191,8 @@ class GrowthTest {
       slow.commitTransaction();
     }
     assertThat(feed.rows()).containsExactly("1|2", "3|2", "4|1");
-    assertThat(rig.sql("SELECT key FROM lagging_rejects ORDER BY 1")).containsExactly("1", "2", "3");
+    assertThat(rig.sql("SELECT key FROM lagging_rejects ORDER BY 1"))
+        .containsExactly("1", "2", "3");
   }
 
   @Test
@@ -214,7 +215,9 @@ class GrowthTest {
     rig.createTopic("stamp_tie", 2);
     long now = System.currentTimeMillis();
     for (int part = 0; part < 2; part++) {
-      rig.producer.send(new ProducerRecord<>("stamp_tie", part, now, "1", "{\"n\":" + part + "}")).get();
+      rig.producer
+          .send(new ProducerRecord<>("stamp_tie", part, now, "1", "{\"n\":" + part + "}"))
+          .get();
     }
     rig.sql("CREATE TABLE stamp_tie " + columns);
     rig.createSource("stamp_tie", UPSERT + ", timestamp_column = 'at'");

@@ -1,6 +1,7 @@
 package dev.dunlin.brokers;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -64,6 +65,21 @@ class MigratedSourceTest {
       rig.awaitRead("repathed");
     }
     assertThat(rig.sql("SELECT sum(fee) FROM repathed")).containsExactly("50");
+  }
+
+  @Test
+  void aRetentionMayNotLowerTheRevisionsOfLaterRecords(Rig rig) throws Exception {
+    var _ =
+        Feed.create(
+            rig, "rezoned", 1, "(id INT PRIMARY KEY, at TIMESTAMP) WITH (revision = 'at')", "");
+    String set =
+        "ALTER TABLE rezoned SET (event_time = 'at', retention = '30 days', timezone = '%s')";
+    assertThatThrownBy(() -> rig.sql(set.formatted("America/New_York")))
+        .hasMessageContaining("lower revisions");
+    rig.sql(set.formatted("Europe/Berlin"));
+    rig.sql("ALTER TABLE rezoned SET (retention = '60 days')");
+    assertThatThrownBy(() -> rig.sql("ALTER TABLE rezoned RESET (retention)"))
+        .hasMessageContaining("lower revisions");
   }
 
   @Test

@@ -21,17 +21,27 @@ class StallAdviceTest {
   private static final String REVISED = PLAIN + " WITH (revision = 'rev')";
 
   @ParameterizedTest
-  @CsvSource({"upsert, true, compact", "upsert, false, compact", "json, false, compact", "upsert, false, delete"})
-  void afterACompactedDelete(String format, boolean hasRevisions, String firstPolicy, Rig rig) throws Exception {
+  @CsvSource({
+    "upsert, true, compact",
+    "upsert, false, compact",
+    "json, false, compact",
+    "upsert, false, delete"
+  })
+  void afterACompactedDelete(String format, boolean hasRevisions, String firstPolicy, Rig rig)
+      throws Exception {
     String name = "lagged_" + format + "_" + hasRevisions + "_" + firstPolicy;
     rig.createTopic(
         name,
         1,
         Map.of(
-            "cleanup.policy", firstPolicy,
-            "segment.ms", "1",
-            "min.cleanable.dirty.ratio", "0",
-            "delete.retention.ms", firstPolicy.equals("compact") ? "100" : "3600000"));
+            "cleanup.policy",
+            firstPolicy,
+            "segment.ms",
+            "1",
+            "min.cleanable.dirty.ratio",
+            "0",
+            "delete.retention.ms",
+            firstPolicy.equals("compact") ? "100" : "3600000"));
     String columns = hasRevisions ? REVISED : PLAIN;
     String options = ", format = '" + format + "'";
     rig.sql("CREATE TABLE " + name + columns);

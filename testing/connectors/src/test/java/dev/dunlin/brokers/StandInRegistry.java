@@ -47,6 +47,10 @@ final class StandInRegistry implements AutoCloseable {
           answer(
               exchange.getRequestURI().getPath().split("/", -1),
               new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+      // Every version counts as softly deleted.
+      if (exchange.getRequestURI().toString().matches(".*/versions/\\d+")) {
+        answer = Optional.empty();
+      }
       exchange.sendResponseHeaders(answer.isPresent() ? 200 : 404, 0);
       exchange.getResponseBody().write(answer.orElse("{}").getBytes(UTF_8));
     }

@@ -11,6 +11,7 @@ import dev.dunlin.expr.value.Timestamps;
 import java.math.BigDecimal;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.regex.Pattern;
 
 /**
  * SQL reads a quoted text into a NUMERIC by rounding it, and into a TIMESTAMP by dropping its
@@ -18,6 +19,8 @@ import java.util.OptionalLong;
  * its values are checked for both losses.
  */
 public final class ExactValues {
+  private static final Pattern TIME_OFFSET = Pattern.compile(":[\\d.]++\\s*+[-+][0:]*+[1-9]");
+
   private ExactValues() {}
 
   /** Throws if {@code cell}, which was parsed from {@code text}, is a rounded number. */
@@ -40,8 +43,14 @@ public final class ExactValues {
     }
   }
 
-  /** The instant that {@code text} names, if it has an offset which the TIMESTAMP has dropped. */
+  /**
+   * The instant that {@code text} names, if it has an offset which the TIMESTAMP has dropped.
+   * Throws if a TIME has.
+   */
   public static OptionalLong instantOf(Type type, String text, Object cell) {
+    if (type.kind() == Type.Kind.TIME && TIME_OFFSET.matcher(text).find()) {
+      throw offsetDropped("UTC");
+    }
     if (type.kind() != Type.Kind.TIMESTAMP) {
       return OptionalLong.empty();
     }

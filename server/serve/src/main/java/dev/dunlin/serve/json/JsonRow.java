@@ -182,6 +182,10 @@ public final class JsonRow {
     if (spelled != null) {
       return spelled;
     }
+    if (token == JsonToken.START_ARRAY && JsonArrays.fits(field.type())) {
+      checkCharacters(texts[column]);
+      return JsonArrays.literal(texts[column]);
+    }
     return token == JsonToken.VALUE_STRING && field.type().isJson()
         ? quoted(texts[column])
         : texts[column];

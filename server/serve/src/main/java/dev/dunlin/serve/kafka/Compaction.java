@@ -54,7 +54,8 @@ final class Compaction {
     }
 
     long storedTimes() {
-      return -(caughtUpMillis << RETENTION_BITS | Float.floatToIntBits((float) retentionMillis) >>> CUT_BITS);
+      return -(caughtUpMillis << RETENTION_BITS
+          | Float.floatToIntBits((float) retentionMillis) >>> CUT_BITS);
     }
 
     long safeUntilMillis() {
@@ -137,7 +138,8 @@ final class Compaction {
     End end = awaited.get(part);
     if (end != null && from.offset() >= end.offset()) {
       awaited.remove(part);
-      long step = Math.min(Math.min(saved.retentionMillis(), retention) / STEPS, Shift.HEARTBEAT_MILLIS);
+      long step =
+          Math.min(Math.min(saved.retentionMillis(), retention) / STEPS, Shift.HEARTBEAT_MILLIS);
       if (Math.abs(end.seenAtMillis() - saved.caughtUpMillis()) > step) {
         return new Exposure(end.seenAtMillis(), retention, backlogEnd);
       }

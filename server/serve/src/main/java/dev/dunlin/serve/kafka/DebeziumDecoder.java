@@ -243,9 +243,7 @@ final class DebeziumDecoder implements Decoder.Format {
       JsonRow.Spelling spelling,
       ConsumerRecord<byte[], byte[]> record) {
     List<Integer> unsent =
-        event.op().equals("r")
-            ? List.of()
-            : Placeholder.columnsIn(event.after, table);
+        event.op().equals("r") ? List.of() : Placeholder.columnsIn(event.after, table);
     @Nullable Object[] row = rows.row(event.after, unsent, spelling, record);
     boolean hasMoved =
         old != null

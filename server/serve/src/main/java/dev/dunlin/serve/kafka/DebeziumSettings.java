@@ -23,6 +23,8 @@ final class DebeziumSettings {
 
   private static final String PREFIX = "topic.prefix";
   private static final String TABLES = "table.include.list";
+  private static final String COLUMNS = "column.include.list";
+  private static final String SNAPSHOT = "snapshot";
   private static final String PLACEHOLDER = "__debezium_unavailable_value";
 
   private static final List<Rule> RULES =
@@ -78,7 +80,8 @@ final class DebeziumSettings {
 
   /** Those that a finding may have. */
   static Stream<String> names() {
-    return Stream.concat(RULES.stream().map(Rule::name), Stream.of(PREFIX, TABLES));
+    return Stream.concat(
+        RULES.stream().map(Rule::name), Stream.of(PREFIX, TABLES, COLUMNS, SNAPSHOT));
   }
 
   boolean lacksTransactionMetadata() {
@@ -118,7 +121,39 @@ final class DebeziumSettings {
               "the connector leaves out the table " + table,
               "Change its lists of schemas and tables."));
     }
+    if (known("snapshot.mode", "").filter(mode -> matches("no_data|never", mode)).isPresent()
+        || lists("snapshot.select.statement.overrides", table.toString()).orElse(false)
+        || !lists("snapshot.include.collection.list", table.toString()).orElse(true)) {
+      findings.add(
+          new Finding(
+              SNAPSHOT,
+              "the connector's snapshot may leave out rows of " + table,
+              "Have it take one of the whole table."));
+    }
     return findings;
+  }
+
+  /** For a column that is followed, by its name with its schema and table. */
+  Optional<Finding> ofColumn(String name) {
+    boolean isChanged =
+        values.keySet().stream()
+            .filter(setting -> matches("column\\.(mask|truncate)\\..*", setting))
+            .anyMatch(setting -> lists(setting, name).orElse(false));
+    return isChanged || !passes("column", name)
+        ? Optional.of(
+            new Finding(
+                COLUMNS,
+                "the connector leaves out, masks or cuts the column " + name,
+                "Change its settings for columns, and have it take a new snapshot."))
+        : Optional.empty();
+  }
+
+  /** Whether a timestamp is a bare number, whose unit goes by its column's precision. */
+  boolean hidesTimeUnits() {
+    return known("value.converter.schemas.enable", "").filter("false"::equalsIgnoreCase).isPresent()
+        && known("time.precision.mode", "adaptive")
+            .filter(mode -> matches("adaptive.*", mode))
+            .isPresent();
   }
 
   private boolean passes(String kind, String name) {

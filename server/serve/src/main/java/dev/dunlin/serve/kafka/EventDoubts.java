@@ -112,7 +112,11 @@ final class EventDoubts {
     if (source.option(Option.NEEDS_CHECKS).isPresent()) {
       return Optional.of(unchecked.stall(lacking));
     }
-    warning = warning.or(() -> Optional.of("reading goes on, but " + Outcomes.describe(unchecked.stall(lacking.subList(0, 1)))));
+    warning =
+        warning.or(() ->
+            Optional.of(
+                "reading goes on, but "
+                    + Outcomes.describe(unchecked.stall(lacking.subList(0, 1)))));
     return Optional.empty();
   }
 
@@ -169,7 +173,8 @@ final class EventDoubts {
     if (baseline.isEmpty() || event.after.unknownFields().isEmpty()) {
       return Optional.empty();
     }
-    // The baseline must have a new column before its values are dropped, or adding it here would pass.
+    // The baseline must have a new column before its values are dropped, or adding it here would
+    // pass.
     for (String field : event.after.unknownFields()) {
       if (seenFields.size() < SEEN_FIELDS_MAX && seenFields.add(field)) {
         needsFreshCheck |= baseline.get().lacks(field);

@@ -68,7 +68,10 @@ final class PartitionEnds {
     });
   }
 
-  /** A version that was finished before Kafka had this record, or 0. It is negated if the record is so recent that Kafka may have been hiding it then. */
+  /**
+   * A version that was finished before Kafka had this record, or 0. It is negated if the record is
+   * so recent that Kafka may have been hiding it then.
+   */
   long appendedAfterVersion(ConsumerRecord<byte[], byte[]> record) {
     TreeMap<Long, Look> past = pastEnds.get(record.partition());
     Map.Entry<Long, Look> end = past == null ? null : past.floorEntry(record.offset());
@@ -76,7 +79,9 @@ final class PartitionEnds {
       return 0;
     }
     Look look = end.getValue();
-    return look.clockMillis() - record.timestamp() < HIDDEN_MILLIS_MAX ? -look.version() : look.version();
+    return look.clockMillis() - record.timestamp() < HIDDEN_MILLIS_MAX
+        ? -look.version()
+        : look.version();
   }
 
   Map<Integer, Long> readable() {

@@ -1,7 +1,5 @@
 package dev.dunlin.serve.kafka;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;

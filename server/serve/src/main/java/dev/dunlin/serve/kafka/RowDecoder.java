@@ -147,7 +147,8 @@ final class RowDecoder implements Decoder.Format {
 
   private Effect store(ConsumerRecord<byte[], byte[]> record) {
     // Debezium's flattened records have placeholders too.
-    List<Integer> unsent = table.key().isPresent() ? Placeholder.columnsIn(value, table) : List.of();
+    List<Integer> unsent =
+        table.key().isPresent() ? Placeholder.columnsIn(value, table) : List.of();
     @Nullable Object[] row = withKey(rows.row(value, unsent, plain, record), record);
     return new Effect(null, row, new Needs(unsent, rows.omitted(value), null, null));
   }

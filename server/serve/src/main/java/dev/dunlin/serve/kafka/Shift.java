@@ -227,7 +227,9 @@ final class Shift implements ReaderHost, SinkHost {
 
   /** Saves where the readers of some new parts begin. */
   void introduce(List<Integer> newParts, Compaction.Exposure since) {
-    Position start = new Position(0, null, new Compaction.Exposure(since.caughtUpMillis(), since.retentionMillis(), 0));
+    Position start =
+        new Position(
+            0, null, new Compaction.Exposure(since.caughtUpMillis(), since.retentionMillis(), 0));
     Map<Integer, Progress> saved = saved();
     List<Progress> rows =
         newParts.stream()

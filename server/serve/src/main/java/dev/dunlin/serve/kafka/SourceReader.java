@@ -168,7 +168,11 @@ final class SourceReader {
       order.rowsWereSent();
     }
     if (!writes.start(
-        batch, partitionCount == 1, decoder.doubts.isFromDatabase(), decoder.rows.stampsAreRevisions, order.settledVersion())) {
+        batch,
+        partitionCount == 1,
+        decoder.doubts.isFromDatabase(),
+        decoder.rows.stampsAreRevisions,
+        order.settledVersion())) {
       return false;
     }
     if (batch.stall().isPresent()) {
@@ -260,7 +264,8 @@ final class SourceReader {
       Optional<String> obstacle =
           ends.obstacle(part, at.offset())
               .or(() -> shift.standstill.obstacle(part, at.offset()))
-              .or(shift.upstream::warning).or(decoder.doubts::warning);
+              .or(shift.upstream::warning)
+              .or(decoder.doubts::warning);
       if (isRunning && obstacle.isEmpty()) {
         shift.reached(part, at, shift.lagAt(part, at.offset()));
       } else {
@@ -395,7 +400,9 @@ final class SourceReader {
     shift.introduce(
         IntStream.range(source.partitions(), partitionCount).boxed().toList(),
         shift.parts.stream()
-            .map(shift::exposure).min(Comparator.comparingLong(Compaction.Exposure::safeUntilMillis)).orElseThrow());
+            .map(shift::exposure)
+            .min(Comparator.comparingLong(Compaction.Exposure::safeUntilMillis))
+            .orElseThrow());
     Map<Option, String> learned = new TreeMap<>();
     learned.put(Option.PARTITIONS, Integer.toString(partitionCount));
     learned.putAll(movedKeys.optionsForGrowth(partitionCount));

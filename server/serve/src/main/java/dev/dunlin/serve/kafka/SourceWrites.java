@@ -88,9 +88,14 @@ final class SourceWrites {
    * @return false if the table or the source has been altered, so that the batch must be read again
    */
   boolean start(
-      SourceBatch batch, boolean hasOnePartition, boolean isFromDatabase, boolean winsTies, OptionalLong settledVersion) {
+      SourceBatch batch,
+      boolean hasOnePartition,
+      boolean isFromDatabase,
+      boolean winsTies,
+      OptionalLong settledVersion) {
     // A database may insert a deleted key again, with any revision.
-    boolean beatsTombstones = isFromDatabase && hasOnePartition && table.options().revision().isPresent();
+    boolean beatsTombstones =
+        isFromDatabase && hasOnePartition && table.options().revision().isPresent();
     Optional<PartitionEnds> stamps =
         settledVersion.isPresent() ? Optional.of(ends) : Optional.empty();
     int source = shift.connector.id();
@@ -115,21 +120,29 @@ final class SourceWrites {
       if (!wave.ahead().isEmpty()) {
         send(
             table,
-            new Mutation.Sourced(wave.ahead(), source, false, winsTies, false, settledVersion, beatsTombstones));
+            new Mutation.Sourced(
+                wave.ahead(), source, false, winsTies, false, settledVersion, beatsTombstones));
         finish();
       }
       if (!wave.rows().isEmpty()) {
         send(
             table,
             new Mutation.Sourced(
-                wave.rows(), source, true, winsTies, wave.isGuarded(), settledVersion, beatsTombstones));
+                wave.rows(),
+                source,
+                true,
+                winsTies,
+                wave.isGuarded(),
+                settledVersion,
+                beatsTombstones));
       }
       if (wave.isGuarded() && !haveGuardsHeld()) {
         waves.takeBack();
       }
     }
     if (stamps.isPresent()) {
-      stamped = batch.events().subList(0, batch.end()).stream().map(SourceBatch.Event::record).toList();
+      stamped =
+          batch.events().subList(0, batch.end()).stream().map(SourceBatch.Event::record).toList();
     }
     return true;
   }
@@ -142,7 +155,8 @@ final class SourceWrites {
   }
 
   private Relation.Table findRejects() {
-    return (Relation.Table) shift.database.catalog().find(shift.connector.rejects()).orElseThrow(Violations::dropped);
+    return (Relation.Table)
+        shift.database.catalog().find(shift.connector.rejects()).orElseThrow(Violations::dropped);
   }
 
   /** Returns once the last batch is saved, and the records that the shards left out are listed. */
@@ -154,10 +168,12 @@ final class SourceWrites {
     Map<Integer, Long> rewinds = Offsets.rewindsOf(shift.connector);
     Map<Long, Long> firstPlaces = new TreeMap<>();
     stamped.forEach(record ->
-        firstPlaces.putIfAbsent(SourceRows.partition(record, rewinds), SourceRows.place(record.offset())));
+        firstPlaces.putIfAbsent(
+            SourceRows.partition(record, rewinds), SourceRows.place(record.offset())));
     SourceRows losers = new SourceRows(shift.connector, table, Optional.empty(), (_, _) -> {});
     losers.rejectLosers(
-        stamped, shift.await(shift.database.sourceLosers(shift.connector.id(), table.id(), firstPlaces)));
+        stamped,
+        shift.await(shift.database.sourceLosers(shift.connector.id(), table.id(), firstPlaces)));
     if (!losers.reasons().isEmpty()) {
       list(losers.sort().rejects());
     }

@@ -6,12 +6,15 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.expr.value.Timestamps;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Option;
+import dev.dunlin.serve.upstream.Check;
+import dev.dunlin.serve.upstream.Finding;
 import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -84,6 +87,19 @@ final class TimeUnits {
     }
     checkUnit(column, count, unit);
     return micros;
+  }
+
+  /** {@code precision} is that of the database's column, or -1 if it has none. */
+  Optional<Finding> misfit(String column, int precision) {
+    String sent = precision >= 0 && precision <= 3 ? "millis" : "micros";
+    String unit = byColumn.getOrDefault(column, byColumn.getOrDefault(ALL, sent));
+    return unit.equals(sent)
+        ? Optional.empty()
+        : Optional.of(
+            Check.COLUMNS.found(
+                "the column \"%s\" is sent in %s, and would be read as %s"
+                    .formatted(column, sent, unit),
+                "Add %s:%s to the source's option timestamps.".formatted(column, sent)));
   }
 
   private static void checkUnit(Field column, long count, String unit) {

@@ -81,7 +81,10 @@ final class UpstreamChecks {
   static Map<Option, String> preflight(Connector source, Set<Option> given, Relation.Table local) {
     boolean callsForCheck = given.stream().anyMatch(UpstreamChecks::callsForCheck);
     if (!source.format().equals("debezium")) {
-      if (callsForCheck || !source.list(Option.UNCHECKED).stream().map(String::strip).allMatch(Check.PLACEHOLDERS.word()::equalsIgnoreCase)) {
+      if (callsForCheck
+          || !source.list(Option.UNCHECKED).stream()
+              .map(String::strip)
+              .allMatch(Check.PLACEHOLDERS.word()::equalsIgnoreCase)) {
         throw Option.FORMAT.invalid(
             "Only the format debezium has a connector and a database to check.");
       }
@@ -208,6 +211,16 @@ final class UpstreamChecks {
           faults.addAll(
               TableChecks.of(table, local, settings.flatMap(DebeziumSettings::publication)));
           TableChecks.ofArrays(table, local, ARRAYS_WITH_PLACEHOLDERS).ifPresent(faults::add);
+          for (UpstreamTable.Column column : table.columnsFollowedBy(local)) {
+            settings
+                .flatMap(known -> known.ofColumn(tableName() + "." + column.name()))
+                .ifPresent(faults::add);
+            if (column.type().equals("timestamp")
+                && settings.filter(DebeziumSettings::hidesTimeUnits).isPresent()) {
+              String name = local.fields().get(column.placeIn(local).orElseThrow()).name();
+              new TimeUnits(source).misfit(name, column.typeModifier()).ifPresent(faults::add);
+            }
+          }
         });
     return unchecked.without(faults);
   }

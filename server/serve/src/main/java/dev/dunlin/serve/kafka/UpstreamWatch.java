@@ -157,7 +157,10 @@ final class UpstreamWatch {
     save(Map.of(option, value));
   }
 
-  /** Only the first partition's reader does, or one whose batch waits for it. The host ends it during the pause. */
+  /**
+   * Only the first partition's reader does, or one whose batch waits for it. The host ends it
+   * during the pause.
+   */
   private void save(Map<Option, String> learned) {
     if (isUrgent || shift.parts.contains(0)) {
       shift.checkRunning();

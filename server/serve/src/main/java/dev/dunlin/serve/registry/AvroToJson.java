@@ -61,8 +61,14 @@ final class AvroToJson {
       case BOOLEAN -> out.writeBoolean(in.readBoolean());
       case INT -> LogicalValues.writeWhole(schema, in.readInt(), out);
       case LONG -> LogicalValues.writeWhole(schema, in.readLong(), out);
-      case FLOAT -> out.writeNumber(in.readFloat());
-      case DOUBLE -> out.writeNumber(in.readDouble());
+      case FLOAT -> {
+        float value = in.readFloat();
+        var _ = isWhole(value) ? out.writeNumber((long) value) : out.writeNumber(value);
+      }
+      case DOUBLE -> {
+        double value = in.readDouble();
+        var _ = isWhole(value) ? out.writeNumber((long) value) : out.writeNumber(value);
+      }
       case STRING -> LogicalValues.writeString(schema, take(in.readLong()), out);
       case BYTES -> LogicalValues.writeBytes(schema, take(in.readLong()), out);
       case FIXED -> LogicalValues.writeBytes(schema, take(schema.getFixedSize()), out);
@@ -95,6 +101,11 @@ final class AvroToJson {
         out.writeEndObject();
       }
     }
+  }
+
+  /** The shortest text of such a number fits no integer column, and may have other digits. */
+  private static boolean isWhole(double value) {
+    return Math.abs(value) < 0x1p63 && Double.compare((double) (long) value, value) == 0;
   }
 
   private byte[] take(long length) throws IOException {

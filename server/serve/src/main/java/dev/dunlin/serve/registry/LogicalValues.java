@@ -1,6 +1,9 @@
 package dev.dunlin.serve.registry;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.dunlin.core.Interval;
+import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.TextFormat;
 import dev.dunlin.expr.value.Timestamps;
@@ -10,6 +13,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Objects;
 import java.util.UUID;
@@ -17,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import org.apache.avro.Schema;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /** Writes the values of Avro's logical types, and of Debezium's, as the text that SQL reads. */
@@ -26,6 +31,7 @@ final class LogicalValues {
 
   static final String JSON = "io.debezium.data.Json";
 
+  private static final byte[] PLACEHOLDER = "__debezium_unavailable_value".getBytes(UTF_8);
   private static final int DECIMAL_BYTES_MAX = 8192;
   private static final int SCALE_MAX = 20_000;
   private static final int UUID_BYTES = 16;
@@ -34,26 +40,13 @@ final class LogicalValues {
   private LogicalValues() {}
 
   static void writeWhole(Schema schema, long value, JsonGenerator out) {
-    String text =
-        switch (nameOf(schema)) {
-          case "date", "io.debezium.time.Date" ->
-              TextFormat.format(Type.DATE, Timestamps.checkedDate(value));
-          case "timestamp-millis" -> instant(value, TimeUnit.MILLISECONDS);
-          case "timestamp-micros" -> instant(value, TimeUnit.MICROSECONDS);
-          case "timestamp-nanos" -> instant(value, TimeUnit.NANOSECONDS);
-          case "local-timestamp-millis", "io.debezium.time.Timestamp" ->
-              local(value, TimeUnit.MILLISECONDS);
-          case "local-timestamp-micros", "io.debezium.time.MicroTimestamp" ->
-              local(value, TimeUnit.MICROSECONDS);
-          case "local-timestamp-nanos", "io.debezium.time.NanoTimestamp" ->
-              local(value, TimeUnit.NANOSECONDS);
-          case "time-millis", "io.debezium.time.Time" -> span(value, TimeUnit.MILLISECONDS);
-          case "time-micros", "io.debezium.time.MicroTime", "io.debezium.time.MicroDuration" ->
-              span(value, TimeUnit.MICROSECONDS);
-          case "io.debezium.time.NanoTime", "io.debezium.time.NanoDuration" ->
-              span(value, TimeUnit.NANOSECONDS);
-          default -> null;
-        };
+    String text;
+    try {
+      text = textOf(schema, value);
+    } catch (SqlException _) {
+      // Only a column that takes it as a time fails.
+      text = value + " (out of range)";
+    }
     if (text == null) {
       out.writeNumber(value);
     } else {
@@ -61,8 +54,30 @@ final class LogicalValues {
     }
   }
 
+  private static @Nullable String textOf(Schema schema, long value) {
+    return switch (nameOf(schema)) {
+      case "date", "io.debezium.time.Date" ->
+          TextFormat.format(Type.DATE, Timestamps.checkedDate(value));
+      case "timestamp-millis" -> instant(value, TimeUnit.MILLISECONDS);
+      case "timestamp-micros" -> instant(value, TimeUnit.MICROSECONDS);
+      case "timestamp-nanos" -> instant(value, TimeUnit.NANOSECONDS);
+      case "local-timestamp-millis", "io.debezium.time.Timestamp" ->
+          local(value, TimeUnit.MILLISECONDS);
+      case "local-timestamp-micros", "io.debezium.time.MicroTimestamp" ->
+          local(value, TimeUnit.MICROSECONDS);
+      case "local-timestamp-nanos", "io.debezium.time.NanoTimestamp" ->
+          local(value, TimeUnit.NANOSECONDS);
+      case "time-millis", "io.debezium.time.Time" -> span(value, TimeUnit.MILLISECONDS);
+      case "time-micros", "io.debezium.time.MicroTime", "io.debezium.time.MicroDuration" ->
+          span(value, TimeUnit.MICROSECONDS);
+      case "io.debezium.time.NanoTime", "io.debezium.time.NanoDuration" ->
+          span(value, TimeUnit.NANOSECONDS);
+      default -> null;
+    };
+  }
+
   static void writeString(Schema schema, byte[] utf8, JsonGenerator out) {
-    if (nameOf(schema).equals(JSON)) {
+    if (nameOf(schema).equals(JSON) && !Arrays.equals(utf8, PLACEHOLDER)) {
       JsonRow.parse(utf8, 0, utf8.length, out::copyCurrentStructureExact);
     } else {
       out.writeUTF8String(utf8, 0, utf8.length);
@@ -115,12 +130,13 @@ final class LogicalValues {
   }
 
   private static String instant(long count, TimeUnit unit) {
-    return local(count, unit) + "Z";
+    String text = local(count, unit);
+    return text.endsWith(" BC") ? text.replace(" BC", "Z BC") : text + "Z";
   }
 
   private static String local(long count, TimeUnit unit) {
     String text = TextFormat.format(Type.TIMESTAMP, Timestamps.checked(micros(count, unit)));
-    return text.replace(' ', 'T');
+    return text.replace(' ', 'T').replace("TBC", " BC");
   }
 
   private static String span(long count, TimeUnit unit) {

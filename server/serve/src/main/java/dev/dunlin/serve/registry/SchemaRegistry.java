@@ -113,8 +113,9 @@ public final class SchemaRegistry {
       if (asked.size() > REFERENCES_MAX || length(texts) > CHARACTERS_MAX) {
         throw new RegistryException("a schema refers to too many others, or too large ones", true);
       }
-      if (asked.add(path)) {
-        collect(endpoint, endpoint.get(path), asked, texts);
+      if (asked.add(reference.path("name").asString(path))) {
+        // A version that was softly deleted still serves the schemas that refer to it.
+        collect(endpoint, endpoint.get(path + "?deleted=true"), asked, texts);
       }
     }
     texts.add(schema.path("schema").asString(""));

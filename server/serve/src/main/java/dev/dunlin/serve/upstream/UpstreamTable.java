@@ -63,7 +63,7 @@ public record UpstreamTable(
       @Nullable String fill,
       List<String> labels) {
     /** Its place in the table that follows this one, if that has it. */
-    OptionalInt placeIn(Relation.Table local) {
+    public OptionalInt placeIn(Relation.Table local) {
       return IntStream.range(0, local.fields().size())
           .filter(c -> isNamed(name, local.fields().get(c).name()))
           .findFirst();
@@ -151,7 +151,7 @@ public record UpstreamTable(
     return FieldNames.fold(name).equals(FieldNames.fold(localName));
   }
 
-  List<Column> columnsFollowedBy(Relation.Table local) {
+  public List<Column> columnsFollowedBy(Relation.Table local) {
     return columns.stream().filter(column -> column.placeIn(local).isPresent()).toList();
   }
 

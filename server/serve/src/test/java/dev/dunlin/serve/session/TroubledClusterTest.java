@@ -246,12 +246,13 @@ class TroubledClusterTest {
     }
 
     @Override
-    public CompletableFuture<List<Batch>> sourceLosers(int source, RelationId table, Map<Long, Long> firstPlaces) {
-throw new UnsupportedOperationException();
-}
+    public CompletableFuture<List<Batch>> sourceLosers(
+        int source, RelationId table, Map<Long, Long> firstPlaces) {
+      throw new UnsupportedOperationException();
+    }
 
-@Override
-public CompletableFuture<Long> nextSourcePlace(int source, long partition) {
+    @Override
+    public CompletableFuture<Long> nextSourcePlace(int source, long partition) {
       throw new UnsupportedOperationException();
     }
 

@@ -1,0 +1,13 @@
+# No JSON array fitted an array column
+
+**Found by** an independent tester (a model) of sources under migrations.
+
+**How it showed.** Each row with `["a","b"]` for a `TEXT[]` was a reject.
+
+**Cause.** The JSON went to SQL's parser as it was.
+
+**Fix.** `JsonArrays` reads it by element. Arrays of decimals, times and bytes are still rejected, since producers spell those in several ways.
+
+**Test.** `FieldValuesTest.aJsonArrayFillsAnArrayColumn`.
+
+**Cost.** None.
