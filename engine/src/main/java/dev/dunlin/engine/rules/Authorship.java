@@ -69,7 +69,9 @@ public final class Authorship {
         Schemas schemas = catalog.access().schemas();
         migration
             .newName()
-            .filter(name -> !schemas.schemaOf(name).equals(schemas.schemaOf(migration.name())))
+            .filter(name ->
+                catalog.level().isAtLeast(Level.V8)
+                    || !schemas.schemaOf(name).equals(schemas.schemaOf(migration.name())))
             .ifPresent(permissions::checkMayCreate);
       }
       case Definition.Restore _ -> throw Permissions.denied("to restore a backup");
@@ -113,7 +115,7 @@ public final class Authorship {
     List<Relation> dropped =
         Drops.resolve(
             new Definition.Drop(live, drop.kind(), drop.ifExists(), drop.cascade()), catalog);
-    dropped.forEach(relation -> permissions.checkOwns(relation.name()));
+    dropped.forEach(relation -> permissions.checkOwnsDependent(relation.name()));
     if (!Drops.connectorsLeft(dropped, drop.cascade(), catalog).equals(catalog.connectors())) {
       throw deniedConnectors();
     }

@@ -24,6 +24,7 @@ import dev.dunlin.plan.RestoreMarker;
 import dev.dunlin.plan.RestoreStep;
 import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.Violations;
+import dev.dunlin.plan.access.OpenedRelations;
 import dev.dunlin.plan.access.ReopenedViews;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -149,7 +150,11 @@ public final class CatalogStateMachine {
       catalog = catalog.rememberingRetentionsOf(before, version);
     }
     if (!catalog.equals(before) && catalog.level().isAtLeast(Level.V6)) {
-      catalog = catalog.with(ReopenedViews.dated(before, catalog, version));
+      catalog =
+          catalog.with(
+              catalog.level().isAtLeast(Level.V8)
+                  ? OpenedRelations.dated(before, catalog, version)
+                  : ReopenedViews.dated(before, catalog, version));
     }
     if (!catalog.equals(before) && catalog.level().isAtLeast(Level.V8)) {
       catalog = catalog.rememberingNamesOf(before, version);

@@ -10,9 +10,11 @@ import dev.dunlin.core.Type;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.Access;
 import dev.dunlin.plan.access.AccessChange;
+import dev.dunlin.plan.access.Permissions;
 import dev.dunlin.plan.access.Power;
 import dev.dunlin.plan.access.Privilege;
 import dev.dunlin.plan.access.User;
@@ -57,6 +59,31 @@ class AccessRulesTest implements CatalogStateMachine.Listener {
         .isEqualTo(new Access.Rights(ANN, new TreeMap<>(Map.of(BOB, Set.of(Privilege.SELECT)))));
     createUser("gone");
     assertThat(access().user("gone").orElseThrow().id()).isEqualTo(4);
+  }
+
+  @Test
+  void theDateOfAGrantOfUsageOutlivesACatalogSnapshot() {
+    createUser("ann");
+    catalogStateMachine.apply(List.of(new Command.Upgrade(Level.V8)), ++version);
+    change(new AccessChange.CreateSchema("risk", "admin", false));
+    Relation inRisk = view().with("risk.v", view().fields(), List.of());
+    define(User.ADMIN.id(), new Definition.Create(inRisk, false));
+    change(
+        new AccessChange.Grant(false, Set.of(Privilege.SELECT), List.of("risk.v"), List.of("ann")));
+    change(new AccessChange.GrantOnSchemas(false, true, false, List.of("risk"), List.of("ann")));
+    long granted = version;
+
+    Bytes catalogSnapshot = catalogStateMachine.catalogSnapshot();
+    catalogStateMachine = new CatalogStateMachine(this);
+    catalogStateMachine.resume(catalogSnapshot, ++version);
+
+    Permissions ann =
+        new Permissions(
+            access().user(ANN).orElseThrow(), catalogStateMachine.epochCatalog().catalog());
+    assertThat(ann.lastGrantOf(Privilege.SELECT, ann.catalog().find("risk.v").orElseThrow()))
+        .isEqualTo(granted);
+    createUser("bob");
+    assertThat(access().user("bob").orElseThrow().id()).isEqualTo(BOB);
   }
 
   @Test

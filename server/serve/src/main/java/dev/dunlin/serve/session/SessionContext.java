@@ -190,10 +190,12 @@ final class SessionContext implements BindContext, Catalog {
     if (DraftCatalog.isDraft(relation.id())) {
       // Only the draft knows its owner.
       new Permissions(session.principal().user(), fetched()).check(Privilege.SELECT, relation);
-      return;
+    } else {
+      session.principal().check(Privilege.SELECT, relation);
     }
-    session.principal().check(Privilege.SELECT, relation);
-    read.add(relation);
+    if (!session.principal().isBuiltIn()) {
+      read.addAll(GuardedRelations.of(relation, session.principal().user(), fetched()));
+    }
   }
 
   @Override

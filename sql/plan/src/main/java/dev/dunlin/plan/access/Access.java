@@ -30,6 +30,9 @@ public final class Access {
   /** Set in the stored last id if the schemas and comments follow, which format 6 did not have. */
   private static final long HAS_SCHEMAS = 1L << 62;
 
+  /** The same for the relations' {@link Openings}, which format 7 did not have. */
+  private static final long HAS_OPENINGS = 1L << 61;
+
   /** A privilege that a user, or {@link #PUBLIC}, has on a relation. */
   public record Holding(long user, Privilege privilege) {}
 
@@ -45,11 +48,19 @@ public final class Access {
       long owner,
       SortedMap<Long, Set<Privilege>> grants,
       SortedMap<Long, Long> readsFrom,
-      Map<Holding, Long> writesFrom) {
+      Map<Holding, Long> writesFrom,
+      Openings openings) {
     static final Rights NONE = new Rights(User.ADMIN.id(), Collections.emptySortedMap());
 
+    public Rights {
+      // Any later grant has a later date of its own.
+      if (owner == User.ADMIN.id() && grants.isEmpty()) {
+        openings = Openings.NONE;
+      }
+    }
+
     public Rights(long owner, SortedMap<Long, Set<Privilege>> grants) {
-      this(owner, grants, Collections.emptySortedMap(), Map.of());
+      this(owner, grants, Collections.emptySortedMap(), Map.of(), Openings.NONE);
     }
 
     boolean lets(long user, Privilege privilege) {
@@ -75,7 +86,11 @@ public final class Access {
           .forEach(user -> next.put(user, version));
       next.keySet().removeIf(user -> user == User.ADMIN.id() || !letsRead(user));
       return new Rights(
-          owner, grants, Collections.unmodifiableSortedMap(next), datedWrites(before, version));
+          owner,
+          grants,
+          Collections.unmodifiableSortedMap(next),
+          datedWrites(before, version),
+          openings);
     }
 
     private Map<Holding, Long> datedWrites(Rights before, long version) {
@@ -100,7 +115,12 @@ public final class Access {
       SortedMap<Long, Set<Privilege>> next = new TreeMap<>(grants);
       next.put(user, privileges);
       next.values().removeIf(Set::isEmpty);
-      return new Rights(owner, Collections.unmodifiableSortedMap(next), readsFrom, writesFrom);
+      return new Rights(
+          owner, Collections.unmodifiableSortedMap(next), readsFrom, writesFrom, openings);
+    }
+
+    Rights with(Openings others) {
+      return new Rights(owner, grants, readsFrom, writesFrom, others);
     }
   }
 
@@ -216,6 +236,12 @@ public final class Access {
     return withRights(names, rights -> rights.dated(Rights.NONE, version));
   }
 
+  Access withOpenings(Map<String, Openings> byRelation) {
+    SortedMap<String, Rights> next = new TreeMap<>(relations);
+    byRelation.forEach((name, openings) -> next.put(name, rights(name).with(openings)));
+    return new Access(users, next, lastId, droppedNames, schemas, comments);
+  }
+
   /** Whether a user of this name has been dropped. Another may have it by now. */
   public boolean wasDropped(String name) {
     return droppedNames.contains(name);
@@ -266,8 +292,12 @@ public final class Access {
     relations.forEach((name, rights) -> dates.put(name, rights.readsFrom()));
     dates.values().removeIf(Map::isEmpty);
     boolean hasSchemas = !schemas.equals(Schemas.NONE) || !comments.texts().isEmpty();
+    SortedMap<String, Openings> openings = new TreeMap<>();
+    relations.forEach((name, rights) -> openings.put(name, rights.openings()));
+    openings.values().removeIf(Openings.NONE::equals);
+    long flags = (hasSchemas ? HAS_SCHEMAS : 0) | (openings.isEmpty() ? 0 : HAS_OPENINGS);
     boolean isAsInFormat5 =
-        !hasSchemas
+        flags == 0
             && dates.isEmpty()
             && droppedNames.isEmpty()
             && users.values().stream().map(User::dates).allMatch(User.Dates::storesNothing);
@@ -278,7 +308,7 @@ public final class Access {
             (rights, to) ->
                 to.writeLong(rights.owner())
                     .writeMap(rights.grants(), Access::writeId, EnumSets::write))
-        .writeLong(isAsInFormat5 ? lastId : ~(hasSchemas ? lastId | HAS_SCHEMAS : lastId));
+        .writeLong(isAsInFormat5 ? lastId : ~(lastId | flags));
     if (!isAsInFormat5) {
       out.writeMap(
           dates,
@@ -292,6 +322,9 @@ public final class Access {
     if (hasSchemas) {
       schemas.write(out);
       comments.write(out);
+    }
+    if (!openings.isEmpty()) {
+      out.writeMap(openings, (name, to) -> to.writeString(name), Openings::write);
     }
   }
 
@@ -313,19 +346,22 @@ public final class Access {
                           rights.owner(),
                           rights.grants(),
                           Collections.unmodifiableSortedMap(new TreeMap<>(dates)),
-                          Map.of())));
+                          Map.of(),
+                          Openings.NONE)));
       droppedNames.addAll(in.readList(WireReader::readString));
       users.replaceAll((_, user) -> user.with(new User.Dates(in.readLong(), in.readLong(), 0)));
     }
     long flagged = lastId < 0 ? ~lastId : lastId;
     boolean hasSchemas = (flagged & HAS_SCHEMAS) != 0;
+    Schemas schemas = hasSchemas ? Schemas.read(in) : Schemas.NONE;
+    Comments comments = hasSchemas ? Comments.read(in) : Comments.NONE;
+    if ((flagged & HAS_OPENINGS) != 0) {
+      in.readMap(WireReader::readString, Openings::read)
+          .forEach((name, openings) ->
+              relations.computeIfPresent(name, (_, rights) -> rights.with(openings)));
+    }
     return new Access(
-        users,
-        relations,
-        flagged & ~HAS_SCHEMAS,
-        droppedNames,
-        hasSchemas ? Schemas.read(in) : Schemas.NONE,
-        hasSchemas ? Comments.read(in) : Comments.NONE);
+        users, relations, flagged & ~(HAS_SCHEMAS | HAS_OPENINGS), droppedNames, schemas, comments);
   }
 
   private static void writeId(Long id, WireWriter out) {

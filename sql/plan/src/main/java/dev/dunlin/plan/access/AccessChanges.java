@@ -215,7 +215,12 @@ public final class AccessChanges {
         access.withRights(
             ownedBy(changeable(name)),
             rights ->
-                new Access.Rights(id, rights.grants(), rights.readsFrom(), rights.writesFrom()));
+                new Access.Rights(
+                    id,
+                    rights.grants(),
+                    rights.readsFrom(),
+                    rights.writesFrom(),
+                    rights.openings()));
   }
 
   private List<String> ownedBy(User user) {

@@ -5,6 +5,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Index;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
@@ -13,7 +14,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -24,7 +24,8 @@ public final class Permissions {
   private final User user;
   private final Catalog catalog;
 
-  private record Use(User reader, Relation relation) {}
+  /** {@code isLent} if the way to it leads through a view that is not the user's own. */
+  private record Use(User reader, String relation, boolean isLent) {}
 
   public Permissions(User user, Catalog catalog) {
     this.user = user;
@@ -53,9 +54,7 @@ public final class Permissions {
   }
 
   public void check(Privilege privilege, Relation relation) {
-    if (!mayUseSchema(user, relation)) {
-      throw denied("for schema " + catalog.access().schemas().schemaOf(nameOf(relation)));
-    }
+    checkMayUseSchemaOf(nameOf(relation));
     if (privilege == Privilege.SELECT) {
       checkRead(relation);
     } else if (!holds(user, privilege, relation)) {
@@ -80,7 +79,16 @@ public final class Permissions {
     }
   }
 
+  /** For a view that a statement names. */
   public void checkOwns(String view) {
+    if (catalog.level().isAtLeast(Level.V8)) {
+      checkMayUseSchemaOf(view);
+    }
+    checkOwnsDependent(view);
+  }
+
+  /** A cascade needs no right on the schema, as in PostgreSQL. */
+  public void checkOwnsDependent(String view) {
     if (!owns(view)) {
       throw new SqlException(SqlState.PERMISSION_DENIED, "must be owner of " + view);
     }
@@ -139,7 +147,7 @@ public final class Permissions {
     Access.Rights rights = catalog.access().rights(nameOf(relation));
     return LongStream.of(user.id(), Access.PUBLIC)
         .filter(id -> rights.lets(id, privilege))
-        .map(id -> rights.dateOf(id, privilege));
+        .map(id -> Math.max(rights.dateOf(id, privilege), rights.openings().of(user.id())));
   }
 
   /** The changes after a version tell of the rows at it, which may have been masked since. */
@@ -182,9 +190,7 @@ public final class Permissions {
   }
 
   private boolean readsInputs(long id, Relation view) {
-    Permissions other =
-        new Permissions(
-            catalog.access().user(id).orElse(new User(Access.PUBLIC, "", "", Set.of())), catalog);
+    Permissions other = new Permissions(catalog.access().user(id).orElse(User.ANYONE), catalog);
     return Readers.inputsOf(view).stream()
         .allMatch(input -> catalog.find(input.name()).filter(other::mayRead).isPresent());
   }
@@ -245,34 +251,54 @@ public final class Permissions {
     if (!holds(user, Privilege.SELECT, relation)) {
       throw deniedFor(relation).withDetail("It takes the privilege SELECT.");
     }
-    Set<String> followed = new HashSet<>();
-    Deque<Use> waiting = new ArrayDeque<>(List.of(new Use(user, relation)));
+    if (!user.has(Power.READ_ALL) && !mayReadThrough(relation, false)) {
+      throw deniedFor(relation)
+          .withDetail(
+              "It rests on a relation that the owner of a view or function may no longer read.");
+    }
+  }
+
+  /**
+   * Whether each input is open to its reader, at any depth. A view reads with its owner's rights,
+   * and a function with its caller's. Where those are lent, the function's owner needs them too,
+   * since she chooses what it reads. Throws if an input is gone.
+   */
+  boolean mayReadThrough(Relation top, boolean isTopLent) {
+    boolean followsAll = catalog.level().isAtLeast(Level.V8);
+    Use first = new Use(user, nameOf(top), isTopLent);
+    Set<Use> seen = new HashSet<>(List.of(first));
+    Deque<Use> waiting = new ArrayDeque<>(seen);
     while (!waiting.isEmpty()) {
       Use use = waiting.remove();
-      if (!holds(use.reader(), Privilege.SELECT, use.relation())) {
-        throw deniedFor(relation)
-            .withDetail("It rests on a relation that the owner of a view may no longer read.");
+      Relation relation =
+          use.equals(first)
+              ? catalog.find(top.id()).orElse(top)
+              : catalog.find(use.relation()).orElseThrow(Violations::dropped);
+      if (!use.equals(first) && !holds(use.reader(), Privilege.SELECT, relation)) {
+        return false;
       }
-      if (!use.reader().has(Power.READ_ALL)
-          && followed.add(
-              nameOf(use.relation())
-                  + (use.relation().kind() == Relation.Kind.FUNCTION
-                      ? "\0" + use.reader().id()
-                      : ""))) {
-        // A function reads with the rights of its caller.
-        User owner =
-            use.relation().kind() == Relation.Kind.FUNCTION
-                ? use.reader()
-                : catalog
-                    .access()
-                    .user(catalog.access().rights(nameOf(use.relation())).owner())
-                    .orElseThrow();
-        for (Relation.PlainView.Input input :
-            Readers.inputsOf(catalog.find(use.relation().id()).orElse(use.relation()))) {
-          waiting.add(new Use(owner, catalog.find(input.name()).orElseThrow(Violations::dropped)));
-        }
+      if (!followsAll && use.reader().has(Power.READ_ALL)) {
+        continue;
+      }
+      User owner =
+          catalog
+              .access()
+              .user(catalog.access().rights(use.relation()).owner())
+              .orElse(User.ANYONE);
+      boolean isFunction = relation.kind() == Relation.Kind.FUNCTION;
+      boolean isLent = use.isLent() || (!isFunction && owner.id() != user.id());
+      List<User> readers =
+          isFunction && isLent && followsAll
+              ? List.of(use.reader(), owner)
+              : List.of(isFunction ? use.reader() : owner);
+      for (Relation.PlainView.Input input : Readers.inputsOf(relation)) {
+        readers.stream()
+            .map(reader -> new Use(reader, input.name(), isLent))
+            .filter(seen::add)
+            .forEach(waiting::add);
       }
     }
+    return true;
   }
 
   public boolean holds(Privilege privilege, Relation relation) {
@@ -280,7 +306,7 @@ public final class Permissions {
   }
 
   private boolean holds(User holder, Privilege privilege, Relation relation) {
-    if (!mayUseSchema(holder, relation)) {
+    if (!catalog.access().schemas().letUse(holder, nameOf(relation))) {
       return false;
     }
     Access.Rights rights = catalog.access().rights(nameOf(relation));
@@ -296,9 +322,11 @@ public final class Permissions {
         || rights.of(Access.PUBLIC).contains(privilege);
   }
 
-  private boolean mayUseSchema(User holder, Relation relation) {
-    Optional<Schema> schema = catalog.access().schemas().holding(nameOf(relation));
-    return schema.isEmpty() || schema.get().letsUse(holder);
+  private void checkMayUseSchemaOf(String relation) {
+    Schemas schemas = catalog.access().schemas();
+    if (!schemas.letUse(user, relation)) {
+      throw denied("for schema " + schemas.schemaOf(relation));
+    }
   }
 
   /** A statement that is under way may know it by an earlier name. */

@@ -6,7 +6,8 @@ import java.util.List;
 
 /**
  * A view goes on computing while its owner may not read its inputs. Its changes from that time must
- * stay hidden once it can be read again, whether by a grant, a new owner or a replace.
+ * stay hidden once it can be read again, whether by a grant, a new owner or a replace. This is the
+ * rule of levels 6 and 7. {@link OpenedRelations} has that of later ones.
  */
 public final class ReopenedViews {
   private ReopenedViews() {}

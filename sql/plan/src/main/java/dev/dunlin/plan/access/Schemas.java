@@ -46,6 +46,11 @@ public record Schemas(SortedMap<String, Schema> byName, SortedSet<String> droppe
         : Optional.ofNullable(byName.get(prefixOf(fullName)));
   }
 
+  /** Whether a user may use the schema that a relation is in. */
+  boolean letUse(User user, String fullName) {
+    return holding(fullName).map(schema -> schema.letsUse(user)).orElse(true);
+  }
+
   public String schemaOf(String fullName) {
     return holding(fullName).map(Schema::name).orElse(PUBLIC);
   }

@@ -40,6 +40,9 @@ public record User(long id, String name, String verifier, Set<Power> powers, Dat
       new User(
           0, "admin", "", Collections.unmodifiableSet(EnumSet.of(Power.LOGIN, Power.SUPERUSER)));
 
+  /** Has only what is granted to all users. */
+  static final User ANYONE = new User(Access.PUBLIC, "", "", Set.of());
+
   public boolean has(Power power) {
     return powers.contains(power) || (power != Power.LOGIN && powers.contains(Power.SUPERUSER));
   }
