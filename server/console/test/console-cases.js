@@ -209,6 +209,37 @@ for (const [migration, shown] of [
   });
 }
 
+visit("a comment that was rolled back is not shown as done", "sql", async (page) => {
+  await run(page, "BEGIN; COMMENT ON TABLE payments IS 'x'; ROLLBACK");
+  await page.getByText("COMMENT: undone").waitFor();
+});
+
+visit("a renamed view is not said to be dropped", "queries", async (page) => {
+  await sql("CREATE MATERIALIZED VIEW first_name AS SELECT count(*) FROM payments");
+  await page.getByRole("row", { name: "first_name" }).click();
+  await page.getByRole("button", { name: "Watch live" }).waitFor();
+  await sql("ALTER MATERIALIZED VIEW first_name RENAME TO second_name");
+  await page.getByText("dropped or renamed").waitFor();
+  await sql("DROP MATERIALIZED VIEW second_name");
+});
+
+visit("a connector's error is shown as past once it runs, and goes with it", "sql", async (page) => {
+  const columns = ["name", "state", "lag", "last_error", "last_error_at"].map((name) => ({ name, type: "text" }));
+  let states = ["stalled"];
+  await page.route("**/v1/sql?*", (route) => {
+    if (!route.request().postData()?.includes("dunlin.sinks")) return route.continue();
+    const rows = states.map((state) => ["pager", state, 0, "it answered 503", "2027-01-04"]);
+    return route.fulfill({ json: { results: [{ command: "SELECT 1", columns, rows }] } });
+  });
+  await page.getByRole("link", { name: "Connectors" }).click();
+  await badge(page, "stalled").waitFor();
+  await page.getByText("it answered 503").waitFor();
+  states = ["running"];
+  await page.getByText("It is not stalled now").waitFor();
+  states = [];
+  await page.getByText("it answered 503").waitFor({ state: "detached" });
+});
+
 visit("a write runs once, and errors are shown", "sql", async (page) => {
   await run(page, "UPDATE payments SET amount = amount + 1 WHERE id = 2 RETURNING amount");
   await page.getByRole("cell", { name: "10.00" }).waitFor();

@@ -1,5 +1,5 @@
 import { repeat, select } from "./api.js";
-import { card, html, note, show } from "./dom.js";
+import { badge, card, html, note, show } from "./dom.js";
 import { compact } from "./format.js";
 import { listing } from "./listing.js";
 
@@ -27,17 +27,28 @@ async function read({ kind, unit, name, lag }) {
   }));
 }
 
+/** @param {Connector} connector */
+function lastError({ state, error }) {
+  if (error === null) return "It has never stalled.";
+  return state === "stalled" ? error : `It is not stalled now. Its last error was: ${error}`;
+}
+
 /** The subscriptions, sources and sinks, which only an administrator may see. @param {AbortSignal} signal */
 export function connectors(signal) {
   let chosen = "";
   const key = (/** @type {Connector} */ { name }) => name;
-  const detail = html("div", "detail", card("Last error", null, note("Pick one to see why it last stalled.")));
+  const unpicked = card("Last error", null, note("Pick one to see why it last stalled."));
+  const detail = html("div", "detail", unpicked);
   const list = listing({
     /** @type {import("./listing.js").Field<Connector>[]} */
     fields: [
       { title: "Name", kind: "name", value: ({ name }) => name },
       { title: "Kind", value: ({ kind }) => kind },
-      { title: "State", value: ({ state }) => state },
+      {
+        title: "State",
+        value: ({ state }) => state,
+        cell: ({ state }) => (state === "stalled" ? badge(state, "bad") : state),
+      },
       {
         title: "Lag",
         kind: "number",
@@ -51,10 +62,7 @@ export function connectors(signal) {
     sortBy: 0,
     onPick: (one) => {
       chosen = key(one);
-      show(
-        detail,
-        card(one.name, html("span", "muted", one.errorAt ?? ""), note(one.error ?? "It has never stalled.")),
-      );
+      show(detail, card(one.name, html("span", "muted", one.errorAt ?? ""), note(lastError(one))));
     },
   });
 
@@ -63,6 +71,7 @@ export function connectors(signal) {
     list.update(all);
     const shown = all.find((one) => key(one) === chosen) ?? all.find(({ state }) => state === "stalled");
     if (shown) list.pick(shown);
+    else show(detail, unpicked);
   }
 
   repeat(signal, 2000, look, { onStale: () => list.doubt([]) });

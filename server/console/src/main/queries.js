@@ -27,7 +27,7 @@ function stateOf({ state, error_rows }) {
 /** Why a view is not listed. A user sees only those that she has a privilege on. @param {string} name */
 async function whyGone(name) {
   const { error } = await run(`EXPLAIN ${quote(name)}`);
-  if (error?.code === "42P01") return "This view has been dropped.";
+  if (error?.code === "42P01") return "This view has been dropped or renamed.";
   if (error?.code === "42501") return "You may no longer read this view.";
   return error?.message ?? "This view is not listed yet.";
 }

@@ -196,7 +196,9 @@ function caveat({ results = [], error }, place) {
   }
   // CREATE TABLE AS has the tag of a query, and no columns.
   const fillsTable = rest[0].startsWith("SELECT") && !results[place].columns;
-  const mayWait = /^(?:INSERT|UPDATE|DELETE|TRUNCATE|COPY|CREATE|ALTER|DROP|GRANT|REVOKE|REASSIGN)\b/.test(rest[0]);
+  const mayWait = /^(?:INSERT|UPDATE|DELETE|TRUNCATE|COPY|CREATE|ALTER|DROP|GRANT|REVOKE|REASSIGN|COMMENT)\b/.test(
+    rest[0],
+  );
   if (!mayWait && !fillsTable) return null;
   const end = rest.findIndex((command) => command === "COMMIT" || command === "ROLLBACK");
   if (rest[end] === "COMMIT" || (!error && end < 0)) return null;

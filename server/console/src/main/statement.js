@@ -39,7 +39,7 @@ export const startsWithQuery = (text) => ["select", "with", "table", "values"].i
 
 /** It errs towards yes, as for a word inside a string. @param {string} text */
 export const mayChange = (text) =>
-  /\b(?:insert|update|delete|truncate|copy|create|alter|drop|grant|revoke|reassign)\b/i.test(text);
+  /\b(?:insert|update|delete|truncate|copy|create|alter|drop|grant|revoke|reassign|comment)\b/i.test(text);
 
 /** The path that follows a lone SUBSCRIBE. Any other text is for the node to judge. @param {string} text */
 export function subscriptionPath(text) {
