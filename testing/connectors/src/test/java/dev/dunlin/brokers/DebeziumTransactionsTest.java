@@ -124,8 +124,9 @@ class DebeziumTransactionsTest {
 
     void end(int transaction, int count) throws Exception {
       String end =
-          "{'status':'END','id':'%d:9','data_collections':[{'data_collection':'public.other','event_count':1},{'data_collection':'public.t','event_count':%d}]}";
-      feed.rig().send(feed.name() + ".transaction", 0, null, end.formatted(transaction, count));
+          "{'status':'END','id':'%d:9','data_collections':[{'data_collection':'public.other','event_count':1},{'data_collection':'public.t','event_count':%d}]}"
+              .formatted(transaction, count);
+      feed.rig().send(feed.name() + ".transaction", 0, null, end);
     }
   }
 }

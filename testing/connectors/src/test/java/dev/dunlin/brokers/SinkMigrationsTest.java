@@ -175,7 +175,7 @@ class SinkMigrationsTest {
     while (reader.poll() > 0 || reader.changes.isEmpty()) {}
     Map<Map<String, String>, String> rows = new HashMap<>();
     reader.changes.stream()
-        .sorted(Comparator.comparing(SinkReader.Change::partition))
+        .sorted(Comparator.comparingInt(SinkReader.Change::partition))
         .forEach(change -> {
           Map<String, String> key = new HashMap<>();
           JSON.readTree(change.key())
