@@ -8,6 +8,10 @@ import static dev.dunlin.node.postgres.SqlCluster.stateOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.ForwardingDatabase;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.serve.ClientServer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -15,8 +19,10 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -342,5 +348,27 @@ class SerialDefinitionsTest {
     } finally {
       hook.stop(0);
     }
+  }
+
+  @Test
+  void aViewIsBoundAgainIfTheDraftThatItReadsWas() throws Exception {
+    AtomicBoolean interrupts = new AtomicBoolean();
+    Database database =
+        new ForwardingDatabase(CLUSTER.nodes().database(0)) {
+          @Override
+          public CompletableFuture<Catalog> confirmCatalog() {
+            if (interrupts.getAndSet(false)) {
+              assertThat(outcome(db, "CREATE USER ann")).isEmpty();
+            }
+            return super.confirmCatalog();
+          }
+        };
+    run(db, "CREATE VIEW v AS SELECT n FROM t");
+    try (Connection author = OneSession.connect(new ClientServer(database, database.memory()))) {
+      run(author, "BEGIN; CREATE OR REPLACE VIEW v AS SELECT n FROM t WHERE id = 1");
+      interrupts.set(true);
+      run(author, "CREATE VIEW w AS TABLE v; COMMIT");
+    }
+    assertThat(rows(db, "TABLE w")).containsExactly("150");
   }
 }

@@ -55,16 +55,16 @@ final class DefinitionCommit {
       Consumer<Optional<Database.TableChanges>> saveRows) {
     try {
       for (int attempt = 0; ; attempt++) {
-        CommitScope scope = CommitScope.NONE;
-        boolean needsPreparing = false;
-        if (pending.stepCount() > 0) {
-          Catalog whole = Catalogs.confirmed(session.database());
-          scope =
-              new ReplacesOverWrites(session, whole, pending.visible(whole))
-                  .check(pending.scope(written, reads, whole));
-          needsPreparing = pending.needsPreparing(scope, whole);
-        }
         try {
+          CommitScope scope = CommitScope.NONE;
+          boolean needsPreparing = false;
+          if (pending.stepCount() > 0) {
+            Catalog whole = Catalogs.confirmed(session.database());
+            scope =
+                new ReplacesOverWrites(session, whole, pending.visible(whole))
+                    .check(pending.scope(written, reads, whole));
+            needsPreparing = pending.needsPreparing(scope, whole);
+          }
           tryOnce(
               scope,
               needsPreparing,

@@ -129,7 +129,9 @@ public final class PendingDefinitions {
             || inputsOf(definition).findAny().isEmpty())
         && saved.access().schemas().holding(name).equals(visible.access().schemas().holding(name))
         && steps.stream().noneMatch(step -> step.givesName(name))
-        && inputsOf(definition).allMatch(input -> saved.find(input).equals(visible.find(input)));
+        && inputsOf(definition)
+            .allMatch(input ->
+                !DraftCatalog.isDraft(input) && saved.find(input).equals(visible.find(input)));
   }
 
   /** What the view that a definition names is made from. */
@@ -168,8 +170,14 @@ public final class PendingDefinitions {
   /**
    * Throws what the definition would. Returns false, and keeps nothing, if it has nothing to do.
    */
-  public boolean add(Definition definition, Function<Catalog, Definition> binder, Catalog whole) {
+  public boolean add(Definition bound, Function<Catalog, Definition> binder, Catalog whole) {
     DraftCatalog before = draftOf(whole);
+    // The steps that it reads may just have been bound again, under new numbers.
+    Definition definition =
+        inputsOf(bound)
+                .anyMatch(id -> DraftCatalog.isDraft(id) && before.catalog().find(id).isEmpty())
+            ? binder.apply(before.catalog())
+            : bound;
     DraftCatalog after = after(before, definition, nextNumber, whole);
     if (after.equals(before)) {
       return false;
