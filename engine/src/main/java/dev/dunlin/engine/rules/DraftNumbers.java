@@ -68,14 +68,7 @@ final class DraftNumbers {
   }
 
   private Relation.PlainView real(Relation.PlainView view) {
-    return new Relation.PlainView(
-        view.id(),
-        view.name(),
-        view.fields(),
-        view.sql(),
-        view.zone(),
-        view.keepsZone(),
-        real(view.inputs()));
+    return view.with(view.name(), view.fields(), real(view.inputs()));
   }
 
   private List<Relation.PlainView.Input> real(List<Relation.PlainView.Input> inputs) {

@@ -111,6 +111,10 @@ final class Format7Test {
     assertThat(sql.executeUpdate("UPDATE people SET name = 'meier' WHERE id = 1")).isOne();
     assertThat(rows(sql, "SELECT euros(NULL), euros(250), last_rate('SEK')"))
         .containsExactly("|2.50|11.00");
+    // A function that has a built-in one's name is neither passed over nor lost.
+    assertFails(sql, "SELECT scale(250)", "0A000");
+    assertThat(rows(sql, "SELECT saved.scale(250) = 2.5, pg_catalog.scale(250), scale(2.5)"))
+        .containsExactly("t|0|1");
   }
 
   private static void checkViewsAndIndexesFollow(Statement sql) throws SQLException {

@@ -17,10 +17,12 @@ import dev.dunlin.expr.value.Integers;
 import dev.dunlin.expr.value.Texts;
 import dev.dunlin.expr.value.Types;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Makes typed calls of SQL's functions, operators and conditional forms. */
 public final class Functions {
@@ -68,6 +70,9 @@ public final class Functions {
 
   private static final Expr NULL = new Expr.Literal(Type.UNKNOWN, null);
 
+  /** Each function that is resolved here, and not by the table, can do with this many. */
+  private static final int FORM_ARGUMENTS_MAX = 6;
+
   private Functions() {}
 
   /**
@@ -113,6 +118,30 @@ public final class Functions {
     }
     Expr call = resolved instanceof Expr.Call made ? Zoned.call(made) : resolved;
     return call instanceof Expr.Call made ? Constants.fold(made) : call;
+  }
+
+  /** Whether a name is that of a function which takes some arguments. */
+  public static boolean exists(String name) {
+    return FunctionTable.has(name)
+        || IntStream.rangeClosed(1, FORM_ARGUMENTS_MAX)
+            .anyMatch(count -> {
+              try {
+                var _ = call(name, Collections.nCopies(count, NULL));
+                return true;
+              } catch (SqlException error) {
+                return !error.state().equals(SqlState.UNDEFINED_FUNCTION);
+              }
+            });
+  }
+
+  /** Whether a function takes values of these types with no conversion. */
+  public static boolean takesExactly(String name, List<Type> types) {
+    List<Expr> values = Ops.identity(types);
+    try {
+      return call(name, values) instanceof Expr.Call made && made.arguments().containsAll(values);
+    } catch (SqlException _) {
+      return false;
+    }
   }
 
   /** Flags where only a replacement takes them, and places to start at. */

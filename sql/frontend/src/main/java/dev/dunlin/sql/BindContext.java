@@ -92,6 +92,14 @@ public interface BindContext {
   /** Throws unless the session may read a relation that the statement's own text names. */
   default void checkRead(Relation relation) {}
 
+  /** Throws unless the session may call a function, whatever that goes on to read. */
+  default void checkCall(Relation function) {}
+
+  /** The catalog, unless asking for it would mean a wait, as on a node that is starting. */
+  default Optional<Catalog> catalogAtHand() {
+    return Optional.of(catalog());
+  }
+
   /** Whether the session may read every table that these relations are computed from. */
   default boolean readsTablesOf(List<RelationId> relations) {
     return true;

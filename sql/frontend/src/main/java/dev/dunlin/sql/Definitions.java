@@ -25,8 +25,10 @@ import dev.dunlin.sql.query.DerivedTable;
 import dev.dunlin.sql.query.Named;
 import dev.dunlin.sql.query.Outputs;
 import dev.dunlin.sql.query.QueryBinder;
+import dev.dunlin.sql.query.QuotedBody;
 import dev.dunlin.sql.query.Range;
 import dev.dunlin.sql.query.Scope;
+import dev.dunlin.sql.query.SequenceNames;
 import dev.dunlin.sql.relational.CopyLimits;
 import dev.dunlin.sql.relational.EarlyFilters;
 import dev.dunlin.sql.relational.FailingConstants;
@@ -49,7 +51,10 @@ final class Definitions {
   private Definitions() {}
 
   static Definition bind(DefinitionContext node, Binding binding) {
+    binding.plainViews().keepInputs();
     Definition definition = bindAny(node, binding);
+    new SequenceNames(binding.catalog()).check(definition);
+    QuotedBody.checkViewsSurvive(definition, binding.catalog());
     if ((node instanceof CreateTableContext || node instanceof AlterTableContext)
         && binding.plainViews().wereRead()) {
       throw Errors.unsupported(node, "a user's function in a CHECK or a DEFAULT")

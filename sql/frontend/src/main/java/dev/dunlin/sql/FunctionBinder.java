@@ -14,6 +14,7 @@ import dev.dunlin.sql.grammar.SqlParser.DropFunctionContext;
 import dev.dunlin.sql.grammar.SqlParser.DroppedFunctionContext;
 import dev.dunlin.sql.grammar.SqlParser.FunctionParameterContext;
 import dev.dunlin.sql.query.Binding;
+import dev.dunlin.sql.query.SystemNames;
 import dev.dunlin.sql.query.UserFunctions;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Literals;
@@ -33,7 +34,9 @@ final class FunctionBinder {
   private static final Pattern STRICT =
       Pattern.compile("\\b(strict|returns null on null input)\\b");
 
-  /** A call is bound in place, so what a function promises about itself makes no difference. */
+  private static final Pattern NOT_VOLATILE = Pattern.compile("\\b(immutable|stable)\\b");
+
+  /** A call is bound in place, so hints for the planner make no difference. */
   private static final Pattern KNOWN_OPTIONS =
       Pattern.compile(
           "language '?sql'?|immutable|stable|volatile|leakproof|parallel \\w+|cost [\\d.]+|"
@@ -76,10 +79,25 @@ final class FunctionBinder {
               !STRICT.matcher(options).find()));
     }
     String name = SqlFunction.catalogName(binding.searchPath().ofNew(node.name()));
+    String bareName = Names.relation(node.name()).getLast();
+    if (SystemNames.isFunction(bareName)) {
+      throw Errors.unsupported(
+              node.name(), "a function with the name of the built-in function " + bareName)
+          .withDetail("There is no overloading. Give it another name.");
+    }
+    SqlFunction.Traits traits =
+        new SqlFunction.Traits(node.expression() == null, !NOT_VOLATILE.matcher(options).find());
     List<Field> fields = SqlFunction.fields(parameters, TypeNames.of(node.result).unconstrained());
     Relation.PlainView bare =
         new Relation.PlainView(
-            Relation.UNASSIGNED, name, fields, body(node), SessionZone.current(), false, List.of());
+            Relation.UNASSIGNED,
+            name,
+            fields,
+            body(node),
+            SessionZone.current(),
+            false,
+            List.of(),
+            traits);
     var _ = new UserFunctions(binding).tryOut(new SqlFunction(bare));
     Relation.PlainView function = bare.with(name, fields, binding.plainViews().inputs());
     if (node.REPLACE() != null) {

@@ -27,6 +27,7 @@ import dev.dunlin.sql.query.Outputs;
 import dev.dunlin.sql.query.QueryBinder;
 import dev.dunlin.sql.query.Range;
 import dev.dunlin.sql.query.Scope;
+import dev.dunlin.sql.query.SequenceNames;
 import dev.dunlin.sql.relational.Equality;
 import dev.dunlin.sql.relational.FailingConstants;
 import dev.dunlin.sql.relational.Flow;
@@ -122,6 +123,7 @@ final class TableBinder {
         new Relation.Table(
             Relation.UNASSIGNED, name, List.copyOf(fields), List.of(), List.copyOf(defaults));
     Definition.Create create = new Definition.Create(table, node.ifNotExists() != null);
+    new SequenceNames(binding.catalog()).check(create);
     return node.NO() != null ? new Statement.Define(create) : new Statement.CreateAs(create, rows);
   }
 

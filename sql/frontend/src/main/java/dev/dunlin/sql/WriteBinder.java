@@ -49,6 +49,9 @@ final class WriteBinder {
   /** The items of a FROM or a USING. */
   private List<Range> joined = List.of();
 
+  /** Whether the statement lists only one row or key. */
+  private boolean listsOneRow;
+
   WriteBinder(WriteContext node, Binding binding) {
     this.node = node;
     this.binding = binding;
@@ -71,6 +74,7 @@ final class WriteBinder {
     }
     if (node.INSERT() != null) {
       WrittenRows rows = WrittenRows.inserted(node, table, binding);
+      listsOneRow = WrittenRows.listOf(node).filter(values -> values.row(1) == null).isPresent();
       return write(Statement.Verb.INSERT, insert(rows.known()), rows);
     }
     if (node.TRUNCATE() != null) {
@@ -84,6 +88,7 @@ final class WriteBinder {
     RowSearch search = new RowSearch(table, stored.withoutHidden(), node, binding);
     joined = search.scope().ranges().subList(1, search.scope().ranges().size());
     Optional<Batch> keys = search.pinnedKeys();
+    listsOneRow = keys.filter(pinned -> pinned.size() <= 1).isPresent();
     if (node.UPDATE() == null) {
       Statement.Verb verb = deleteVerb();
       Optional<Batch> revised =
@@ -128,7 +133,21 @@ final class WriteBinder {
   }
 
   private Statement write(Statement.Verb verb, Mutation mutation, WrittenRows rows) {
+    checkMissesNoOwnRows(rows);
     return new Statement.Write(verb, table, mutation, rows.query(), returning());
+  }
+
+  /** In PostgreSQL a volatile function sees the rows written so far. Here all read one version. */
+  private void checkMissesNoOwnRows(WrittenRows rows) {
+    if (binding.plainViews().isReadByVolatile(table)
+        && !binding.isDescribing()
+        && !listsOneRow
+        && !rows.areAtMostOne(binding.catalog())) {
+      throw Errors.unsupported(
+              node, "a write of several rows with a volatile function that reads their table")
+          .withDetail(
+              "Write one row at a time. Or declare the function STABLE, if it need not see the statement's rows.");
+    }
   }
 
   /** Whether every key has this value already, as in {@code SET id = 7 WHERE id = 7}. */

@@ -6,6 +6,7 @@ import dev.dunlin.core.Field;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.LocalEventTime;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
@@ -28,6 +29,7 @@ import dev.dunlin.sql.query.QueryBinder;
 import dev.dunlin.sql.query.Scope;
 import dev.dunlin.sql.relational.Flow;
 import dev.dunlin.sql.relational.Symbols;
+import dev.dunlin.sql.relational.UniqueKeys;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Limits;
 import dev.dunlin.sql.syntax.Literals;
@@ -54,6 +56,12 @@ record WrittenRows(Batch known, Optional<Query> query) {
 
   private static WrittenRows of(Query rows, Relation.Table table) {
     return new WrittenRows(Batch.empty(table.types()), Optional.of(rows));
+  }
+
+  boolean areAtMostOne(Catalog catalog) {
+    return query
+        .map(rows -> UniqueKeys.of(rows.rows(), catalog).filter(List::isEmpty).isPresent())
+        .orElse(known.size() <= 1);
   }
 
   /** The rows of an INSERT. */

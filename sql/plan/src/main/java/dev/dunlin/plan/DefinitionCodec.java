@@ -32,6 +32,7 @@ public final class DefinitionCodec {
   private static final byte REPLACE = 4;
   private static final byte CREATE_PLAIN = 10;
   private static final byte REPLACE_PLAIN = 11;
+  private static final byte FUNCTION = 124;
 
   // Those two are of plain views that keep their zones, as all did up to format 6.
   private static final byte CREATE_PLAIN_IN_READERS_ZONE = 12;
@@ -66,6 +67,10 @@ public final class DefinitionCodec {
           out.writeByte(REPLACE)
               .writeList(replace.views(), DefinitionCodec::writeView)
               .writeList(replace.plainReaders(), RelationId::write);
+      case Definition.Create(Relation.PlainView view, boolean _) when hasTraits(view) ->
+          writeFunction(view, false, out);
+      case Definition.ReplacePlain(Relation.PlainView view) when hasTraits(view) ->
+          writeFunction(view, true, out);
       case Definition.Create(Relation.PlainView view, boolean _) ->
           writePlain(
               view, out.writeByte(view.keepsZone() ? CREATE_PLAIN : CREATE_PLAIN_IN_READERS_ZONE));
@@ -123,10 +128,11 @@ public final class DefinitionCodec {
       case REPLACE ->
           new Definition.Replace(
               in.readList(DefinitionCodec::readView), in.readList(RelationId::read));
+      case FUNCTION -> readFunction(in);
       case CREATE_PLAIN, CREATE_PLAIN_IN_READERS_ZONE ->
-          new Definition.Create(readPlain(in, tag == CREATE_PLAIN), false);
+          new Definition.Create(readPlain(in, tag == CREATE_PLAIN, SqlFunction.Traits.NONE), false);
       case REPLACE_PLAIN, REPLACE_PLAIN_IN_READERS_ZONE ->
-          new Definition.ReplacePlain(readPlain(in, tag == REPLACE_PLAIN));
+          new Definition.ReplacePlain(readPlain(in, tag == REPLACE_PLAIN, SqlFunction.Traits.NONE));
       case MIGRATE -> new Definition.Migrate(Migration.read(in));
       case ALTER ->
           new Definition.Alter(in.readString(), in.readBoolean(), in.readList(Alteration::read));
@@ -264,6 +270,25 @@ public final class DefinitionCodec {
         .sortedBy((flags & HAS_ORDER) == 0 ? List.of() : in.readList(RelCodec::readSortKey));
   }
 
+  private static boolean hasTraits(Relation.PlainView view) {
+    return !view.traits().equals(SqlFunction.Traits.NONE);
+  }
+
+  private static void writeFunction(Relation.PlainView view, boolean replaces, WireWriter out) {
+    out.writeByte(FUNCTION)
+        .writeBoolean(replaces)
+        .writeBoolean(view.traits().isQuoted())
+        .writeBoolean(view.traits().isVolatile());
+    writePlain(view, out);
+  }
+
+  private static Definition readFunction(WireReader in) {
+    boolean replaces = in.readBoolean();
+    Relation.PlainView view =
+        readPlain(in, false, new SqlFunction.Traits(in.readBoolean(), in.readBoolean()));
+    return replaces ? new Definition.ReplacePlain(view) : new Definition.Create(view, false);
+  }
+
   private static void writePlain(Relation.PlainView view, WireWriter out) {
     out.writeString(view.name())
         .writeList(view.fields(), Field::write)
@@ -272,7 +297,8 @@ public final class DefinitionCodec {
         .writeList(view.inputs(), DefinitionCodec::writeInput);
   }
 
-  private static Relation.PlainView readPlain(WireReader in, boolean keepsZone) {
+  private static Relation.PlainView readPlain(
+      WireReader in, boolean keepsZone, SqlFunction.Traits traits) {
     return new Relation.PlainView(
         Relation.UNASSIGNED,
         in.readString(),
@@ -280,7 +306,8 @@ public final class DefinitionCodec {
         in.readString(),
         ZoneId.of(in.readString()),
         keepsZone,
-        in.readList(DefinitionCodec::readInput));
+        in.readList(DefinitionCodec::readInput),
+        traits);
   }
 
   /** The complement of the id says that what migrations need follows, which format 6 lacked. */

@@ -276,6 +276,7 @@ public sealed interface Relation {
    * @param zone the time zone that it names, or else that of the session that defined it
    * @param keepsZone whether it computes in that zone, and not in its reader's
    * @param inputs the relations that its text names
+   * @param traits those of the {@link SqlFunction} that it holds, if it holds one
    */
   record PlainView(
       RelationId id,
@@ -284,8 +285,20 @@ public sealed interface Relation {
       String sql,
       ZoneId zone,
       boolean keepsZone,
-      List<Input> inputs)
+      List<Input> inputs,
+      SqlFunction.Traits traits)
       implements Relation {
+    public PlainView(
+        RelationId id,
+        String name,
+        List<Field> fields,
+        String sql,
+        ZoneId zone,
+        boolean keepsZone,
+        List<Input> inputs) {
+      this(id, name, fields, sql, zone, keepsZone, inputs, SqlFunction.Traits.NONE);
+    }
+
     /**
      * A relation with the columns that it had then, so that {@code *} keeps its meaning.
      *
@@ -341,7 +354,7 @@ public sealed interface Relation {
     }
 
     public PlainView with(String otherName, List<Field> otherFields, List<Input> otherInputs) {
-      return new PlainView(id, otherName, otherFields, sql, zone, keepsZone, otherInputs);
+      return new PlainView(id, otherName, otherFields, sql, zone, keepsZone, otherInputs, traits);
     }
 
     @Override
@@ -355,7 +368,7 @@ public sealed interface Relation {
     }
 
     public PlainView withId(RelationId number) {
-      return new PlainView(number, name, fields, sql, zone, keepsZone, inputs);
+      return new PlainView(number, name, fields, sql, zone, keepsZone, inputs, traits);
     }
   }
 }

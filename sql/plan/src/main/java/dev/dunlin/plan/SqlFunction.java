@@ -16,6 +16,16 @@ public record SqlFunction(Relation.PlainView view) {
   /** It keeps a function's name apart from those of tables. */
   private static final String NAME_END = "()";
 
+  /**
+   * How a function was declared. One from format 7 has none of these, since they were not kept.
+   *
+   * @param isQuoted whether its body is a string, whose names and times are read at each call
+   * @param isVolatile whether it should see the rows that its statement has written so far
+   */
+  public record Traits(boolean isQuoted, boolean isVolatile) {
+    public static final Traits NONE = new Traits(false, false);
+  }
+
   public static Optional<SqlFunction> of(Relation relation) {
     return relation instanceof Relation.PlainView view
             && !view.fields().isEmpty()
@@ -35,6 +45,11 @@ public record SqlFunction(Relation.PlainView view) {
 
   public List<Field> parameters() {
     return view.fields().subList(0, view.fields().size() - 1);
+  }
+
+  /** Its name as a call has it, with no schema. */
+  public String bareName() {
+    return view.name().replaceAll("^.*\\.|\\(\\)$", "");
   }
 
   public Type result() {

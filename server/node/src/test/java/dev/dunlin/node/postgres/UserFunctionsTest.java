@@ -70,8 +70,6 @@ class UserFunctionsTest {
         CREATE FUNCTION bad(a int) RETURNS date RETURN a
         CREATE OR REPLACE FUNCTION fee(amount NUMERIC, int) RETURNS numeric RETURN amount + $2
         SELECT pay(amount) FROM pay
-        CREATE FUNCTION lower(text) RETURNS text RETURN 'taken'
-        SELECT lower('A'::text)
         DROP FUNCTION noon(int)
         DROP FUNCTION IF EXISTS nothing
         DROP FUNCTION pay, noon(), fee(numeric, int)
@@ -120,6 +118,165 @@ class UserFunctionsTest {
   }
 
   @Test
+  void quotedTimesAreReadInTheZonesThatPostgresUses() throws SQLException {
+    both(
+        """
+        SET TIME ZONE 'UTC'
+        CREATE FUNCTION since(t timestamptz) RETURNS interval RETURN t - '2027-01-01'
+        CREATE FUNCTION since_here(t timestamptz) RETURNS interval LANGUAGE SQL AS $$SELECT t - '2027-01-01'$$
+        CREATE FUNCTION head(t timestamptz[]) RETURNS timestamptz STRICT RETURN t[1]
+        CREATE FUNCTION fixed() RETURNS interval RETURN since_here('2027-01-03')
+        CREATE VIEW spans AS SELECT since('2027-01-02'), since_here('2027-01-02')
+        SET TIME ZONE 'Asia/Tokyo'
+        SELECT since('2027-01-02'), since(DATE '2027-01-02'), head('{2027-01-02}')
+        SELECT since_here('2027-01-02'), fixed()
+        TABLE spans
+        CREATE MATERIALIZED VIEW kept_spans AS SELECT since('2027-01-02'), since_here('2027-01-02Z')
+        TABLE kept_spans
+        """);
+  }
+
+  @Test
+  void aQuotedBodyFindsItsNamesAtEachCall() throws SQLException {
+    both(
+        """
+        CREATE SCHEMA north
+        CREATE SCHEMA south
+        CREATE TABLE north.limits AS SELECT 7 AS card, 100 AS daily, 101 AS planned
+        CREATE TABLE south.limits AS SELECT 900::bigint AS daily, 7 AS card
+        SET search_path = north
+        CREATE FUNCTION limit_of(c int) RETURNS int LANGUAGE SQL AS 'SELECT 1 * daily FROM limits WHERE card = c'
+        CREATE FUNCTION doubled(c int) RETURNS int LANGUAGE SQL AS 'SELECT 2 * limit_of(c)'
+        CREATE FUNCTION wrapped(c int) RETURNS int RETURN limit_of(c)
+        CREATE VIEW seventh AS SELECT limit_of(7)
+        SET search_path = south, north
+        SELECT limit_of(7), doubled(7)
+        """);
+    refused("TABLE seventh\nSELECT wrapped(7)\nCREATE MATERIALIZED VIEW m AS SELECT limit_of(7)");
+    both("CREATE FUNCTION limit_of(c int) RETURNS int RETURN 4\nSELECT doubled(7)");
+    both(
+        """
+        SET search_path = public
+        SELECT north.limit_of(7)
+        SET search_path = north
+        ALTER TABLE limits ADD note TEXT
+        SELECT *, wrapped(7) FROM seventh
+        ALTER TABLE limits ADD c INT
+        SELECT limit_of(7)
+        """);
+    refused("TABLE seventh");
+    both(
+        """
+        ALTER TABLE limits DROP c
+        ALTER TABLE limits RENAME daily TO earlier
+        SELECT limit_of(7)
+        ALTER TABLE limits RENAME planned TO daily
+        SELECT limit_of(7)
+        """);
+    refused("TABLE seventh");
+    both(
+        """
+        ALTER TABLE limits RENAME TO old_limits
+        SELECT limit_of(7)
+        CREATE VIEW limits AS SELECT 7 AS card, 5 AS daily
+        SELECT limit_of(7), doubled(7)
+        """);
+  }
+
+  @Test
+  void aRenameCannotChangeAQuotedBodyUnderAMaterializedView() throws SQLException {
+    both(
+        """
+        CREATE FUNCTION best(n int) RETURNS numeric LANGUAGE SQL AS 'SELECT max(rate) FROM rates WHERE rate > n'
+        CREATE MATERIALIZED VIEW best_rates AS SELECT id, best(id) FROM pay
+        ALTER TABLE rates RENAME since TO first_day
+        ALTER TABLE rates ADD note TEXT
+        """);
+    refused(
+        """
+        ALTER TABLE rates RENAME TO old_rates
+        ALTER TABLE rates RENAME rate TO old_rate
+        ALTER TABLE rates RENAME first_day TO n
+        ALTER TABLE rates ADD n INT
+        """);
+    both("TABLE best_rates");
+  }
+
+  @Test
+  void aVolatileFunctionNeverMissesItsStatementsRows() throws SQLException {
+    both(
+        """
+        CREATE VIEW days AS SELECT day FROM pay
+        CREATE MATERIALIZED VIEW last_day AS SELECT max(day) AS day FROM pay
+        CREATE FUNCTION next_day() RETURNS int RETURN (SELECT max(day) + 1 FROM days)
+        CREATE FUNCTION after_last() RETURNS int VOLATILE LANGUAGE SQL AS 'SELECT day + 1 FROM last_day'
+        CREATE FUNCTION stable_outside() RETURNS int STABLE RETURN next_day()
+        CREATE FUNCTION stable_day() RETURNS int STABLE RETURN (SELECT max(day) + 1 FROM pay)
+        CREATE FUNCTION plus(n int) RETURNS int RETURN n + 1
+        INSERT INTO pay VALUES (4, 1, next_day())
+        INSERT INTO pay SELECT 5, 1, after_last()
+        UPDATE pay SET day = next_day() WHERE id = 1
+        INSERT INTO pay VALUES (6, 1, stable_day()), (7, 1, plus(stable_day()))
+        UPDATE rates SET rate = next_day()
+        """);
+    refused(
+        """
+        INSERT INTO pay VALUES (8, 1, 50), (9, 1, next_day())
+        INSERT INTO pay SELECT generate_series(8, 9), 1, after_last()
+        INSERT INTO pay SELECT id + 10, 1, stable_outside() FROM pay
+        INSERT INTO pay VALUES (8, 1, 50) RETURNING next_day()
+        INSERT INTO pay VALUES (1, 1, 1), (2, 1, 1) ON CONFLICT (id) DO UPDATE SET day = next_day()
+        UPDATE pay SET day = next_day() WHERE id IN (1, 2)
+        DELETE FROM pay WHERE day = next_day() - 1
+        """);
+    for (Connection link : List.of(dunlin, postgres)) {
+      for (String sql :
+          List.of(
+              "INSERT INTO pay VALUES (?, 1, next_day())",
+              "UPDATE pay SET day = next_day() WHERE id = ?")) {
+        try (PreparedStatement write = link.prepareStatement(sql)) {
+          assertThat(write.getParameterMetaData().getParameterCount()).isOne();
+          for (int id = 20; id < 24; id++) {
+            write.setInt(1, id);
+            write.addBatch();
+          }
+          write.executeBatch();
+        }
+      }
+    }
+    both("TABLE pay");
+  }
+
+  @Test
+  void noFunctionTakesTheNameOfABuiltInOne() throws SQLException {
+    for (String name :
+        List.of(
+            "lower",
+            "scale",
+            "public.age",
+            "sum",
+            "rank",
+            "unnest",
+            "gcd",
+            "money",
+            "version_time",
+            "retention_horizon",
+            "\"coalesce\"",
+            "pg_cancel_backend",
+            "has_table_privilege",
+            "format")) {
+      refused("CREATE FUNCTION " + name + "(int) RETURNS text RETURN 'taken'");
+    }
+    both(
+        """
+        SELECT lower('A'::text)
+        CREATE FUNCTION area(side int) RETURNS int RETURN side * side
+        SELECT area(3)
+        SELECT pg_catalog.area(3)
+        """);
+  }
+
+  @Test
   void arraysAndAddressesAreStoredAndSent() throws SQLException {
     both(
         """
@@ -156,6 +313,12 @@ class UserFunctionsTest {
       }
     }
     both("TABLE tagged");
+  }
+
+  private void refused(String lines) throws SQLException {
+    for (String sql : lines.lines().toList()) {
+      assertThat(stateOf(dunlin, sql)).as(sql).isEqualTo("0A000");
+    }
   }
 
   /** Runs each line. PostgreSQL has a plain view for a materialized one. */

@@ -479,6 +479,9 @@ class UsersTest {
     assertThat(rows(ann, "TABLE public.pg_stat_activity")).containsExactly("forged");
     run(ann, "CREATE VIEW pg_type AS TABLE pay");
     assertThat(rows(bob, "SELECT typname FROM pg_type WHERE oid = 23")).containsExactly("int4");
+    run(admin, "CREATE TABLE pg_settings (setting TEXT); GRANT ALL ON public.pg_settings TO bob");
+    assertThat(stateOf(bob, "UPDATE pg_settings SET setting = 'on'")).isEqualTo("0A000");
+    run(admin, "DROP TABLE public.pg_settings");
   }
 
   @Test

@@ -199,6 +199,22 @@ final class SessionContext implements BindContext, Catalog {
   }
 
   @Override
+  public void checkCall(Relation function) {
+    if (!new Permissions(session.principal().user(), fetched()).holds(Privilege.SELECT, function)) {
+      checkRead(function);
+    }
+  }
+
+  @Override
+  public Optional<Catalog> catalogAtHand() {
+    try {
+      return Optional.of(catalog == null ? session.database().catalog() : catalog);
+    } catch (SqlException _) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
   public boolean readsTablesOf(List<RelationId> relations) {
     return session.principal().readsTablesFrom(relations).isPresent();
   }

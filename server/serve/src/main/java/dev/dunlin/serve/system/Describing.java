@@ -14,6 +14,7 @@ import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RetentionZone;
 import dev.dunlin.plan.TableOptions;
+import dev.dunlin.sql.query.SequenceNames;
 import dev.dunlin.sql.syntax.Literals;
 import dev.dunlin.sql.syntax.Names;
 import java.util.ArrayList;
@@ -175,6 +176,6 @@ final class Describing {
 
   /** There is no such relation, but tools know a serial column by this name. */
   static String sequenceName(Relation table, int column) {
-    return table.name() + "_" + table.fields().get(column).name() + "_seq";
+    return SequenceNames.of(table.name(), table.fields().get(column).name());
   }
 }

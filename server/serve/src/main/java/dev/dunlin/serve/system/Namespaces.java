@@ -7,6 +7,7 @@ import dev.dunlin.plan.access.Schema;
 import dev.dunlin.plan.access.Schemas;
 import dev.dunlin.sql.inspect.SystemCatalog.Reference;
 import dev.dunlin.sql.query.SearchPath;
+import dev.dunlin.sql.query.SystemNames;
 import dev.dunlin.sql.syntax.Names;
 import dev.dunlin.sql.syntax.QualifiedText;
 import java.util.HashMap;
@@ -67,6 +68,7 @@ record Namespaces(SearchPath path) {
 
   boolean isVisible(String fullName) {
     return path.schemas().contains(schemas().schemaOf(fullName))
+        && !SystemNames.isRelation(bare(fullName))
         && path.find(List.of(bare(fullName))).map(Relation::name).orElse(fullName).equals(fullName);
   }
 

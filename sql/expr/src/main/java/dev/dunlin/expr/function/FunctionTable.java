@@ -68,6 +68,10 @@ public final class FunctionTable {
         : Ctype.C.name(function);
   }
 
+  public static boolean has(String name) {
+    return ALL.byName.containsKey(name);
+  }
+
   static List<Overload> named(String name) {
     return ALL.byName.getOrDefault(name, List.of());
   }

@@ -109,7 +109,12 @@ public final class Inspection {
   }
 
   private static boolean isOfCatalog(ParserRuleContext name) {
-    return ROUTINE_OR_TYPE.matcher(Texts.lower(name.getText())).matches();
+    return isOfCatalog(Texts.lower(name.getText()));
+  }
+
+  /** Whether a function or a type of this name makes a query one of the catalog. */
+  public static boolean isOfCatalog(String name) {
+    return ROUTINE_OR_TYPE.matcher(name).matches();
   }
 
   static Optional<SystemCatalog.Table> find(NameContext name, SystemCatalog catalog) {

@@ -86,6 +86,11 @@ public final class Binding {
     return plainViews;
   }
 
+  /** Whether the parameters have no values yet, so that the statement will not be run. */
+  public boolean isDescribing() {
+    return parameters.areUnknown();
+  }
+
   public BindContext context() {
     return context;
   }
@@ -237,13 +242,16 @@ public final class Binding {
 
   /**
    * One that it writes. Whether it may is judged when it runs. No system relation can be written,
-   * so none hides a table here.
+   * so none hides a table from its owner here.
    */
   public Relation target(NameContext name) {
-    return ofUsers(name).orElseThrow(() -> missing(name));
+    return ofUsers(name)
+        .filter(found ->
+            !isOfSystem(name) || catalog.access().rights(found.name()).owner() == context.userId())
+        .orElseThrow(() -> missing(name));
   }
 
-  private SqlException missing(NameContext name) {
+  SqlException missing(NameContext name) {
     if (ofUsers(name).isEmpty() && findVirtual(name).isEmpty()) {
       return undefined(name);
     }
@@ -279,22 +287,32 @@ public final class Binding {
   }
 
   private Optional<Relation> lookUp(NameContext name) {
-    // As in PostgreSQL, pg_catalog comes first, so no user's view can pass for one of its tables.
-    return ofUsers(name)
-        .filter(found ->
-            !found.name().startsWith("pg_")
-                || Names.relation(name).size() > 1
-                || plainViews.isInside()
-                || context
-                    .systemCatalog()
-                    .flatMap(system -> system.table(Names.CATALOG_SCHEMA, found.name()))
-                    .isEmpty());
+    return ofUsers(name).filter(_ -> plainViews.isInside() || !isOfSystem(name));
+  }
+
+  /** As in PostgreSQL, pg_catalog comes first, and a sequence hides what later schemas have. */
+  private boolean isOfSystem(NameContext name) {
+    List<String> parts = Names.relation(name);
+    return parts.size() == 1
+        && (SystemNames.isRelation(parts.getFirst())
+            || sequenceSchema(parts.getFirst()).isPresent());
+  }
+
+  private Optional<String> sequenceSchema(String name) {
+    // A stored text must not come to mean another sequence on its reader's path.
+    return plainViews.isInside()
+        ? Optional.empty()
+        : new SequenceNames(catalog).schemaOf(name, searchPath());
   }
 
   Optional<BindContext.VirtualRelation> findVirtual(NameContext name) {
     List<String> parts = Names.relation(name);
     return context.virtualRelation(
-        parts.size() == 1 ? Names.CATALOG_SCHEMA : parts.getFirst(),
+        parts.size() == 1
+            ? sequenceSchema(parts.getFirst())
+                .filter(_ -> !plainViews.keepsInputs())
+                .orElse(Names.CATALOG_SCHEMA)
+            : parts.getFirst(),
         parts.getLast(),
         column -> mayName(name.getStart().getInputStream().toString(), column));
   }

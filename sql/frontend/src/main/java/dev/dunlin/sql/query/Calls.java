@@ -106,6 +106,17 @@ public final class Calls {
     return Functions.call(function, List.of(arguments));
   }
 
+  /** Whether a call by this name is bound as something built in, for some arguments. */
+  static boolean isBuiltIn(String name) {
+    return Windows.isWindowFunction(name)
+        || Aggregates.isAggregate(name)
+        || SeriesBinder.isNamed(name)
+        || UNSTABLE.contains(name)
+        || List.of("grouping", "row", "retention_horizon", "retention_start", "version_time")
+            .contains(name)
+        || Functions.exists(name);
+  }
+
   public static String trimName(TrimContext trim) {
     if (trim.LEADING() != null) {
       return "ltrim";
@@ -167,18 +178,7 @@ public final class Calls {
     Optional<Expr> ofSession =
         Errors.located(node, () -> binding.context().sessionFunction(name, arguments));
     if (ofSession.isEmpty() && !UNSTABLE.contains(name)) {
-      try {
-        return binder.call(node.getStart(), name, arguments);
-      } catch (SqlException error) {
-        // A built-in function comes first, so no user's function can pass for one.
-        boolean isMissing =
-            List.of(SqlState.UNDEFINED_FUNCTION, SqlState.NOT_SUPPORTED).contains(error.state());
-        if (!isMissing) {
-          throw error;
-        }
-        return binding.made(
-            node, () -> new UserFunctions(binding).call(name, arguments).orElseThrow(() -> error));
-      }
+      return builtInOrUsers(node, name, arguments);
     }
     String shown = node instanceof CallContext ? name + "()" : name;
     binding.requireOneOff(node, shown);
@@ -186,6 +186,33 @@ public final class Calls {
       binding.noteSessionText();
     }
     return binding.made(node, () -> ofSession.orElseThrow(() -> SqlException.notSupported(shown)));
+  }
+
+  /** A built-in function comes first, so no user's function can pass for one. */
+  private Expr builtInOrUsers(OperandContext node, String name, List<Expr> arguments) {
+    Binding binding = binder.binding;
+    UserFunctions users = new UserFunctions(binding);
+    boolean mayBeUsers =
+        node instanceof CallContext call
+            && (binding.plainViews().isInside()
+                || (call.functionName().label() == null
+                    ? !SystemNames.isCatalogFunction(name)
+                    : !Names.of(call.functionName().identifier()).equals(Names.CATALOG_SCHEMA)));
+    Expr builtIn;
+    try {
+      builtIn = binder.call(node.getStart(), name, arguments);
+    } catch (SqlException error) {
+      boolean isMissing =
+          List.of(SqlState.UNDEFINED_FUNCTION, SqlState.NOT_SUPPORTED).contains(error.state());
+      if (!isMissing || !mayBeUsers) {
+        throw error;
+      }
+      return binding.made(node, () -> users.call(name, arguments).orElseThrow(() -> error));
+    }
+    if (mayBeUsers) {
+      users.checkHasNoRival(name, arguments);
+    }
+    return builtIn;
   }
 
   /** The arguments of the one function that takes them by name, in their order. */

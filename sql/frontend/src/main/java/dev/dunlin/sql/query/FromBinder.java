@@ -141,7 +141,7 @@ final class FromBinder {
               .as(alias));
     }
     BindContext.VirtualRelation virtual =
-        binding.findVirtual(name).orElseThrow(() -> Binding.undefined(name));
+        binding.findVirtual(name).orElseThrow(() -> binding.missing(name));
     binding.requireOneOff(name, "a system relation");
     return derived(
         parts.getLast(),

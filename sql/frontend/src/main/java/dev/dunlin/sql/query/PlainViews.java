@@ -22,7 +22,10 @@ import dev.dunlin.sql.relational.FailingConditions;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.StatementParser;
 import dev.dunlin.sql.syntax.Tokens;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -50,6 +53,19 @@ public final class PlainViews {
 
   private final Set<UnmaskedRead> unmasked = new LinkedHashSet<>();
 
+  /** The functions whose bodies are being bound, innermost first. */
+  private final Deque<SqlFunction> calls = new ArrayDeque<>();
+
+  private final Set<RelationId> readByVolatile = new HashSet<>();
+
+  /** The text being bound, if its inputs must be what its names mean in this session. */
+  private @Nullable QuotedBody quoted;
+
+  private boolean keepsInputs;
+
+  /** Whether a stored text is bound for its own sake, so that no session's search path counts. */
+  private boolean isRebinding;
+
   PlainViews(Binding binding) {
     this.binding = binding;
   }
@@ -76,7 +92,27 @@ public final class PlainViews {
     return List.copyOf(inputs);
   }
 
-  /** Whether the text being bound is a view's, and not the statement's own. */
+  /** The statement's text will be stored, with the relations that it names. */
+  public void keepInputs() {
+    keepsInputs = true;
+  }
+
+  boolean keepsInputs() {
+    return keepsInputs;
+  }
+
+  /** Whether a volatile function has read a table, itself or through views. */
+  public boolean isReadByVolatile(Relation.Table table) {
+    Set<RelationId> seen = new HashSet<>(readByVolatile);
+    Deque<RelationId> waiting = new ArrayDeque<>(seen);
+    while (!waiting.isEmpty()) {
+      if (binding.catalog().find(waiting.remove()).orElse(null) instanceof Relation.View view) {
+        Rels.relations(view.query()).stream().filter(seen::add).forEach(waiting::add);
+      }
+    }
+    return seen.contains(table.id());
+  }
+
   Optional<SqlFunction> function(List<String> written) {
     return (inside == null
             ? binding.searchPath().find(written)
@@ -88,6 +124,11 @@ public final class PlainViews {
   Expr expand(SqlFunction function, List<String> written, Supplier<Expr> body) {
     Relation.PlainView view = function.view();
     expanded.add(view.id());
+    if (inside == null && !keepsInputs && view.traits().isQuoted()) {
+      // Its text counts as the statement's own, for names and for rights.
+      binding.context().checkCall(view);
+      return within(function, null, body);
+    }
     if (inside == null) {
       binding.context().checkRead(view);
       inputs.add(
@@ -95,15 +136,25 @@ public final class PlainViews {
                   view.name(), view.id(), List.of(), binding.catalog().migrations().count())
               .writtenAs(written));
     }
-    return within(function, body);
+    return within(function, view.inputs(), body);
   }
 
-  private <T> T within(SqlFunction function, Supplier<T> step) {
+  private <T> T within(
+      SqlFunction function, @Nullable List<Relation.PlainView.Input> visible, Supplier<T> step) {
+    if (calls.contains(function)) {
+      throw SqlException.notSupported("a function that calls itself");
+    }
+    boolean isQuoted = function.view().traits().isQuoted();
     List<Relation.PlainView.Input> outside = inside;
-    inside = function.view().inputs();
+    QuotedBody outsideBody = quoted;
+    inside = visible;
+    quoted = isQuoted && !isRebinding ? new QuotedBody(function) : null;
+    calls.push(function);
     try {
       return SessionZone.within(
-          SessionZone.current(), function.view().zone(), () -> binding.nested(step));
+          SessionZone.current(),
+          isQuoted ? SessionZone.current() : function.view().zone(),
+          () -> binding.nested(step));
     } catch (SqlException error) {
       // Its position is in the function's text, which the client does not have.
       throw new SqlException(error.state(), String.valueOf(error.getMessage()))
@@ -111,9 +162,12 @@ public final class PlainViews {
           .withContext("function " + function.view().name());
     } finally {
       inside = outside;
+      quoted = outsideBody;
+      calls.pop();
     }
   }
 
+  /** Whether the text being bound is a view's, and not the statement's own. */
   boolean isInside() {
     return inside != null;
   }
@@ -123,8 +177,13 @@ public final class PlainViews {
    * relation may have the name of a system relation that it reads.
    */
   Optional<String> presentName(List<String> written) {
-    return Readers.inputNamed(written, Objects.requireNonNull(inside))
-        .map(Relation.PlainView.Input::name);
+    Optional<String> name =
+        Readers.inputNamed(written, Objects.requireNonNull(inside))
+            .map(Relation.PlainView.Input::name);
+    if (quoted != null && name.isPresent()) {
+      quoted.checkFinds(written, name.get(), binding.searchPath());
+    }
+    return name;
   }
 
   /** The schema that the text's author would put before a relation's name. */
@@ -143,6 +202,9 @@ public final class PlainViews {
   Range visible(Relation relation, List<String> written, Range range) {
     List<Named> live =
         range.columns().stream().filter(column -> !Field.isDropped(column.name())).toList();
+    if (calls.stream().anyMatch(function -> function.view().traits().isVolatile())) {
+      readByVolatile.add(relation.id());
+    }
     if (inside == null) {
       inputs.add(
           new Relation.PlainView.Input(
@@ -156,6 +218,9 @@ public final class PlainViews {
     List<Named> columns = new ArrayList<>();
     for (Relation.PlainView.Input input : inside) {
       if (input.name().equals(relation.name()) && columns.isEmpty()) {
+        if (quoted != null) {
+          quoted.checkColumns(input, Named.names(live));
+        }
         for (int c = 0; c < input.columns().size(); c++) {
           String name = input.columns().get(c);
           Expr value =
@@ -173,16 +238,22 @@ public final class PlainViews {
 
   /** Binds a stored SELECT again, as it was meant when it was defined. */
   public DerivedTable bindAgain(Relation.View view) {
+    isRebinding = true;
     return SessionZone.within(
         view.text().zone(), () -> bindAgain(view.name(), view.sql(), view.text().inputs()));
   }
 
   public DerivedTable bindAgain(Relation.PlainView view) {
+    isRebinding = true;
     if (view.kind() == Relation.Kind.FUNCTION) {
       SqlFunction function = new SqlFunction(view);
       return DerivedTable.unordered(
-          within(function, () -> new UserFunctions(binding).tryOut(function)));
+          within(function, view.inputs(), () -> new UserFunctions(binding).tryOut(function)));
     }
+    return bindText(view);
+  }
+
+  private DerivedTable bindText(Relation.PlainView view) {
     return SessionZone.within(
         view.keepsZone() ? view.zone() : SessionZone.current(),
         view.zone(),
@@ -195,11 +266,14 @@ public final class PlainViews {
     String outsideName = insideName;
     inside = visible;
     insideName = name;
+    QuotedBody outsideBody = quoted;
+    quoted = null;
     try {
       return binding.nested(() -> QueryBinder.bind(query, Scope.EMPTY, binding).table(binding));
     } finally {
       inside = outside;
       insideName = outsideName;
+      quoted = outsideBody;
     }
   }
 
@@ -264,7 +338,7 @@ public final class PlainViews {
     }
     expanded.add(view.id());
     try {
-      DerivedTable rows = bindAgain(view);
+      DerivedTable rows = bindText(view);
       if (!fits(rows, view)) {
         throw new SqlException(INVALID_DEFINITION, "the columns that the view reads have changed")
             .withDetail("Drop the view and create it again.");

@@ -7,6 +7,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Functions;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.value.Types;
 import dev.dunlin.plan.Rel;
@@ -33,8 +34,49 @@ public record UserFunctions(Binding binding) {
         .plainViews()
         .function(written)
         .filter(function -> takes(function, arguments))
-        .map(function ->
-            binding.plainViews().expand(function, written, () -> body(function, arguments)));
+        .map(function -> {
+          // The arguments are the caller's text, so its zone reads their quoted times.
+          List<Expr> converted = converted(function, arguments);
+          return binding.plainViews().expand(function, written, () -> body(function, converted));
+        });
+  }
+
+  /**
+   * A function of format 7 may have a built-in one's name. This refuses a new call for which
+   * PostgreSQL might choose it. A stored text keeps the built-in one that it was defined with.
+   */
+  void checkHasNoRival(String name, List<Expr> arguments) {
+    if (binding.plainViews().isInside()) {
+      return;
+    }
+    Optional<SqlFunction> rival =
+        binding
+            .context()
+            .catalogAtHand()
+            .flatMap(catalog ->
+                new SearchPath(binding.context().searchPath(), catalog)
+                    .find(inCatalog(List.of(name))))
+            .flatMap(SqlFunction::of)
+            .filter(function ->
+                takes(function, arguments)
+                    && !Functions.takesExactly(name, Ops.types(arguments))
+                    && !Functions.takesExactly(name, Field.types(function.parameters())));
+    if (rival.isPresent()) {
+      throw SqlException.notSupported(
+              "a call that fits both a user's and a built-in function " + name)
+          .withDetail("Write pg_catalog or the function's schema before its name.");
+    }
+  }
+
+  private List<Expr> converted(SqlFunction function, List<Expr> arguments) {
+    List<Expr> values = new ArrayList<>();
+    for (Field parameter : function.parameters()) {
+      Expr value = arguments.get(values.size());
+      // A NUMERIC that keeps its precision is held as a long, which is faster and gives the same.
+      boolean fits = value.type().unconstrained().equals(parameter.type());
+      values.add(fits ? value : binding.coerce(value, parameter.type()));
+    }
+    return values;
   }
 
   /** A function's name, which may follow its schema, as the catalog has it. */
@@ -62,11 +104,7 @@ public record UserFunctions(Binding binding) {
     List<Named> parameters = new ArrayList<>();
     List<Expr> areGiven = new ArrayList<>();
     for (Field parameter : function.parameters()) {
-      Expr value = arguments.get(parameters.size());
-      // A NUMERIC that keeps its precision is held as a long, which is faster and gives the same.
-      boolean fits = value.type().unconstrained().equals(parameter.type());
-      parameters.add(
-          new Named(parameter.name(), fits ? value : binding.coerce(value, parameter.type())));
+      parameters.add(new Named(parameter.name(), arguments.get(parameters.size())));
       if (!parameter.nullable()) {
         areGiven.add(Ops.isNotNull(parameters.getLast().value()));
       }
@@ -75,11 +113,10 @@ public record UserFunctions(Binding binding) {
     if (query == null) {
       throw SqlException.notSupported("a function that is not one query");
     }
-    String alias = function.view().name().replaceAll("^.*\\.|\\(\\)$", "");
     ExpressionBinder binder =
         new ExpressionBinder(
             binding,
-            Scope.EMPTY.with(List.of(Range.of(alias, parameters))),
+            Scope.EMPTY.with(List.of(Range.of(function.bareName(), parameters))),
             "a function with no FROM");
     Expr value =
         binding.withArguments(

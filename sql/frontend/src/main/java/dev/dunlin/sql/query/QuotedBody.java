@@ -1,0 +1,151 @@
+package dev.dunlin.sql.query;
+
+import dev.dunlin.core.Field;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.plan.Alteration;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.ColumnChange;
+import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Migration;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.SqlFunction;
+import dev.dunlin.sql.grammar.SqlLexer;
+import dev.dunlin.sql.grammar.SqlParser.ColumnContext;
+import dev.dunlin.sql.grammar.SqlParser.IdentifierContext;
+import dev.dunlin.sql.grammar.SqlParser.ItemContext;
+import dev.dunlin.sql.grammar.SqlParser.LabelContext;
+import dev.dunlin.sql.syntax.Errors;
+import dev.dunlin.sql.syntax.Names;
+import dev.dunlin.sql.syntax.StatementParser;
+import dev.dunlin.sql.syntax.Tokens;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.tree.TerminalNode;
+import org.antlr.v4.runtime.tree.Trees;
+
+/**
+ * The body of a function {@code AS '...'}, whose names PostgreSQL looks up at each call. So does a
+ * statement that calls it here. But a stored text reaches it with the inputs that it was created
+ * with, since rights and dependencies follow those. These checks refuse whatever would let the two
+ * readings differ.
+ */
+public record QuotedBody(SqlFunction function) {
+  void checkFinds(List<String> written, String input, SearchPath path) {
+    if (!path.find(written).map(Relation::name).equals(Optional.of(input))) {
+      throw changed(Errors.quote(String.join(".", written)) + " no longer means " + input);
+    }
+  }
+
+  /** {@code present} are the names of the columns that the input has now. */
+  void checkColumns(Relation.PlainView.Input input, List<String> present) {
+    Set<String> lost = new HashSet<>();
+    Set<String> gained = new HashSet<>(present);
+    for (int c = 0; c < input.columns().size(); c++) {
+      String written = input.writtenColumns().get(c);
+      if (written.equals(input.columns().get(c))) {
+        gained.remove(written);
+      } else if (!Field.isDropped(input.columns().get(c))) {
+        lost.add(written);
+      }
+    }
+    if (mayNotice(lost, gained)) {
+      throw changed("The columns of " + input.name() + " have changed");
+    }
+  }
+
+  private static SqlException changed(String how) {
+    return SqlException.notSupported(
+            "a view or a function over a quoted body whose names have changed their meaning")
+        .withDetail(
+            how
+                + ". Set the search_path that the function was created with, or create it again, best with RETURN.");
+  }
+
+  /** A materialized view is never bound at a read, so the change itself is refused. */
+  public static void checkViewsSurvive(Definition definition, Catalog catalog) {
+    Set<String> lost = new HashSet<>();
+    Set<String> gained = new HashSet<>();
+    if (definition instanceof Definition.Migrate(Migration migration)) {
+      for (ColumnChange change : migration.changes()) {
+        if (change instanceof ColumnChange.Rename(String column, String newName)) {
+          lost.add(column);
+          gained.add(newName);
+        }
+      }
+      refuseUnderViews(
+          migration.name(),
+          catalog,
+          body -> migration.newName().isPresent() || body.mayNotice(lost, gained));
+    } else if (definition instanceof Definition.Alter alter) {
+      for (Alteration action : alter.actions()) {
+        if (action instanceof Alteration.AddColumn add) {
+          gained.add(add.field().name());
+        }
+      }
+      catalog
+          .find(alter.table())
+          .ifPresent(table -> table.fields().forEach(field -> gained.remove(field.name())));
+      refuseUnderViews(alter.table(), catalog, body -> body.mayNotice(lost, gained));
+    }
+  }
+
+  private static void refuseUnderViews(
+      String changed, Catalog catalog, Predicate<QuotedBody> notices) {
+    for (Relation relation : catalog.relations()) {
+      if (relation instanceof Relation.View view) {
+        Optional<SqlFunction> affected =
+            view.plainViews().stream()
+                .flatMap(id -> catalog.find(id).flatMap(SqlFunction::of).stream())
+                .filter(called ->
+                    called.view().traits().isQuoted()
+                        && called.view().inputs().stream()
+                            .anyMatch(input -> input.name().equals(changed))
+                        && notices.test(new QuotedBody(called)))
+                .findFirst();
+        if (affected.isPresent()) {
+          throw SqlException.notSupported(
+                  "changing what a name means in a quoted body that a materialized view calls")
+              .withDetail(
+                  "%s calls %s. A function that is written with RETURN follows such a change."
+                      .formatted(view.name(), affected.get().view().name()));
+        }
+      }
+    }
+  }
+
+  /** Whether it may read otherwise once an input's columns have lost and gained these names. */
+  private boolean mayNotice(Set<String> lost, Set<String> gained) {
+    if (lost.isEmpty() && gained.isEmpty()) {
+      return false;
+    }
+    List<Token> tokens = Tokens.of(function.view().sql());
+    return Trees.getDescendants(StatementParser.parse(tokens)).stream()
+        .anyMatch(node ->
+            switch (node) {
+              case IdentifierContext word -> lost.contains(Names.of(word));
+              case LabelContext word -> lost.contains(Names.of(word));
+              case ColumnContext column ->
+                  gained.contains(Names.of(column.getStop())) && mayMove(column);
+              case ItemContext item -> item.expression() == null && !followsExists(item, tokens);
+              case TerminalNode word ->
+                  List.of(SqlLexer.NATURAL, SqlLexer.TABLE).contains(word.getSymbol().getType());
+              default -> false;
+            });
+  }
+
+  /** A name after its table's stays with that table, but a new column hides a parameter. */
+  private boolean mayMove(ColumnContext column) {
+    return column.getStart().equals(column.getStop())
+        || Names.of(column).equals(function.bareName());
+  }
+
+  /** The columns of {@code EXISTS (SELECT *} do not matter. */
+  private static boolean followsExists(ItemContext item, List<Token> tokens) {
+    int place = tokens.indexOf(item.getStart()) - 3;
+    return place >= 0 && tokens.get(place).getType() == SqlLexer.EXISTS;
+  }
+}
