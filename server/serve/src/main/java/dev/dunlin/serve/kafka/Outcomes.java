@@ -62,13 +62,7 @@ final class Outcomes {
       causes.add(cause.getClass().getSimpleName() + ": " + cause.getMessage());
     }
     String text = String.join(". ", causes);
-    for (Option secret :
-        List.of(
-            Option.SASL_PASSWORD,
-            Option.SSL_KEY,
-            Option.CONNECTOR_PASSWORD,
-            Option.SCHEMA_REGISTRY_PASSWORD,
-            Option.DATABASE_PASSWORD)) {
+    for (Option secret : Option.secrets()) {
       text = text.replace(connector.option(secret).orElse("\0"), "(hidden)");
     }
     return storable(text, CHARACTERS_MAX);

@@ -1,20 +1,15 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.plan.connect.Secrets;
 import dev.dunlin.engine.api.Activity;
 import dev.dunlin.engine.api.LocalSessions;
 import dev.dunlin.serve.system.Login;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** What a session shows of itself in {@code pg_stat_activity}. Other threads read it. */
 final class SessionActivity implements LocalSessions.Member {
   private static final int QUERY_LENGTH_MAX = 1024;
-
-  /** All that follows such a word is left out. */
-  private static final Pattern SECRET =
-      Pattern.compile("(?i)password|secret|jaas|ssl_key|postgres(ql)?://");
 
   private final long processId;
   private final Runnable cancel;
@@ -51,8 +46,6 @@ final class SessionActivity implements LocalSessions.Member {
   @Override
   public Activity activity() {
     Who known = who;
-    String text = query;
-    Matcher secret = SECRET.matcher(text);
     return new Activity(
         processId,
         known.userId(),
@@ -62,7 +55,7 @@ final class SessionActivity implements LocalSessions.Member {
         known.login().database(),
         known.application(),
         state,
-        secret.find() ? text.substring(0, secret.end()) + " ..." : text);
+        Secrets.hiddenIn(query));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.dunlin.sql.syntax;
 
+import org.antlr.v4.runtime.misc.Interval;
+import dev.dunlin.plan.connect.Secrets;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import java.util.function.Supplier;
@@ -54,6 +56,10 @@ public final class Errors {
   }
 
   static SqlException near(Token token, String problem) {
+    if (token.getText().chars().anyMatch(letter -> "'\"$".indexOf(letter) >= 0)
+        && Secrets.mayBeIn(token.getInputStream().getText(Interval.of(0, token.getStopIndex())))) {
+      return at(token, SqlState.SYNTAX_ERROR, problem);
+    }
     String place =
         token.getType() == Token.EOF ? "end of input" : "or near " + quote(token.getText());
     return at(token, SqlState.SYNTAX_ERROR, problem + " at " + place);

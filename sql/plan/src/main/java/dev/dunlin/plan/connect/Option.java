@@ -141,6 +141,11 @@ public enum Option {
         .toList();
   }
 
+  /** Those whose values nothing may show. */
+  public static List<Option> secrets() {
+    return List.of(URL, AUTHORIZATION, CONNECTION_STRING, SASL_PASSWORD, SSL_KEY, CONNECTOR_PASSWORD, SCHEMA_REGISTRY_PASSWORD, DATABASE_PASSWORD);
+  }
+
   public String sqlName() {
     return name().toLowerCase(Locale.ROOT);
   }
