@@ -1,5 +1,6 @@
 package dev.dunlin.engine.api;
 
+import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.Bytes;
@@ -49,6 +50,12 @@ public final class Spool implements AutoCloseable {
           "the result is too large for memory, and this node's disk is nearly full");
     }
     writtenBytes += HEADER_BYTES + rows.length;
+  }
+
+  public void add(Batch rows) {
+    WireWriter out = new WireWriter();
+    BatchCodec.write(rows, out);
+    add(new Bytes(out.toBytes()));
   }
 
   /** The place of the batch that is added next. */

@@ -3,6 +3,7 @@ package dev.dunlin.brokers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.FutureTask;
 import dev.dunlin.cli.LocalCluster;
 import dev.dunlin.cli.NodeProcess;
 import dev.dunlin.testkit.PostgresServer;
@@ -272,6 +273,77 @@ class SubscriptionTest {
     checkStall(
         error,
         "ALTER TYPE mood ADD VALUE 'new'; UPDATE @ SET v = %s; %s".formatted(value, renames));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ALTER TABLE @ ALTER n TYPE int USING n * 100
+          DROP TABLE low
+          TRUNCATE low
+          ALTER TABLE @ DETACH PARTITION low
+          ALTER TABLE @ ADD x int DEFAULT 5
+          """)
+  void noPartShowsOfATransactionThatAlsoChangesRowsWithNoEvent(String silent) throws Exception {
+    pair.there(
+        """
+        CREATE TABLE @ (id int PRIMARY KEY, n int) PARTITION BY RANGE (id); CREATE TABLE @_other (id int PRIMARY KEY);
+        CREATE TABLE low PARTITION OF @ DEFAULT; INSERT INTO @ VALUES (1, 1)\
+        """);
+    pair.subscribe("@, @_other");
+    pair.awaitState("running", "");
+    // The stream has then described this table, and does not do so again.
+    pair.there("INSERT INTO @_other VALUES (1)");
+    pair.awaitSame("TABLE @_other");
+    pair.there(silent + "; INSERT INTO @_other VALUES (2)");
+    pair.awaitState("stalled", "");
+    assertThat(pair.here("TABLE @_other")).containsExactly("1");
+  }
+
+  @Test
+  void aMigrationThatWaitsForAStandbyIsJudgedOnceItShows() throws Exception {
+    pair = new Subscribed(PostgresServer.separate(), cluster, "t" + NAMES.incrementAndGet());
+    pair.there("CREATE TABLE @ (id int PRIMARY KEY, n int)");
+    pair.subscribe("@");
+    pair.awaitState("running", "");
+    pair.here("ALTER TABLE @ ADD x int");
+
+    // The subscription is the standby.
+    setStandbys("*");
+    pair.there("INSERT INTO @ VALUES (1, 5)");
+    pair.there("ALTER TABLE @ ADD x int; UPDATE @ SET x = 1");
+    pair.awaitSame("TABLE @");
+
+    setStandbys("absent");
+    FutureTask<List<String>> migration =
+        new FutureTask<>(
+            () -> pair.there("ALTER TABLE @ ALTER n TYPE int USING n * 100; INSERT INTO @ VALUES (2, 700)"));
+    Thread.startVirtualThread(migration);
+    pair.awaitState("stalled", "waits for a standby");
+    setStandbys("");
+    migration.get();
+    pair.awaitState("stalled", "rewritten");
+    assertThat(pair.here("TABLE @")).containsExactly("1|5|1");
+  }
+
+  private void setStandbys(String names) throws Exception {
+    pair.there("ALTER SYSTEM SET synchronous_standby_names = '%s'".formatted(names));
+    pair.there("SELECT pg_reload_conf()");
+    Rig.await(() -> pair.there("SHOW synchronous_standby_names"), List.of(names));
+    // Commits go by what the checkpointer has read.
+    pair.there("CHECKPOINT");
+  }
+
+  @Test
+  void aTableThatWasAPartitionForAWhileStallsIt() throws Exception {
+    pair.there(
+        "CREATE TABLE @ (id int PRIMARY KEY, n int); INSERT INTO @ VALUES (1, 1), (11, 1); CREATE PUBLICATION p FOR ALL TABLES WITH (publish_via_partition_root)");
+    pair.subscribeToExisting("@");
+    checkStall(
+        "as a partition",
+        "CREATE TABLE whole (id int PRIMARY KEY, n int) PARTITION BY RANGE (id); ALTER TABLE whole ATTACH PARTITION @ DEFAULT; UPDATE @ SET n = 5; ALTER TABLE whole DETACH PARTITION @");
   }
 
   @Test

@@ -1,14 +1,11 @@
 package dev.dunlin.serve.sink;
 
 import dev.dunlin.core.Batch;
-import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.Buckets;
-import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.Type;
-import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.api.Spool;
 import dev.dunlin.expr.TextFormat;
 import dev.dunlin.expr.value.Conversions;
@@ -167,9 +164,7 @@ final class TargetTable {
     }
     Batch added = new Buckets(isInsert, 2).take(rows, 1);
     if (!changes.complete()) {
-      WireWriter out = new WireWriter();
-      BatchCodec.write(added, out);
-      inserts.add(new Bytes(out.toBytes()));
+      inserts.add(added);
       return;
     }
     while (inserts.hasNext()) {

@@ -62,6 +62,11 @@ final class PendingCommit implements AutoCloseable, SavedRows.Reader {
   private Optional<String> positionText;
   private Future<?> inFlight = CompletableFuture.completedFuture(true);
 
+  /** The commit in flight, if it went with no workspace. */
+  private @Nullable Direct direct;
+
+  private record Direct(Map<Relation.Table, Batch> rows, String from, String to) {}
+
   PendingCommit(
       ReaderHost host, List<Relation.Table> targets, Relation.Table stateTable, SavedState saved) {
     this.host = host;
@@ -106,7 +111,22 @@ final class PendingCommit implements AutoCloseable, SavedRows.Reader {
 
   /** Throws if the last commit has failed, or its outcome is not known. */
   void awaitSent() {
-    var _ = host.await(inFlight);
+    Direct sent = direct;
+    direct = null;
+    try {
+      var _ = host.await(inFlight);
+    } catch (RuntimeException failure) {
+      host.checkRunning();
+      if (sent == null) {
+        throw failure;
+      }
+      // Only the shards know how wide the replaced rows are, which may be too much for an epoch.
+      // Whatever the failure was, the saved position keeps a repeat from counting twice.
+      inFlight = CompletableFuture.completedFuture(true);
+      expectPosition(Optional.of(sent.from()));
+      sent.rows().forEach(this::put);
+      commitWorkspace(sent.to());
+    }
   }
 
   void setState(String item, String value) {
@@ -147,14 +167,19 @@ final class PendingCommit implements AutoCloseable, SavedRows.Reader {
     if (workspace != null
         || !state.isEmpty()
         || tables.values().stream().anyMatch(TableChanges::needsStoredRows)) {
+      expectPosition(positionText);
+      spill();
       commitWorkspace(newPositionText);
     } else {
-      List<Database.Write> writes = new ArrayList<>();
+      Map<Relation.Table, Batch> rows = new LinkedHashMap<>();
       for (TableChanges changes : tables.values()) {
         if (!changes.isEmpty()) {
-          writes.add(write(changes.table, new Mutation.Put(changes.take(keys -> keys))));
+          rows.put(changes.table, changes.take());
         }
       }
+      direct = new Direct(rows, positionText.orElseThrow(), newPositionText);
+      List<Database.Write> writes = new ArrayList<>();
+      rows.forEach((table, batch) -> writes.add(write(table, new Mutation.Put(batch))));
       writes.add(
           write(
               state.table,
@@ -170,15 +195,17 @@ final class PendingCommit implements AutoCloseable, SavedRows.Reader {
     bytes = 0;
   }
 
-  private void commitWorkspace(String newPositionText) {
+  private void expectPosition(Optional<String> text) {
     // The workspace's commit expects the row that it reads here.
     Batch found = remove(state.table, positionRow(""));
-    if (!positionText.equals(
+    if (!text.equals(
         found.isEmpty() ? Optional.empty() : Optional.ofNullable(found.column(1).cell(0)))) {
       throw new SqlException(SqlState.OUTDATED_PLAN, "another node has moved the position on");
     }
-    setState(SavedState.POSITION, newPositionText);
-    spill();
+  }
+
+  private void commitWorkspace(String newPositionText) {
+    put(state.table, positionRow(newPositionText));
     Commit.Waiting waiting = host::await;
     new Commit(database, waiting, _ -> {})
         .run(workspace(), host.memory(), Optional.empty(), Optional.empty());
@@ -188,10 +215,26 @@ final class PendingCommit implements AutoCloseable, SavedRows.Reader {
   private void spill() {
     host.checkRunning();
     for (TableChanges changes : Lists.concat(List.copyOf(tables.values()), List.of(state))) {
-      put(changes.table, changes.take(keys -> remove(changes.table, keys)));
+      if (changes.needsStoredRows()) {
+        putCompleted(changes);
+      }
+      put(changes.table, changes.take());
     }
     rowCount = 0;
     bytes = 0;
+  }
+
+  /** The rows wait on the disk, since one may take a key whose stored row is yet to be read. */
+  private void putCompleted(TableChanges changes) {
+    try (Spool completed = database.newSpool()) {
+      changes.takeCompleted(
+          (keys, found) ->
+              workspace().write(changes.table, new Mutation.Delete(keys, ALWAYS), NO_ID, savedRows(), found),
+          completed::add);
+      while (completed.hasNext()) {
+        put(changes.table, completed.next());
+      }
+    }
   }
 
   private void put(Relation.Table table, Batch rows) {

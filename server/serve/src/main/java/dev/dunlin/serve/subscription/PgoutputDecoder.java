@@ -73,12 +73,14 @@ final class PgoutputDecoder {
 
   void accept(ByteBuffer message) {
     byte kind = message.get();
+    Optional<String> described = justDescribed;
     if (kind != 'R' && kind != 'Y') {
       justDescribed = Optional.empty();
     }
     switch (kind) {
       case 'B' -> {
         transaction = Position.Transaction.read(message);
+        schema.noteTransaction(transaction.id());
         withNewFiles.clear();
         isInTransaction = true;
       }
@@ -87,8 +89,16 @@ final class PgoutputDecoder {
         isInTransaction = false;
       }
       case 'R' -> describe(message);
-      case 'I', 'U', 'D' ->
-          target(message.getInt()).ifPresent(target -> change(kind, target, message));
+      case 'I', 'U', 'D' -> {
+        Optional<Target> target = target(message.getInt());
+        if (target.isEmpty() && described.isPresent()) {
+          // A table is described just before a change of its own rows.
+          throw Stalls.needsRefresh(
+              subscription,
+              "\"%s\" was written as a partition of another table".formatted(described.get()));
+        }
+        target.ifPresent(found -> change(kind, found, message));
+      }
       case 'T' -> truncate(message);
       // The name of a type, and the origin of a transaction.
       case 'Y', 'O' -> {}

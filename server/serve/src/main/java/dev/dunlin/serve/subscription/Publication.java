@@ -147,6 +147,14 @@ record Publication(
         Publisher.flushedPosition(connection));
   }
 
+  /** The oids of the types that some {@link #marks} name. */
+  static List<Long> typesIn(Set<String> marks) {
+    return marks.stream()
+        .filter(mark -> mark.startsWith("type "))
+        .map(mark -> Long.valueOf(mark.split(" ", -1)[3]))
+        .toList();
+  }
+
   PublishedTable table(Connector subscription, String name) {
     return tables.stream()
         .filter(table -> table.name().equals(name))

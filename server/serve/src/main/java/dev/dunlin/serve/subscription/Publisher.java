@@ -28,7 +28,8 @@ final class Publisher {
       SET intervalstyle = postgres; SET extra_float_digits = 3; SET bytea_output = hex;
       SET row_security = off; SET statement_timeout = 0; SET lock_timeout = '60s';
       SET idle_in_transaction_session_timeout = 0; SET idle_session_timeout = 0;
-      SET synchronous_commit = local\
+      SET synchronous_commit = local; SET jit = off;
+      SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) <> '0'\
       """;
 
   private static final String OF_SLOT = " FROM pg_replication_slots WHERE slot_name = ?";

@@ -17,11 +17,17 @@ final class ReplicationStream {
   private static final long KEEP_ALIVE_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  /** Each keep-alive asks for an answer. */
+  private static final long SILENCE_SECONDS_MAX = 60;
+
+  private final GuardedSocket socket;
   private final PGReplicationStream stream;
+  private long confirmed;
 
   /** PostgreSQL starts at the slot's confirmed position, if that is later than the given one. */
   ReplicationStream(Connection replication, Connector subscription, long position)
       throws SQLException {
+    socket = GuardedSocket.under(replication);
     stream =
         replication
             .unwrap(PGConnection.class)
@@ -44,7 +50,11 @@ final class ReplicationStream {
 
   /** Null if no message has arrived. Call {@link #pause} before asking again. */
   synchronized @Nullable ByteBuffer poll() throws SQLException {
-    return stream.readPending();
+    ByteBuffer message = stream.readPending();
+    if (message == null && socket.silenceNanos() > TimeUnit.SECONDS.toNanos(SILENCE_SECONDS_MAX)) {
+      throw new SQLException("It has sent nothing for %d s.".formatted(SILENCE_SECONDS_MAX));
+    }
+    return message;
   }
 
   static void pause() {
@@ -58,8 +68,9 @@ final class ReplicationStream {
 
   /** Lets the database release its WAL before this position. */
   void confirm(long position) {
-    stream.setFlushedLSN(LogSequenceNumber.valueOf(position));
-    stream.setAppliedLSN(LogSequenceNumber.valueOf(position));
+    confirmed = Math.max(confirmed, position);
+    stream.setFlushedLSN(LogSequenceNumber.valueOf(confirmed));
+    stream.setAppliedLSN(LogSequenceNumber.valueOf(confirmed));
   }
 
   /**

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * yet to be read. Nothing is committed until the stream has reached the position of the lookup. If
  * no change of that row has come by then, the subscription stalls.
  */
-final class RowChecks implements AutoCloseable {
+final class RowChecks {
   private static final int LOOKUP_ROWS = 5000;
 
   /** {@code row} has only the key and the {@code labelled} columns. */
@@ -43,10 +42,11 @@ final class RowChecks implements AutoCloseable {
   private final ReaderHost host;
   private final SchemaWatch schema;
   private final Map<TableChanges, Suspects> tables = new HashMap<>();
-  private @Nullable Connection connection;
+  private final PublisherSession session;
   private long heldUntilPosition;
 
-  RowChecks(ReaderHost host, SchemaWatch schema) {
+  RowChecks(ReaderHost host, SchemaWatch schema, PublisherSession session) {
+    this.session = session;
     this.host = host;
     this.schema = schema;
   }
@@ -133,10 +133,7 @@ final class RowChecks implements AutoCloseable {
       return;
     }
     try {
-      if (connection == null) {
-        connection = new Publisher(host.connector()).connect();
-      }
-      compare(connection, table, asked, suspects);
+      compare(session.connection(), table, asked, suspects);
     } catch (SQLException failure) {
       // A key that is no longer a value of its type, or a table or column that has gone.
       if (String.valueOf(failure.getSQLState()).matches("2[23]...|42703|42P01")) {
@@ -153,7 +150,7 @@ final class RowChecks implements AutoCloseable {
 
   private void compare(Connection open, TableChanges table, List<Suspect> asked, Suspects suspects)
       throws SQLException {
-    awaitVisible(open, asked);
+    session.awaitVisible(asked.stream().map(Suspect::transaction).toList());
     Map<Integer, RowLookup.Found> found =
         RowLookup.find(
             open,
@@ -174,28 +171,6 @@ final class RowChecks implements AutoCloseable {
         // It may have differed until a later transaction wrote it again.
         heldUntilPosition = position;
       }
-    }
-  }
-
-  /** A commit is sent before queries see it, for as long as it waits for a standby. */
-  private void awaitVisible(Connection open, List<Suspect> asked) throws SQLException {
-    String ids =
-        asked.stream()
-            .map(Suspect::transaction)
-            .distinct()
-            .map(Integer::toUnsignedString)
-            .collect(Collectors.joining(",", "{", "}"));
-    while (!Publisher.query(open, "SELECT FROM pg_locks WHERE transactionid = ANY (?::xid[])", ids)
-        .isEmpty()) {
-      host.checkRunning();
-      ReplicationStream.pause();
-    }
-  }
-
-  @Override
-  public void close() throws SQLException {
-    if (connection != null) {
-      connection.close();
     }
   }
 }

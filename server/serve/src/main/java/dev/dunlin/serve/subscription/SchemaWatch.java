@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the database's catalog with what the tables were known to follow, since PostgreSQL sends
- * nothing for a change of schema. It looks every 2 s, and before any commit that has changes from
- * after a table was altered. Nothing is committed while there is a doubt.
+ * nothing for a change of schema. It looks every 2 s, and before any commit for which the
+ * {@link CatalogProbe} finds a change. Nothing is committed while there is a doubt.
  */
 final class SchemaWatch {
   private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -33,6 +33,7 @@ final class SchemaWatch {
   private final ReaderHost host;
   private final Connector subscription;
   private final PendingCommit commit;
+  private final CatalogProbe probe;
   private final Map<String, TableBaseline> baselines = new HashMap<>();
 
   /** The partitions that changes have come from since the last look, with their tables. */
@@ -49,7 +50,8 @@ final class SchemaWatch {
   private boolean mustAskAfresh = true;
   private long walPosition;
 
-  SchemaWatch(ReaderHost host, SavedState saved, PendingCommit commit) {
+  SchemaWatch(ReaderHost host, SavedState saved, PendingCommit commit, PublisherSession session) {
+    probe = new CatalogProbe(session);
     this.host = host;
     this.commit = commit;
     subscription = host.connector();
@@ -72,6 +74,10 @@ final class SchemaWatch {
         .filter(entry -> entry.getValue().oid() == oid)
         .map(Map.Entry::getKey)
         .findFirst();
+  }
+
+  void noteTransaction(int id) {
+    probe.noteTransaction(id);
   }
 
   /** PostgreSQL describes a table again before its first change after any ALTER. */
@@ -119,7 +125,15 @@ final class SchemaWatch {
   }
 
   /** Whether the transactions before a position may be committed. Throws if they never may. */
-  boolean allowsCommit(long position) {
+  boolean allowsCommit(long position) throws SQLException {
+    if (unjudged != null && !mustAskAfresh && position < walPosition) {
+      return false;
+    }
+    if (probe.isDue()) {
+      List<Long> tables =
+          baselines.values().stream().flatMap(each -> each.files().keySet().stream()).toList();
+      mustAskAfresh |= probe.findsChange(tables, Publication.typesIn(marks));
+    }
     if (mustAskAfresh
         || (asking == null && unjudged == null && System.nanoTime() - askedAtNanos > PAUSE_NANOS)) {
       asking = CompletableFuture.supplyAsync(this::ask, Thread::startVirtualThread);
@@ -130,8 +144,6 @@ final class SchemaWatch {
       asking = null;
       askedAtNanos = System.nanoTime();
       mustAskAfresh = false;
-    } else if (unjudged != null && position < walPosition) {
-      return false;
     }
     if (unjudged != null && judge(unjudged, position)) {
       unjudged = null;

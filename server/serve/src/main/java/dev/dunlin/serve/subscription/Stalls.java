@@ -32,6 +32,10 @@ final class Stalls {
   }
 
   static SqlException of(SQLException failure) {
+    if (failure.getCause() instanceof GuardedSocket.TooLong cause) {
+      return new SqlException(SqlState.LIMIT_EXCEEDED, String.valueOf(cause.getMessage()))
+          .withDetail("Shorten or delete the row there, and refresh the subscription.");
+    }
     return new SqlException(SqlState.CONNECTION_FAILURE, "could not follow the database")
         .withDetail(String.valueOf(failure.getMessage()));
   }

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.subscription;
 
+import org.jspecify.annotations.Nullable;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.StagingTable;
@@ -16,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * One try at following a publication, from the saved position. It commits only between the
- * database's transactions, and confirms to the database only what is saved.
+ * database's transactions, and confirms to the database only what is saved, but for {@link PublisherSession#awaitVisible}.
  */
 public final class SubscriptionReader {
 
@@ -30,9 +31,11 @@ public final class SubscriptionReader {
   private final Publisher publisher;
   private final List<Relation.Table> tables;
   private final PendingCommit commit;
+  private final PublisherSession session;
   private final SchemaWatch schema;
   private final RowChecks rowChecks;
   private final PgoutputDecoder decoder;
+  private @Nullable ReplicationStream openStream;
 
   /** The positions that have been read, sent in a commit, and saved. */
   private long received;
@@ -56,8 +59,9 @@ public final class SubscriptionReader {
     this.commit = commit;
     subscription = host.connector();
     publisher = new Publisher(subscription);
-    schema = new SchemaWatch(host, state, commit);
-    rowChecks = new RowChecks(host, schema);
+    session = new PublisherSession(host, this::confirmReceived);
+    schema = new SchemaWatch(host, state, commit, session);
+    rowChecks = new RowChecks(host, schema, session);
     decoder = new PgoutputDecoder(subscription, commit, schema, rowChecks, position.last());
     received = position.wal();
     sent = received;
@@ -118,7 +122,7 @@ public final class SubscriptionReader {
 
   private void follow(String history, Position start) throws SQLException {
     try (Connection connection = publisher.connectForReplication();
-        rowChecks) {
+        session) {
       checkHistory(Publisher.identify(connection), history);
       boolean isRestored =
           subscription.option(Option.KEEP_SLOT).equals(Optional.of(Connector.RESTORED));
@@ -137,6 +141,7 @@ public final class SubscriptionReader {
         host.alter(Map.of(Option.KEEP_SLOT, ""));
         return;
       }
+      openStream = stream;
       read(stream);
     }
   }
@@ -195,7 +200,13 @@ public final class SubscriptionReader {
     stream.confirm(saved);
   }
 
-  private void sendIfDue() {
+  private void confirmReceived() {
+    if (openStream != null) {
+      openStream.confirm(received);
+    }
+  }
+
+  private void sendIfDue() throws SQLException {
     if (!schema.allowsCommit(received) || !rowChecks.allowsCommit(received)) {
       return;
     }

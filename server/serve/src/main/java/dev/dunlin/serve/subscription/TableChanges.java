@@ -10,7 +10,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The last change of each key of one table, among those that wait in memory for a commit. */
@@ -84,33 +85,44 @@ final class TableChanges {
   }
 
   /**
-   * Gives the changes as a {@link Mutation.Put} has them, and forgets them. {@code storedRows}
-   * gives the rows of some keys as they were before, and is called only if {@link
-   * #needsStoredRows}. Each of those keys has a change.
+   * Gives {@code out} the rows that lacked large values, in steps, and forgets them. {@code
+   * storedRows} hands over the rows of some keys as they were before. Each of those keys has a change.
    */
-  Batch take(UnaryOperator<Batch> storedRows) {
-    Map<Object, List<@Nullable Object>> stored = new HashMap<>();
-    if (needsStoredRows) {
-      BatchBuilder keys = new BatchBuilder(table.types(), changes.size());
-      for (Change change : changes.values()) {
-        if (change.storedKey() != null) {
-          keys.add(1, keyOnly(change.storedKey()));
-        }
-      }
-      Batch found = storedRows.apply(keys.build());
-      for (int row = 0; row < found.size(); row++) {
-        stored.put(keyOf(found.row(row).toArray()), found.row(row));
-      }
-    }
-    BatchBuilder rows = new BatchBuilder(table.types(), changes.size());
+  void takeCompleted(BiConsumer<Batch, Consumer<Batch>> storedRows, Consumer<Batch> out) {
+    Map<Object, Change> byStoredKey = new HashMap<>();
+    BatchBuilder keys = new BatchBuilder(table.types(), changes.size());
     for (Change change : changes.values()) {
       if (change.storedKey() != null) {
-        List<@Nullable Object> old = stored.get(keyOf(change.storedKey()));
-        if (old == null) {
-          throw noRow();
-        }
-        fill(change.row(), old);
+        byStoredKey.put(keyOf(change.storedKey()), change);
+        keys.add(1, keyOnly(change.storedKey()));
       }
+    }
+    changes.values().removeIf(change -> change.storedKey() != null);
+    storedRows.accept(
+        keys.build(),
+        found -> {
+          BatchBuilder rows = new BatchBuilder(table.types(), found.size());
+          for (int at = 0; at < found.size(); at++) {
+            List<@Nullable Object> old = found.row(at);
+            Change change = byStoredKey.remove(keyOf(old.toArray()));
+            if (change == null) {
+              throw noRow();
+            }
+            fill(change.row(), old);
+            rows.add(1, change.row());
+          }
+          out.accept(rows.build());
+        });
+    if (!byStoredKey.isEmpty()) {
+      throw noRow();
+    }
+    needsStoredRows = false;
+  }
+
+  /** Gives the changes as a {@link Mutation.Put} has them, and forgets them. None may need a stored row. */
+  Batch take() {
+    BatchBuilder rows = new BatchBuilder(table.types(), changes.size());
+    for (Change change : changes.values()) {
       rows.add(change.weight(), change.weight() < 0 ? keyOnly(change.row()) : change.row());
     }
     clear();

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.transaction;
 
+import java.util.function.Consumer;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.RowBytes;
@@ -76,6 +77,23 @@ public final class Workspace implements AutoCloseable {
    */
   public Written write(
       Relation.Table table, Mutation asBound, WriteId id, SavedRows saved, boolean returning) {
+    List<Batch> returned = new ArrayList<>(List.of(Batch.empty(table.types())));
+    try (ClientMemory.Share result = memory.open("this result")) {
+      Consumer<Batch> keep =
+          touched -> {
+            if (returning) {
+              result.take(RowBytes.onHeap(touched));
+              returned.add(touched);
+            }
+          };
+      long rowCount = write(table, asBound, id, saved, keep);
+      return new Written(rowCount, Batch.concat(returned));
+    }
+  }
+
+  /** The same, but it hands over the touched rows in steps of bounded size, and gives their count. */
+  public long write(
+      Relation.Table table, Mutation asBound, WriteId id, SavedRows saved, Consumer<Batch> out) {
     share.grow(0);
     Mutation mutation = CheckedWrites.stored(table, asBound, id);
     Draft draft = drafts.computeIfAbsent(table.id(), _ -> new Draft(table, memory));
@@ -84,7 +102,7 @@ public final class Workspace implements AutoCloseable {
     boolean hadSavepoints = keepsUndo;
     int start = undoLog.size();
     try {
-      return writeInSteps(draft, table, mutation, saved, returning);
+      return writeInSteps(draft, table, mutation, saved, out);
     } catch (SqlException error) {
       rollBackTo(start);
       throw error;
@@ -95,18 +113,16 @@ public final class Workspace implements AutoCloseable {
     }
   }
 
-  private Written writeInSteps(
-      Draft draft, Relation.Table table, Mutation mutation, SavedRows saved, boolean returning) {
+  private long writeInSteps(
+      Draft draft, Relation.Table table, Mutation mutation, SavedRows saved, Consumer<Batch> out) {
     Batch all = mutation.rows();
     long stepBytesMax = memory.transactionBytesMax() / STEP_PART;
-    List<Batch> returned = new ArrayList<>(List.of(Batch.empty(table.types())));
     long rowCount = 0;
     // Keys alone do not tell how wide their rows are.
     int stepRows =
         mutation instanceof Mutation.Update || mutation instanceof Mutation.Delete
             ? FIRST_STEP_KEYS
             : FIRST_STEP_ROWS;
-    try (ClientMemory.Share result = memory.open("this result")) {
       for (int from = 0; from < all.size(); ) {
         Batch most = all.slice(from, Math.min(all.size(), from + stepRows));
         int to = from + RowBytes.endOfRun(most, 0, stepBytesMax);
@@ -131,17 +147,13 @@ public final class Workspace implements AutoCloseable {
           throw error;
         }
         rowCount += touched.size();
-        if (returning) {
-          result.take(RowBytes.onHeap(touched));
-          returned.add(touched);
-        }
+ out.accept(touched);
         if (RowBytes.of(before.get()) < stepBytesMax / 2) {
           stepRows = Math.min(2 * stepRows, STEP_ROWS_MAX);
         }
         from = to;
-      }
     }
-    return new Written(rowCount, Batch.concat(returned));
+    return rowCount;
   }
 
   /** What the keys of a step hold, as {@link Entries}. Empty if that is too much for one step. */

@@ -1,0 +1,13 @@
+# A silent connection hung a subscription that showed as running
+
+Found by an independent tester (a model) of the connectors to PostgreSQL.
+
+**How it showed.** A proxy forgot its connections. After 130 s nothing was applied, and there was no error.
+
+**Cause.** The slot was polled with no deadline.
+
+**Fix.** The reader asks for an answer each second. If it gets no byte for 60 s, it stalls and connects again.
+
+**Test.** Only the tester's script, since it takes over a minute.
+
+**Cost.** None.
