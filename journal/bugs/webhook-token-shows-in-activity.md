@@ -8,6 +8,6 @@ Found by an independent tester (a model) of the connectors to PostgreSQL, and by
 
 **Fix.** `Option.secrets` is the one list. `Secrets` finds where a text may begin to hold one, for `pg_stat_activity` and for syntax errors. It also hides every string of a statement on a connector, since an option's name may be misspelled.
 
-**Test.** `OperatorViewsTest`, in `seesNoSecrets`.
+**Test.** `ShownSecretsTest`.
 
 **Cost.** A query with `url = '...'` is cut there too, and its syntax error quotes no later string.

@@ -1,12 +1,12 @@
 package dev.dunlin.engine.api;
 
-import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.disk.Scratch;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;

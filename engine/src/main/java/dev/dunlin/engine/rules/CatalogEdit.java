@@ -366,6 +366,10 @@ final class CatalogEdit {
       return false;
     }
     Relation.Table table = Alteration.applyAll(alter, relation);
+    if (table.options().retention().isPresent() && catalog.level().isAtLeast(Level.V8)) {
+      // A retention deletes rows, as a write would.
+      ConnectorTables.checkClientMayWrite(table, catalog);
+    }
     if (!table.name().equals(alter.table())) {
       if (catalog.find(table.name()).isPresent()) {
         throw Violations.exists(table.name());

@@ -77,7 +77,7 @@ final class MigrationRules {
             new Connectors(
                 connectors.all().stream()
                     .map(each -> notesNames ? FormerNames.noted(each, target, newFields) : each)
-                    .map(renaming::applyTo)
+                    .map(each -> renaming.applyTo(each, catalog.level()))
                     .toList(),
                 connectors.lastId()));
   }

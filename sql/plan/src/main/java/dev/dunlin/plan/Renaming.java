@@ -46,7 +46,7 @@ public final class Renaming {
   }
 
   /** Throws an error for the client if the connector needs the old name. */
-  public Connector applyTo(Connector connector) {
+  public Connector applyTo(Connector connector, Level level) {
     if (!connector.uses(oldName)) {
       return connector;
     }
@@ -56,6 +56,9 @@ public final class Renaming {
         if (connector.option(option).isPresent()) {
           options.put(option, withNewColumns(connector, option));
         }
+      }
+      if (connector.option(Option.KEY).isPresent() && level.isAtLeast(Level.V8)) {
+        options.put(Option.KEY, withNewColumns(connector, Option.KEY));
       }
       return new Connector(
               connector.id(), connector.kind(), connector.name(), newName, connector.options())
@@ -75,17 +78,19 @@ public final class Renaming {
                 "a column of \"%s\" was dropped or renamed here".formatted(oldName)));
   }
 
-  /** The option is a column's name, or has entries that may begin with one and a colon. */
+  /** The option has columns' names, or entries that may begin with one and a colon. */
   private String withNewColumns(Connector connector, Option option) {
-    boolean isName = option == Option.TIMESTAMP_COLUMN;
+    boolean isName = option == Option.TIMESTAMP_COLUMN || option == Option.KEY;
+    boolean isList = option != Option.TIMESTAMP_COLUMN;
     List<String> entries = new ArrayList<>();
     for (String entry :
-        isName ? connector.option(option).stream().toList() : connector.list(option)) {
+        isList ? connector.list(option) : connector.option(option).stream().toList()) {
       int end = isName ? entry.length() : entry.indexOf(':');
       String column = end < 0 ? null : columns.get(entry.substring(0, end).strip());
       if (column == null) {
         entries.add(entry);
-      } else if (isName ? Field.isDropped(column) : column.matches("(?s).*[,:].*")) {
+      } else if ((isName && Field.isDropped(column))
+          || (isList && column.matches("(?s).*[,:].*"))) {
         throw new SqlException(
             SqlState.DEPENDENTS_EXIST,
             "the option %s of %s needs that column as it is"

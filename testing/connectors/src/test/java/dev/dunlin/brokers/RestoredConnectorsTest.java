@@ -91,6 +91,38 @@ class RestoredConnectorsTest {
     }
   }
 
+  @Test
+  void sinksOfEventsPassAGapOnlyOnceItIsAccepted(Rig rig) throws Exception {
+    rig.createTopic("saved_alerts", 1);
+    try (SinkMigrationsTest.Hook hook = new SinkMigrationsTest.Hook();
+        SinkReader reader = new SinkReader(rig, "saved_alerts", "read_committed")) {
+      LocalCluster original = start("original", 1);
+      sql(original, "CREATE TABLE alerts (id INT PRIMARY KEY)");
+      String sink = "CREATE SINK %s FROM alerts WITH (%s, snapshot = 'false', paused = 'true')";
+      sql(original, sink.formatted("pager", "url = '" + hook.url() + "'"));
+      sql(original, sink.formatted("topic", rig.options("saved_alerts")));
+      sql(original, "INSERT INTO alerts VALUES (1), (2)");
+      sql(original, "DELETE FROM alerts WHERE id = 1");
+      Path backup = folder.resolve("backup");
+      dunlin("backup", "--connect=" + original.addresses().getFirst(), "--to=" + backup);
+      original.nodes().forEach(NodeProcess::kill);
+
+      LocalCluster restored = start("restored", 1);
+      dunlin("restore", "--connect=" + restored.addresses().getFirst(), "--from=" + backup);
+      for (String name : List.of("pager", "topic")) {
+        sql(restored, "ALTER SINK %s SET (paused = 'false')".formatted(name));
+        String state =
+            "SELECT state, last_error LIKE '%accept_gap%' FROM dunlin.sinks WHERE name = '"
+                + name
+                + "'";
+        Rig.await(() -> sql(restored, state), List.of("stalled|t"));
+        sql(restored, "ALTER SINK %s SET (accept_gap = 'true')".formatted(name));
+      }
+      Rig.await(reader::rows, List.of("2"));
+      Rig.await(() -> List.copyOf(hook.rows(List.of("id"))), List.of("id=2"));
+    }
+  }
+
   /** The partitions take turns. */
   private static void send(Rig rig, String topic, int... pages) throws Exception {
     for (int index = 0; index < pages.length; index++) {

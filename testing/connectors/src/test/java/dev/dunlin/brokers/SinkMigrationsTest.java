@@ -199,7 +199,7 @@ class SinkMigrationsTest {
   }
 
   /** A webhook that keeps the requests which it has accepted. */
-  private static final class Hook implements AutoCloseable {
+  static final class Hook implements AutoCloseable {
     final List<JsonNode> bodies = new CopyOnWriteArrayList<>();
     volatile boolean isDown;
     private final HttpServer server =

@@ -293,6 +293,31 @@ class SinkTest {
   }
 
   @Test
+  void aSinkWithNoSnapshotRepeatsNothingOnceItsGroupIsDeleted(Rig rig) throws Exception {
+    rig.createTopic("ungrouped", 1);
+    rig.sql("CREATE TABLE ungrouped (id INT PRIMARY KEY)");
+    rig.sql(
+        "CREATE SINK ungrouped FROM ungrouped WITH (%s, snapshot = 'false')"
+            .formatted(rig.options("ungrouped")));
+    try (SinkReader reader = new SinkReader(rig, "ungrouped", "read_committed")) {
+      rig.sql("INSERT INTO ungrouped VALUES (1)");
+      Rig.await(reader::rows, List.of("1"));
+      rig.awaitRows("SELECT last_version > 0 FROM dunlin.sinks WHERE name = 'ungrouped'", "t");
+      rig.sql("ALTER SINK ungrouped SET (paused = 'true')");
+      List<String> groups =
+          rig.admin.listGroups().all().get().stream()
+              .map(group -> group.groupId())
+              .filter(id -> id.endsWith("-ungrouped"))
+              .toList();
+      rig.admin.deleteConsumerGroups(groups).all().get();
+      rig.sql("ALTER SINK ungrouped SET (paused = 'false')");
+      rig.sql("INSERT INTO ungrouped VALUES (2)");
+      Rig.await(reader::rows, List.of("1", "2"));
+      assertThat(reader.repeats).isZero();
+    }
+  }
+
+  @Test
   void anAddedColumnReachesTheTopic(Rig rig) throws Exception {
     rig.createTopic("widened", 1);
     rig.sql("CREATE TABLE widened (id INT PRIMARY KEY); INSERT INTO widened VALUES (1), (2)");

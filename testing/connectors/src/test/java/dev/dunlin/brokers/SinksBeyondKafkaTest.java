@@ -176,6 +176,33 @@ class SinksBeyondKafkaTest {
   }
 
   @Test
+  void itsOwnKeyFollowsARename() throws Exception {
+    pair.here("CREATE TABLE @ (card INT, n INT)");
+    pair.sinkToTable("@", ", key = 'n, card'");
+    pair.here("ALTER TABLE @ RENAME card TO card_id");
+    pair.there("ALTER TABLE @ RENAME card TO card_id");
+    assertThatThrownBy(() -> pair.here("ALTER TABLE @ DROP card_id"))
+        .hasMessageContaining("needs that column");
+    pair.here("INSERT INTO @ VALUES (1, 2)");
+    awaitSameThere("TABLE @");
+  }
+
+  @Test
+  void aNewSinkRefillsOnlyTheVeryTableThatItsNameHasFilled() throws Exception {
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY); INSERT INTO @ VALUES (1), (2)");
+    pair.there("CREATE PUBLICATION everything FOR ALL TABLES");
+    pair.sinkToTable("@", "");
+    awaitSameThere("SELECT * FROM @ ORDER BY id");
+    pair.here("DROP SINK @_s");
+    pair.here("DELETE FROM @ WHERE id = 1");
+    pair.sinkToTable("@", "");
+    awaitSameThere("TABLE @");
+    pair.here("DROP SINK @_s");
+    pair.there("DROP TABLE @; CREATE TABLE @ AS SELECT 7 AS id");
+    assertThatThrownBy(() -> pair.sinkToTable("@", "")).hasMessageContaining("Empty it first");
+  }
+
+  @Test
   void aUnionOfRulesKeepsItsDuplicatesAndNulls() throws Exception {
     pair.here(ALERTS);
     assertThatThrownBy(() -> pair.sinkToTable("@_v", "")).hasMessageContaining("no key");

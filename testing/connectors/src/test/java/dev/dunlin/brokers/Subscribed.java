@@ -125,9 +125,13 @@ final class Subscribed {
   void subscribeToExisting(String tables) throws SQLException {
     // It has only the rights that the manual asks for.
     there("CREATE USER @ REPLICATION PASSWORD 'a b'; GRANT SELECT ON %s TO @".formatted(tables));
+    createSubscription("");
+  }
+
+  void createSubscription(String condition) throws SQLException {
     here(
-        "CREATE SUBSCRIPTION @_s CONNECTION 'host=%s port=%s dbname=%s user=@ password=''a b''' PUBLICATION p"
-            .formatted(login("PGHOST"), login("PGPORT"), login("PGDATABASE")));
+        "CREATE SUBSCRIPTION %s @_s CONNECTION 'host=%s port=%s dbname=%s user=@ password=''a b''' PUBLICATION p"
+            .formatted(condition, login("PGHOST"), login("PGPORT"), login("PGDATABASE")));
   }
 
   /** Into the table of the relation's name. */

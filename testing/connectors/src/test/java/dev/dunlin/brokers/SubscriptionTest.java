@@ -3,16 +3,19 @@ package dev.dunlin.brokers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.concurrent.FutureTask;
 import dev.dunlin.cli.LocalCluster;
 import dev.dunlin.cli.NodeProcess;
 import dev.dunlin.testkit.PostgresServer;
 import java.io.StringReader;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;
@@ -318,8 +321,9 @@ class SubscriptionTest {
 
     setStandbys("absent");
     FutureTask<List<String>> migration =
-        new FutureTask<>(
-            () -> pair.there("ALTER TABLE @ ALTER n TYPE int USING n * 100; INSERT INTO @ VALUES (2, 700)"));
+        new FutureTask<>(() ->
+            pair.there(
+                "ALTER TABLE @ ALTER n TYPE int USING n * 100; INSERT INTO @ VALUES (2, 700)"));
     Thread.startVirtualThread(migration);
     pair.awaitState("stalled", "waits for a standby");
     setStandbys("");
@@ -343,7 +347,96 @@ class SubscriptionTest {
     pair.subscribeToExisting("@");
     checkStall(
         "as a partition",
-        "CREATE TABLE whole (id int PRIMARY KEY, n int) PARTITION BY RANGE (id); ALTER TABLE whole ATTACH PARTITION @ DEFAULT; UPDATE @ SET n = 5; ALTER TABLE whole DETACH PARTITION @");
+        "CREATE TABLE whole (id int PRIMARY KEY, n int) PARTITION BY RANGE (id); ALTER TABLE whole ATTACH PARTITION @ DEFAULT; UPDATE @ SET n = 5; ALTER TABLE whole DETACH PARTITION @; DROP TABLE whole");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', @", "PARTITION BY RANGE (id); CREATE TABLE rest PARTITION OF @ DEFAULT, rest"})
+  void aReloadThatIsNotLoggedStallsIt(String layout, String unlogged) throws Exception {
+    pair.there(
+        "CREATE TABLE @ (id int PRIMARY KEY) %s; INSERT INTO @ VALUES (1); CREATE PUBLICATION p FOR ALL TABLES WITH (publish_via_partition_root)"
+            .formatted(layout));
+    pair.subscribeToExisting("@");
+    pair.awaitState("running", "");
+    pair.there(
+        "TRUNCATE @; ALTER TABLE %s SET UNLOGGED; INSERT INTO @ VALUES (2); ALTER TABLE %1$s SET LOGGED; INSERT INTO @ VALUES (3)"
+            .formatted(unlogged));
+    pair.awaitState("stalled", "rows that were not sent");
+    assertThat(pair.here("TABLE @")).containsExactly("1");
+  }
+
+  @Test
+  void itsTableTakesNoRetention() throws Exception {
+    pair.there("CREATE TABLE @ (id int PRIMARY KEY, at timestamptz)");
+    pair.subscribe("@");
+    assertThatThrownBy(
+            () -> pair.here("ALTER TABLE @ SET (event_time = 'at', retention = '1 day')"))
+        .hasMessageContaining("fills it");
+  }
+
+  @Test
+  void aRowThatIsSavedWhileItIsCreatedStays() throws Exception {
+    pair.here("CREATE TABLE @ (id int PRIMARY KEY)");
+    createWhileATransactionIsOpen(1, () -> pair.here("INSERT INTO @ VALUES (7)"));
+    pair.awaitState("stalled", "is not empty");
+    assertThat(pair.here("TABLE @")).containsExactly("7");
+  }
+
+  @Test
+  void twoThatCreateItAtOnceLeaveOneThatWorks() throws Exception {
+    createWhileATransactionIsOpen(2, () -> "nothing");
+    pair.awaitSame("TABLE @");
+  }
+
+  /** An open transaction holds up every new slot of its server, so this takes one of its own. */
+  private void createWhileATransactionIsOpen(int clients, Callable<?> meanwhile) throws Exception {
+    pair = new Subscribed(PostgresServer.separate(), cluster, pair.named("@"));
+    pair.there(
+        "CREATE TABLE @ (id int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE @; CREATE USER @ SUPERUSER PASSWORD 'a b'");
+    List<FutureTask<?>> statements = new ArrayList<>();
+    try (Connection open = pair.connectThere()) {
+      Rig.rows(open, pair.named("BEGIN; INSERT INTO @ VALUES (1)"));
+      for (int client = 1; client <= clients; client++) {
+        FutureTask<?> create =
+            new FutureTask<>(() -> {
+              pair.createSubscription("IF NOT EXISTS");
+              return true;
+            });
+        statements.add(create);
+        Thread.startVirtualThread(create);
+        if (client == 1) {
+          awaitSlots(1);
+        } else {
+          // It finds the slot, and so does not wait.
+          create.get();
+        }
+      }
+      meanwhile.call();
+      Rig.rows(open, "COMMIT");
+    }
+    statements.getFirst().get();
+  }
+
+  @Test
+  void aDropDuringARefreshLeavesNoSlot() throws Exception {
+    pair = new Subscribed(PostgresServer.separate(), cluster, pair.named("@"));
+    pair.there("CREATE TABLE @ (id int PRIMARY KEY)");
+    pair.subscribe("@");
+    pair.awaitState("running", "");
+    FutureTask<?> refresh =
+        new FutureTask<>(() -> pair.here("ALTER SUBSCRIPTION @_s REFRESH PUBLICATION"));
+    try (Connection open = pair.connectThere()) {
+      Rig.rows(open, pair.named("BEGIN; INSERT INTO @ VALUES (1)"));
+      Thread.startVirtualThread(refresh);
+      awaitSlots(2);
+      pair.here("DROP SUBSCRIPTION @_s");
+    }
+    assertThatThrownBy(refresh::get).hasCauseInstanceOf(SQLException.class);
+    awaitSlots(0);
+  }
+
+  private void awaitSlots(int count) throws Exception {
+    Rig.await(() -> pair.there("SELECT 1 FROM pg_replication_slots").size(), count);
   }
 
   @Test

@@ -35,7 +35,6 @@ class OperatorViewsTest {
         sql.execute("CREATE MATERIALIZED VIEW v AS SELECT g, count(*) FROM t GROUP BY g");
         sql.execute("INSERT INTO t SELECT i, i % 7 FROM generate_series(1, 60000) i");
         cancelsOnAnotherNode(cluster, sql);
-        seesNoSecrets(cluster, sql);
         seesWhatAViewCosts(cluster, sql);
         sql.execute(
             "CREATE MATERIALIZED VIEW ratio AS SELECT k, 1 / (k - 7) AS x FROM t WHERE k < 9");
@@ -65,44 +64,6 @@ class OperatorViewsTest {
       assertThat(column(sql, "SELECT pg_cancel_backend(pid)" + running)).containsExactly("t");
       assertThatThrownBy(query::get).cause().hasFieldOrPropertyWithValue("SQLState", "57014");
       assertThat(column(sql, "SELECT pg_cancel_backend(-5)")).containsExactly("f");
-    }
-  }
-
-  private static void seesNoSecrets(TestCluster cluster, Statement sql) throws Exception {
-    try (Connection other = cluster.connect(2)) {
-      for (String text :
-          List.of(
-              "CREATE SINK s FROM nothing WITH (url = 'http://127.0.0.1/hunter2')",
-              "ALTER SINK a SET (\"authorization\"='Bearer hunter2')",
-              "ALTER SINK b SET (URL /* new */ = 'hunter2')",
-              "ALTER SINK c SET (authorisation = 'Bearer hunter2')",
-              "ALTER SUBSCRIPTION s CONNECTION 'hunter2'")) {
-        assertThatThrownBy(() -> other.createStatement().execute(text))
-            .hasMessageNotContaining("hunter2");
-        assertThat(awaitShown(sql, text)).doesNotContain("hunter2");
-      }
-      for (String unparsable :
-          List.of(
-              "ALTER SINK d SET (authorization = 'Bearer' 'hunter2')",
-              "ALTER USER nobody PASSWORD x 'hunter2'")) {
-        assertThatThrownBy(() -> other.createStatement().execute(unparsable))
-            .hasMessageContaining("syntax error")
-            .hasMessageNotContaining("hunter2");
-      }
-      String plain = "SELECT 'a' AS url, 'b' AS connection";
-      other.createStatement().execute(plain);
-      assertThat(awaitShown(sql, plain)).isEqualTo(plain);
-    }
-  }
-
-  private static String awaitShown(Statement sql, String text) throws Exception {
-    while (true) {
-      for (String shown : column(sql, "SELECT query FROM pg_stat_activity")) {
-        if (shown.startsWith(text.substring(0, 12))) {
-          return shown;
-        }
-      }
-      Thread.sleep(20);
     }
   }
 

@@ -177,6 +177,8 @@ final class SinkWriter {
     long start = SinkStatements.startVersion(shift.connector);
     if (start > 0
         && bookmark.version() == 0
+        // Otherwise it is not new, and has lost its bookmark.
+        && shift.reportedVersion() <= start
         && followAfter(
             start,
             new SinkRecords(
@@ -250,7 +252,7 @@ final class SinkWriter {
         }
         changes = take(subscription.next());
       } catch (SqlException error) {
-        if (SinkStatements.needsSnapshot(error)) {
+        if (SinkStatements.needsSnapshot(error, shift.connector, version)) {
           return false;
         }
         throw error;

@@ -1,8 +1,8 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.plan.connect.Secrets;
 import dev.dunlin.engine.api.Activity;
 import dev.dunlin.engine.api.LocalSessions;
+import dev.dunlin.plan.connect.Secrets;
 import dev.dunlin.serve.system.Login;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

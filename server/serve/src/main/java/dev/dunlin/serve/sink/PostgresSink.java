@@ -20,7 +20,10 @@ import java.util.Optional;
  * resume, each version counts once, and of two writers one fails.
  */
 public final class PostgresSink {
-  private static final int ANSWER_MILLIS = 600_000;
+  private static final int ANSWER_MILLIS = 60_000;
+
+  /** One statement of a refill reads the whole table, and a commit runs deferred checks. */
+  private static final int WRITE_MILLIS = 600_000;
 
   /** The classes of error that say nothing of the rows: connections, locks and resources. */
   private static final String PASSING_STATES = "(08|25|40|53|55|57|58)...";
@@ -79,7 +82,7 @@ public final class PostgresSink {
     if (!exists(target.quotedName)) {
       target.create();
     }
-    if (database.hasRows(target.quotedName) && readBookmark().isEmpty()) {
+    if (database.hasRows(target.quotedName) && !hasFilledTable()) {
       throw Option.DATABASE_TABLE.invalid(
           "The table has rows, which the sink would delete. Empty it first.");
     }
@@ -90,6 +93,16 @@ public final class PostgresSink {
         sink.name(),
         TableBookmark.OUTDATED);
     connection.commit();
+  }
+
+  /** A row of dunlin_sinks outlives its table, whose name another may have now. */
+  private boolean hasFilledTable() throws SQLException {
+    return database
+        .run(
+            "SELECT 1 FROM pg_class WHERE oid = ?::regclass AND ? IN (oid::text, relfilenode::text)",
+            target.quotedName,
+            readBookmark().map(TableBookmark::table).orElse(""))
+        .isPresent();
   }
 
   private void follow(SinkHost host, Relation relation) throws SQLException {
@@ -122,10 +135,12 @@ public final class PostgresSink {
         if (!target.lock(layout).equals(stream)) {
           throw new SinkLayout.Changed();
         }
+        connection.setNetworkTimeout(Runnable::run, WRITE_MILLIS);
         write(first, feed, saved, host);
         TableBookmark next = new TableBookmark(stream, feed.version());
         moveBookmark(saved, next);
         connection.commit();
+        connection.setNetworkTimeout(Runnable::run, ANSWER_MILLIS);
         saved = next;
         feed.noteDelivered();
       }
@@ -142,7 +157,10 @@ public final class PostgresSink {
   }
 
   private void beginAs(String writerName) throws SQLException {
-    database.run("SELECT set_config('application_name', ?, true)", writerName);
+    // The driver gives a session this machine's zone, by which a TIMESTAMP would be shifted.
+    database.run(
+        "SELECT set_config('application_name', ?, true), set_config('timezone', 'UTC', true)",
+        writerName);
   }
 
   /** With the row's lock, no delivery of the sink that has the table is under way. */

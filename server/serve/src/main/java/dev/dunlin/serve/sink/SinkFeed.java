@@ -37,6 +37,10 @@ final class SinkFeed implements AutoCloseable {
   private final Relation stored;
   private final Subscription subscription;
   private CompletableFuture<Changes> next;
+
+  /** A try that fails at its first changes must not show as running before them. */
+  private final long firstVersionToReport;
+
   private boolean isAtSnapshot;
   private long version;
   private boolean isComplete = true;
@@ -49,6 +53,7 @@ final class SinkFeed implements AutoCloseable {
     this.stored = stored;
     relation = DroppedColumns.hiddenIn(stored);
     isAtSnapshot = after.isEmpty();
+    firstVersionToReport = host.database().status().version();
     subscription =
         LiveColumns.of(stored, host.database().subscribe(stored, after, isAtSnapshot, versionMin));
     next = subscription.next();
@@ -70,7 +75,8 @@ final class SinkFeed implements AutoCloseable {
         return Optional.of(resumed);
       } catch (RuntimeException failure) {
         resumed.close();
-        if (!(failure instanceof SqlException error && SinkStatements.needsSnapshot(error))) {
+        if (!(failure instanceof SqlException error
+            && SinkStatements.needsSnapshot(error, host.connector(), version))) {
           throw failure;
         }
       }
@@ -100,7 +106,7 @@ final class SinkFeed implements AutoCloseable {
     while (!isAtSnapshot
         && changes.rows().isEmpty()
         && changes.complete()
-        && System.nanoTime() - deliveredAtNanos < IDLE_NANOS) {
+        && (version < firstVersionToReport || System.nanoTime() - deliveredAtNanos < IDLE_NANOS)) {
       changes = take();
     }
     lastVersionToTake = isAtSnapshot ? version : host.database().status().version();

@@ -13,6 +13,7 @@ import dev.dunlin.plan.connect.ConnectorChange;
 import dev.dunlin.plan.connect.Destination;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.transaction.Commit;
+import dev.dunlin.sql.syntax.Names;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -35,10 +36,16 @@ public final class SinkStatements {
 
   /**
    * Gives a new webhook its layout, and a new sink that skips its snapshot the version after which
-   * it starts.
+   * it starts. An accepted gap gets the version at which it ends.
    */
   public static ConnectorChange withStart(
       ConnectorChange change, Database database, Catalog catalog, Commit.Waiting waiting) {
+    if (change instanceof ConnectorChange.Alter alter
+        && alter.options().containsKey(Option.ACCEPT_GAP)) {
+      Map<Option, String> options = new EnumMap<>(alter.options());
+      options.put(Option.ACCEPT_GAP, Long.toString(database.status().version()));
+      return new ConnectorChange.Alter(alter.kind(), alter.name(), alter.id(), options);
+    }
     if (!(change instanceof ConnectorChange.Create(Connector sink, boolean ifNotExists))
         || sink.kind() != Connector.Kind.SINK) {
       return change;
@@ -78,9 +85,19 @@ public final class SinkStatements {
 
   /**
    * Whether a resume has failed for good. Besides a gap or other columns, the changes may hold a
-   * suspension that is over, or a version too large to fetch.
+   * suspension that is over, or a version too large to fetch. A sink that asked for no snapshot is
+   * there for each change, so for it this throws until the gap is accepted.
    */
-  public static boolean needsSnapshot(SqlException error) {
+  public static boolean needsSnapshot(SqlException error, Connector sink, long after) {
+    if (error.state().equals(SqlState.VERSION_TOO_OLD)
+        && startVersion(sink) > 0
+        && after > sink.option(Option.ACCEPT_GAP).map(Long::parseLong).orElse(0L)) {
+      throw new SqlException(
+              error.state(), "the changes after version %d are no longer kept".formatted(after))
+          .withDetail(
+              "To go on from a snapshot, run ALTER SINK %s SET (accept_gap = 'true')."
+                  .formatted(Names.quoteIfNeeded(sink.name())));
+    }
     return List.of(
             SqlState.VERSION_TOO_OLD,
             SqlState.DATATYPE_MISMATCH,

@@ -18,6 +18,11 @@ record TableBookmark(String stream, long version) {
     return columns.stream().map(String::valueOf).collect(Collectors.joining(",", name + ":", ""));
   }
 
+  /** The oid of the table that was written. Format 7 had the number of its file there. */
+  String table() {
+    return stream.replaceAll(".* |:.*", "");
+  }
+
   /** Empty if they are not known. */
   List<Integer> columns() {
     return Stream.of(stream.split("[:,]", -1)).skip(1).map(Integer::valueOf).toList();

@@ -12,11 +12,12 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param storage changes whenever the table may have lost its rows with no DELETE
  */
-record TargetShape(String storage, Map<String, Column> columns) {
+record TargetShape(long oid, String storage, Map<String, Column> columns) {
   /** A crash empties an unlogged table in place. It also resets the server's statistics. */
   private static final String QUERY =
       """
       SELECT json_build_object(
+        'oid', target::oid::bigint,
         'storage', (
           SELECT concat(array_agg(relfilenode ORDER BY oid), CASE WHEN bool_or(relpersistence = 'u') THEN (
             SELECT concat(extract(epoch FROM pg_postmaster_start_time()), extract(epoch FROM stats_reset)) FROM pg_stat_bgwriter) END)

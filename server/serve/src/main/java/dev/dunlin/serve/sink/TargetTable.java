@@ -50,7 +50,7 @@ final class TargetTable {
   private final Optional<List<Integer>> key;
   private final List<String> batch = new ArrayList<>();
   private long batchCharacters;
-  private TargetShape shape = new TargetShape("", Map.of());
+  private TargetShape shape = new TargetShape(0, "", Map.of());
   private List<RoundingCheck> roundings = List.of();
   private @Nullable Refill refill;
 
@@ -82,7 +82,8 @@ final class TargetTable {
     shape = TargetShape.lock(quotedName, database);
     roundings = fields.stream().map(field -> new RoundingCheck(field, shape.of(field))).toList();
     return TableBookmark.stream(
-        layout + " " + Long.toHexString(Hashing.word(shape.storage())), numbers());
+        layout + " " + Long.toHexString(Hashing.word(shape.storage())) + " " + shape.oid(),
+        numbers());
   }
 
   /** All the relation's rows follow, and replace those that the table has. */
@@ -123,6 +124,8 @@ final class TargetTable {
             all(), c -> columns.get(c) + " " + PgType.of(fields.get(c).type()).catalogName(), ", ");
     try (Statement statement = database.connection().createStatement()) {
       statement.execute("CREATE TABLE %s (%s)".formatted(quotedName, definitions));
+      // A table that a publication includes needs one for updates and deletes.
+      statement.execute("ALTER TABLE %s REPLICA IDENTITY FULL".formatted(quotedName));
       for (List<Integer> places :
           Stream.concat(key.stream(), Stream.of(indexed)).distinct().toList()) {
         if (!places.isEmpty()) {

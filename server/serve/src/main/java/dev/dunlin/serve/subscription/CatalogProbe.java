@@ -36,7 +36,9 @@ final class CatalogProbe {
             UNION ALL SELECT tableoid, ctid, xmin FROM pg_publication_namespace) catalog_rows\
           """;
 
-  /** A transaction that queries do not see yet still has its locks, which show what it has altered. */
+  /**
+   * A transaction that queries do not see yet still has its locks, which show what it has altered.
+   */
   private static final String ALTERING =
       GIVEN
           + """
@@ -66,11 +68,17 @@ final class CatalogProbe {
   boolean findsChange(Collection<Long> tables, Collection<Long> types) throws SQLException {
     String tableOids = PublisherSession.array(tables);
     String typeOids = PublisherSession.array(types);
-    List<String> now = Publisher.query(session.connection(), DIGEST, tableOids, typeOids).getFirst();
+    List<String> now =
+        Publisher.query(session.connection(), DIGEST, tableOids, typeOids).getFirst();
     List<Integer> unseen = unseenBy(now.get(1));
     if (!unseen.isEmpty()) {
       List<Integer> altering =
-          Publisher.query(session.connection(), ALTERING, tableOids, typeOids, PublisherSession.array(unseen))
+          Publisher.query(
+                  session.connection(),
+                  ALTERING,
+                  tableOids,
+                  typeOids,
+                  PublisherSession.array(unseen))
               .stream()
               .map(row -> Integer.parseUnsignedInt(row.getFirst()))
               .toList();
@@ -90,11 +98,15 @@ final class CatalogProbe {
     return !transactions.isEmpty();
   }
 
-  /** A snapshot's text has its lowest running id, the first that is past it, and the running ones. */
+  /**
+   * A snapshot's text has its lowest running id, the first that is past it, and the running ones.
+   */
   private List<Integer> unseenBy(String snapshot) {
     List<Integer> ids =
         Stream.of(snapshot.split("[:,]", 0)).map(id -> (int) Long.parseLong(id)).toList();
     Set<Integer> running = Set.copyOf(ids.subList(2, ids.size()));
-    return transactions.stream().filter(id -> id - ids.get(1) >= 0 || running.contains(id)).toList();
+    return transactions.stream()
+        .filter(id -> id - ids.get(1) >= 0 || running.contains(id))
+        .toList();
   }
 }

@@ -32,7 +32,9 @@ final class GuardedSocket extends Socket {
     private static final long serialVersionUID = 1;
 
     private TooLong(long bytes) {
-      super("the database sends a row of %d bytes, over the limit of %d".formatted(bytes, MESSAGE_BYTES_MAX));
+      super(
+          "the database sends a row of %d bytes, over the limit of %d"
+              .formatted(bytes, MESSAGE_BYTES_MAX));
     }
   }
 

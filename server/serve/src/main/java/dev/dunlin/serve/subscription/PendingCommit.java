@@ -229,7 +229,9 @@ final class PendingCommit implements AutoCloseable, SavedRows.Reader {
     try (Spool completed = database.newSpool()) {
       changes.takeCompleted(
           (keys, found) ->
-              workspace().write(changes.table, new Mutation.Delete(keys, ALWAYS), NO_ID, savedRows(), found),
+              workspace()
+                  .write(
+                      changes.table, new Mutation.Delete(keys, ALWAYS), NO_ID, savedRows(), found),
           completed::add);
       while (completed.hasNext()) {
         put(changes.table, completed.next());

@@ -30,6 +30,7 @@ final class PgoutputDecoder {
   private final PendingCommit commit;
   private final SchemaWatch schema;
   private final RowChecks rowChecks;
+  private final ReloadChecks reloads;
 
   /** The tables with a partition whose file this transaction may have made. */
   private final Set<TableChanges> withNewFiles = new HashSet<>();
@@ -49,11 +50,13 @@ final class PgoutputDecoder {
       PendingCommit commit,
       SchemaWatch schema,
       RowChecks rowChecks,
+      ReloadChecks reloads,
       Position.Transaction last) {
     this.subscription = subscription;
     this.commit = commit;
     this.schema = schema;
     this.rowChecks = rowChecks;
+    this.reloads = reloads;
     transaction = last;
   }
 
@@ -179,6 +182,9 @@ final class PgoutputDecoder {
           untrusted(target, row),
           transaction.id());
     }
+    if (kind != 'U') {
+      reloads.noteRows(changes.table.name(), transaction.id(), kind == 'I' ? 1 : -1);
+    }
     commit.count(changes, textBytes);
   }
 
@@ -204,6 +210,7 @@ final class PgoutputDecoder {
             commit.truncate(target.changes());
             String name = target.changes().table.name();
             schema.noteTruncate(name, transaction.id());
+            reloads.noteTruncate(name, transaction.id());
             rowChecks.noteTruncate(target.changes());
             if (schema.isPartitioned(name)) {
               withNewFiles.add(target.changes());

@@ -1,6 +1,7 @@
 package dev.dunlin.serve.subscription;
 
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.upstream.UpstreamDatabase;
@@ -79,6 +80,15 @@ final class Publisher {
 
   /** An earlier try of the statement may have made it. */
   void createSlot(Connection connection) throws SQLException {
+    try {
+      // If this node dies while the slot waits for a transaction, the database then gives it up.
+      execute(connection, "SET client_connection_check_interval = '100ms'");
+    } catch (SQLException failure) {
+      // A server on Windows cannot check.
+      if (!SqlState.INVALID_PARAMETER.equals(failure.getSQLState())) {
+        throw failure;
+      }
+    }
     var _ =
         query(
             connection,

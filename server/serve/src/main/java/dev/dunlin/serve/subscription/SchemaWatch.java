@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the database's catalog with what the tables were known to follow, since PostgreSQL sends
- * nothing for a change of schema. It looks every 2 s, and before any commit for which the
- * {@link CatalogProbe} finds a change. Nothing is committed while there is a doubt.
+ * nothing for a change of schema. It looks every 2 s, and before any commit for which the {@link
+ * CatalogProbe} finds a change. Nothing is committed while there is a doubt.
  */
 final class SchemaWatch {
   private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -92,6 +92,15 @@ final class SchemaWatch {
 
   boolean isPartitioned(String table) {
     return baseline(table).isPartitioned();
+  }
+
+  /**
+   * PostgreSQL refuses that only for a table that the publication names, and not for its
+   * partitions.
+   */
+  boolean mayBeUnlogged(String table) {
+    return isPartitioned(table)
+        || baseline(table).stamps().values().stream().anyMatch(stamp -> stamp.endsWith("/"));
   }
 
   /** It may have been made, filled and dropped between two looks. */

@@ -1,7 +1,7 @@
 package dev.dunlin.serve.subscription;
 
-import org.jspecify.annotations.Nullable;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.StagingTable;
 import dev.dunlin.plan.Violations;
@@ -14,10 +14,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One try at following a publication, from the saved position. It commits only between the
- * database's transactions, and confirms to the database only what is saved, but for {@link PublisherSession#awaitVisible}.
+ * database's transactions, and confirms to the database only what is saved, but for {@link
+ * PublisherSession#awaitVisible}.
  */
 public final class SubscriptionReader {
 
@@ -34,6 +36,7 @@ public final class SubscriptionReader {
   private final PublisherSession session;
   private final SchemaWatch schema;
   private final RowChecks rowChecks;
+  private final ReloadChecks reloads;
   private final PgoutputDecoder decoder;
   private @Nullable ReplicationStream openStream;
 
@@ -62,7 +65,9 @@ public final class SubscriptionReader {
     session = new PublisherSession(host, this::confirmReceived);
     schema = new SchemaWatch(host, state, commit, session);
     rowChecks = new RowChecks(host, schema, session);
-    decoder = new PgoutputDecoder(subscription, commit, schema, rowChecks, position.last());
+    reloads = new ReloadChecks(subscription, schema, session);
+    decoder =
+        new PgoutputDecoder(subscription, commit, schema, rowChecks, reloads, position.last());
     received = position.wal();
     sent = received;
     saved = received;
@@ -88,6 +93,7 @@ public final class SubscriptionReader {
       Optional<Position> position = state.positionIn(new Publisher(subscription).slot());
       if (position.isEmpty()) {
         awaitMovingRows(host, tables, catalog);
+        tables.forEach(table -> checkEmptyIfNew(host, table, state));
         Snapshot.save(host, commit);
       } else {
         new SubscriptionReader(host, tables, commit, state, position.get())
@@ -100,7 +106,7 @@ public final class SubscriptionReader {
 
   /**
    * A client's large write may have been committed just before the subscription. If it shows in
-   * parts, no read waits for it, and the copy would not replace the rows that have yet to move.
+   * parts, no read waits for it, and the copy would not find the rows that have yet to move.
    */
   private static void awaitMovingRows(
       ReaderHost host, List<Relation.Table> tables, Catalog catalog) {
@@ -109,6 +115,16 @@ public final class SubscriptionReader {
           && tables.stream().anyMatch(table -> table.id().equals(stage.target()))) {
         var _ = host.await(host.database().awaitStaged(stage.id()));
       }
+    }
+  }
+
+  /** The statement has checked that too, but clients could write until it was logged. */
+  private static void checkEmptyIfNew(ReaderHost host, Relation.Table table, SavedState state) {
+    if (!state.items().containsKey(SavedState.baselineItem(table.name()))
+        && !host.read(new Query(table.scan(), table.fields(), List.of(), 0, 1)).isEmpty()) {
+      throw Stalls.of(
+          "the table \"%s\" is not empty".formatted(table.name()),
+          "The copy would replace its rows. Drop the subscription, empty the table, and create it again.");
     }
   }
 
@@ -210,6 +226,7 @@ public final class SubscriptionReader {
     if (!schema.allowsCommit(received) || !rowChecks.allowsCommit(received)) {
       return;
     }
+    reloads.check();
     isWorking |= saved >= schema.walPosition();
     if (!commit.isEmpty()
         || (received > sent && System.nanoTime() - sentAtNanos > IDLE_SAVE_NANOS)) {

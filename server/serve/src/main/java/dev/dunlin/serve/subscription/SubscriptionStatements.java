@@ -60,7 +60,11 @@ public final class SubscriptionStatements {
                     create.connector().with(start(create.connector())), create.ifNotExists());
         case ConnectorChange.Alter alter -> alter(alter, after.require(alter.kind(), alter.name()));
         case ConnectorChange.Drop _ -> {
-          before.ifPresent(SubscriptionStatements::dropSlot);
+          before.ifPresent(subscription -> {
+            // A refresh may be making the next slot, or have failed before it was logged.
+            dropSlot(subscription.with(Map.of(Option.SLOT, nextSlot(subscription))));
+            dropSlot(subscription);
+          });
           yield change;
         }
       };
@@ -148,7 +152,8 @@ public final class SubscriptionStatements {
         }
       }
       for (Relation.Table table : missing) {
-        var _ = waiting.outcome(database.define(new Definition.Create(table, false), author));
+        // The same statement may run on another node, and has the same slot.
+        var _ = waiting.outcome(database.define(new Definition.Create(table, true), author));
       }
       if (subscription.option(Option.SLOT).isPresent()) {
         dropSlot(subscription);
@@ -164,11 +169,9 @@ public final class SubscriptionStatements {
   private String nextSlot(Connector subscription) {
     long cluster = database.status().roster().cluster();
     String origin =
-        "%s %d %s"
-            .formatted(
-                subscription.name(),
-                catalog.connectors().lastId(),
-                subscription.option(Option.SLOT).orElse(""));
+        subscription
+            .option(Option.SLOT)
+            .orElse(subscription.name() + " " + catalog.connectors().lastId());
     return "dunlin_%016x".formatted(Hashing.combine(cluster, Hashing.word(origin)));
   }
 

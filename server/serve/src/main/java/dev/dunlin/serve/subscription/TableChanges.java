@@ -86,7 +86,8 @@ final class TableChanges {
 
   /**
    * Gives {@code out} the rows that lacked large values, in steps, and forgets them. {@code
-   * storedRows} hands over the rows of some keys as they were before. Each of those keys has a change.
+   * storedRows} hands over the rows of some keys as they were before. Each of those keys has a
+   * change.
    */
   void takeCompleted(BiConsumer<Batch, Consumer<Batch>> storedRows, Consumer<Batch> out) {
     Map<Object, Change> byStoredKey = new HashMap<>();
@@ -119,7 +120,10 @@ final class TableChanges {
     needsStoredRows = false;
   }
 
-  /** Gives the changes as a {@link Mutation.Put} has them, and forgets them. None may need a stored row. */
+  /**
+   * Gives the changes as a {@link Mutation.Put} has them, and forgets them. None may need a stored
+   * row.
+   */
   Batch take() {
     BatchBuilder rows = new BatchBuilder(table.types(), changes.size());
     for (Change change : changes.values()) {

@@ -1,6 +1,5 @@
 package dev.dunlin.serve.transaction;
 
-import java.util.function.Consumer;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.RowBytes;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -91,7 +91,9 @@ public final class Workspace implements AutoCloseable {
     }
   }
 
-  /** The same, but it hands over the touched rows in steps of bounded size, and gives their count. */
+  /**
+   * The same, but it hands over the touched rows in steps of bounded size, and gives their count.
+   */
   public long write(
       Relation.Table table, Mutation asBound, WriteId id, SavedRows saved, Consumer<Batch> out) {
     share.grow(0);
@@ -123,35 +125,35 @@ public final class Workspace implements AutoCloseable {
         mutation instanceof Mutation.Update || mutation instanceof Mutation.Delete
             ? FIRST_STEP_KEYS
             : FIRST_STEP_ROWS;
-      for (int from = 0; from < all.size(); ) {
-        Batch most = all.slice(from, Math.min(all.size(), from + stepRows));
-        int to = from + RowBytes.endOfRun(most, 0, stepBytesMax);
-        Mutation step = mutation.withRows(all.slice(from, to));
-        Optional<Batch> before = entriesBefore(draft, table, step, saved, stepBytesMax);
-        if (before.isEmpty()) {
-          stepRows = Math.ceilDiv(to - from, 4);
+    for (int from = 0; from < all.size(); ) {
+      Batch most = all.slice(from, Math.min(all.size(), from + stepRows));
+      int to = from + RowBytes.endOfRun(most, 0, stepBytesMax);
+      Mutation step = mutation.withRows(all.slice(from, to));
+      Optional<Batch> before = entriesBefore(draft, table, step, saved, stepBytesMax);
+      if (before.isEmpty()) {
+        stepRows = Math.ceilDiv(to - from, 4);
+        continue;
+      }
+      // A later step may fail. That ends a large load, so it is spared the cost of undoing.
+      boolean isLoad = all.size() > FIRST_STEP_ROWS && mutation.expressions().isEmpty();
+      keepsUndo |= to < all.size() && !isLoad;
+      Batch touched;
+      try {
+        touched = apply(draft, step, before.get());
+      } catch (SqlException error) {
+        // The key may have been freed since a stale read. Only this step runs again, since the
+        // earlier ones would meet their own rows.
+        if (error.state().equals(SqlState.UNIQUE_VIOLATION) && saved.endStaleReads()) {
           continue;
         }
-        // A later step may fail. That ends a large load, so it is spared the cost of undoing.
-        boolean isLoad = all.size() > FIRST_STEP_ROWS && mutation.expressions().isEmpty();
-        keepsUndo |= to < all.size() && !isLoad;
-        Batch touched;
-        try {
-          touched = apply(draft, step, before.get());
-        } catch (SqlException error) {
-          // The key may have been freed since a stale read. Only this step runs again, since the
-          // earlier ones would meet their own rows.
-          if (error.state().equals(SqlState.UNIQUE_VIOLATION) && saved.endStaleReads()) {
-            continue;
-          }
-          throw error;
-        }
-        rowCount += touched.size();
- out.accept(touched);
-        if (RowBytes.of(before.get()) < stepBytesMax / 2) {
-          stepRows = Math.min(2 * stepRows, STEP_ROWS_MAX);
-        }
-        from = to;
+        throw error;
+      }
+      rowCount += touched.size();
+      out.accept(touched);
+      if (RowBytes.of(before.get()) < stepBytesMax / 2) {
+        stepRows = Math.min(2 * stepRows, STEP_ROWS_MAX);
+      }
+      from = to;
     }
     return rowCount;
   }

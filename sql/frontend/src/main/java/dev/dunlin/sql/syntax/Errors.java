@@ -1,12 +1,12 @@
 package dev.dunlin.sql.syntax;
 
-import org.antlr.v4.runtime.misc.Interval;
-import dev.dunlin.plan.connect.Secrets;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.plan.connect.Secrets;
 import java.util.function.Supplier;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.misc.Interval;
 import org.antlr.v4.runtime.tree.TerminalNode;
 import org.jspecify.annotations.Nullable;
 

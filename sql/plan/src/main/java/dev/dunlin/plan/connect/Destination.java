@@ -25,17 +25,25 @@ public enum Destination {
           case KAFKA ->
               Lists.concat(
                   Option.offered(Connector.Kind.SINK, creates),
-                  List.of(Option.KEY, Option.SNAPSHOT));
+                  List.of(Option.KEY, Option.SNAPSHOT, Option.ACCEPT_GAP));
           case POSTGRESQL ->
               Lists.concat(
                   List.copyOf(EnumSet.range(Option.DATABASE, Option.DATABASE_TABLE)),
                   List.of(Option.KEY, Option.PAUSED));
           case WEBHOOK ->
               List.of(
-                  Option.URL, Option.AUTHORIZATION, Option.SSL_CA, Option.SNAPSHOT, Option.PAUSED);
+                  Option.URL,
+                  Option.AUTHORIZATION,
+                  Option.SSL_CA,
+                  Option.SNAPSHOT,
+                  Option.PAUSED,
+                  Option.ACCEPT_GAP);
         };
     return all.stream()
-        .filter(option -> creates || (option != Option.SNAPSHOT && option != Option.DATABASE_TABLE))
+        .filter(option ->
+            creates
+                ? option != Option.ACCEPT_GAP
+                : option != Option.SNAPSHOT && option != Option.DATABASE_TABLE)
         .toList();
   }
 

@@ -69,6 +69,8 @@ public enum Option {
   PAUSED(Use.SINK, "true", "false"),
   KEY(Use.STATEMENT),
   SNAPSHOT(Use.STATEMENT, "true", "false"),
+  /** It is logged as the version up to which changes may be skipped. */
+  ACCEPT_GAP(Use.STATEMENT, "true"),
   URL(Use.STATEMENT),
   AUTHORIZATION(Use.STATEMENT),
   START_VERSION(Use.LEARNED),
@@ -143,7 +145,15 @@ public enum Option {
 
   /** Those whose values nothing may show. */
   public static List<Option> secrets() {
-    return List.of(URL, AUTHORIZATION, CONNECTION_STRING, SASL_PASSWORD, SSL_KEY, CONNECTOR_PASSWORD, SCHEMA_REGISTRY_PASSWORD, DATABASE_PASSWORD);
+    return List.of(
+        URL,
+        AUTHORIZATION,
+        CONNECTION_STRING,
+        SASL_PASSWORD,
+        SSL_KEY,
+        CONNECTOR_PASSWORD,
+        SCHEMA_REGISTRY_PASSWORD,
+        DATABASE_PASSWORD);
   }
 
   public String sqlName() {
