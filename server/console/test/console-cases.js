@@ -388,6 +388,18 @@ visit("a comment or a schema does not keep a result from being live", "sql", asy
   }
 });
 
+visit("a view outside public is listed, explained and followed", "queries", async (page) => {
+  await sql("CREATE SCHEMA risk");
+  await sql("CREATE MATERIALIZED VIEW risk.tally AS SELECT count(*) AS n, 'apart' AS place FROM payments");
+  await page.getByRole("cell", { name: /^risk\.tally/ }).click();
+  assert.match(await page.locator("pre.plan").innerText(), /payments/);
+  await page.getByRole("button", { name: "Watch live" }).click();
+  await page.getByRole("cell", { name: "apart" }).waitFor();
+  await page.getByRole("cell", { name: "risk.tally" }).click();
+  assert.match(await editorOf(page).inputValue(), /FROM "risk"\."tally" LIMIT/);
+  await sql("DROP SCHEMA risk CASCADE");
+});
+
 visit("an open query follows a replace and a drop", "queries", async (page) => {
   await sql("CREATE MATERIALIZED VIEW brief AS SELECT count(*) AS n FROM payments");
   await page.getByRole("cell", { name: "brief" }).click();

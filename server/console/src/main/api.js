@@ -60,7 +60,18 @@ export async function report(name) {
 }
 
 /** @param {string} name */
-export const quote = (name) => `"${name.replaceAll('"', '""')}"`;
+const quote = (name) => `"${name.replaceAll('"', '""')}"`;
+
+/** A relation's name in SQL. @param {string} schema @param {string} name */
+export const qualify = (schema, name) => (schema === "public" ? quote(name) : `${quote(schema)}.${quote(name)}`);
+
+/** The same for a name from a system table. One in public may have a dot too. @param {string} fullName */
+export async function sqlName(fullName) {
+  const [schema = "", ...rest] = fullName.split(".");
+  if (rest.length === 0 || schema === "public") return quote(fullName);
+  const found = await select("SELECT nspname FROM pg_catalog.pg_namespace WHERE nspname = $1", schema);
+  return found.length > 0 ? qualify(schema, rest.join(".")) : quote(fullName);
+}
 
 const PATIENCE_MILLIS = 3000;
 const NO_ANSWER = "This node does not answer, so what you see is old. Any other node serves the console too.";

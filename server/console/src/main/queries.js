@@ -1,4 +1,4 @@
-import { quote, repeat, report, run, select } from "./api.js";
+import { repeat, report, run, select, sqlName } from "./api.js";
 import { badge, card, html, meter, note, refresh } from "./dom.js";
 import { bytes, compact, counted, whole } from "./format.js";
 import { highlight } from "./highlight.js";
@@ -26,7 +26,7 @@ function stateOf({ state, error_rows }) {
 
 /** Why a view is not listed. A user sees only those that she has a privilege on. @param {string} name */
 async function whyGone(name) {
-  const { error } = await run(`EXPLAIN ${quote(name)}`);
+  const { error } = await run(`EXPLAIN ${await sqlName(name)}`);
   if (error?.code === "42P01") return "This view has been dropped or renamed.";
   if (error?.code === "42501") return "You may no longer read this view.";
   return error?.message ?? "This view is not listed yet.";
@@ -41,14 +41,15 @@ function state({ state, percent }) {
 
 /** @param {Query} query */
 async function describe({ name, version, state, errorRows, reason, sql, cost }) {
+  const relation = await sqlName(name);
   const [versions, plan] = await Promise.all([
     select("SELECT * FROM dunlin.query_versions WHERE name = $1 ORDER BY query_version DESC", name),
-    run(`EXPLAIN ${quote(name)}`),
+    run(`EXPLAIN ${relation}`),
   ]);
   const watch = html("button", { type: "button", class: "primary" }, "Watch live");
-  watch.onclick = () => openInEditor(`SUBSCRIBE ${quote(name)}`);
+  watch.onclick = () => openInEditor(`SUBSCRIBE ${relation}`);
   const read = html("button", { type: "button" }, "Find the cause");
-  read.onclick = () => openInEditor(`SELECT * FROM ${quote(name)}`);
+  read.onclick = () => openInEditor(`SELECT * FROM ${relation}`);
   /** @param {string} title @param {string} when @param {string | null} text */
   const entry = (title, when, text) =>
     html(

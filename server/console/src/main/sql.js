@@ -1,4 +1,4 @@
-import { quote, repeat, select } from "./api.js";
+import { qualify, repeat, select } from "./api.js";
 import { badge, card, html, note, show } from "./dom.js";
 import { editor, place } from "./editor.js";
 import { listing } from "./listing.js";
@@ -40,7 +40,7 @@ function build() {
     note("A SELECT runs again each second. SUBSCRIBE and a view's name gives every change."),
   );
   const relations = listing({
-    /** @type {import("./listing.js").Field<{name: string, kind: string}>[]} */
+    /** @type {import("./listing.js").Field<{name: string, kind: string, inSql: string}>[]} */
     fields: [
       { title: "Name", kind: "name", value: ({ name }) => name },
       { title: "Kind", kind: "number muted", value: ({ kind }) => kind },
@@ -49,15 +49,20 @@ function build() {
     text: ({ name }) => name,
     empty: "No table yet, or none that you may see.",
     sortBy: 0,
-    onPick: ({ name }) => field.suggest(`SELECT * FROM ${quote(name)} LIMIT 100`),
+    onPick: ({ inSql }) => field.suggest(`SELECT * FROM ${inSql} LIMIT 100`),
   });
 
   async function listRelations() {
     const rows = await select(
-      "SELECT table_name, table_type FROM information_schema.tables WHERE table_schema = 'public'",
+      `SELECT table_schema, table_name, table_type FROM information_schema.tables
+       WHERE table_schema NOT IN ('pg_catalog', 'information_schema', 'dunlin')`,
     );
     relations.update(
-      rows.map((row) => ({ name: `${row.table_name}`, kind: row.table_type === "VIEW" ? "view" : "table" })),
+      rows.map(({ table_schema, table_name, table_type }) => ({
+        name: table_schema === "public" ? `${table_name}` : `${table_schema}.${table_name}`,
+        inSql: qualify(`${table_schema}`, `${table_name}`),
+        kind: table_type === "VIEW" ? "view" : "table",
+      })),
     );
   }
 

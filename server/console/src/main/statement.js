@@ -47,10 +47,11 @@ export function subscriptionPath(text) {
   const words = [...tokens(text)];
   words.splice(0, words.indexOf("subscribe") + 1);
   while (words[1] === "." && words[3] === ".") words.splice(0, 2);
-  if (words[1] === "." && unquoted(words[0]) === "public") words.splice(0, 2);
+  const [schema = "public"] = words[1] === "." ? words.splice(0, 2) : [];
   const [name = "", ...rest] = words;
   const options = /^(?:after (\d+) ?)?(without snapshot ?)?(?:with \( cause \))?[; ]*$/.exec(rest.join(" "));
-  if (!options || !NAME.test(name)) return null;
+  if (!options || !NAME.test(schema) || !NAME.test(name)) return null;
+  const prefix = unquoted(schema) === "public" ? "" : `${unquoted(schema)}.`;
   const query = options[1] ? `&after=${options[1]}` : options[2] ? "&snapshot=false" : "";
-  return `v1/subscribe/${encodeURIComponent(unquoted(name))}?cause=true${query}`;
+  return `v1/subscribe/${encodeURIComponent(prefix + unquoted(name))}?cause=true${query}`;
 }

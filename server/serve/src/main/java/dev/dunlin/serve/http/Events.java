@@ -10,13 +10,13 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.StagingTable;
 import dev.dunlin.serve.json.JsonCells;
 import dev.dunlin.serve.session.Attempt;
+import dev.dunlin.serve.session.Catalogs;
 import dev.dunlin.serve.session.Command;
 import dev.dunlin.serve.session.Session;
 import dev.dunlin.serve.session.SimpleQuery;
 import dev.dunlin.serve.wire.Formats;
 import dev.dunlin.serve.wire.Replies;
 import dev.dunlin.sql.Statement;
-import dev.dunlin.sql.syntax.Names;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
@@ -48,6 +48,7 @@ final class Events implements Replies {
   private final JsonGenerator out = json.out;
   private final Sessions sessions;
   private final String relation;
+  private Optional<List<Integer>> key = Optional.empty();
   private boolean showsCause;
   private boolean hasRows;
   private boolean isInEvent;
@@ -67,13 +68,11 @@ final class Events implements Replies {
     showsCause = parameters.remove("cause", "true");
     parameters.remove("cause", "false");
     Optional<String> after = Optional.ofNullable(parameters.remove("after"));
-    String sql =
-        "SUBSCRIBE "
-            + Names.quoteIfNeeded(relation)
-            + lastId.or(() -> after).map(Events::after).orElse(start)
+    String options = lastId.or(() -> after).map(Events::after).orElse(start)
             + (showsCause ? " WITH (cause)" : "");
     try (Session session =
         sessions.open(exchange, parameters, this, this::breakSilence).allowingSubscribe()) {
+      String sql = "SUBSCRIBE " + Catalogs.sqlName(relation, sessions.database()) + options;
       SqlException error =
           Attempt.errorOf(() -> new SimpleQuery(session, Command.parse(sql)).run()).orElseThrow();
       if (!hasRows && !exchange.hasBegun()) {
@@ -113,6 +112,11 @@ final class Events implements Replies {
   }
 
   @Override
+  public void subscribed(Relation bound) {
+    key = DroppedColumns.hiddenIn(bound).key();
+  }
+
+  @Override
   public void rowDescription(List<Field> fields, Formats formats) {
     List<Field> own = fields.subList(LABEL_COLUMNS + (showsCause ? 1 : 0), fields.size());
     JsonCells.checkNoOpColumn(own);
@@ -121,13 +125,6 @@ final class Events implements Replies {
     }
     out.writeRaw(RETRY + "event: columns\ndata: ").writeStartObject();
     json.writeColumns(own);
-    Optional<List<Integer>> key =
-        sessions
-            .database()
-            .catalog()
-            .find(relation)
-            .map(DroppedColumns::hiddenIn)
-            .flatMap(Relation::key);
     out.writePOJOProperty(
             "key",
             key.map(places -> places.stream().map(own::get).map(Field::name).toList()).orElse(null))

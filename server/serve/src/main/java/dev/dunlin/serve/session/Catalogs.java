@@ -4,7 +4,9 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.access.Schemas;
 import dev.dunlin.sql.Statement;
+import dev.dunlin.sql.syntax.Names;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +50,19 @@ public final class Catalogs {
     } catch (SqlException _) {
       return confirmed(database);
     }
+  }
+
+  /** A relation's full name, as a URL has it, in SQL. A name in public may have a dot too. */
+  public static String sqlName(String fullName, Database database) {
+    if (!fullName.contains(".")) {
+      return Names.quoteIfNeeded(fullName);
+    }
+    Schemas schemas = current(database).access().schemas();
+    if (schemas.holding(fullName).isEmpty()) {
+      schemas = confirmed(database).access().schemas();
+    }
+    return schemas.holding(fullName).map(schema -> Names.quoteIfNeeded(schema.name()) + ".").orElse("")
+        + Names.quoteIfNeeded(schemas.bareName(fullName));
   }
 
   /** Whether a newer catalog might not give this error of binding. */

@@ -30,7 +30,10 @@ record Reads(Session session) {
         switch (source) {
           case Statement.Select select -> select(select.query());
           case Statement.Inspect inspect -> held(SessionMeter.running(session, inspect.rows()));
-          case Statement.Subscribe subscribe -> new SubscriptionRows(session, subscribe);
+          case Statement.Subscribe subscribe -> {
+ session.replies().subscribed(subscribe.relation());
+ yield new SubscriptionRows(session, subscribe);
+}
         };
     return new Result(rows.guardedBy(session.readGuard()), "SELECT", true);
   }

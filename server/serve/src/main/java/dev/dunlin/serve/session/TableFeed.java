@@ -13,7 +13,6 @@ import dev.dunlin.serve.copy.RowLoader;
 import dev.dunlin.serve.login.Principal;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.sql.Statement;
-import dev.dunlin.sql.syntax.Names;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -36,7 +35,7 @@ public final class TableFeed {
     // The binder settles defaults such as now().
     Command.Parsed copy =
         (Command.Parsed)
-            Command.parse("COPY " + Names.quoteIfNeeded(name) + " FROM STDIN").getFirst();
+            Command.parse("COPY " + Catalogs.sqlName(name, session.database()) + " FROM STDIN").getFirst();
     table = ((Statement.CopyIn) copy.statement(session)).table();
     // Errors tell of the columns.
     if (!session.principal().permissions().sees(table)) {

@@ -3,12 +3,16 @@ package dev.dunlin.serve.wire;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.plan.Relation;
 import java.io.IOException;
 import java.time.ZoneId;
 import java.util.List;
 
 /** What a session tells its client, in whichever protocol that speaks. */
 public interface Replies {
+  /** Called as a subscription opens, with the relation that its name has turned out to mean. */
+  default void subscribed(Relation relation) {}
+
   void rowDescription(List<Field> fields, Formats formats);
 
   void dataRow(List<Field> fields, Formats formats, ZoneId zone, Batch rows, int row);
