@@ -172,6 +172,40 @@ class RightsOnTheWayTest {
     run(ann, "DROP VIEW lab.low CASCADE");
   }
 
+  @Test
+  void thePrivilegeFunctionsTellWhatIsGranted() throws SQLException {
+    run(admin, "GRANT pg_write_all_data TO bob");
+    for (String call :
+        List.of(
+            "has_table_privilege('lab.pay', 'select')",
+            "has_table_privilege('lab.pay'::regclass, 'DELETE, SELECT')",
+            "NOT has_table_privilege('lab.pay', 'DELETE')",
+            "NOT has_table_privilege('lab.pay', 'SELECT WITH GRANT OPTION')",
+            "NOT has_table_privilege('public', 'lab.pay', 'SELECT')",
+            "has_table_privilege('bob', 'lab.pay', 'DELETE')",
+            "has_table_privilege('pg_class', 'SELECT')",
+            "has_column_privilege('lab.pay', 'n', 'SELECT')",
+            "NOT has_any_column_privilege(current_user, 'lab.pay', 'UPDATE')",
+            "NOT has_schema_privilege('risk', 'USAGE')",
+            "has_schema_privilege('bob', 'risk', 'USAGE')",
+            "has_schema_privilege('lab', 'CREATE')",
+            "NOT has_schema_privilege('public', 'CREATE')",
+            "has_database_privilege(current_database(), 'CONNECT')",
+            "NOT has_database_privilege(current_database(), 'CREATE')",
+            "pg_has_role('ann', 'MEMBER')",
+            "NOT pg_has_role('bob', 'pg_read_all_data', 'MEMBER')",
+            "pg_has_role('bob', 'pg_write_all_data', 'USAGE')")) {
+      assertThat(rows(ann, "SELECT 1 WHERE " + call)).as(call).containsExactly("1");
+    }
+    String ask = "SELECT has_table_privilege(%s)";
+    assertThat(stateOf(ann, ask.formatted("'risk.cards', 'SELECT'"))).isEqualTo(DENIED);
+    assertThat(rows(bob, "SELECT 1 WHERE NOT has_table_privilege('risk.cards', 'SELECT')"))
+        .containsExactly("1");
+    assertThat(stateOf(ann, ask.formatted("'eve', 'lab.pay', 'SELECT'"))).isEqualTo("42704");
+    assertThat(stateOf(ann, ask.formatted("'lab.none', 'SELECT'"))).isEqualTo("42P01");
+    assertThat(stateOf(ann, ask.formatted("'lab.pay', 'FLY'"))).isEqualTo("22023");
+  }
+
   /** Gives the version of the change. */
   private String change(String table) throws SQLException {
     run(admin, "UPDATE " + table + " SET n = n + 1");

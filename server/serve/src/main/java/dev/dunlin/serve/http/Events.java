@@ -68,7 +68,8 @@ final class Events implements Replies {
     showsCause = parameters.remove("cause", "true");
     parameters.remove("cause", "false");
     Optional<String> after = Optional.ofNullable(parameters.remove("after"));
-    String options = lastId.or(() -> after).map(Events::after).orElse(start)
+    String options =
+        lastId.or(() -> after).map(Events::after).orElse(start)
             + (showsCause ? " WITH (cause)" : "");
     try (Session session =
         sessions.open(exchange, parameters, this, this::breakSilence).allowingSubscribe()) {

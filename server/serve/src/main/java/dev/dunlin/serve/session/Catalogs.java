@@ -61,7 +61,10 @@ public final class Catalogs {
     if (schemas.holding(fullName).isEmpty()) {
       schemas = confirmed(database).access().schemas();
     }
-    return schemas.holding(fullName).map(schema -> Names.quoteIfNeeded(schema.name()) + ".").orElse("")
+    return schemas
+            .holding(fullName)
+            .map(schema -> Names.quoteIfNeeded(schema.name()) + ".")
+            .orElse("")
         + Names.quoteIfNeeded(schemas.bareName(fullName));
   }
 

@@ -31,9 +31,9 @@ record Reads(Session session) {
           case Statement.Select select -> select(select.query());
           case Statement.Inspect inspect -> held(SessionMeter.running(session, inspect.rows()));
           case Statement.Subscribe subscribe -> {
- session.replies().subscribed(subscribe.relation());
- yield new SubscriptionRows(session, subscribe);
-}
+            session.replies().subscribed(subscribe.relation());
+            yield new SubscriptionRows(session, subscribe);
+          }
         };
     return new Result(rows.guardedBy(session.readGuard()), "SELECT", true);
   }

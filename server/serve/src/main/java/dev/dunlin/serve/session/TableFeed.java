@@ -35,7 +35,8 @@ public final class TableFeed {
     // The binder settles defaults such as now().
     Command.Parsed copy =
         (Command.Parsed)
-            Command.parse("COPY " + Catalogs.sqlName(name, session.database()) + " FROM STDIN").getFirst();
+            Command.parse("COPY " + Catalogs.sqlName(name, session.database()) + " FROM STDIN")
+                .getFirst();
     table = ((Statement.CopyIn) copy.statement(session)).table();
     // Errors tell of the columns.
     if (!session.principal().permissions().sees(table)) {

@@ -45,8 +45,12 @@ record PgFunctions(PostgresCatalog of) {
                       .map(of.names()::isVisible)
                       .orElse(true)));
     }
-    // All else is in pg_catalog, and a user is told only of the relations that it has a right to.
-    if (name.matches("pg_\\w+_is_visible|has_\\w+_privilege|pg_has_role")) {
+    Optional<Routine> ofPrivileges = new PgPrivileges(of).find(name);
+    if (ofPrivileges.isPresent()) {
+      return ofPrivileges;
+    }
+    // All else is in pg_catalog.
+    if (name.matches("pg_\\w+_is_visible")) {
       return Optional.of(strict(Sort.BOOLEAN, _ -> true));
     }
     // No shared object has a comment, and no node knows the size of a whole relation.

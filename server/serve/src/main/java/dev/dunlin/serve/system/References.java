@@ -101,7 +101,7 @@ record References(PostgresCatalog of) {
         .findFirst();
   }
 
-  private static boolean isOid(Object given) {
+  static boolean isOid(Object given) {
     return !(given instanceof String text) || text.matches("\\d{1,10}");
   }
 }

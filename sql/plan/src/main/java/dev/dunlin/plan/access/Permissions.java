@@ -70,13 +70,18 @@ public final class Permissions {
   }
 
   public void checkMayCreate(String view) {
-    Schemas schemas = catalog.access().schemas();
-    if (!schemas
+    if (!mayCreate(view)) {
+      throw denied("for schema " + catalog.access().schemas().schemaOf(view));
+    }
+  }
+
+  public boolean mayCreate(String view) {
+    return catalog
+        .access()
+        .schemas()
         .holding(view)
         .map(schema -> schema.letsCreate(user))
-        .orElse(user.has(Power.CREATE_VIEWS))) {
-      throw denied("for schema " + schemas.schemaOf(view));
-    }
+        .orElse(user.has(Power.CREATE_VIEWS));
   }
 
   /** For a view that a statement names. */
@@ -306,9 +311,16 @@ public final class Permissions {
   }
 
   private boolean holds(User holder, Privilege privilege, Relation relation) {
-    if (!catalog.access().schemas().letUse(holder, nameOf(relation))) {
-      return false;
-    }
+    return catalog.access().schemas().letUse(holder, nameOf(relation))
+        && isGranted(holder, privilege, relation);
+  }
+
+  /** Whether or not it may use the schema. */
+  public boolean isGranted(Privilege privilege, Relation relation) {
+    return isGranted(user, privilege, relation);
+  }
+
+  private boolean isGranted(User holder, Privilege privilege, Relation relation) {
     Access.Rights rights = catalog.access().rights(nameOf(relation));
     boolean writesAll =
         privilege != Privilege.TRUNCATE
@@ -322,7 +334,7 @@ public final class Permissions {
         || rights.of(Access.PUBLIC).contains(privilege);
   }
 
-  private void checkMayUseSchemaOf(String relation) {
+  public void checkMayUseSchemaOf(String relation) {
     Schemas schemas = catalog.access().schemas();
     if (!schemas.letUse(user, relation)) {
       throw denied("for schema " + schemas.schemaOf(relation));

@@ -47,7 +47,7 @@ public record Schemas(SortedMap<String, Schema> byName, SortedSet<String> droppe
   }
 
   /** Whether a user may use the schema that a relation is in. */
-  boolean letUse(User user, String fullName) {
+  public boolean letUse(User user, String fullName) {
     return holding(fullName).map(schema -> schema.letsUse(user)).orElse(true);
   }
 

@@ -41,7 +41,7 @@ public record User(long id, String name, String verifier, Set<Power> powers, Dat
           0, "admin", "", Collections.unmodifiableSet(EnumSet.of(Power.LOGIN, Power.SUPERUSER)));
 
   /** Has only what is granted to all users. */
-  static final User ANYONE = new User(Access.PUBLIC, "", "", Set.of());
+  public static final User ANYONE = new User(Access.PUBLIC, "", "", Set.of());
 
   public boolean has(Power power) {
     return powers.contains(power) || (power != Power.LOGIN && powers.contains(Power.SUPERUSER));
