@@ -1,5 +1,6 @@
 package dev.dunlin.engine;
 
+import dev.dunlin.engine.message.ClusterTime;
 import static dev.dunlin.core.MalformedException.require;
 
 import dev.dunlin.core.Bytes;
@@ -279,9 +280,10 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
   }
 
   @Override
-  public long clockMicros() {
-    return epochs.clockMicros();
-  }
+  public ClusterTime time() { return epochs.time(); }
+
+ @Override
+ public long currentEpoch() { return localShards.catalogHistory().current(); }
 
   @Override
   public double bytesCausedByRow() {

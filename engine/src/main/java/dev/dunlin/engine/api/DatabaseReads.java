@@ -54,7 +54,7 @@ public interface DatabaseReads {
     return Numbering.PLAIN;
   }
 
-  /** The time by which rows expire, as far as this node knows it, or 0. */
+  /** This node's time of day, corrected by the other nodes' clocks, or 0. Throws if those leave it in doubt. */
   default long clockMicros() {
     return 0;
   }

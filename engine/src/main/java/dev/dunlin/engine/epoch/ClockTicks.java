@@ -1,5 +1,6 @@
 package dev.dunlin.engine.epoch;
 
+import dev.dunlin.engine.message.AgreedTime;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.message.ClusterTime;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Says when this node is to log the {@link VersionClock}'s next time, under one roster. That time
- * is the latest which more than half of the nodes' clocks have reached, so no minority can move it.
+ * follows the {@link AgreedTime}, so no minority can move it.
  *
  * <p>The clock stands still while no view reads it. So the first definition that does is held back
  * until the clock is right again, and no version of a view has a time from long ago. A gateway
@@ -33,6 +34,7 @@ final class ClockTicks {
   private final boolean ownsFirstShard;
   private final Set<Held> held = new LinkedHashSet<>();
   private ClusterTime heard = ClusterTime.UNKNOWN;
+ private long reachedMicros;
 
   /** The rules that {@link #isWanted} was worked out for. */
   private @Nullable EpochCatalog known;
@@ -45,7 +47,8 @@ final class ClockTicks {
     this.ownsFirstShard = ownsFirstShard;
   }
 
-  void setTime(ClusterTime time) {
+  void setTime(ClusterTime time, long reached) {
+ reachedMicros = reached;
     heard = time;
   }
 
@@ -87,7 +90,7 @@ final class ClockTicks {
   }
 
   private long target() {
-    return Math.min(heard.earliestMicros(), TimeBounds.LATEST_MICROS);
+    return Math.min(reachedMicros, TimeBounds.LATEST_MICROS);
   }
 
   private boolean isRight() {

@@ -71,7 +71,7 @@ public final class Closer {
   /** The nodes' clocks have come with a barrier. */
   void setTime(ClusterTime time) {
     expiry.setTime(time);
-    ticks.setTime(time);
+    ticks.setTime(time, localShards.reachedMicros(time));
   }
 
   public void append(ShardId shard, byte[] command) {

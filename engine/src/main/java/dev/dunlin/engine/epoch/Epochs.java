@@ -202,6 +202,8 @@ public final class Epochs {
     return expiry.clockMicros();
   }
 
+ public ClusterTime time() { return expiry.time(); }
+
   public DiskFullPolicy diskFull() {
     return diskFull;
   }

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.message.Command;
@@ -61,8 +62,11 @@ public interface Cluster {
   /** Whether the last cut has long failed to become safe. */
   boolean isBehindWithCheckpoints();
 
-  /** The time of day that the nodes agree on. */
-  long clockMicros();
+  /** The time of day, from the barrier of the finished epoch or a later one. */
+ ClusterTime time();
+
+ /** The first epoch whose barrier this node has not had. */
+ long currentEpoch();
 
   void sendToOwner(ShardId shard, Message message);
 

@@ -176,7 +176,8 @@ public final class Gateway extends CompositeDatabase {
         return;
       }
       state.finish(cluster.finished());
-      context.clockMicros = cluster.clockMicros();
+      context.clockMicros = cluster.time().earliestMicros();
+ context.clock.follow(cluster);
       context.horizons = cluster.epochCatalog().horizons();
       if (context.cluster() == null) {
         context.setCluster(cluster);

@@ -167,7 +167,7 @@ final class ReadGateway implements DatabaseReads {
 
   @Override
   public long clockMicros() {
-    return context.clockMicros;
+    return context.clock.nowMicros();
   }
 
   @Override

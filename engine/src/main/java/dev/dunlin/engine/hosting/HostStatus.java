@@ -1,5 +1,6 @@
 package dev.dunlin.engine.hosting;
 
+import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.epoch.Epochs;
@@ -24,10 +25,10 @@ public record HostStatus(
     long safeCut,
     boolean isBehindWithCheckpoints,
     long shortages,
-    long clockMicros,
+    ClusterTime time,
     long bytesCausedByRow) {
   static final HostStatus UNKNOWN =
-      new HostStatus(false, OptionalLong.empty(), 0, Map.of(), 0, false, 0, 0, 0);
+      new HostStatus(false, OptionalLong.empty(), 0, Map.of(), 0, false, 0, ClusterTime.UNKNOWN, 0);
 
   /** With no more epochs unfinished, the stages' progress is not worth a message for each step. */
   private static final int USUAL_LAG_EPOCHS = 3;
@@ -43,7 +44,7 @@ public record HostStatus(
         cluster.safeCut(),
         cluster.isBehindWithCheckpoints(),
         epochs.diskFull().shortages(),
-        cluster.clockMicros(),
+        cluster.time(),
         Math.round(cluster.bytesCausedByRow()));
   }
 
@@ -63,7 +64,7 @@ public record HostStatus(
         .writeLong(safeCut)
         .writeBoolean(isBehindWithCheckpoints)
         .writeLong(shortages)
-        .writeLong(clockMicros)
+        .writeLong(time.earliestMicros()).writeLong(time.latestMicros())
         .writeLong(bytesCausedByRow);
   }
 
@@ -75,8 +76,6 @@ public record HostStatus(
         in.readMap(WireReader::readInt, WireReader::readLong),
         in.readLong(),
         in.readBoolean(),
-        in.readLong(),
-        in.readLong(),
-        in.readLong());
+        in.readLong(), new ClusterTime(in.readLong(), in.readLong()), in.readLong());
   }
 }

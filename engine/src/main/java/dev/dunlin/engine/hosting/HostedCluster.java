@@ -1,5 +1,6 @@
 package dev.dunlin.engine.hosting;
 
+import dev.dunlin.engine.message.ClusterTime;
 import static dev.dunlin.core.Invariants.check;
 
 import dev.dunlin.core.RelationId;
@@ -307,9 +308,10 @@ public final class HostedCluster implements Cluster {
   }
 
   @Override
-  public long clockMicros() {
-    return status.clockMicros();
-  }
+  public ClusterTime time() { return status.time(); }
+
+ @Override
+ public long currentEpoch() { return catalogHistory.current(); }
 
   @Override
   public void sendToOwner(ShardId shard, Message message) {

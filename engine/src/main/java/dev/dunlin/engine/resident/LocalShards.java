@@ -1,5 +1,7 @@
 package dev.dunlin.engine.resident;
 
+import dev.dunlin.engine.message.ClusterTime;
+import dev.dunlin.engine.message.AgreedTime;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -91,6 +93,7 @@ public final class LocalShards {
   private List<LocalShard> owned = List.of();
   private List<ShardWorker> ownedWorkers = List.of();
   private final WaveReplies waveReplies;
+ private final AgreedTime agreedTime = new AgreedTime();
   private @Nullable Listener listener;
   private @Nullable Tap tap;
   private Runnable shadowsCanGoOn = () -> {};
@@ -159,7 +162,12 @@ public final class LocalShards {
     archive.read(ownedIds.getFirst(), cut, CatalogHistory::isOfNotices, reader);
   }
 
-  public Lifetimes lifetimes() {
+  /** Takes the time of a barrier, and gives a whole second that the true time has reached. */
+ public long reachedMicros(ClusterTime heard) {
+ return agreedTime.reachedMicros(heard, eventLoop.nowMillis());
+ }
+
+ public Lifetimes lifetimes() {
     return lifetimes;
   }
 

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Field;
@@ -172,9 +173,10 @@ final class LoneGateway implements Cluster, Loop {
   }
 
   @Override
-  public long clockMicros() {
-    return 0;
-  }
+  public ClusterTime time() { return ClusterTime.UNKNOWN; }
+
+ @Override
+ public long currentEpoch() { return finished() + 1; }
 
   @Override
   public void log(Command.ControlRecord controlRecord) {}

@@ -1,5 +1,8 @@
 package dev.dunlin.sim;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.engine.Settings;
@@ -56,5 +59,43 @@ class WrongClocksTest {
     console.write(database, 4, insert.formatted(2));
 
     assertThat(console.countRows(database, "SELECT * FROM t")).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-3600, false", "-3600, true", "86400, false", "86400, true"})
+  void oneWrongClockDatesNoRowAndStopsNoView(long errorSeconds, boolean isAnotherDown) {
+    Console console = Console.quick(4, Settings.DEFAULT, 1L << 30);
+    List<Machine> machines = console.cluster.machines();
+    Database database = machines.getFirst().process().orElseThrow().database();
+    machines.getFirst().setCalendarError(Duration.ofSeconds(errorSeconds));
+    console.define(database, "CREATE TABLE t (k INT PRIMARY KEY, at TIMESTAMPTZ)");
+    console.define(database, "CREATE MATERIALIZED VIEW past AS SELECT k FROM t WHERE at < now()");
+    if (isAnotherDown) {
+      console.cluster.stop(machines.getLast(), Cluster.Ending.POWER_OFF);
+    }
+    console.scheduler.runFor(20 * SECOND);
+    console.write(database, 1, "INSERT INTO t VALUES (1, '%s'), (2, '%s')".formatted(console.cluster.calendar(), console.cluster.calendar().plusSeconds(15)));
+    console.scheduler.runFor(10 * SECOND);
+
+    long trueMicros = console.cluster.calendar().toEpochMilli() * 1000;
+    for (Machine machine : machines.subList(0, 3)) {
+      assertThat(machine.process().orElseThrow().database().clockMicros()).isBetween(trueMicros - 2 * SECOND, trueMicros + 2 * SECOND);
+    }
+    assertThat(console.countRows(database, "TABLE past")).isOne();
+  }
+
+  @Test
+  void aNodeThatHasNeverSeenMostClocksAgreeDatesNoRow() {
+    Console console = Console.quick(4, Settings.DEFAULT, 1L << 30);
+    List<Machine> machines = console.cluster.machines();
+    Machine slow = machines.getFirst();
+    slow.setCalendarError(Duration.ofHours(-1));
+    console.cluster.stop(machines.getLast(), Cluster.Ending.POWER_OFF);
+    console.scheduler.runFor(20 * SECOND);
+    console.cluster.stop(slow, Cluster.Ending.POWER_OFF);
+    console.cluster.start(slow);
+    console.scheduler.runFor(20 * SECOND);
+
+    assertThatThrownBy(slow.process().orElseThrow().database()::clockMicros).hasMessageContaining("clocks disagree");
   }
 }

@@ -59,6 +59,16 @@ class EventTimeZonesTest {
   }
 
   @Test
+  void aPrecisionMakesNoDifference() throws SQLException {
+    run(db, "DROP TABLE t");
+    run(db, "CREATE TABLE t (id INT PRIMARY KEY, at TIMESTAMP(3) DEFAULT now()) "
+            + "WITH (event_time = 'at', retention = '30 days', timezone = 'Asia/Tokyo')");
+    run(db, "INSERT INTO t VALUES (1, DEFAULT), (2, now()), (3, localtimestamp)");
+
+    assertThat(number(db, NEAR_NOW)).isEqualTo(3);
+  }
+
+  @Test
   void anInstantIsStoredAsTheTablesZoneReadsIt() throws Exception {
     for (String write :
         List.of(

@@ -8,10 +8,9 @@ import java.time.temporal.ChronoUnit;
 public final class Clocks {
   private Clocks() {}
 
-  /** Rows expire by the cluster's time, so a node whose own clock is slow must not date them. */
+  /** Rows expire by the cluster's time, so a node whose own clock is wrong must not date them. */
   public static Instant now(Database database) {
-    Instant own = Instant.now();
-    Instant agreed = Instant.EPOCH.plus(database.clockMicros(), ChronoUnit.MICROS);
-    return own.isBefore(agreed) ? agreed : own;
+    long micros = database.clockMicros();
+ return micros == 0 ? Instant.now() : Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
   }
 }

@@ -1,0 +1,56 @@
+package dev.dunlin.engine.gateway;
+
+import dev.dunlin.engine.api.Environment;
+import dev.dunlin.engine.message.ClusterTime;
+import java.time.Instant;
+import dev.dunlin.engine.message.AgreedTime;
+import dev.dunlin.core.Loop;
+import java.time.temporal.ChronoUnit;
+import java.time.InstantSource;
+/** The time that a node's statements and sources put into rows. */
+final class GatewayClock {
+  /** No node reads its clock for an epoch until this one has closed the epoch so many before. */
+  private static final int READING_LAG_EPOCHS = 2;
+
+  private final AgreedTime agreed = new AgreedTime();
+  private final InstantSource calendar;
+  private final Loop eventLoop;
+
+  /** The clocks that are heard of from now on were read after this. */
+  private long readAfterMillis;
+
+  /** The same will hold for {@link #nextReadAfterMillis} once this epoch has finished. */
+  private long awaitedEpoch = Long.MIN_VALUE;
+
+  private long nextReadAfterMillis;
+
+  GatewayClock(Environment environment) {
+    calendar = environment.calendar();
+    eventLoop = environment.eventLoop();
+    nextReadAfterMillis = eventLoop.nowMillis();
+  }
+
+  /** For the event loop, as epochs finish. */
+  void follow(Cluster cluster) {
+    long ownMicros = ownMicros();
+    long nowMillis = eventLoop.nowMillis();
+    if (cluster.finished() >= awaitedEpoch) {
+      readAfterMillis = nextReadAfterMillis;
+      nextReadAfterMillis = nowMillis;
+      awaitedEpoch = cluster.currentEpoch() + READING_LAG_EPOCHS;
+    }
+    agreed.hear(cluster.time(), readAfterMillis, nowMillis);
+    if (!cluster.time().equals(ClusterTime.UNKNOWN)) {
+      agreed.judge(ownMicros, nowMillis);
+    }
+  }
+
+  /** Any thread may call. */
+  long nowMicros() {
+    return agreed.correct(ownMicros(), eventLoop.nowMillis());
+  }
+
+  private long ownMicros() {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, calendar.instant());
+  }
+}

@@ -1,0 +1,103 @@
+package dev.dunlin.engine.message;
+
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.SqlException;
+import org.jspecify.annotations.Nullable;
+import dev.dunlin.expr.value.Timestamps;
+/**
+ * What one node knows of the true time. With a node down, one wrong clock can set a bound of the
+ * {@link ClusterTime}. So the bounds on which a majority last agreed are carried forward by the
+ * node's monotonic clock, for as long as the later ones allow for them.
+ *
+ * <p>The event loop tells it what it hears. Any thread may ask.
+ */
+public final class AgreedTime {
+  /** Clocks that are no further apart agree. */
+  private static final long SPREAD_MICROS_MAX = 10 * Timestamps.SECOND;
+
+  /** A clock that is no further ahead is left alone. */
+  private static final long LEAD_MICROS_MAX = 2 * Timestamps.SECOND;
+
+  /** Twice the rate at which NTP may slew a monotonic clock. */
+  private static final long DRIFT_MICROS_PER_MILLI = 1;
+
+  /** Bounds that contradict the earlier ones may only be old, as a guest's are after a pause. */
+  private static final long SETTLING_MILLIS = 5_000;
+
+  /** The true time was between these two when the monotonic clock showed {@code atMillis}. */
+  private record Bounds(long earliest, long latest, long atMillis, boolean isAgreed) {
+    Bounds at(long nowMillis) {
+      long millis = Math.max(0, nowMillis - atMillis);
+      return new Bounds(
+          earliest + millis * (1000 - DRIFT_MICROS_PER_MILLI),
+          latest + millis * (1000 + DRIFT_MICROS_PER_MILLI),
+          nowMillis,
+          isAgreed);
+    }
+
+    boolean allowsFor(Bounds other) {
+      return Math.max(earliest, other.earliest) <= Math.min(latest, other.latest) + SPREAD_MICROS_MAX;
+    }
+  }
+
+  private volatile @Nullable Bounds known;
+  private volatile boolean isOwnClockFast;
+  private long settledAtMillis = Long.MIN_VALUE;
+
+  private static boolean isAgreed(ClusterTime time) {
+    return time.latestMicros() - time.earliestMicros() <= SPREAD_MICROS_MAX;
+  }
+
+  /** The clocks were read, in whole seconds, between two times of the monotonic clock. */
+  public void hear(ClusterTime time, long readAfterMillis, long nowMillis) {
+    if (time.equals(ClusterTime.UNKNOWN)) {
+      return;
+    }
+    Bounds read = new Bounds(time.earliestMicros(), time.latestMicros() + Timestamps.SECOND, readAfterMillis, isAgreed(time));
+    Bounds heard = new Bounds(read.earliest, read.at(nowMillis).latest, nowMillis, read.isAgreed);
+    Bounds last = known;
+    Bounds carried = last == null ? heard : last.at(nowMillis);
+    if (heard.allowsFor(carried)) {
+      known =
+          new Bounds(
+              heard.isAgreed ? heard.earliest : Math.clamp(carried.earliest, heard.earliest, time.latestMicros()),
+              heard.isAgreed ? heard.latest : Math.clamp(carried.latest, heard.earliest, heard.latest),
+              nowMillis,
+              heard.isAgreed || carried.isAgreed);
+    } else {
+      isOwnClockFast = false;
+      settledAtMillis = nowMillis + SETTLING_MILLIS;
+      known = heard;
+    }
+  }
+
+  /**
+   * To be called on hearing. A monotonic clock stands still while its machine sleeps, so old bounds
+   * cannot show that a clock is fast.
+   */
+  public void judge(long ownMicros, long nowMillis) {
+    Bounds bounds = known;
+    isOwnClockFast = bounds != null && nowMillis >= settledAtMillis && ownMicros > bounds.at(nowMillis).latest + LEAD_MICROS_MAX;
+  }
+
+  /** Hears a time, and gives a whole second that the true time has reached, or 0. */
+  public long reachedMicros(ClusterTime time, long nowMillis) {
+    hear(time, nowMillis, nowMillis);
+    Bounds bounds = known;
+    return bounds == null || time.equals(ClusterTime.UNKNOWN) ? 0 : bounds.earliest / Timestamps.SECOND * Timestamps.SECOND;
+  }
+
+  /** This node's own time, unless that is wrong. Throws if nothing says which clocks are. */
+  public long correct(long ownMicros, long nowMillis) {
+    Bounds last = known;
+    if (last == null) {
+      return ownMicros;
+    }
+    if (!last.isAgreed) {
+      throw new SqlException(SqlState.UNAVAILABLE, "the time is not known, since the nodes' clocks disagree")
+          .withDetail("Set the clocks right, or start the nodes that are down.");
+    }
+    Bounds bounds = last.at(nowMillis);
+    return ownMicros < bounds.earliest || (isOwnClockFast && ownMicros > bounds.latest) ? bounds.earliest : ownMicros;
+  }
+}
