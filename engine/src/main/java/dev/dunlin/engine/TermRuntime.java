@@ -1,6 +1,5 @@
 package dev.dunlin.engine;
 
-import dev.dunlin.engine.message.ClusterTime;
 import static dev.dunlin.core.MalformedException.require;
 
 import dev.dunlin.core.Bytes;
@@ -30,6 +29,7 @@ import dev.dunlin.engine.gateway.Gateway;
 import dev.dunlin.engine.hosting.Host;
 import dev.dunlin.engine.hosting.HostStatus;
 import dev.dunlin.engine.message.BuildOrder;
+import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.RoutedOutcome;
@@ -280,10 +280,14 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
   }
 
   @Override
-  public ClusterTime time() { return epochs.time(); }
+  public ClusterTime time() {
+    return epochs.time();
+  }
 
- @Override
- public long currentEpoch() { return localShards.catalogHistory().current(); }
+  @Override
+  public long currentEpoch() {
+    return localShards.catalogHistory().current();
+  }
 
   @Override
   public double bytesCausedByRow() {

@@ -162,6 +162,11 @@ public abstract class CompositeDatabase implements Database {
   }
 
   @Override
+  public long nowMicros() {
+    return readPart().nowMicros();
+  }
+
+  @Override
   public long clockMicros() {
     return readPart().clockMicros();
   }

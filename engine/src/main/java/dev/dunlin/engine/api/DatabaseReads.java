@@ -54,7 +54,15 @@ public interface DatabaseReads {
     return Numbering.PLAIN;
   }
 
-  /** This node's time of day, corrected by the other nodes' clocks, or 0. Throws if those leave it in doubt. */
+  /**
+   * This node's time of day, corrected by the other nodes' clocks, or 0. Throws if those leave it
+   * in doubt.
+   */
+  default long nowMicros() {
+    return 0;
+  }
+
+  /** The time by which rows expire, as far as this node knows it, or 0. */
   default long clockMicros() {
     return 0;
   }

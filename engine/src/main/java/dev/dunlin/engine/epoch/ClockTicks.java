@@ -1,8 +1,8 @@
 package dev.dunlin.engine.epoch;
 
-import dev.dunlin.engine.message.AgreedTime;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.ShardId;
+import dev.dunlin.engine.message.AgreedTime;
 import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.rules.CatalogHistory;
@@ -34,7 +34,7 @@ final class ClockTicks {
   private final boolean ownsFirstShard;
   private final Set<Held> held = new LinkedHashSet<>();
   private ClusterTime heard = ClusterTime.UNKNOWN;
- private long reachedMicros;
+  private long reachedMicros;
 
   /** The rules that {@link #isWanted} was worked out for. */
   private @Nullable EpochCatalog known;
@@ -48,7 +48,7 @@ final class ClockTicks {
   }
 
   void setTime(ClusterTime time, long reached) {
- reachedMicros = reached;
+    reachedMicros = reached;
     heard = time;
   }
 

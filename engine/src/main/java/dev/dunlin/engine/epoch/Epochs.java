@@ -202,7 +202,9 @@ public final class Epochs {
     return expiry.clockMicros();
   }
 
- public ClusterTime time() { return expiry.time(); }
+  public ClusterTime time() {
+    return expiry.time();
+  }
 
   public DiskFullPolicy diskFull() {
     return diskFull;

@@ -1,8 +1,8 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.ShardId;
+import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Shortage;
@@ -63,10 +63,10 @@ public interface Cluster {
   boolean isBehindWithCheckpoints();
 
   /** The time of day, from the barrier of the finished epoch or a later one. */
- ClusterTime time();
+  ClusterTime time();
 
- /** The first epoch whose barrier this node has not had. */
- long currentEpoch();
+  /** The first epoch whose barrier this node has not had. */
+  long currentEpoch();
 
   void sendToOwner(ShardId shard, Message message);
 

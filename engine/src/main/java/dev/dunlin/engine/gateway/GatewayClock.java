@@ -1,12 +1,13 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.core.Loop;
 import dev.dunlin.engine.api.Environment;
+import dev.dunlin.engine.message.AgreedTime;
 import dev.dunlin.engine.message.ClusterTime;
 import java.time.Instant;
-import dev.dunlin.engine.message.AgreedTime;
-import dev.dunlin.core.Loop;
-import java.time.temporal.ChronoUnit;
 import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
+
 /** The time that a node's statements and sources put into rows. */
 final class GatewayClock {
   /** No node reads its clock for an epoch until this one has closed the epoch so many before. */

@@ -56,7 +56,7 @@ final class GatewayContext {
   /** The cluster's time of day, as last heard. Any thread may read it. */
   volatile long clockMicros;
 
- final GatewayClock clock;
+  final GatewayClock clock;
 
   volatile Horizons horizons = Horizons.NONE;
 
@@ -85,7 +85,7 @@ final class GatewayContext {
   GatewayContext(Environment environment) {
     eventLoop = environment.eventLoop();
     arrivals = new Arrivals(eventLoop);
- clock = new GatewayClock(environment);
+    clock = new GatewayClock(environment);
     queries = environment.queries();
     memory = environment.memory();
     encoding = memory.requests().newAccount();

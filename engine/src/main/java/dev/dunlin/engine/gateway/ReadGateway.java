@@ -167,6 +167,11 @@ final class ReadGateway implements DatabaseReads {
 
   @Override
   public long clockMicros() {
+    return context.clockMicros;
+  }
+
+  @Override
+  public long nowMicros() {
     return context.clock.nowMicros();
   }
 

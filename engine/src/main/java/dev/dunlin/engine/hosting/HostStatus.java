@@ -1,10 +1,10 @@
 package dev.dunlin.engine.hosting;
 
-import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.epoch.Epochs;
 import dev.dunlin.engine.gateway.Cluster;
+import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.engine.resident.LocalShards;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -64,7 +64,8 @@ public record HostStatus(
         .writeLong(safeCut)
         .writeBoolean(isBehindWithCheckpoints)
         .writeLong(shortages)
-        .writeLong(time.earliestMicros()).writeLong(time.latestMicros())
+        .writeLong(time.earliestMicros())
+        .writeLong(time.latestMicros())
         .writeLong(bytesCausedByRow);
   }
 
@@ -76,6 +77,8 @@ public record HostStatus(
         in.readMap(WireReader::readInt, WireReader::readLong),
         in.readLong(),
         in.readBoolean(),
-        in.readLong(), new ClusterTime(in.readLong(), in.readLong()), in.readLong());
+        in.readLong(),
+        new ClusterTime(in.readLong(), in.readLong()),
+        in.readLong());
   }
 }

@@ -1,6 +1,5 @@
 package dev.dunlin.engine.hosting;
 
-import dev.dunlin.engine.message.ClusterTime;
 import static dev.dunlin.core.Invariants.check;
 
 import dev.dunlin.core.RelationId;
@@ -14,6 +13,7 @@ import dev.dunlin.engine.api.VersionWaits;
 import dev.dunlin.engine.epoch.WriteRoute;
 import dev.dunlin.engine.gateway.Cluster;
 import dev.dunlin.engine.gateway.Gateway;
+import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.RoutedOutcome;
@@ -308,10 +308,14 @@ public final class HostedCluster implements Cluster {
   }
 
   @Override
-  public ClusterTime time() { return status.time(); }
+  public ClusterTime time() {
+    return status.time();
+  }
 
- @Override
- public long currentEpoch() { return catalogHistory.current(); }
+  @Override
+  public long currentEpoch() {
+    return catalogHistory.current();
+  }
 
   @Override
   public void sendToOwner(ShardId shard, Message message) {

@@ -1,9 +1,10 @@
 package dev.dunlin.engine.message;
 
-import dev.dunlin.core.SqlState;
 import dev.dunlin.core.SqlException;
-import org.jspecify.annotations.Nullable;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.expr.value.Timestamps;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What one node knows of the true time. With a node down, one wrong clock can set a bound of the
  * {@link ClusterTime}. So the bounds on which a majority last agreed are carried forward by the
@@ -36,7 +37,8 @@ public final class AgreedTime {
     }
 
     boolean allowsFor(Bounds other) {
-      return Math.max(earliest, other.earliest) <= Math.min(latest, other.latest) + SPREAD_MICROS_MAX;
+      return Math.max(earliest, other.earliest)
+          <= Math.min(latest, other.latest) + SPREAD_MICROS_MAX;
     }
   }
 
@@ -53,15 +55,24 @@ public final class AgreedTime {
     if (time.equals(ClusterTime.UNKNOWN)) {
       return;
     }
-    Bounds read = new Bounds(time.earliestMicros(), time.latestMicros() + Timestamps.SECOND, readAfterMillis, isAgreed(time));
+    Bounds read =
+        new Bounds(
+            time.earliestMicros(),
+            time.latestMicros() + Timestamps.SECOND,
+            readAfterMillis,
+            isAgreed(time));
     Bounds heard = new Bounds(read.earliest, read.at(nowMillis).latest, nowMillis, read.isAgreed);
     Bounds last = known;
     Bounds carried = last == null ? heard : last.at(nowMillis);
     if (heard.allowsFor(carried)) {
       known =
           new Bounds(
-              heard.isAgreed ? heard.earliest : Math.clamp(carried.earliest, heard.earliest, time.latestMicros()),
-              heard.isAgreed ? heard.latest : Math.clamp(carried.latest, heard.earliest, heard.latest),
+              heard.isAgreed
+                  ? heard.earliest
+                  : Math.clamp(carried.earliest, heard.earliest, time.latestMicros()),
+              heard.isAgreed
+                  ? heard.latest
+                  : Math.clamp(carried.latest, heard.earliest, heard.latest),
               nowMillis,
               heard.isAgreed || carried.isAgreed);
     } else {
@@ -77,14 +88,19 @@ public final class AgreedTime {
    */
   public void judge(long ownMicros, long nowMillis) {
     Bounds bounds = known;
-    isOwnClockFast = bounds != null && nowMillis >= settledAtMillis && ownMicros > bounds.at(nowMillis).latest + LEAD_MICROS_MAX;
+    isOwnClockFast =
+        bounds != null
+            && nowMillis >= settledAtMillis
+            && ownMicros > bounds.at(nowMillis).latest + LEAD_MICROS_MAX;
   }
 
   /** Hears a time, and gives a whole second that the true time has reached, or 0. */
   public long reachedMicros(ClusterTime time, long nowMillis) {
     hear(time, nowMillis, nowMillis);
     Bounds bounds = known;
-    return bounds == null || time.equals(ClusterTime.UNKNOWN) ? 0 : bounds.earliest / Timestamps.SECOND * Timestamps.SECOND;
+    return bounds == null || time.equals(ClusterTime.UNKNOWN)
+        ? 0
+        : bounds.earliest / Timestamps.SECOND * Timestamps.SECOND;
   }
 
   /** This node's own time, unless that is wrong. Throws if nothing says which clocks are. */
@@ -94,10 +110,13 @@ public final class AgreedTime {
       return ownMicros;
     }
     if (!last.isAgreed) {
-      throw new SqlException(SqlState.UNAVAILABLE, "the time is not known, since the nodes' clocks disagree")
+      throw new SqlException(
+              SqlState.UNAVAILABLE, "the time is not known, since the nodes' clocks disagree")
           .withDetail("Set the clocks right, or start the nodes that are down.");
     }
     Bounds bounds = last.at(nowMillis);
-    return ownMicros < bounds.earliest || (isOwnClockFast && ownMicros > bounds.latest) ? bounds.earliest : ownMicros;
+    return ownMicros < bounds.earliest || (isOwnClockFast && ownMicros > bounds.latest)
+        ? bounds.earliest
+        : ownMicros;
   }
 }

@@ -1,7 +1,5 @@
 package dev.dunlin.engine.resident;
 
-import dev.dunlin.engine.message.ClusterTime;
-import dev.dunlin.engine.message.AgreedTime;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -15,6 +13,8 @@ import dev.dunlin.dataflow.Format4Stages;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.engine.api.Memory;
+import dev.dunlin.engine.message.AgreedTime;
+import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.message.RoutedOutcome;
@@ -93,7 +93,7 @@ public final class LocalShards {
   private List<LocalShard> owned = List.of();
   private List<ShardWorker> ownedWorkers = List.of();
   private final WaveReplies waveReplies;
- private final AgreedTime agreedTime = new AgreedTime();
+  private final AgreedTime agreedTime = new AgreedTime();
   private @Nullable Listener listener;
   private @Nullable Tap tap;
   private Runnable shadowsCanGoOn = () -> {};
@@ -163,11 +163,11 @@ public final class LocalShards {
   }
 
   /** Takes the time of a barrier, and gives a whole second that the true time has reached. */
- public long reachedMicros(ClusterTime heard) {
- return agreedTime.reachedMicros(heard, eventLoop.nowMillis());
- }
+  public long reachedMicros(ClusterTime heard) {
+    return agreedTime.reachedMicros(heard, eventLoop.nowMillis());
+  }
 
- public Lifetimes lifetimes() {
+  public Lifetimes lifetimes() {
     return lifetimes;
   }
 

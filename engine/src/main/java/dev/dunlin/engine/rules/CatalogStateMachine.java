@@ -81,6 +81,7 @@ public final class CatalogStateMachine {
 
   // Of the epoch that is being applied. They wait for its definitions.
   private final List<Command.Horizon> horizonSteps = new ArrayList<>();
+  private final List<Command.Horizon> restoredHorizons = new ArrayList<>();
   private final ViewWindows viewWindows = new ViewWindows();
   private final Set<RelationId> restarted = new HashSet<>();
   private final Set<RelationId> hidden = new HashSet<>();
@@ -349,6 +350,8 @@ public final class CatalogStateMachine {
         horizons = horizons.after(step, version);
       }
     }
+    restoredHorizons.forEach(step -> horizons = horizons.after(step, version));
+    restoredHorizons.clear();
     horizonSteps.clear();
     restarted.clear();
   }
@@ -460,6 +463,7 @@ public final class CatalogStateMachine {
       Authorship.check(definition, author, catalog);
       catalog = Restores.apply(step, catalog, planner, version);
       if (step instanceof RestoreStep.Finish) {
+        restoredHorizons.addAll(Restores.horizonsIn(step.catalog()));
         listener.forgetThrough(version);
       }
       listener.defined(ticket, version, true);

@@ -1,9 +1,11 @@
 package dev.dunlin.engine.rules;
 
+import dev.dunlin.core.Bytes;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.dataflow.Planner;
 import dev.dunlin.dataflow.Suspension;
+import dev.dunlin.engine.message.Command;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.Relation;
@@ -46,7 +48,18 @@ public final class Restores {
         relations,
         suspensions,
         catalog.access().keeping(name -> catalog.find(name).isPresent()).undated(),
-        catalog.connectors());
+        catalog.connectors(),
+        relations.stream()
+            .flatMap(relation -> epochCatalog.horizons().lastStepOf(relation.id()).stream())
+            .map(step -> new Bytes(step.encode()))
+            .toList());
+  }
+
+  /** Without them, a window that has left would come back with a part of its total. */
+  static List<Command.Horizon> horizonsIn(SavedCatalog saved) {
+    return saved.horizons().stream()
+        .map(step -> (Command.Horizon) Command.decode(step.array()))
+        .toList();
   }
 
   /** Gives the catalog from {@code epoch} on. Throws an error for the client. */

@@ -1,6 +1,5 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Field;
@@ -16,6 +15,7 @@ import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Memory;
+import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Shortage;
@@ -173,10 +173,14 @@ final class LoneGateway implements Cluster, Loop {
   }
 
   @Override
-  public ClusterTime time() { return ClusterTime.UNKNOWN; }
+  public ClusterTime time() {
+    return ClusterTime.UNKNOWN;
+  }
 
- @Override
- public long currentEpoch() { return finished() + 1; }
+  @Override
+  public long currentEpoch() {
+    return finished() + 1;
+  }
 
   @Override
   public void log(Command.ControlRecord controlRecord) {}

@@ -26,7 +26,8 @@ public record LocalEventTime(Field column, RetentionZone zone, boolean isRevisio
         .options()
         .retention()
         .filter(kept ->
-            kept.column() == place && table.fields().get(place).type().kind() == Type.Kind.TIMESTAMP)
+            kept.column() == place
+                && table.fields().get(place).type().kind() == Type.Kind.TIMESTAMP)
         .map(kept ->
             new LocalEventTime(
                 table.fields().get(place),

@@ -1,5 +1,6 @@
 package dev.dunlin.plan;
 
+import dev.dunlin.core.Bytes;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
  * @param lastNumber the highest relation id that had been given
  * @param relations by rising id, so each view comes after those that it reads
  * @param suspensions the reason of each view that its own query had suspended
+ * @param horizons the last control record that has moved each table's horizon. Level 7 saved none
  */
 public record SavedCatalog(
     Level level,
@@ -25,7 +27,8 @@ public record SavedCatalog(
     List<Relation> relations,
     Map<RelationId, String> suspensions,
     Access access,
-    Connectors connectors) {
+    Connectors connectors,
+    List<Bytes> horizons) {
 
   /** The tables that users know. */
   public List<Relation.Table> tables() {
@@ -48,15 +51,20 @@ public record SavedCatalog(
             new TreeMap<>(suspensions), RelationId::write, (reason, to) -> to.writeString(reason));
     access.write(out);
     connectors.write(out);
+    if (level.isAtLeast(Level.V8)) {
+      out.writeList(horizons, (step, to) -> to.writeBytes(step.array()));
+    }
   }
 
   public static SavedCatalog read(WireReader in) {
+    Level level = Level.read(in);
     return new SavedCatalog(
-        Level.read(in),
+        level,
         in.readInt(),
         in.readList(DefinitionCodec::readRelation),
         in.readMap(RelationId::read, WireReader::readString),
         Access.read(in),
-        Connectors.read(in));
+        Connectors.read(in),
+        level.isAtLeast(Level.V8) ? in.readList(from -> new Bytes(from.readBytes())) : List.of());
   }
 }

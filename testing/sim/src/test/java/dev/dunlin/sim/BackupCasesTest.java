@@ -175,6 +175,27 @@ class BackupCasesTest {
   }
 
   @Test
+  void aWindowThatHasLeftStaysAwayAfterARestore() {
+    original.define(database, "CREATE TABLE clicks (k INT PRIMARY KEY, at TIMESTAMP)");
+    original.define(
+        database,
+        "CREATE MATERIALIZED VIEW daily AS SELECT at::date, count(*) FROM clicks GROUP BY 1");
+    original.write(
+        database,
+        1,
+        "INSERT INTO clicks VALUES (1, '2026-12-30 01:00'), (2, '2026-12-30 23:00'), (3, '2027-01-04')");
+    original.define(database, "ALTER TABLE clicks SET (event_time = 'at', retention = '4 days')");
+    original.scheduler.runFor(15_000_000);
+    original.define(database, "ALTER TABLE clicks SET (retention = '40 days')");
+
+    Console restored = copy(original, 3);
+    restored.scheduler.runFor(15_000_000);
+
+    assertThat(restored.countRows(databaseOf(restored), "TABLE clicks")).isEqualTo(2);
+    assertThat(restored.countRows(databaseOf(restored), "TABLE daily")).isOne();
+  }
+
+  @Test
   void aHoldEndsUnlessItIsRenewed() {
     Backups backups = database.backups();
     original.write(database, 1, "INSERT INTO t VALUES (1, 1)");

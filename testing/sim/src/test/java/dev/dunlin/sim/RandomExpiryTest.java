@@ -1,19 +1,20 @@
 package dev.dunlin.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.stream.IntStream;
-import java.util.Random;
-import java.util.Collections;
-import java.util.List;
-import java.util.stream.Collectors;
-import java.util.function.UnaryOperator;
-import java.time.Instant;
-import java.util.ArrayList;
+
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.testkit.Family;
 import dev.dunlin.testkit.RandomValues;
 import dev.dunlin.testkit.Source;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,7 +26,8 @@ class RandomExpiryTest {
   private static final long SECOND = 1_000_000;
   private static final String DAY = "date_trunc('day', at)";
   private static final List<Source.Column> COLUMNS =
-      List.of(new Source.Column("cents", Family.INTEGER), new Source.Column("card", Family.INTEGER));
+      List.of(
+          new Source.Column("cents", Family.INTEGER), new Source.Column("card", Family.INTEGER));
 
   /** A key, with the bounds of its window if that is short. */
   private record Key(String text, String start, String end) {
@@ -49,28 +51,42 @@ class RandomExpiryTest {
   void everyViewFollowsTheManualsRule(long seed) {
     Random random = new Random(seed);
     RandomValues values = new RandomValues(random, false);
-    console.define(database, "CREATE TABLE pay (id INT PRIMARY KEY, shop INT, card INT, cents INT, at TIMESTAMPTZ(3))");
+    console.define(
+        database,
+        "CREATE TABLE pay (id INT PRIMARY KEY, shop INT, card INT, cents INT, at TIMESTAMPTZ(3))");
     console.define(database, "CREATE TABLE fees (payee INT PRIMARY KEY, since TIMESTAMPTZ)");
-    console.write(database, ++sequence, "INSERT INTO fees VALUES (0, '2000-01-01'), (1, '2001-01-01')");
+    console.write(
+        database, ++sequence, "INSERT INTO fees VALUES (0, '2000-01-01'), (1, '2001-01-01')");
     insert(600, 3, 720, random);
-    add("pay", Key.plain("shop"), "count(DISTINCT %s), count(DISTINCT id) d".formatted(DAY), "true");
+    add(
+        "pay",
+        Key.plain("shop"),
+        "count(DISTINCT %s), count(DISTINCT id) d".formatted(DAY),
+        "true");
 
     int hours = 700;
     for (int round = 0; round < 4; round++) {
-      // A window that is longer than all before it may lack some rows that have passed the retention.
+      // A window that is longer than all before it may lack some rows that have passed the
+      // retention.
       add("pay", Key.window(DAY, "1 day"), "count(*)", "true");
       IntStream.range(0, 6).forEach(_ -> addAny(values));
       if (round == 2) {
         IntStream.range(0, 4).forEach(_ -> insert(10_000, 1, 1, random));
       }
       hours -= random.nextInt(-20, 100);
-      console.define(database, "ALTER TABLE pay SET (event_time = 'at', retention = '%d hours')".formatted(hours));
+      console.define(
+          database,
+          "ALTER TABLE pay SET (event_time = 'at', retention = '%d hours')".formatted(hours));
       console.scheduler.runFor(15 * SECOND);
       insert(50, 3, 250, random);
 
       for (int view = 0; view < oracles.size(); view++) {
-        String differing = "(TABLE v%1$d EXCEPT ALL %2$s) UNION ALL (%2$s EXCEPT ALL TABLE v%1$d)".formatted(view, oracles.get(view));
-        assertThat(console.countRows(database, differing)).as("seed %d: %s", seed, oracles.get(view)).isZero();
+        String differing =
+            "(TABLE v%1$d EXCEPT ALL %2$s) UNION ALL (%2$s EXCEPT ALL TABLE v%1$d)"
+                .formatted(view, oracles.get(view));
+        assertThat(console.countRows(database, differing))
+            .as("seed %d: %s", seed, oracles.get(view))
+            .isZero();
       }
     }
   }
@@ -82,36 +98,56 @@ class RandomExpiryTest {
             "pay JOIN fees ON payee = shop",
             "pay ASOF LEFT JOIN fees ON payee = shop AND since <= at",
             "pay, generate_series(0, shop) n",
-            "(SELECT *, (SELECT count(*) FROM fees WHERE since <= d) n FROM (SELECT *, %s d FROM pay) p) q JOIN fees ON payee = n - 1".formatted(DAY),
+            "(SELECT *, (SELECT count(*) FROM fees WHERE since <= d) n FROM (SELECT *, %s d FROM pay) p) q JOIN fees ON payee = n - 1"
+                .formatted(DAY),
             "hop(pay, at, INTERVAL '10 hours', INTERVAL '24 hours')");
     List<Key> keys =
-        new ArrayList<>(List.of(
-            Key.plain("shop"),
-            Key.plain("date_trunc('month', at)"),
-            Key.plain("extract(epoch FROM %s)".formatted(DAY)),
-            Key.window(DAY, "1 day"),
-            Key.window("date_bin('7 hours', at, '2000-01-01')", "7 hours")));
+        new ArrayList<>(
+            List.of(
+                Key.plain("shop"),
+                Key.plain("date_trunc('month', at)"),
+                Key.plain("extract(epoch FROM %s)".formatted(DAY)),
+                Key.window(DAY, "1 day"),
+                Key.window("date_bin('7 hours', at, '2000-01-01')", "7 hours")));
     if (from.startsWith("hop")) {
       keys.addAll(Collections.nCopies(3, new Key("window_end", "window_start", "window_end")));
       keys.add(Key.plain("extract(epoch FROM window_start)"));
     }
-    add(from, values.pick(keys),
-        values.pick("count(*)", "sum(cents)", "min(at), max(card)", "sum(cents), count(DISTINCT at::date)"),
+    add(
+        from,
+        values.pick(keys),
+        values.pick(
+            "count(*)", "sum(cents)", "min(at), max(card)", "sum(cents), count(DISTINCT at::date)"),
         values.pick("true", values.comparison(COLUMNS)));
   }
 
   private void add(String from, Key key, String measures, String condition) {
     UnaryOperator<String> query =
-        more -> "SELECT %s k, %s FROM %s WHERE (%s)%s GROUP BY 1".formatted(key.text(), measures, from, condition, more);
-    console.define(database, "CREATE MATERIALIZED VIEW v%d AS %s".formatted(oracles.size(), query.apply("")));
-    oracles.add(query.apply(" AND (%s < retention_horizon('pay') AND %s <= retention_start('pay')) IS NOT TRUE".formatted(key.start(), key.end())));
+        more ->
+            "SELECT %s k, %s FROM %s WHERE (%s)%s GROUP BY 1"
+                .formatted(key.text(), measures, from, condition, more);
+    console.define(
+        database, "CREATE MATERIALIZED VIEW v%d AS %s".formatted(oracles.size(), query.apply("")));
+    oracles.add(
+        query.apply(
+            " AND (%s < retention_horizon('pay') AND %s <= retention_start('pay')) IS NOT TRUE"
+                .formatted(key.start(), key.end())));
   }
 
   private void insert(int count, int shops, int hours, Random random) {
     Instant now = console.cluster.calendar();
-    console.write(database, ++sequence,
+    console.write(
+        database,
+        ++sequence,
         IntStream.range(0, count)
-            .mapToObj(_ -> "(%d, %d, %d, %d, '%s')".formatted(nextId++, random.nextInt(shops), random.nextInt(50), random.nextInt(5), now.minusSeconds(random.nextLong(3600L * hours))))
+            .mapToObj(_ ->
+                "(%d, %d, %d, %d, '%s')"
+                    .formatted(
+                        nextId++,
+                        random.nextInt(shops),
+                        random.nextInt(50),
+                        random.nextInt(5),
+                        now.minusSeconds(random.nextLong(3600L * hours))))
             .collect(Collectors.joining(", ", "INSERT INTO pay VALUES ", "")));
   }
 }

@@ -139,6 +139,26 @@ class RetentionTest {
     assertThat(console.countRows(database, "TABLE timed")).isOne();
   }
 
+  /** About as many rows on each shard as may leave in one version, so only some shards sweep. */
+  @Test
+  void aWindowThatBecomesShortWhileACrowdLeavesEqualsItsQuery() {
+    String daily = "SELECT at::date, count(*) FROM t GROUP BY 1";
+    console.define(database, TABLE.formatted(""));
+    console.define(database, "CREATE MATERIALIZED VIEW c AS " + daily);
+    int rowCount = 96 * database.status().roster().shards().size();
+    insert(0, rowCount, Instant.EPOCH);
+    console.scheduler.runFor(30 * SECOND);
+    console.define(database, "ALTER TABLE t SET (" + RETAINED.substring(1) + ")");
+    while (console.countRows(database, "TABLE t") == rowCount) {
+      console.scheduler.runFor(SECOND / 1000);
+    }
+    console.define(database, "ALTER TABLE t SET (retention = '100 years')");
+    console.scheduler.runFor(20 * SECOND);
+
+    assertThat(console.countRows(database, "TABLE c EXCEPT " + daily)).isZero();
+    assertThat(console.countRows(database, "TABLE t")).isBetween(1, rowCount - 1);
+  }
+
   /**
    * The node with the wrong clock is the only one that does not restart, so it owns every shard.
    */

@@ -1,9 +1,7 @@
 package dev.dunlin.sim;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
@@ -13,6 +11,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WrongClocksTest {
   private static final long SECOND = 1_000_000;
@@ -74,12 +74,17 @@ class WrongClocksTest {
       console.cluster.stop(machines.getLast(), Cluster.Ending.POWER_OFF);
     }
     console.scheduler.runFor(20 * SECOND);
-    console.write(database, 1, "INSERT INTO t VALUES (1, '%s'), (2, '%s')".formatted(console.cluster.calendar(), console.cluster.calendar().plusSeconds(15)));
+    console.write(
+        database,
+        1,
+        "INSERT INTO t VALUES (1, '%s'), (2, '%s')"
+            .formatted(console.cluster.calendar(), console.cluster.calendar().plusSeconds(15)));
     console.scheduler.runFor(10 * SECOND);
 
     long trueMicros = console.cluster.calendar().toEpochMilli() * 1000;
     for (Machine machine : machines.subList(0, 3)) {
-      assertThat(machine.process().orElseThrow().database().clockMicros()).isBetween(trueMicros - 2 * SECOND, trueMicros + 2 * SECOND);
+      assertThat(machine.process().orElseThrow().database().nowMicros())
+          .isBetween(trueMicros - 2 * SECOND, trueMicros + 2 * SECOND);
     }
     assertThat(console.countRows(database, "TABLE past")).isOne();
   }
@@ -96,6 +101,7 @@ class WrongClocksTest {
     console.cluster.start(slow);
     console.scheduler.runFor(20 * SECOND);
 
-    assertThatThrownBy(slow.process().orElseThrow().database()::clockMicros).hasMessageContaining("clocks disagree");
+    assertThatThrownBy(slow.process().orElseThrow().database()::nowMicros)
+        .hasMessageContaining("clocks disagree");
   }
 }

@@ -61,7 +61,9 @@ class EventTimeZonesTest {
   @Test
   void aPrecisionMakesNoDifference() throws SQLException {
     run(db, "DROP TABLE t");
-    run(db, "CREATE TABLE t (id INT PRIMARY KEY, at TIMESTAMP(3) DEFAULT now()) "
+    run(
+        db,
+        "CREATE TABLE t (id INT PRIMARY KEY, at TIMESTAMP(3) DEFAULT now()) "
             + "WITH (event_time = 'at', retention = '30 days', timezone = 'Asia/Tokyo')");
     run(db, "INSERT INTO t VALUES (1, DEFAULT), (2, now()), (3, localtimestamp)");
 

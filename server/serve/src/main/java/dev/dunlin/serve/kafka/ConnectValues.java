@@ -9,6 +9,8 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.TextFormat;
 import dev.dunlin.expr.value.ByteaText;
 import dev.dunlin.expr.value.Timestamps;
+import dev.dunlin.plan.LocalEventTime;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.json.FieldNames;
@@ -43,8 +45,29 @@ final class ConnectValues {
 
   private ConnectValues() {}
 
+  /**
+   * A number is an instant, so an event time gets an offset, and is then converted to its table's
+   * zone. A key or a revision has to match the stored ones, and stays in UTC unless it would then
+   * expire early.
+   */
+  static JsonRow.Spelling ofPlainJson(Connector source, Relation.Table table) {
+    JsonRow.Spelling inUtc = ofPlainJson(source);
+    LocalEventTime time = LocalEventTime.of(table).orElse(null);
+    if (time == null
+        || (time.zone().offsetSeconds() <= 0
+            && (time.isRevision()
+                || table.primaryKey().contains(table.fields().indexOf(time.column()))))) {
+      return inUtc;
+    }
+    TimeUnits units = new TimeUnits(source);
+    return (column, token, given) ->
+        token == JsonToken.VALUE_NUMBER_INT && column.equals(time.column())
+            ? TextFormat.format(Type.TIMESTAMPTZ, units.timestampMicros(column, whole(given)))
+            : inUtc.text(column, token, given);
+  }
+
   /** Only a number in a timestamp column is special, and only if the source has named its unit. */
-  static JsonRow.Spelling ofPlainJson(Connector source) {
+  private static JsonRow.Spelling ofPlainJson(Connector source) {
     TimeUnits units = new TimeUnits(source);
     return (column, token, given) ->
         token == JsonToken.VALUE_NUMBER_INT && isTimestamp(column)

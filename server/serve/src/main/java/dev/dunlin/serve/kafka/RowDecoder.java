@@ -55,7 +55,7 @@ final class RowDecoder implements Decoder.Format {
     formerNames =
         FormerNames.of(source).stream().map(FormerNames.Entry::name).collect(Collectors.toSet());
     keySearch = new KeySearch(source, table);
-    plain = ConnectValues.ofPlainJson(source);
+    plain = ConnectValues.ofPlainJson(source, table);
   }
 
   @Override

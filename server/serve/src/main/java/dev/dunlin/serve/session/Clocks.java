@@ -10,7 +10,7 @@ public final class Clocks {
 
   /** Rows expire by the cluster's time, so a node whose own clock is wrong must not date them. */
   public static Instant now(Database database) {
-    long micros = database.clockMicros();
- return micros == 0 ? Instant.now() : Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+    long micros = database.nowMicros();
+    return micros == 0 ? Instant.now() : Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
   }
 }
