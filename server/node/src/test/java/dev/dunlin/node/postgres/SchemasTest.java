@@ -7,6 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dunlin.client.DunlinClient;
 import dev.dunlin.testkit.PostgresServer;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -52,6 +56,42 @@ class SchemasTest {
       }
     }
     all.assertAll();
+  }
+
+  @Test
+  void aUsersOwnSchemaComesFirstInSqlOnceSheMayUseIt() throws Exception {
+    try (Connection admin = CLUSTER.connect(0)) {
+      run(admin, "CREATE USER eve; CREATE TABLE t AS SELECT 1 AS n; GRANT ALL ON t TO eve");
+      run(
+          admin,
+          "CREATE SCHEMA eve; CREATE TABLE eve.t AS SELECT 2 AS n; GRANT ALL ON eve.t TO eve");
+      try (Connection eve =
+          DriverManager.getConnection(
+              "jdbc:postgresql://127.0.0.1:%d/dunlin?user=eve".formatted(CLUSTER.port(0)))) {
+        assertThat(rows(eve, "SELECT n, current_schema FROM t")).containsExactly("1|public");
+        run(admin, "GRANT USAGE ON SCHEMA eve TO eve");
+        assertThat(rows(eve, "SELECT n, current_schema FROM t")).containsExactly("2|eve");
+
+        // A quoted body takes the rights to the table that it finds, not to its author's.
+        run(admin, "CREATE FUNCTION top() RETURNS int LANGUAGE SQL AS 'SELECT max(n) FROM t'");
+        run(admin, "REVOKE ALL ON eve.t FROM eve");
+        assertDenied(eve, "SELECT top()");
+        run(admin, "GRANT ALL ON eve.t TO eve; REVOKE ALL ON t FROM eve");
+        assertThat(rows(eve, "SELECT top()")).containsExactly("2");
+        run(eve, "DELETE FROM t");
+      }
+      run(admin, "BEGIN; CREATE SCHEMA admin; COMMIT; CREATE TABLE admin.t (n INT)");
+      try (HttpClient http = HttpClient.newHttpClient()) {
+        URI url = URI.create("http://127.0.0.1:" + CLUSTER.port(0) + "/v1/tables/t/rows");
+        http.send(
+            HttpRequest.newBuilder(url)
+                .header("Content-Type", "application/x-ndjson")
+                .POST(HttpRequest.BodyPublishers.ofString("{\"n\": 3}"))
+                .build(),
+            HttpResponse.BodyHandlers.discarding());
+      }
+      assertThat(rows(admin, "SELECT n FROM public.t ORDER BY 1")).containsExactly("1", "3");
+    }
   }
 
   @Test

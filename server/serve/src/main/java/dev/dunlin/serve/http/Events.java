@@ -61,7 +61,7 @@ final class Events implements Replies {
   }
 
   void stream() throws IOException {
-    Map<String, String> parameters = exchange.parameters();
+    Map<String, String> parameters = Sessions.parametersForRelation(exchange);
     Optional<String> lastId = exchange.header(LAST_ID).filter(id -> !id.isEmpty());
     String start = parameters.remove("snapshot", "false") ? " WITHOUT SNAPSHOT" : "";
     parameters.remove("snapshot", "true");

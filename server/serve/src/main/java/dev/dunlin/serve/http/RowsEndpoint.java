@@ -29,7 +29,7 @@ final class RowsEndpoint {
   private RowsEndpoint() {}
 
   static void answer(Exchange exchange, Sessions sessions, String table) throws IOException {
-    Map<String, String> parameters = exchange.parameters();
+    Map<String, String> parameters = Sessions.parametersForRelation(exchange);
     boolean listsAll = parameters.remove("outcomes", "all");
     PartialRule rule = PartialRule.of(parameters.remove("partial"));
     Fingerprint request = new Fingerprint().add(rule.name());

@@ -2,6 +2,7 @@ package dev.dunlin.serve.http;
 
 import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.plan.access.Schemas;
 import dev.dunlin.serve.login.Principal;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.session.Attempt;
@@ -29,6 +30,15 @@ record Sessions(Database database, ClientMemory memory, Principal principal) {
     Session session = new Session(database, principal, memory, replies, whileWaiting);
     session.configure(settings);
     return session;
+  }
+
+  /** Those of a request that names a relation in its URL, where a bare name is one in public. */
+  static Map<String, String> parametersForRelation(Exchange exchange) {
+    Map<String, String> parameters = exchange.parameters();
+    if (parameters.keySet().stream().noneMatch("search_path"::equalsIgnoreCase)) {
+      parameters.put("search_path", Schemas.PUBLIC);
+    }
+    return parameters;
   }
 
   /**

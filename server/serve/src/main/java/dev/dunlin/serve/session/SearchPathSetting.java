@@ -1,6 +1,9 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.core.SqlException;
 import dev.dunlin.expr.value.Texts;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.access.Schema;
 import dev.dunlin.plan.access.Schemas;
 import dev.dunlin.sql.query.SearchPath;
 import dev.dunlin.sql.syntax.Names;
@@ -12,6 +15,8 @@ import java.util.regex.Pattern;
 
 /** Reads the setting {@code search_path}: names with commas between them, quoted as in SQL. */
 final class SearchPathSetting {
+  static final String INITIAL = "\"$user\", public";
+
   private static final Pattern ENTRY =
       Pattern.compile("\\s*+(?:\"((?:[^\"]|\"\")*+)\"|([^\\s\",]++))\\s*+(?:,|$)");
   private static final int CHARACTERS_MAX = 4096;
@@ -39,12 +44,27 @@ final class SearchPathSetting {
   static List<String> of(Session session) {
     String text = session.settings().get(Setting.SEARCH_PATH);
     String user = session.login().user();
-    return text.equals(Schemas.PUBLIC)
+    return text.equals(Schemas.PUBLIC) || (text.equals(INITIAL) && !mayHaveOwnSchema(session))
         ? SearchPath.DEFAULT
         : parse(text).orElseThrow().stream()
             .filter(name -> !name.isEmpty() && !name.equals(Names.CATALOG_SCHEMA))
             .map(name -> name.equals("$user") ? user : name)
             .distinct()
             .toList();
+  }
+
+  /**
+   * A name that is found past the first schema costs a confirmation of the catalog. Most users have
+   * no schema, and are spared that.
+   */
+  private static boolean mayHaveOwnSchema(Session session) {
+    try {
+      Catalog catalog = session.deferred().visible(session.database().catalog());
+      Schema own = catalog.access().schemas().byName().get(session.login().user());
+      return own != null && own.letsUse(session.principal().user());
+    } catch (SqlException _) {
+      // There is no catalog to ask. A statement that needs one will wait for it, or fail.
+      return true;
+    }
   }
 }

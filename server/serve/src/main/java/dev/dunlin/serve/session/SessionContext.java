@@ -156,6 +156,9 @@ final class SessionContext implements BindContext, Catalog {
 
   /** Whether the statement's answer could rest on an old catalog, with no shard to notice. */
   boolean mustBeConfirmedFor(Statement statement) {
+    if (named.isEmpty()) {
+      return false;
+    }
     List<String> path = searchPath();
     // An old catalog may lack the relation that hides this one.
     if (path.size() > 1
@@ -164,9 +167,8 @@ final class SessionContext implements BindContext, Catalog {
                 !access().schemas().schemaOf(relation.name()).equals(path.getFirst()))) {
       return true;
     }
-    return !named.isEmpty()
-        && Catalogs.mayAskNoShard(
-            statement, named.stream().anyMatch(Relation.PlainView.class::isInstance));
+    return Catalogs.mayAskNoShard(
+        statement, named.stream().anyMatch(Relation.PlainView.class::isInstance));
   }
 
   /** Waits for the cluster to say whether the catalog that it has used, if any, is the newest. */

@@ -51,7 +51,10 @@ enum Setting {
   /** Any positive number asks for the shortest exact form. */
   FLOAT_DIGITS("extra_float_digits", "1", oneOf("1", "2", "3")),
   STANDARD_STRINGS("standard_conforming_strings", "on", spellings("on", "on|true")),
-  SEARCH_PATH("search_path", "public", text -> SearchPathSetting.parse(text).map(_ -> text)),
+  SEARCH_PATH(
+      "search_path",
+      SearchPathSetting.INITIAL,
+      text -> SearchPathSetting.parse(text).map(_ -> text)),
   // pg_dump and its output set these. They concern what Dunlin does not have.
   SYNCHRONIZE_SCANS("synchronize_seqscans", "off", onOrOff("synchronize_seqscans")),
   ROW_SECURITY("row_security", "on", onOrOff("row_security")),

@@ -13,7 +13,7 @@ import java.util.List;
  * @param creators the same for CREATE
  */
 public record Schema(int id, String name, long owner, List<Long> users, List<Long> creators) {
-  boolean letsUse(User user) {
+  public boolean letsUse(User user) {
     return user.has(Power.READ_ALL) || user.has(Power.WRITE_ALL) || lets(user, users);
   }
 
