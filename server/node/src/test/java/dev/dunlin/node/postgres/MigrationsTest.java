@@ -375,4 +375,22 @@ class MigrationsTest {
           .hasMessageContaining("was dropped, or has another type");
     }
   }
+
+  @Test
+  void aWriterFromBeforeAChangeOfTypeIsRefused() throws Exception {
+    try (DunlinClient client = DunlinClient.connect(CLUSTER.nodes().addresses())) {
+      TableWriter old = client.table("t");
+      run(
+          db,
+          "ALTER TABLE t ADD w int; UPDATE t SET w = length(code); ALTER TABLE t DROP code; ALTER TABLE t RENAME w TO code");
+      for (int node = 0; node < 3; node++) {
+        CLUSTER.nodes().database(node).confirmCatalog().get();
+      }
+      assertThatThrownBy(() -> old.upsert("j", 3, 30, null, "o").get())
+          .hasMessageContaining("serialize");
+      client.table("t").upsert("j", 4, 40, null, 7).get();
+      assertThat(rows(db, "SELECT id, code FROM t ORDER BY 1"))
+          .containsExactly("1|1", "2|1", "4|7");
+    }
+  }
 }
