@@ -15,7 +15,7 @@ import java.util.List;
  * Brings the operands of a comparison to be held alike. It converts constants rather than columns
  * wherever that is exact, so that the comparison runs on the column as it is, and can be indexed.
  */
-final class Operands {
+public final class Operands {
   private Operands() {}
 
   /** The first operand is compared with each of the others. */
@@ -32,16 +32,19 @@ final class Operands {
     if (base.equals(Type.CHAR)) {
       return alignPadded(typed);
     }
-    Type first = typed.getFirst().type();
-    // A list is brought to one type first, but a lone REAL meets other numbers as a double.
-    Type target =
-        Floats.isFloat(base) && typed.size() == 2 && !typed.getLast().type().equals(first)
-            ? Type.DOUBLE
-            : base;
+    // A list is brought to one type first.
+    Type target = typed.size() == 2 ? pairComparedAs(operator, typed.getFirst().type(), typed.getLast().type()) : base;
     return typed.stream()
         .map(
             operand -> isHeldAs(operand.type(), target) ? operand : Casts.implicit(operand, target))
         .toList();
+  }
+
+  /** As {@link #comparedAs}, but a REAL meets any other number as a double. */
+  public static Type pairComparedAs(String operator, Type one, Type other) {
+    Type base = comparedAs(operator, Ops.identity(List.of(one, other)));
+    boolean differ = !one.equals(other) && !Types.isUnknown(one) && !Types.isUnknown(other);
+    return Floats.isFloat(base) && differ ? Type.DOUBLE : base;
   }
 
   /** The type, without precision, scale or length, in which the operands are compared. */

@@ -99,6 +99,10 @@ record WrittenRows(Batch known, Optional<Query> query) {
                   binding)
               : TableColumns.assign(value, table, place, written, binding));
     }
+    if (node.onConflict() != null && node.onConflict().NOTHING() != null && !block.order().isEmpty()) {
+      // The first row of a key is the one that is saved, however many rows there are.
+      return of(block.giving(row).sortedQuery(binding), table);
+    }
     boolean isNumbered = row.stream().anyMatch(value -> Defaults.isNewIdentity(value, binding));
     return (isNumbered || dependsOnOrder(node, table)) && !block.order().isEmpty()
         ? of(block.giving(row).query(binding), table)

@@ -55,6 +55,16 @@ class AgainstPostgresTest {
     return each(Scripts.lines("queries.sql"), this::compareQuery);
   }
 
+  @TestFactory
+  Stream<DynamicTest> arraysHaveTheSameValues() {
+    return each(Scripts.lines("arrays.sql"), this::compareInOrder);
+  }
+
+  @TestFactory
+  Stream<DynamicTest> seriesAndUnionsHaveTheSameOrder() {
+    return each(Scripts.lines("orders.sql"), this::compareInOrder);
+  }
+
   @Test
   void randomQueriesGiveTheSameAnswers() throws SQLException {
     List<Source.Column> columns =
@@ -149,6 +159,14 @@ class AgainstPostgresTest {
 
   private static Stream<DynamicTest> each(List<String> statements, ThrowingConsumer<String> test) {
     return statements.stream().map(sql -> dynamicTest(sql, () -> test.accept(sql)));
+  }
+
+  private void compareInOrder(String sql) throws SQLException {
+    Outcome expected = Outcome.of(postgres, sql);
+    assertThat(dunlin.run(sql)).as(sql).isEqualTo(expected);
+    if (sql.startsWith("SELECT")) {
+      compareQuery(sql);
+    }
   }
 
   /** As a one-off query, and as a view, whose key and NOT NULL columns must be true of its rows. */

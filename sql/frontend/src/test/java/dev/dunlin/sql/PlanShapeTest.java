@@ -62,7 +62,7 @@ class PlanShapeTest {
     assertThat(
             explain(
                 "SELECT * FROM (SELECT *, rank() OVER (ORDER BY x DESC) AS place FROM nothing) s WHERE place < 4"))
-        .containsExactly("Rank rank by #1 desc up to 3", "  Scan nothing");
+        .containsExactly("Sort by #1 desc", "  Rank rank by #1 desc up to 3", "    Scan nothing");
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.dunlin.sql;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.Field;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
@@ -106,7 +107,7 @@ final class TestDatabase {
     }
     // An upsert sees the proposed row beside the stored one, and the others their arguments.
     int from = mutation instanceof Mutation.Upsert ? 0 : types.size();
-    List<Type> givenTypes = write.rows().map(query -> query.rows().types()).orElse(types);
+    List<Type> givenTypes = write.rows().map(query -> Field.types(query.fields())).orElse(types);
     Batch both =
         batch(
             Lists.concat(types, givenTypes.subList(from, givenTypes.size())),

@@ -122,6 +122,16 @@ public final class Rels {
     };
   }
 
+  /** Whether it only filters, projects and unites the rows of relations. */
+  public static boolean isOnlyScanned(Rel rel) {
+    return switch (rel) {
+      case Rel.Scan _ -> true;
+      case Rel.Filter _, Rel.Project _, Rel.Union _ ->
+          inputs(rel).stream().allMatch(Rels::isOnlyScanned);
+      default -> false;
+    };
+  }
+
   /** Whether a view's own plan gives other rows as time passes. */
   public static boolean isTimed(Rel rel) {
     return rel instanceof Rel.Timed || inputs(rel).stream().anyMatch(Rels::isTimed);

@@ -124,10 +124,17 @@ final class OrderedValues implements Picker {
   private static @Nullable String join(SortedValues values, Call call) {
     StringJoiner joined = new StringJoiner(call.reading.separator());
     long[] count = {0};
+    String[] previous = {""};
     boolean fits =
         values.allMatch((value, weight) -> {
           String keyed = (String) value;
-          String text = keyed.substring(keyed.indexOf(Reading.KEY_END) + 1);
+          int start = keyed.indexOf(Reading.KEY_END) + 1;
+          // Under DISTINCT a text with a key is told apart by that, since 1.5 equals 1.50.
+          if (call.isDistinct && start > 1 && previous[0].regionMatches(0, keyed, 0, start)) {
+            return true;
+          }
+          previous[0] = keyed;
+          String text = keyed.substring(start);
           for (long left = call.isDistinct ? 1 : weight; left > 0; left--) {
             if (Math.max(++count[0], joined.add(text).length()) > Texts.MADE_LENGTH_MAX) {
               return false;

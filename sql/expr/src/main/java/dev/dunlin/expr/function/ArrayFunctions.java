@@ -11,6 +11,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.ArrayText;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Operands;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.Ordering;
 import dev.dunlin.expr.kernel.Arguments;
@@ -134,7 +135,9 @@ public final class ArrayFunctions {
       throw Resolution.undefined(written, types);
     }
     Type element =
-        commonElement(signature, arguments).orElseThrow(() -> Resolution.undefined(written, types));
+        name.equals(ANY)
+            ? Operands.pairComparedAs(Ops.EQUAL, types.getFirst(), types.get(1).element())
+            : commonElement(signature, arguments).orElseThrow(() -> Resolution.undefined(written, types));
     List<Expr> converted = new ArrayList<>();
     for (Expr argument : arguments) {
       char letter = signature.charAt(converted.size());

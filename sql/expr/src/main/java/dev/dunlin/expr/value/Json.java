@@ -155,7 +155,8 @@ public sealed interface Json {
         isScalar() ? "cannot delete from scalar" : "cannot delete from object using integer index");
   }
 
-  private int rank() {
+  /** The place of its kind in PostgreSQL's order, as one digit. */
+  default int rank() {
     return switch (this) {
       case Null _ -> 0;
       case Text _ -> 1;

@@ -22,8 +22,12 @@ import java.util.List;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the array in {@code = ANY (...)} as a list of values, by which keys can be looked up. */
-record ArrayElements(ExpressionBinder binder) {
+/**
+ * Reads the array in {@code = ANY (...)} as a list of values, by which keys can be looked up.
+ *
+ * @param compared the type of what the elements are compared with
+ */
+record ArrayElements(ExpressionBinder binder, Type compared) {
   private static final Expr NULL = new Expr.Literal(Type.UNKNOWN, null);
 
   /** Whether an array's elements are known as the statement is bound. */
@@ -42,15 +46,17 @@ record ArrayElements(ExpressionBinder binder) {
     OperandContext array = ExpressionBinder.bare(node);
     List<Expr> elements = bind(array, node);
     List<Expr> typed = elements.stream().filter(one -> !Types.isUnknown(one.type())).toList();
-    if (!(array instanceof ArrayContext) || typed.isEmpty()) {
+    if (!(array instanceof ArrayContext)) {
       return elements;
+    } else if (typed.isEmpty()) {
+      return isReadAsQuoted(Type.TEXT) ? elements : cast(elements, Type.TEXT, node);
     }
     // A quoted element takes the type of the others, and not that of what it is compared with. So
-    // does any element, if that may round it or place it in a time zone.
+    // does any element, if that may round it, place it in a time zone or decide if its spaces count.
     boolean convertsAll =
         typed.stream()
             .map(Expr::type)
-            .anyMatch(type -> Floats.isFloat(type) || type.kind() == Type.Kind.TIMESTAMPTZ);
+            .anyMatch(type -> Floats.isFloat(type) || type.kind() == Type.Kind.TIMESTAMPTZ || Types.isString(type));
     Binding binding = binder.binding;
     Type common =
         convertsAll || typed.size() < elements.size()
@@ -71,7 +77,7 @@ record ArrayElements(ExpressionBinder binder) {
     return binder.binding.nested(() ->
         switch (array) {
           case ArrayContext listed when listed.subquery() == null ->
-              listed.expression().stream().map(binder::bind).toList();
+              new ArrayValues(binder).elements(listed);
           case CastContext cast when cast.type().array != null ->
               cast(bind(ExpressionBinder.bare(cast.expression()), cast.expression()), cast.type());
           case PostfixCastContext cast when cast.type().array != null ->
@@ -83,14 +89,21 @@ record ArrayElements(ExpressionBinder binder) {
         });
   }
 
-  /** Elements of text are read as quoted ones are, since some drivers send any list as text. */
+  /**
+   * Elements of text are read as quoted ones are, since some drivers send any list as text. Beside
+   * a CHAR they stay texts, whose spaces at the end count.
+   */
+  private boolean isReadAsQuoted(Type element) {
+    return Types.isText(element) && compared.kind() != Type.Kind.CHAR;
+  }
+
   private List<Expr> parseAsDeclared(Expr array, ParserRuleContext node) {
     Binding binding = binder.binding;
     List<Expr> elements = parse(binding.made(node, () -> Casts.implicit(array, Type.TEXT)), node);
     return binding
         .parameters
         .declaredElement(array)
-        .filter(type -> !Types.isText(type))
+        .filter(type -> !isReadAsQuoted(type))
         .map(type -> cast(elements, type, node))
         .orElse(elements);
   }

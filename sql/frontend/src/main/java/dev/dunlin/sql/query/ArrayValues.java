@@ -7,23 +7,15 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.function.ArrayFunctions;
 import dev.dunlin.sql.grammar.SqlParser.ArrayContext;
 import dev.dunlin.sql.grammar.SqlParser.ExpressionContext;
-import dev.dunlin.sql.grammar.SqlParser.OperandContext;
 import dev.dunlin.sql.grammar.SqlParser.ParameterContext;
 import dev.dunlin.sql.grammar.SqlParser.SubscriptContext;
 import dev.dunlin.sql.syntax.Errors;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Binds the syntax of arrays. */
 record ArrayValues(ExpressionBinder binder) {
   static final Expr EMPTY = new Expr.Literal(Type.UNKNOWN, "{}");
-
-  static boolean isEmptyList(@Nullable OperandContext node) {
-    return node instanceof ArrayContext array
-        && array.subquery() == null
-        && array.expression().isEmpty();
-  }
 
   /** One that is declared as an array comes as its text. */
   Expr parameter(ParameterContext node) {
@@ -37,14 +29,30 @@ record ArrayValues(ExpressionBinder binder) {
   }
 
   Expr listed(ArrayContext node) {
+    List<Expr> elements = elements(node);
+    if (elements.isEmpty()) {
+      throw Errors.at(node, "42P18", "cannot determine type of empty array");
+    }
+    return binder.call(node.getStart(), ArrayFunctions.OF, elements);
+  }
+
+  /** Under a cast each element is cast by itself, so none is first rounded to another's type. */
+  Expr listedAs(ArrayContext node, Type element) {
+    List<Expr> elements =
+        elements(node).stream().map(one -> binder.cast(one, element, node.getStart())).toList();
+    return elements.isEmpty() ? EMPTY : binder.call(node.getStart(), ArrayFunctions.OF, elements);
+  }
+
+  List<Expr> elements(ArrayContext node) {
     if (node.subquery() != null) {
       throw Errors.unsupported(node, "ARRAY of a subquery")
           .withDetail("Write (SELECT array_agg(value ORDER BY ...) FROM ...).");
-    } else if (isEmptyList(node)) {
-      throw Errors.at(node, "42P18", "cannot determine type of empty array");
     }
     List<Expr> elements = node.expression().stream().map(binder::bind).toList();
-    return binder.call(node.getStart(), ArrayFunctions.OF, elements);
+    if (elements.stream().anyMatch(element -> element.type().isArray())) {
+      throw Errors.unsupported(node, "an array of several dimensions");
+    }
+    return elements;
   }
 
   Expr subscript(SubscriptContext node) {

@@ -9,6 +9,7 @@ import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rels;
+import dev.dunlin.plan.SortKey;
 import dev.dunlin.sql.relational.Flow;
 import dev.dunlin.sql.syntax.Literals;
 import java.util.ArrayList;
@@ -114,24 +115,31 @@ public record Block(
     return table(Outputs.typed(outputs, binding), binding);
   }
 
-  /** The rows as a one-off query. */
+  /**
+   * The rows as a one-off query. A UNION ALL of tables may be too large for memory, so it is not
+   * sorted: its parts' numbers only follow its columns. Any other result with an order is held in
+   * memory anyway.
+   */
   public Query query(Binding binding) {
+    return query(binding, order.isWritten() || offset > 0 || limit < Long.MAX_VALUE);
+  }
+
+  /** The same, sorted whatever its size. */
+  public Query sortedQuery(Binding binding) {
+    return query(binding, true);
+  }
+
+  private Query query(Binding binding, boolean mustSort) {
     List<Expr> columns = Outputs.typed(outputs, binding);
     DerivedTable table = DerivedTable.of(flow, columns, order);
-    if (!order.isWritten() && !order.isEmpty() && !needsSortForListedOrder(table.rows())) {
+    if (!order.isWritten() && !order.isEmpty() && Rels.isListed(table.rows())) {
+      // VALUES and series come in their order until a step ranks them.
       table = DerivedTable.unordered(flow.project(columns));
     }
     List<Field> fields = Outputs.fields(Named.names(outputs), table.rows(), binding.catalog());
-    return new Query(table.rows(), fields, table.order().keys(), offset, limit)
+    List<SortKey> keys =
+        mustSort || !Rels.isOnlyScanned(table.rows()) ? table.order().keys() : List.of();
+    return new Query(table.rows(), fields, keys, offset, limit)
         .hidingRows(binding.plainViews().wereRead());
-  }
-
-  /**
-   * VALUES and series come in their order until a step ranks them. A result from tables may be too
-   * large to sort unasked, unless it is cut.
-   */
-  private boolean needsSortForListedOrder(Rel rows) {
-    return !Rels.isListed(rows)
-        && (Rels.relations(rows).isEmpty() || offset > 0 || limit < Long.MAX_VALUE);
   }
 }

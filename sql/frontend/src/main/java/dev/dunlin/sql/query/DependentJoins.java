@@ -74,11 +74,11 @@ final class DependentJoins {
 
   /** Each left row's matches come together, and in the subquery's order. */
   private static SortOrder orderOf(FromBinder.Source left, Block subquery) {
-    if (!subquery.order().isWritten() || subquery.limit() == 1) {
+    if (subquery.order().isEmpty() || subquery.limit() == 1) {
       return left.order();
     }
     return left.order()
-        .then(SortOrder.ascending(FromBinder.present(left.columns())))
+        .then(SortOrder.ascending(RowIdentity.of(left.ranges()).scalars()))
         .then(subquery.order().takeWhile(subquery.flow()::covers));
   }
 

@@ -98,9 +98,6 @@ public record DerivedTable(Rel rows, int width, SortOrder order, Set<Integer> co
   /** UNION ALL gives the rows of each part in their order, and the parts one after another. */
   static DerivedTable union(List<DerivedTable> parts) {
     boolean isWritten = parts.stream().anyMatch(part -> part.order.isWritten());
-    if (!isWritten && !parts.stream().allMatch(part -> Rels.relations(part.rows).isEmpty())) {
-      return unordered(new Rel.Union(parts.stream().map(DerivedTable::shown).toList()));
-    }
     // Keys of one place, type and direction share a column, so many parts need few of them.
     List<SortKey> slots =
         parts.stream()

@@ -216,12 +216,13 @@ public final class ExpressionBinder {
 
   /** The operand that an expression is, apart from parentheses, or null if it is more than one. */
   public static @Nullable OperandContext bare(ExpressionContext node) {
-    if (!(node instanceof PlainContext plain)) {
-      return null;
-    }
-    return plain.operand() instanceof NestedContext nested && nested.row().expression(1) == null
+    return node instanceof PlainContext plain ? bare(plain.operand()) : null;
+  }
+
+  private static @Nullable OperandContext bare(OperandContext node) {
+    return node instanceof NestedContext nested && nested.row().expression(1) == null
         ? bare(nested.row().expression(0))
-        : plain.operand();
+        : node;
   }
 
   /** The members of a row such as {@code (a, b)}, or else the one expression. */
@@ -241,10 +242,10 @@ public final class ExpressionBinder {
       case TypedLiteralContext literal ->
           cast(quoted(literal.string()), TypeNames.of(literal.scalarType()), literal.getStart());
       case IntervalInUnitsContext interval -> intervalInUnits(interval);
-      case CastContext cast when ArrayValues.isEmptyList(bare(cast.expression())) ->
-          cast(ArrayValues.EMPTY, TypeNames.of(cast.type()), cast.getStart());
-      case PostfixCastContext cast when ArrayValues.isEmptyList(cast.operand()) ->
-          cast(ArrayValues.EMPTY, TypeNames.of(cast.type()), cast.cast);
+      case CastContext cast when bare(cast.expression()) instanceof ArrayContext array ->
+          cast(array, TypeNames.of(cast.type()), cast.getStart());
+      case PostfixCastContext cast when bare(cast.operand()) instanceof ArrayContext array ->
+          cast(array, TypeNames.of(cast.type()), cast.cast);
       case CastContext cast ->
           cast(bind(cast.expression()), TypeNames.of(cast.type()), cast.getStart());
       case PostfixCastContext cast ->
@@ -297,7 +298,12 @@ public final class ExpressionBinder {
         : call(node.sign, node.sign.getText(), bind(node.operand()));
   }
 
-  private Expr cast(Expr value, Type type, Token token) {
+  private Expr cast(ArrayContext node, Type type, Token token) {
+    ArrayValues arrays = new ArrayValues(this);
+    return cast(type.isArray() ? arrays.listedAs(node, type.element()) : arrays.listed(node), type, token);
+  }
+
+  Expr cast(Expr value, Type type, Token token) {
     return binding.made(
         quotes.getOrDefault(value, token),
         () -> binding.writtenCasts().note(Casts.explicit(value, type)));

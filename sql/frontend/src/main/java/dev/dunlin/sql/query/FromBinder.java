@@ -220,7 +220,7 @@ final class FromBinder {
         new JoinTree.Lateral(rows.tree(), pads ? series::repeatOrPad : series::repeat),
         ranges(rows, values, node),
         concat(rows.columns(), values.columns()),
-        rows.order().repeated(present(rows.columns()), series.number()));
+        series.orderAfter(rows.order(), RowIdentity.of(rows.ranges())));
   }
 
   private static boolean padsSeries(JoinContext node) {
@@ -242,10 +242,6 @@ final class FromBinder {
         lateral.ranges(),
         lateral.columns(),
         lateral.order());
-  }
-
-  static List<Expr> present(List<Named> columns) {
-    return Named.values(columns).stream().filter(value -> !value.equals(Named.GONE)).toList();
   }
 
   List<Expr> conditions(ExpressionContext node, List<Range> ranges, List<Named> columns) {
@@ -344,8 +340,8 @@ final class FromBinder {
         new JoinTree.Product(items),
         ranges(left, right, node),
         concat(left.columns(), right.columns()),
-        right.tree() instanceof JoinTree.Series && !left.order().isEmpty()
-            ? left.order().repeated(present(left.columns()), right.order().values().getFirst())
+        right.tree() instanceof JoinTree.Series
+            ? left.order().repeated(RowIdentity.of(left.ranges()).scalars(), right.order().values().getFirst())
             : left.order().joinedTo(right.order()));
   }
 

@@ -14,6 +14,7 @@ import dev.dunlin.expr.function.ArrayFunctions;
 import dev.dunlin.expr.function.PlanFunctions;
 import dev.dunlin.expr.value.ArrayCells;
 import dev.dunlin.expr.value.Floats;
+import dev.dunlin.expr.value.SortText;
 import dev.dunlin.expr.value.Types;
 import dev.dunlin.plan.AggregateCall;
 import dev.dunlin.plan.Reading;
@@ -92,12 +93,12 @@ final class OrderedAggregates {
   private Expr listed(Expr value, SortOrder inputOrder) {
     return enclosed(
         "{}",
-        joined(apply(ArrayFunctions.ITEM, asCompared(value)), ",", List.of(value), inputOrder),
+        joined(apply(ArrayFunctions.ITEM, value), ",", List.of(value), inputOrder),
         Type.arrayOf(value.type()));
   }
 
   private Expr json(List<Expr> arguments, SortOrder inputOrder) {
-    Expr text = apply(Ops.COALESCE, jsonText(asCompared(arguments.getLast())), text("null"));
+    Expr text = apply(Ops.COALESCE, jsonText(arguments.getLast()), text("null"));
     if (arguments.size() == 1) {
       return enclosed("[]", joined(text, ",", arguments, inputOrder), Type.JSONB);
     }
@@ -112,11 +113,6 @@ final class OrderedAggregates {
 
   private static Expr jsonText(Expr value) {
     return Casts.explicit(apply("to_jsonb", value), Type.TEXT);
-  }
-
-  /** DISTINCT compares texts, so values such as 1.5 and 1.50 need one form. */
-  private Expr asCompared(Expr value) {
-    return node.DISTINCT() == null ? value : Casts.canonical(value);
   }
 
   private static Expr enclosed(String brackets, Expr items, Type type) {
@@ -184,11 +180,19 @@ final class OrderedAggregates {
         ArrayCells.elements(type, (String) fractions.orElse("{}")).stream()
             .map(fraction -> percentile(List.of(new Expr.Literal(Type.DOUBLE, fraction))))
             .toList();
-    return each.isEmpty()
-        ? new Expr.Literal(
-            Type.arrayOf(percentile(List.of(new Expr.Literal(Type.DOUBLE, null))).type()),
-            fractions.orElse(null))
-        : Functions.call(ArrayFunctions.OF, each);
+    Expr all =
+        each.isEmpty()
+            ? new Expr.Literal(
+                Type.arrayOf(percentile(List.of(new Expr.Literal(Type.DOUBLE, null))).type()),
+                fractions.orElse(null))
+            : Functions.call(ArrayFunctions.OF, each);
+    Expr values = binder.value(node.withinGroup().orderBy().sortKey(0).expression());
+    return Ops.onlyIf(apply(Ops.GREATER, count(values), Literals.bigint(0)), all);
+  }
+
+  private Expr count(Expr values) {
+    return symbols.apply(
+        new AggregateCall(AggregateCall.Kind.COUNT, values, false, filter, Type.BIGINT));
   }
 
   private Expr joined(List<Expr> arguments, SortOrder inputOrder) {
@@ -217,15 +221,18 @@ final class OrderedAggregates {
           Errors.INVALID_COLUMN_REFERENCE,
           "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
     }
+    if (distinct && !arguments.stream().allMatch(OrderedAggregates::hasSortText)) {
+      throw AggregateFormula.undefined(name, arguments);
+    }
     if (!name.equals("string_agg")) {
-      // The text of a value does not sort as the value does.
+      // The text of a value does not sort as the value does, and equal values may have two texts.
       order = order.then(SortOrder.ascending(arguments).takeWhile(OrderedAggregates::hasSortText));
     }
     return read(keyed(order.keys(), text), distinct, Reading.joined(separator));
   }
 
   private static boolean hasSortText(Expr value) {
-    return !value.type().isSentAsText();
+    return SortText.exists(value.type());
   }
 
   private Expr keyed(List<SortKey> order, Expr text) {
@@ -279,14 +286,11 @@ final class OrderedAggregates {
     if (!blends) {
       return at.apply(Reading.Form.REACHED);
     }
-    Expr count =
-        symbols.apply(
-            new AggregateCall(AggregateCall.Kind.COUNT, values, false, filter, Type.BIGINT));
     Expr point =
         apply(
             "*",
             new Expr.Literal(Type.DOUBLE, Floats.cell(Type.DOUBLE, fraction)),
-            apply("-", count, Literals.bigint(1)));
+            apply("-", count(values), Literals.bigint(1)));
     Expr part = apply("-", point, apply("floor", point));
     Expr before = at.apply(Reading.Form.BEFORE);
     Expr between =

@@ -175,7 +175,7 @@ final class Predicates {
     }
     List<Expr> arguments = new ArrayList<>(value);
     choices.forEach(choice -> arguments.add(binder.bind(choice)));
-    if (!mixesFloats(arguments)) {
+    if (!mixesKinds(arguments)) {
       return binder.call(token, Ops.IN, arguments);
     }
 
@@ -190,25 +190,32 @@ final class Predicates {
         matches.add(binder.call(token, Ops.EQUAL, value.getFirst(), choice));
       }
     }
+    if (constants.size() > 2 && Ops.types(constants).stream().anyMatch(Types::isString)) {
+      Type common = Casts.common(constants).unconstrained();
+      constants.replaceAll(one -> binder.binding.made(token, () -> binder.binding.coerce(one, common)));
+    }
     if (constants.size() > 1) {
       matches.addFirst(binder.call(token, Ops.IN, constants));
     }
     return binder.call(token, Ops.OR, matches);
   }
 
-  /** Whether the type in which these are compared decides how they are rounded. */
-  private static boolean mixesFloats(List<Expr> values) {
+  /**
+   * Whether the type in which these are compared decides how they are rounded or read, or whether
+   * their spaces at the end count.
+   */
+  private static boolean mixesKinds(List<Expr> values) {
     List<Type> types =
-        Ops.types(values).stream().filter(type -> !Types.isUnknown(type)).distinct().toList();
+        Ops.types(values).stream().filter(type -> !Types.isUnknown(type)).map(Type::unconstrained).distinct().toList();
     return types.size() > 1
-        && types.stream().anyMatch(Floats::isFloat)
-        && types.stream().allMatch(type -> Types.preferred(type) == Type.Kind.DOUBLE);
+        && types.stream().anyMatch(type -> Floats.isFloat(type) || Types.isTimestamp(type) || type.equals(Type.CHAR))
+        && types.stream().map(Types::preferred).distinct().count() == 1;
   }
 
   /** An array has a type of its own, which meets a float of another type as a double. */
   private Expr inArray(Token token, Expr value, List<Expr> elements) {
     List<Expr> all = Lists.concat(List.of(value), elements);
-    if (!mixesFloats(all) || Types.isUnknown(value.type())) {
+    if (!mixesKinds(all) || Types.preferred(value.type()) != Type.Kind.DOUBLE) {
       return binder.call(token, Ops.IN, all);
     }
     Type element = Casts.common(elements);
@@ -287,7 +294,7 @@ final class Predicates {
     if (array.expression(1) != null || value.size() != 1) {
       throw Errors.unsupported(array, "an array");
     }
-    return new ArrayElements(binder).bind(array.expression(0));
+    return new ArrayElements(binder, value.getFirst().type()).bind(array.expression(0));
   }
 
   private Expr anyElement(Token token, List<Expr> elements, Function<List<Expr>, Expr> test) {

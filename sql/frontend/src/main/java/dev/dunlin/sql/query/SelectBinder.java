@@ -155,8 +155,12 @@ final class SelectBinder {
             && (node.ON() != null || !isDistinct())
             && Lists.concat(written.values(), distinctOn).stream()
                 .noneMatch(key -> Symbols.in(key).contains(series.symbol()));
+    RowIdentity identity =
+        groups
+            ? new RowIdentity(List.of(), sets.stream().flatMap(List::stream).filter(key -> !Symbols.isConstant(key)).distinct().toList())
+            : RowIdentity.of(from.ranges());
     if (series != null && !isSeriesLast) {
-      inherited = repeated(inherited, series, flow);
+      inherited = series.orderAfter(inherited, identity);
       flow = series.repeat(flow);
     }
     SortOrder result;
@@ -173,25 +177,20 @@ final class SelectBinder {
       result = written.then(inherited);
     }
     if (series != null && isSeriesLast) {
-      result = repeated(result, series, flow);
+      result = series.orderAfter(result, identity);
       flow = series.repeat(flow);
     }
     return new Block(flow, outputs, correlation, result, 0, Long.MAX_VALUE);
   }
 
-  /** {@code ORDER BY NULL::int} spares a large result the sort that a view has asked for. */
+  /** {@code ORDER BY NULL::int} spares a large result the sort that its input needs. */
   private boolean asksForNoOrder(@Nullable OrderByContext orderBy) {
     return orderBy != null
-        && from.order().isWritten()
+        && !from.order().isEmpty()
         && orderBy.sortKey().size() == 1
         && Sorting.output(orderBy.sortKey(0).expression(), outputs, "ORDER BY").isEmpty()
         && sortKey(orderBy.sortKey(0).expression()) instanceof Expr.Literal literal
         && literal.cell() == null;
-  }
-
-  private SortOrder repeated(SortOrder order, SeriesBinder series, Flow before) {
-    return order.repeated(
-        Named.values(outputs).stream().filter(before::covers).toList(), series.number());
   }
 
   private boolean isDistinct() {

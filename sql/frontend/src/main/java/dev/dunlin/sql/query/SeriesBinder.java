@@ -36,6 +36,7 @@ final class SeriesBinder {
   private static final String NAME = "generate_series";
 
   private final String name;
+  private final Symbols symbols;
   private final Expr number;
   private final Expr length;
   private final boolean isConstant;
@@ -48,7 +49,7 @@ final class SeriesBinder {
 
   SeriesBinder(ParserRuleContext node, String name, List<Expr> written, Binding binding) {
     this.name = name;
-    Symbols symbols = binding.symbols();
+    symbols = binding.symbols();
     number = symbols.fresh(Type.BIGINT);
     isConstant = written.stream().allMatch(Symbols::isConstant);
     if (name.equals(NAME)) {
@@ -62,8 +63,7 @@ final class SeriesBinder {
                       PlanFunctions.SERIES_LENGTH, ofTimes ? withZone(arguments) : arguments));
       add(
           new Named(
-              "", binding.made(node, () -> valueAt(arguments.getFirst(), arguments.getLast()))),
-          symbols);
+              "", binding.made(node, () -> valueAt(arguments.getFirst(), arguments.getLast()))));
     } else {
       RowFunction function = Errors.located(node, () -> RowFunction.of(name, written));
       Expr array = symbols.fresh(function.array().type());
@@ -72,13 +72,13 @@ final class SeriesBinder {
       function
           .columns()
           .apply(apply(ArrayFunctions.ELEMENT, array, ordinal()))
-          .forEach(column -> add(column, symbols));
+          .forEach(column -> add(column));
     }
     if (node instanceof TableFunctionContext item && item.WITH() != null) {
       if (!Names.of(item.IDENTIFIER().getSymbol()).equals("ordinality")) {
         throw Errors.unexpected(item.IDENTIFIER().getSymbol());
       }
-      add(new Named("ordinality", ordinal()), symbols);
+      add(new Named("ordinality", ordinal()));
     }
   }
 
@@ -90,7 +90,7 @@ final class SeriesBinder {
     return apply("+", number, Literals.bigint(1));
   }
 
-  private void add(Named column, Symbols symbols) {
+  private void add(Named column) {
     Expr symbol = symbols.fresh(column.value().type());
     columns.add(new Named(column.name(), symbol));
     values.put(symbol, column.value());
@@ -132,6 +132,17 @@ final class SeriesBinder {
   /** The place of a value in its series. */
   Expr number() {
     return number;
+  }
+
+  /** The order of rows once they are repeated. Call it first, since it adds to that step. */
+  SortOrder orderAfter(SortOrder before, RowIdentity rows) {
+    List<Expr> apart = new ArrayList<>(rows.values(Type::heldAsLong));
+    rows.digest(type -> !type.heldAsLong())
+        .ifPresent(digest -> {
+          apart.add(symbols.fresh(Type.BIGINT));
+          shared.put(apart.getLast(), digest);
+        });
+    return before.repeated(apart, number);
   }
 
   /** Whether the series is the same for every row. */

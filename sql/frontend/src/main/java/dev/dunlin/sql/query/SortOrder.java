@@ -1,7 +1,6 @@
 package dev.dunlin.sql.query;
 
 import dev.dunlin.core.Lists;
-import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.SortKey;
 import dev.dunlin.sql.relational.Symbols;
@@ -16,7 +15,7 @@ import java.util.function.Predicate;
  *
  * @param keys over symbols
  * @param isWritten whether an ORDER BY asked for it. Otherwise it is the order in which VALUES, a
- *     series, a window or DISTINCT ON give their rows, which is not worth storing, or sorting a
+ *     series, UNION ALL, a window or DISTINCT ON give their rows, which is not worth storing, or sorting a
  *     join for
  */
 public record SortOrder(List<SortKey> keys, boolean isWritten) {
@@ -69,8 +68,6 @@ public record SortOrder(List<SortKey> keys, boolean isWritten) {
    * @param number the place of a value in its series
    */
   SortOrder repeated(List<Expr> columns, Expr number) {
-    List<Expr> apart =
-        columns.stream().filter(value -> !isEmpty() && !value.type().equals(Type.JSONB)).toList();
-    return then(ascending(Lists.concat(apart, List.of(number))));
+    return then(ascending(Lists.concat(columns, List.of(number))));
   }
 }
