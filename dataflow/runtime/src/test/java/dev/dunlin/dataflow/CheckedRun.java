@@ -59,6 +59,7 @@ final class CheckedRun implements FakeCluster.Observer {
 
   /** By view, the column and the length of the windows that it groups by. */
   private final Map<RelationId, Window> windows = new HashMap<>();
+  private final Map<RelationId, Integer> sortColumnCounts = new HashMap<>();
 
   private long retentionMicros;
   private TableHorizon horizon =
@@ -367,11 +368,15 @@ final class CheckedRun implements FakeCluster.Observer {
         .isEqualTo(expected);
   }
 
+  /** Without the columns that are only sorted by, which scans and changes must not show. */
   private List<Batch> expected(RelationId view, long version) {
-    return versions.get((int) version).views().getOrDefault(view, List.of());
+    return versions.get((int) version).views().getOrDefault(view, List.of()).stream()
+        .map(rows -> rows.withColumns(rows.columns().subList(0, rows.columns().size() - sortColumnCounts.getOrDefault(view, 0))))
+        .toList();
   }
 
   private List<Batch> recompute(Relation.View view, Map<RelationId, List<Batch>> earlierViews) {
+    sortColumnCounts.put(view.id(), view.sortColumnCount());
     List<Batch> result =
         OneOff.run(
             view.query(),

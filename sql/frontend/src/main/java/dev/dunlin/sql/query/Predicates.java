@@ -181,7 +181,7 @@ final class Predicates {
 
     // PostgreSQL finds one type for the constants of a list, and compares with each other item
     // alone.
-    List<Expr> constants = new ArrayList<>(value);
+    List<Expr> constants = new ArrayList<>();
     List<Expr> matches = new ArrayList<>();
     for (Expr choice : arguments.subList(1, arguments.size())) {
       if (Symbols.isConstant(choice)) {
@@ -190,12 +190,12 @@ final class Predicates {
         matches.add(binder.call(token, Ops.EQUAL, value.getFirst(), choice));
       }
     }
-    if (constants.size() > 2 && Ops.types(constants).stream().anyMatch(Types::isString)) {
-      Type common = Casts.common(constants).unconstrained();
+    if (constants.size() > 1) {
+      Type common = Casts.common(Lists.concat(value, constants)).unconstrained();
       constants.replaceAll(one -> binder.binding.made(token, () -> binder.binding.coerce(one, common)));
     }
-    if (constants.size() > 1) {
-      matches.addFirst(binder.call(token, Ops.IN, constants));
+    if (!constants.isEmpty()) {
+      matches.addFirst(inArray(token, value.getFirst(), constants));
     }
     return binder.call(token, Ops.OR, matches);
   }

@@ -1,0 +1,13 @@
+# `array_agg(DISTINCT)` gave values that no row had, and aggregates sorted by text
+
+Found by two independent testers (models): one tried other systems' bug reports, and one compared answers with PostgreSQL.
+
+**How it showed.** `30 days` was listed as `1 mon`, and JSON's `null` and SQL's NULL as one element. `10.0.0.1` came before `9.0.0.1`, also in a tie of `max_by`. A `char` sorted with its padding.
+
+**Cause.** A list keeps each item as its sort text and then its own text. `DISTINCT` compared both, so the item had to be in canonical form. Networks, `jsonb` and arrays had no sort text.
+
+**Fix.** `SortText` covers every type that has an order. Under `DISTINCT`, items with one sort text are one, and the first is listed as it is stored. Only views and queries have aggregates, and the upgrade rebuilds views.
+
+**Test.** Four lines of `arrays.sql` in `AgainstPostgresTest`, which were seen to fail. `RandomArraysTest` compares the order for each type.
+
+**Cost.** A list of networks, `jsonb` or arrays now stores a sort text for each item, and so does `max_by` of a network or a `jsonb`. For `jsonb` that is about twice its text.
