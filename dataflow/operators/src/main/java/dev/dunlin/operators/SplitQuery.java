@@ -192,7 +192,8 @@ public final class SplitQuery {
     return (anyOrderWillDo && rows.size() > TIDY_ROWS_MAX)
             || (order.isEmpty() && Rels.isListed(split.rest()))
         ? IntStream.range(0, rows.size()).toArray()
-        : new SortColumns(split.rest().types(), order.isEmpty() ? byHiddenColumns() : order).firstRows(rows, rowsWanted());
+        : new SortColumns(split.rest().types(), order.isEmpty() ? byHiddenColumns() : order)
+            .firstRows(rows, rowsWanted());
   }
 
   /** These number the parts of a UNION ALL, which tidying must not mix. */

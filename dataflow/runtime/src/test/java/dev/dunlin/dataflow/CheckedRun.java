@@ -59,6 +59,7 @@ final class CheckedRun implements FakeCluster.Observer {
 
   /** By view, the column and the length of the windows that it groups by. */
   private final Map<RelationId, Window> windows = new HashMap<>();
+
   private final Map<RelationId, Integer> sortColumnCounts = new HashMap<>();
 
   private long retentionMicros;
@@ -371,7 +372,10 @@ final class CheckedRun implements FakeCluster.Observer {
   /** Without the columns that are only sorted by, which scans and changes must not show. */
   private List<Batch> expected(RelationId view, long version) {
     return versions.get((int) version).views().getOrDefault(view, List.of()).stream()
-        .map(rows -> rows.withColumns(rows.columns().subList(0, rows.columns().size() - sortColumnCounts.getOrDefault(view, 0))))
+        .map(rows ->
+            rows.withColumns(
+                rows.columns()
+                    .subList(0, rows.columns().size() - sortColumnCounts.getOrDefault(view, 0))))
         .toList();
   }
 

@@ -315,7 +315,8 @@ public final class CatalogStateMachine {
     for (Relation relation : catalog.relations()) {
       if (relation instanceof Relation.Table table) {
         Relation.Table kept =
-            isFromLevel5 ? OldDefaults.keptWhole(OldChecks.keptWorking(table)) : table;
+            isFromLevel5 || level.isAtLeast(Level.V8) ? OldChecks.keptWorking(table, level) : table;
+        kept = isFromLevel5 ? OldDefaults.keptWhole(kept) : kept;
         kept = reachesLevel7 ? OldChecks.keptInC(kept) : kept;
         catalog = kept.equals(table) ? catalog : catalog.altered(kept, version);
       }

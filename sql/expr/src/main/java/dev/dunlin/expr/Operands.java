@@ -33,7 +33,10 @@ public final class Operands {
       return alignPadded(typed);
     }
     // A list is brought to one type first.
-    Type target = typed.size() == 2 ? pairComparedAs(operator, typed.getFirst().type(), typed.getLast().type()) : base;
+    Type target =
+        typed.size() == 2
+            ? pairComparedAs(operator, typed.getFirst().type(), typed.getLast().type())
+            : base;
     return typed.stream()
         .map(
             operand -> isHeldAs(operand.type(), target) ? operand : Casts.implicit(operand, target))

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
+import dev.dunlin.expr.value.Ctype;
 import dev.dunlin.expr.value.Meaning;
+import dev.dunlin.expr.value.RegexPattern;
 import dev.dunlin.expr.value.TimeReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +52,19 @@ class MeaningsTest {
         .containsExactly("false", "true");
     assertThat(thenAndNow(Meaning.FORMAT_6, () -> parsed(Type.TIMESTAMPTZ, "2011-03-27 02:30 MSK")))
         .containsExactly("'2011-03-26 23:30:00+00'", "'2011-03-26 22:30:00+00'");
+  }
+
+  @Test
+  void format7MisreadTheGroupsOfPatternsWithNonSpaces() {
+    String unsure = "^(\\S+\\.(?:tar\\.gz)?)\\w*";
+    assertThat(thenAndNow(Meaning.FORMAT_7, () -> firstGroup("app.tar.gz", unsure)))
+        .containsExactly("'app.tar.'", "0A000");
+    assertThat(thenAndNow(Meaning.FORMAT_7, () -> firstGroup("GET /a", "(\\w+) \\S")))
+        .containsExactly("2201B", "'GET'");
+  }
+
+  private static Expr firstGroup(String text, String pattern) {
+    return text(RegexPattern.finding(pattern, "", Ctype.UNICODE).firstGroup(text));
   }
 
   private static List<String> thenAndNow(Supplier<Expr> value) {

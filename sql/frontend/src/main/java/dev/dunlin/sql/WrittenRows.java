@@ -99,7 +99,9 @@ record WrittenRows(Batch known, Optional<Query> query) {
                   binding)
               : TableColumns.assign(value, table, place, written, binding));
     }
-    if (node.onConflict() != null && node.onConflict().NOTHING() != null && !block.order().isEmpty()) {
+    if (node.onConflict() != null
+        && node.onConflict().NOTHING() != null
+        && !block.order().isEmpty()) {
       // The first row of a key is the one that is saved, however many rows there are.
       return of(block.giving(row).sortedQuery(binding), table);
     }

@@ -29,12 +29,14 @@ class RandomArraysTest {
           new Family("numeric;numeric(9,2);real;float8", "0.1;0.10;1.005;-0;0;123456.78"),
           new Family("char(4);bpchar;varchar(6);text", "SE;SE ;SE\t;; ;NULL;a,\"b;é"),
           new Family(
-              "date;timestamp;timestamp(0)", "2027-01-04;2027-01-04 23:59:59.7;2027-01-05;999-01-01"),
+              "date;timestamp;timestamp(0)",
+              "2027-01-04;2027-01-04 23:59:59.7;2027-01-05;999-01-01"),
           new Family("time;time(0)", "09:00;10:00;09:59:59.6;00:00"),
           new Family("interval", "30 days;1 mon;720 hours;-1 day;9 days"),
           new Family("inet;cidr", "9.0.0.1;10.0.0.0/8;10.0.0.0/7;10.0.0.0;::1;::/0;0.0.0.0/0"),
           new Family("bytea", "\\x;\\x00;\\x0a;\\xff;\\x0900"),
-          new Family("jsonb", "null;9;10;9.0;\"a\";false;[];[[]];[2];[1,1];{};{\"b\":1};{\"aa\":1}"));
+          new Family(
+              "jsonb", "null;9;10;9.0;\"a\";false;[];[[]];[2];[1,1];{};{\"b\":1};{\"aa\":1}"));
 
   /** Each is over a and xs of one type, and b and ys of the type OTHER. */
   private static final List<String> QUERIES =

@@ -4,6 +4,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.function.FunctionTable;
 import dev.dunlin.expr.function.PatternFunctions;
+import dev.dunlin.expr.value.Meaning;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -11,9 +12,15 @@ import java.util.function.UnaryOperator;
 public final class OldChecks {
   private OldChecks() {}
 
-  /** For a table of format 4 or 5. */
-  public static Relation.Table keptWorking(Relation.Table table) {
-    return map(table, PatternFunctions::readingAnyGroups);
+  /**
+   * For a table whose patterns may be refused for their groups at a new level. In the replay of an
+   * earlier release's upgrade, that release decides which those are.
+   */
+  public static Relation.Table keptWorking(Relation.Table table, Level level) {
+    Relation.Table[] kept = {table};
+    (level.isAtLeast(Level.V8) ? Meaning.NEWEST : Meaning.FORMAT_7)
+        .run(() -> kept[0] = map(table, PatternFunctions::readingAnyGroups));
+    return kept[0];
   }
 
   /** For a table of format 6 or before, whose rows passed while only ASCII had letters. */

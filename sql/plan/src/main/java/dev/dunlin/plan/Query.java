@@ -8,7 +8,8 @@ import java.util.Map;
 
 /**
  * A one-off SELECT. The result is the first {@code fields.size()} columns of {@code rows}; any more
- * are there to sort by, if {@code order} is empty then only in a small result. {@code limit} is {@link Long#MAX_VALUE} if there is none.
+ * are there to sort by, if {@code order} is empty then only in a small result. {@code limit} is
+ * {@link Long#MAX_VALUE} if there is none.
  *
  * @param hidesRows false only if it is known to read no plain view. See {@link
  *     FilterPushdown#holdingFailures}

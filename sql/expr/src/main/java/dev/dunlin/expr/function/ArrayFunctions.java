@@ -137,7 +137,8 @@ public final class ArrayFunctions {
     Type element =
         name.equals(ANY)
             ? Operands.pairComparedAs(Ops.EQUAL, types.getFirst(), types.get(1).element())
-            : commonElement(signature, arguments).orElseThrow(() -> Resolution.undefined(written, types));
+            : commonElement(signature, arguments)
+                .orElseThrow(() -> Resolution.undefined(written, types));
     List<Expr> converted = new ArrayList<>();
     for (Expr argument : arguments) {
       char letter = signature.charAt(converted.size());

@@ -76,15 +76,17 @@ public final class PatternFunctions {
     if (!(stored instanceof Expr.Call(String function, List<Expr> arguments, Type type))) {
       return stored;
     }
-    Regex regex =
-        List.of("substring", "regexp_replace").contains(function)
-            ? constantRegex(arguments, Ctype.C)
-            : null;
-    boolean isRefused = regex != null && !regex.hasSureGroups();
+    String kept = function;
+    for (String name : List.of("substring", "regexp_replace")) {
+      for (Ctype ctype : Ctype.values()) {
+        Regex regex = function.equals(ctype.name(name)) ? constantRegex(arguments, ctype) : null;
+        if (regex != null && !regex.hasSureGroups()) {
+          kept = ctype.name(name + ANY_GROUPS);
+        }
+      }
+    }
     return new Expr.Call(
-        isRefused ? function + ANY_GROUPS : function,
-        arguments.stream().map(PatternFunctions::readingAnyGroups).toList(),
-        type);
+        kept, arguments.stream().map(PatternFunctions::readingAnyGroups).toList(), type);
   }
 
   /** The error of a call that has to read a group which its constant pattern cannot give. */

@@ -3,6 +3,7 @@ package dev.dunlin.expr.value;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.expr.value.RegexGroups.Verdict;
 import java.util.Arrays;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -14,7 +15,8 @@ public final class Regex {
   private final Pattern pattern;
   private final boolean lowered;
   private final boolean everyMatch;
-  private final boolean hasSureGroups;
+  private final Verdict groups;
+  private final Verdict groupsOfFormat7;
   private final Beyond beyond;
 
   /** Which texts need more than ASCII's rules, and what matches those. It is made on first use. */
@@ -68,25 +70,35 @@ public final class Regex {
   }
 
   Regex(Pattern pattern, boolean lowered, boolean everyMatch, Beyond beyond) {
-    this(
-        pattern,
-        lowered,
-        everyMatch,
-        beyond,
-        pattern.groupCount() == 0 || RegexGroups.areAsInPostgres(pattern.pattern()));
+    Verdict groups = RegexGroups.of(pattern);
+    Verdict old = pattern.pattern().contains("[:^") ? RegexGroups.ofFormat7(pattern) : groups;
+    this(pattern, lowered, everyMatch, beyond, groups, old);
   }
 
   private Regex(
-      Pattern pattern, boolean lowered, boolean everyMatch, Beyond beyond, boolean hasSureGroups) {
+      Pattern pattern,
+      boolean lowered,
+      boolean everyMatch,
+      Beyond beyond,
+      Verdict groups,
+      Verdict groupsOfFormat7) {
     this.beyond = beyond;
     this.pattern = pattern;
     this.lowered = lowered;
     this.everyMatch = everyMatch;
-    this.hasSureGroups = hasSureGroups;
+    this.groups = groups;
+    this.groupsOfFormat7 = groupsOfFormat7;
   }
 
   public boolean hasSureGroups() {
-    return hasSureGroups;
+    return verdict() != Verdict.UNSURE;
+  }
+
+  /** Format 4 read any groups. */
+  private Verdict verdict() {
+    return Meaning.FORMAT_4.applies()
+        ? Verdict.SURE
+        : Meaning.FORMAT_7.applies() ? groupsOfFormat7 : groups;
   }
 
   public static SqlException unsureGroups() {
@@ -99,7 +111,13 @@ public final class Regex {
 
   /** One that reads its groups as RE2 divides the match, where PostgreSQL might do otherwise. */
   public Regex readingAnyGroups() {
-    return new Regex(pattern, lowered, everyMatch, beyond, true);
+    return new Regex(
+        pattern,
+        lowered,
+        everyMatch,
+        beyond,
+        Verdict.SURE,
+        groupsOfFormat7 == Verdict.MISREAD ? Verdict.MISREAD : Verdict.SURE);
   }
 
   boolean isIn(String text) {
@@ -154,7 +172,7 @@ public final class Regex {
   }
 
   private @Nullable String group(Search match, String text, int group) {
-    if (group > 0 && !hasSureGroups && !Meaning.FORMAT_4.applies()) {
+    if (group > 0 && !hasSureGroups()) {
       throw unsureGroups();
     }
     return group > pattern.groupCount() || match.start(group) < 0
@@ -164,6 +182,9 @@ public final class Regex {
 
   /** Lowering moves no character, so a match's places are those of the text itself. */
   private Search search(String text) {
+    if (groupsOfFormat7 == Verdict.MISREAD && verdict() == Verdict.MISREAD) {
+      throw RegexPattern.invalid("missing closing ]");
+    }
     if (beyond.isNeeded.test(text)) {
       int[] offsets =
           Texts.length(text) == text.length()

@@ -1,6 +1,7 @@
 package dev.dunlin.expr.value;
 
 import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -22,8 +23,12 @@ import org.jspecify.annotations.Nullable;
 final class RegexGroups {
   private static final java.util.regex.Pattern TOKEN =
       java.util.regex.Pattern.compile(
-          "\\((?:\\?:)?|\\[(?:\\[:[a-z]*:]|\\\\.|[^]\\\\])*+]|\\\\.|\\{[0-9,]*}|.",
+          "\\((?:\\?:)?|\\[(?:\\[:\\^?[a-z]*:]|\\\\.|[^]\\\\])*+]|\\\\.|\\{[0-9,]*}|.",
           java.util.regex.Pattern.DOTALL);
+
+  /** It cuts the set that stands for {@code \S} short. */
+  private static final java.util.regex.Pattern TOKEN_OF_FORMAT_7 =
+      java.util.regex.Pattern.compile(TOKEN.pattern().replace("\\^?", ""), TOKEN.flags());
 
   private static final java.util.regex.Pattern LITERAL =
       java.util.regex.Pattern.compile("\\[\\\\x00(\\p{L})]|\\\\(\\W)|([^.^$])");
@@ -57,15 +62,38 @@ final class RegexGroups {
   private final Deque<String> tokens = new ArrayDeque<>();
   private boolean mayDiffer;
 
-  private RegexGroups(String pattern) {
-    TOKEN.matcher(pattern).results().forEach(token -> tokens.add(token.group()));
+  /** Whether a pattern's groups may be read. */
+  enum Verdict {
+    SURE,
+    UNSURE,
+    /** Formats 5 to 7 called the whole pattern invalid. */
+    MISREAD
+  }
+
+  private RegexGroups(Matcher reader) {
+    reader.results().forEach(token -> tokens.add(token.group()));
   }
 
   /** Takes a valid pattern in RE2's syntax, as {@link RegexPattern} writes it. */
-  static boolean areAsInPostgres(String pattern) {
-    RegexGroups groups = new RegexGroups(pattern);
+  static Verdict of(Pattern pattern) {
+    return judge(pattern, TOKEN);
+  }
+
+  static Verdict ofFormat7(Pattern pattern) {
+    try {
+      return judge(pattern, TOKEN_OF_FORMAT_7);
+    } catch (PatternSyntaxException _) {
+      return Verdict.MISREAD;
+    }
+  }
+
+  private static Verdict judge(Pattern pattern, java.util.regex.Pattern token) {
+    if (pattern.groupCount() == 0) {
+      return Verdict.SURE;
+    }
+    RegexGroups groups = new RegexGroups(token.matcher(pattern.pattern()));
     groups.alternatives();
-    return !groups.mayDiffer;
+    return groups.mayDiffer ? Verdict.UNSURE : Verdict.SURE;
   }
 
   private Piece alternatives() {

@@ -39,7 +39,10 @@ public final class SortText {
                 case INET, CIDR -> network(Network.of(text));
                 case ARRAY -> array(type, text);
                 // Only at the top does an empty array come before all else.
-                case JSONB -> text.equals("[]") ? "0" : json(JsonText.parse(text), new StringBuilder("1")).toString();
+                case JSONB ->
+                    text.equals("[]")
+                        ? "0"
+                        : json(JsonText.parse(text), new StringBuilder("1")).toString();
                 default -> text(text);
               };
           default -> text(cell.toString());

@@ -52,11 +52,15 @@ record ArrayElements(ExpressionBinder binder, Type compared) {
       return isReadAsQuoted(Type.TEXT) ? elements : cast(elements, Type.TEXT, node);
     }
     // A quoted element takes the type of the others, and not that of what it is compared with. So
-    // does any element, if that may round it, place it in a time zone or decide if its spaces count.
+    // does any element, if that may round it, place it in a time zone or decide if its spaces
+    // count.
     boolean convertsAll =
         typed.stream()
             .map(Expr::type)
-            .anyMatch(type -> Floats.isFloat(type) || type.kind() == Type.Kind.TIMESTAMPTZ || Types.isString(type));
+            .anyMatch(type ->
+                Floats.isFloat(type)
+                    || type.kind() == Type.Kind.TIMESTAMPTZ
+                    || Types.isString(type));
     Binding binding = binder.binding;
     Type common =
         convertsAll || typed.size() < elements.size()

@@ -300,7 +300,8 @@ public final class ExpressionBinder {
 
   private Expr cast(ArrayContext node, Type type, Token token) {
     ArrayValues arrays = new ArrayValues(this);
-    return cast(type.isArray() ? arrays.listedAs(node, type.element()) : arrays.listed(node), type, token);
+    return cast(
+        type.isArray() ? arrays.listedAs(node, type.element()) : arrays.listed(node), type, token);
   }
 
   Expr cast(Expr value, Type type, Token token) {

@@ -341,7 +341,9 @@ final class FromBinder {
         ranges(left, right, node),
         concat(left.columns(), right.columns()),
         right.tree() instanceof JoinTree.Series
-            ? left.order().repeated(RowIdentity.of(left.ranges()).scalars(), right.order().values().getFirst())
+            ? left.order()
+                .repeated(
+                    RowIdentity.of(left.ranges()).scalars(), right.order().values().getFirst())
             : left.order().joinedTo(right.order()));
   }
 

@@ -192,7 +192,8 @@ final class Predicates {
     }
     if (constants.size() > 1) {
       Type common = Casts.common(Lists.concat(value, constants)).unconstrained();
-      constants.replaceAll(one -> binder.binding.made(token, () -> binder.binding.coerce(one, common)));
+      constants.replaceAll(
+          one -> binder.binding.made(token, () -> binder.binding.coerce(one, common)));
     }
     if (!constants.isEmpty()) {
       matches.addFirst(inArray(token, value.getFirst(), constants));
@@ -206,9 +207,15 @@ final class Predicates {
    */
   private static boolean mixesKinds(List<Expr> values) {
     List<Type> types =
-        Ops.types(values).stream().filter(type -> !Types.isUnknown(type)).map(Type::unconstrained).distinct().toList();
+        Ops.types(values).stream()
+            .filter(type -> !Types.isUnknown(type))
+            .map(Type::unconstrained)
+            .distinct()
+            .toList();
     return types.size() > 1
-        && types.stream().anyMatch(type -> Floats.isFloat(type) || Types.isTimestamp(type) || type.equals(Type.CHAR))
+        && types.stream()
+            .anyMatch(
+                type -> Floats.isFloat(type) || Types.isTimestamp(type) || type.equals(Type.CHAR))
         && types.stream().map(Types::preferred).distinct().count() == 1;
   }
 

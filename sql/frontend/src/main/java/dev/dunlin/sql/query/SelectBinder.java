@@ -157,7 +157,13 @@ final class SelectBinder {
                 .noneMatch(key -> Symbols.in(key).contains(series.symbol()));
     RowIdentity identity =
         groups
-            ? new RowIdentity(List.of(), sets.stream().flatMap(List::stream).filter(key -> !Symbols.isConstant(key)).distinct().toList())
+            ? new RowIdentity(
+                List.of(),
+                sets.stream()
+                    .flatMap(List::stream)
+                    .filter(key -> !Symbols.isConstant(key))
+                    .distinct()
+                    .toList())
             : RowIdentity.of(from.ranges());
     if (series != null && !isSeriesLast) {
       inherited = series.orderAfter(inherited, identity);

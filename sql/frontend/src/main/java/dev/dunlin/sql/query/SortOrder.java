@@ -15,8 +15,8 @@ import java.util.function.Predicate;
  *
  * @param keys over symbols
  * @param isWritten whether an ORDER BY asked for it. Otherwise it is the order in which VALUES, a
- *     series, UNION ALL, a window or DISTINCT ON give their rows, which is not worth storing, or sorting a
- *     join for
+ *     series, UNION ALL, a window or DISTINCT ON give their rows, which is not worth storing, or
+ *     sorting a join for
  */
 public record SortOrder(List<SortKey> keys, boolean isWritten) {
   public static final SortOrder NONE = new SortOrder(List.of(), false);
