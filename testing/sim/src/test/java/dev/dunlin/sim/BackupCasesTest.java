@@ -1,5 +1,6 @@
 package dev.dunlin.sim;
 
+import static dev.dunlin.sim.SourceOrderTest.stamped;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Arc;
@@ -27,7 +28,6 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -83,14 +83,6 @@ class BackupCasesTest {
 
     assertThat(restored.countRows(there, "SELECT k FROM t WHERE n = 500")).isEqualTo(KEYS / 2);
     assertThat(restored.countRows(there, "SELECT k FROM t WHERE n = 400")).isEqualTo(KEYS / 2);
-  }
-
-  /** Each row's value is its timestamp. */
-  private static Mutation stamped(long partition, long timestamp, int keyCount) {
-    BatchBuilder rows = new BatchBuilder(Collections.nCopies(6, Type.BIGINT), keyCount);
-    LongStream.range(0, keyCount)
-        .forEach(key -> rows.add(1, key, timestamp, partition, key, timestamp, 0L));
-    return new Mutation.Sourced(rows.build(), SOURCE, true, false, false, OptionalLong.of(0));
   }
 
   @ParameterizedTest

@@ -276,8 +276,9 @@ class SerialDefinitionsTest {
     run(db, "UPDATE t SET m = " + saved + " WHERE id = 1");
     run(db, "CREATE MATERIALIZED VIEW v AS SELECT id, n FROM t");
     String replace =
-        "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT id, n FROM t WHERE n / %s >= 0";
-    assertThat(outcome(db, write + ";" + replace.formatted(divisor)))
+        "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT id, n FROM t WHERE n / %s >= 0"
+            .formatted(divisor);
+    assertThat(outcome(db, write + ";" + replace))
         .isEqualTo(state == null ? List.of() : List.of(state));
     assertThat(rows(other, "TABLE v ORDER BY 1")).containsExactly("1|150", "2|1");
   }
