@@ -13,6 +13,6 @@ It does not copy the other views' operators, which would make each definition co
 
 A replay must number the operators of format 7 as before, so views of that plan version keep the old types until the upgrade rebuilds them. Each that reads a widened column is first tried on a copy of the planner, and is suspended if that throws.
 
-**Test.** `WidenedColumnsTest`.
+**Test.** `WidenedColumnsTest` and `RandomExpiryTest`. Two sets of folders that the last release had left down opened whole.
 
 **Cost.** Views from before and after a widening no longer share a join, until the older ones are replaced.

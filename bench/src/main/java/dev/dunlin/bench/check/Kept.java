@@ -61,6 +61,7 @@ public record Kept(LocalDateTime start, Duration shortWindowMax, long position, 
     try (Connection connection = Jdbc.connect(address)) {
       awaitExpiry(connection, ago(retention.plus(retention.dividedBy(4))));
       if (horizon(connection).isPresent()) {
+        awaitStep(connection, retention.dividedBy(4));
         Jdbc.execute(connection, "ALTER TABLE payments SET (retention = '1 year')");
         LocalDateTime horizon = horizon(connection).orElseThrow();
         if (horizon.isAfter(ago(retention.minus(SKEW)))) {
@@ -148,6 +149,26 @@ public record Kept(LocalDateTime start, Duration shortWindowMax, long position, 
     while (Jdbc.number(connection, count) > 0) {
       if (System.nanoTime() - startNanos > PATIENCE.toNanos()) {
         throw new BenchException("payments from before " + overdue + " have not expired");
+      }
+      Thread.sleep(Duration.ofMillis(200));
+    }
+  }
+
+  /**
+   * A view that is newer than the horizon may have a window that starts before it, until the next
+   * step.
+   */
+  private static void awaitStep(Connection connection, Duration shortWindowMax)
+      throws SQLException, InterruptedException {
+    Optional<LocalDateTime> first = horizon(connection);
+    String count =
+        "SELECT count(*) FROM payments WHERE event_time < '%s'"
+            .formatted(first.orElseThrow().plus(shortWindowMax));
+    boolean matters = Jdbc.number(connection, count) > 0;
+    long startNanos = System.nanoTime();
+    while (matters && horizon(connection).equals(first)) {
+      if (System.nanoTime() - startNanos > PATIENCE.plus(shortWindowMax).toNanos()) {
+        throw new BenchException("the horizon stands still at " + first.orElseThrow());
       }
       Thread.sleep(Duration.ofMillis(200));
     }

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.rules.DraftCatalog;
+import dev.dunlin.plan.Definition;
+import dev.dunlin.sql.Statement;
 import dev.dunlin.testkit.Family;
 import dev.dunlin.testkit.RandomValues;
 import dev.dunlin.testkit.Source;
@@ -11,6 +14,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -19,8 +23,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Random views, while a key turns hot and the retention changes, with the horizon inside their
- * windows. The oracle is each view's query, run once with the manual's rule as a condition.
+ * Random views, while a column is widened, a key turns hot and the retention changes, with the
+ * horizon inside their windows. The oracle is each view's query, run once with the manual's rule as
+ * a condition.
  */
 class RandomExpiryTest {
   private static final long SECOND = 1_000_000;
@@ -64,13 +69,17 @@ class RandomExpiryTest {
         "count(DISTINCT %s), count(DISTINCT id) d".formatted(DAY),
         "true");
 
+    add("pay JOIN fees ON payee = shop", Key.plain("shop"), "sum(cents * payee)", "true");
+
     int hours = 700;
     for (int round = 0; round < 4; round++) {
       // A window that is longer than all before it may lack some rows that have passed the
       // retention.
       add("pay", Key.window(DAY, "1 day"), "count(*)", "true");
       IntStream.range(0, 6).forEach(_ -> addAny(values));
-      if (round == 2) {
+      if (round == 1) {
+        migrate("ALTER TABLE pay ALTER cents TYPE BIGINT");
+      } else if (round == 2) {
         IntStream.range(0, 4).forEach(_ -> insert(10_000, 1, 1, random));
       }
       hours -= random.nextInt(-20, 100);
@@ -132,6 +141,18 @@ class RandomExpiryTest {
         query.apply(
             " AND (%s < retention_horizon('pay') AND %s <= retention_start('pay')) IS NOT TRUE"
                 .formatted(key.start(), key.end())));
+  }
+
+  private void migrate(String sql) {
+    Definition.Batch commit =
+        new Definition.Batch(
+            List.of(),
+            List.of(((Statement.Define) Console.bind(database, sql)).definition()),
+            List.of(DraftCatalog.FIRST_NUMBER),
+            Optional.of(database.stagedNames().take()),
+            List.of());
+    console.await(database.define(new Definition.Prepare(commit)));
+    console.await(database.define(commit));
   }
 
   private void insert(int count, int shops, int hours, Random random) {
