@@ -95,9 +95,10 @@ The last column says what of an entry has been replaced, and where to read on.
 |---|---|---|
 | [retention](retention.md) | Whose clock expires a row, and at which version | How rows are found and removed, by [expiry-by-slices](expiry-by-slices.md) |
 | [expiry-under-load](expiry-under-load.md) | What expiry costs when as many rows leave as arrive | All, by [expiry-by-slices](expiry-by-slices.md) |
-| [expiry-by-slices](expiry-by-slices.md) | One horizon for each table, windows that leave whole, and files that are dropped unread | |
+| [expiry-by-slices](expiry-by-slices.md) | One horizon for each table, windows that leave whole, and files that are dropped unread | When windows leave, by [windows-outlast-the-retention](windows-outlast-the-retention.md) |
 | [cause-of-changes](cause-of-changes.md) | Telling subscribers whether a write or expiry caused a change | |
 | [now-in-views](now-in-views.md) | Materialized views that read `now()` | |
+| [windows-outlast-the-retention](windows-outlast-the-retention.md) | Keeping rows until their short windows have ended | |
 
 ## Writes and transactions
 
@@ -114,6 +115,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [whole-versions](whole-versions.md) | Showing a large write in one version | |
 | [whole-posts](whole-posts.md) | Saving the rows of a `POST` as one commit | |
 | [definitions-in-transactions](definitions-in-transactions.md) | Rolling back `CREATE`, `DROP` and `GRANT` | Its commit in steps, by [failed-commit-keeps-earlier-steps](bugs/failed-commit-keeps-earlier-steps.md) |
+| [guarded-commits](guarded-commits.md) | Commits that drop what they have copied, beside other writers | |
 
 ## SQL
 
@@ -172,6 +174,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [large-corrections](large-corrections.md) | Rebuilding a view after a correction larger than memory | Its bound, and when a rebuild starts, by [floods-and-rebuilds](floods-and-rebuilds.md) |
 | [floods-and-rebuilds](floods-and-rebuilds.md) | One bound on what an epoch may send, and rebuilds past it | |
 | [results-of-any-size](results-of-any-size.md) | Streaming results and loads that exceed memory | |
+| [contained-exceptions](contained-exceptions.md) | Which internal errors suspend a view or refuse a definition, and which stop a node | |
 
 ## Clients and access
 
@@ -195,6 +198,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [sinks-beyond-kafka](sinks-beyond-kafka.md) | Sinks to PostgreSQL and webhooks, and keys that are not unique | |
 | [avro-and-registries](avro-and-registries.md) | Avro by way of JSON, a stall for a missing schema, and the keys of an Avro sink | |
 | [postgresql-subscriptions](postgresql-subscriptions.md) | Following PostgreSQL by logical replication, with its transactions whole | |
+| [debezium-whole-transactions](debezium-whole-transactions.md) | Finding where Debezium's transactions end | |
 
 ## Speed
 

@@ -8,6 +8,6 @@ Found by an independent tester (a model) of the connectors to PostgreSQL.
 
 **Fix.** The reader asks for an answer each second. If it gets no byte for 60 s, it stalls and connects again. A sink to PostgreSQL waits as long for the first answers of each delivery.
 
-**Test.** Only the tester's script, since it takes over a minute.
+**Test.** The tester's script, in `testing/known-issues/fixed/`.
 
 **Cost.** None.

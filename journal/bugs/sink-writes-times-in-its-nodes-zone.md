@@ -8,6 +8,6 @@ Found by an independent tester (a model) of the clients and connectors.
 
 **Fix.** Each delivery sets UTC.
 
-**Test.** Only the tester's script, since the tests' nodes have the machine's zone.
+**Test.** The tester's script, in `testing/known-issues/fixed/`, since the tests' nodes have the machine's zone.
 
 **Cost.** None.

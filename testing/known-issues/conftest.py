@@ -1,4 +1,4 @@
-"""Marks every test under bugs/ as expected to fail, and gives it a cluster."""
+"""Gives every test under bugs/ a cluster, and marks all but the controls as expected to fail."""
 
 import os
 import tempfile
@@ -11,7 +11,7 @@ from rig.debezium import Debezium
 from rig.kafka import Kafka
 
 HERE = Path(__file__).parent
-PORTS_PER_TEST = 20
+PORTS_PER_TEST = 100
 
 
 def pytest_addoption(parser):
@@ -21,7 +21,7 @@ def pytest_addoption(parser):
 
 def pytest_collection_modifyitems(items):
     for item in items:
-        if item.path.parent == HERE / "bugs":
+        if item.path.parent == HERE / "bugs" and "control" not in item.originalname:
             if item.get_closest_marker("race"):
                 mark = pytest.mark.xfail(raises=BugShows, strict=False, reason="it rests on a race")
             else:

@@ -1,0 +1,42 @@
+"""Rows that leave a view by a retention come as `expire`, with the cause `expiry`, however many they are (R2, SB1)."""
+
+from collections import Counter
+
+from rig import expect, spawn, until
+
+
+class Counting(Counter):
+    def write(self, row):
+        _, _, op, cause, _ = row.decode().split("\t", 4)
+        self[op if op == "progress" else (op, cause)] += 1
+
+    def changes(self):
+        return {kind: count for kind, count in list(self.items()) if kind != "progress"}
+
+
+def let_a_case_expire(cluster, rows):
+    cluster.found()
+    cluster.must(
+        "CREATE TABLE cases (merchant INT PRIMARY KEY, opened TIMESTAMPTZ) WITH (event_time = 'opened', retention = '50 days')",
+        "INSERT INTO cases VALUES (1, now() - interval '40 days')",
+        "CREATE TABLE pay (id INT PRIMARY KEY, merchant INT, card TEXT)",
+        "CREATE MATERIALIZED VIEW exposed AS SELECT id % 100, count(DISTINCT card) FROM pay JOIN cases USING (merchant) GROUP BY 1",
+    )
+    cluster.load("pay", "i, 1, repeat(md5(i::text), 28)", rows, 2_000)
+    seen = Counting()
+    text = "COPY (SUBSCRIBE exposed WITHOUT SNAPSHOT WITH (cause)) TO STDOUT"
+    ended = spawn(cluster.session().link.cursor().copy_expert, text, seen)
+    assert until(lambda: seen["progress"], 20), ended
+
+    cluster.must("ALTER TABLE cases SET (retention = '30 days')")
+    assert until(lambda: ended.done() or sum(seen.changes().values()) == 100, 90)
+    assert not ended.done(), ended.exception()
+    expect(seen.changes() == {("expire", "expiry"): 100}, f"with no write or replace, it got {seen.changes()}")
+
+
+def test(cluster):
+    let_a_case_expire(cluster, 30_000)
+
+
+def test_control(cluster):
+    let_a_case_expire(cluster, 2_000)
