@@ -55,6 +55,8 @@ class SystemNamesTest {
       assertThat(stateOf(sql, "TABLE pg_stat_wal")).isEqualTo("0A000");
       assertThat(rows(sql, "TABLE risk.pg_stat_wal")).containsExactly("forged");
       assertThat(rows(sql, "SELECT 'risk.pg_type'::regclass")).containsExactly("risk.pg_type");
+      run(sql, "CREATE FUNCTION one() RETURNS int RETURN 1");
+      assertThat(stateOf(sql, "SELECT one() FROM pg_type")).isEqualTo("0A000");
     }
   }
 
@@ -75,6 +77,7 @@ class SystemNamesTest {
       assertThat(stateOf(sql, "ALTER TABLE orders RENAME TO bills")).isEqualTo("0A000");
       assertThat(stateOf(sql, "ALTER TABLE orders RENAME id TO no")).isEqualTo("0A000");
       assertThat(rows(sql, "SELECT last_value FROM orders_id_seq")).containsExactly("1");
+      assertThat(stateOf(sql, "CREATE VIEW taken AS TABLE orders_id_seq")).isEqualTo("0A000");
       run(sql, "SET search_path = later, public");
       assertThat(rows(sql, "SELECT last_value FROM orders_id_seq")).containsExactly("777");
     }

@@ -10,6 +10,9 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Functions;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.kernel.Comparison;
+import dev.dunlin.sql.BindContext;
+import dev.dunlin.sql.query.SearchPath;
+import dev.dunlin.sql.query.UserFunctions;
 import dev.dunlin.sql.syntax.Errors;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,6 +60,12 @@ record Routines(Frame frame) {
     try {
       return ordinary(name, arguments);
     } catch (SqlException error) {
+      BindContext context = frame.inspection.context;
+      if (new SearchPath(context.searchPath(), context.catalog())
+          .find(UserFunctions.inCatalog(List.of(name.split("\\.", 2))))
+          .isPresent()) {
+        return refusedIfReached(Errors.unsupported(node, "a user's function in a catalog query"));
+      }
       return refusedIfReached(
           name.startsWith("pg_")
               ? Errors.unsupported(node, name + "()")

@@ -307,12 +307,13 @@ public final class Binding {
 
   Optional<BindContext.VirtualRelation> findVirtual(NameContext name) {
     List<String> parts = Names.relation(name);
+    Optional<String> ofSequence =
+        parts.size() == 1 ? sequenceSchema(parts.getFirst()) : Optional.empty();
+    if (ofSequence.isPresent() && plainViews.keepsInputs()) {
+      throw Errors.unsupported(name, "a sequence without its schema in a definition");
+    }
     return context.virtualRelation(
-        parts.size() == 1
-            ? sequenceSchema(parts.getFirst())
-                .filter(_ -> !plainViews.keepsInputs())
-                .orElse(Names.CATALOG_SCHEMA)
-            : parts.getFirst(),
+        parts.size() == 1 ? ofSequence.orElse(Names.CATALOG_SCHEMA) : parts.getFirst(),
         parts.getLast(),
         column -> mayName(name.getStart().getInputStream().toString(), column));
   }
