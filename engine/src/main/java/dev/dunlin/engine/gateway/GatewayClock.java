@@ -48,7 +48,7 @@ final class GatewayClock {
 
   /** Any thread may call. */
   long nowMicros() {
-    return agreed.correct(ownMicros(), eventLoop.nowMillis());
+    return agreed.correct(this::ownMicros, eventLoop.nowMillis());
   }
 
   private long ownMicros() {

@@ -3,6 +3,8 @@ package dev.dunlin.engine.message;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.expr.value.Timestamps;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,9 @@ public final class AgreedTime {
   /** Bounds that contradict the earlier ones may only be old, as a guest's are after a pause. */
   private static final long SETTLING_MILLIS = 5_000;
 
+  /** At each hearing, so that a shift fades once a clock is slewed right. No write is as quick. */
+  private static final long SLEW_MICROS = 50;
+
   /** The true time was between these two when the monotonic clock showed {@code atMillis}. */
   private record Bounds(long earliest, long latest, long atMillis, boolean isAgreed) {
     Bounds at(long nowMillis) {
@@ -36,12 +41,17 @@ public final class AgreedTime {
           isAgreed);
     }
 
+    boolean holds(long micros) {
+      return earliest <= micros && micros <= latest;
+    }
+
     boolean allowsFor(Bounds other) {
       return Math.max(earliest, other.earliest)
           <= Math.min(latest, other.latest) + SPREAD_MICROS_MAX;
     }
   }
 
+  private final AtomicLong shiftMicros = new AtomicLong();
   private volatile @Nullable Bounds known;
   private volatile boolean isOwnClockFast;
   private long settledAtMillis = Long.MIN_VALUE;
@@ -88,6 +98,9 @@ public final class AgreedTime {
    */
   public void judge(long ownMicros, long nowMillis) {
     Bounds bounds = known;
+    if (bounds != null && bounds.at(nowMillis).holds(ownMicros)) {
+      shiftMicros.updateAndGet(shift -> shift - Math.clamp(shift, -SLEW_MICROS, SLEW_MICROS));
+    }
     isOwnClockFast =
         bounds != null
             && nowMillis >= settledAtMillis
@@ -103,9 +116,14 @@ public final class AgreedTime {
         : bounds.earliest / Timestamps.SECOND * Timestamps.SECOND;
   }
 
-  /** This node's own time, unless that is wrong. Throws if nothing says which clocks are. */
-  public long correct(long ownMicros, long nowMillis) {
+  /**
+   * This node's own time, shifted if that is wrong. The bounds are of whole seconds and may fall,
+   * so the shift stays until the time leaves them. Throws if nothing says which clocks are wrong.
+   */
+  public long correct(LongSupplier ownClock, long nowMillis) {
     Bounds last = known;
+    // Read last, or a pause of this thread would make the clock seem slow.
+    long ownMicros = ownClock.getAsLong();
     if (last == null) {
       return ownMicros;
     }
@@ -115,8 +133,9 @@ public final class AgreedTime {
           .withDetail("Set the clocks right, or start the nodes that are down.");
     }
     Bounds bounds = last.at(nowMillis);
-    return ownMicros < bounds.earliest || (isOwnClockFast && ownMicros > bounds.latest)
-        ? bounds.earliest
-        : ownMicros;
+    boolean isWrong = ownMicros < bounds.earliest || (isOwnClockFast && ownMicros > bounds.latest);
+    long fresh = isWrong ? bounds.earliest - ownMicros : 0;
+    return ownMicros
+        + shiftMicros.updateAndGet(shift -> bounds.holds(ownMicros + shift) ? shift : fresh);
   }
 }
