@@ -8,6 +8,7 @@ import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.ColumnHistory;
 import dev.dunlin.plan.Migrations;
 import dev.dunlin.plan.Relation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -31,25 +32,30 @@ public final class ClientSubscription implements Subscription {
   private static final String ADVICE = "Subscribe again, and start from a snapshot.";
 
   private final Relation relation;
+  private final List<String> names;
   private final Subscription inner;
   private final OptionalLong after;
   private final boolean keepsDescription;
   private final Supplier<Catalog> catalogs;
   private volatile @Nullable Catalog checked;
+  private volatile List<String> takenNames = List.of();
 
   /**
    * Wraps a subscription to a relation, as that is described now.
    *
+   * @param names the full names that the client's name could come to mean
    * @param keepsDescription whether the client is told nothing of that, and goes on with the name
    *     and the types that it knew at {@code after}
    */
   public ClientSubscription(
       Relation relation,
+      List<String> names,
       Subscription whole,
       OptionalLong after,
       boolean keepsDescription,
       Supplier<Catalog> catalogs) {
     this.relation = relation;
+    this.names = names;
     this.inner = LiveColumns.of(relation, whole);
     this.after = after;
     this.keepsDescription = keepsDescription;
@@ -63,9 +69,14 @@ public final class ClientSubscription implements Subscription {
         .next()
         .thenApply(changes -> {
           Catalog catalog = catalogs.get().committed();
-          if (catalog != checked) {
+          boolean isNew = catalog != checked;
+          if (isNew) {
+            takenNames = takenNamesIn(catalog);
+          }
+          checkNames(catalog, changes.version());
+          if (isNew) {
             checkResume(catalog);
-            checkNames(catalog);
+            checkColumns(catalog);
             checked = catalog;
           }
           return changes;
@@ -78,12 +89,9 @@ public final class ClientSubscription implements Subscription {
     }
     long epoch = catalog.numbering().firstEpochFrom(after.getAsLong());
     ColumnHistory columns = catalog.names().columnsOf(relation);
-    if (keepsDescription) {
-      catalog.names().formerName(relation, epoch).ifPresent(name -> checkName(name, catalog));
-      // The engine ends it at later changes of the columns that it has.
-      if (checked == null && epoch < columns.retypedAt()) {
-        throw Migrations.columnsChanged(relation);
-      }
+    // The engine ends it at later changes of the columns that it has.
+    if (keepsDescription && checked == null && epoch < columns.retypedAt()) {
+      throw Migrations.columnsChanged(relation);
     }
     if (checked == null && catalog.names().mayHaveMeantAnother(relation, epoch, catalog)) {
       throw tooOld("the name \"%s\" may have meant another relation");
@@ -94,25 +102,40 @@ public final class ClientSubscription implements Subscription {
     }
   }
 
-  private void checkNames(Catalog catalog) {
-    checkName(relation.name(), catalog);
+  private void checkColumns(Catalog catalog) {
     if (catalog.find(relation.id()).orElse(null) instanceof Relation.Table table
         && !table.fields().equals(relation.fields())) {
-      List<String> names = table.fields().stream().map(Field::name).toList();
+      List<String> now = table.fields().stream().map(Field::name).toList();
       for (int place = 0; place < relation.fields().size(); place++) {
         String name = relation.fields().get(place).name();
-        if (names.contains(name) && !names.get(place).equals(name)) {
+        if (now.contains(name) && !now.get(place).equals(name)) {
           throw taken(name, "column of \"%s\"".formatted(table.name()));
         }
       }
     }
   }
 
-  /** A relation that is gone still gives its last versions, and then its own error. */
-  private void checkName(String name, Catalog catalog) {
-    if (catalog.findByOrigin(relation.origin()).isPresent()
-        && catalog.find(name).filter(now -> !now.origin().equals(relation.origin())).isPresent()) {
-      throw taken(name, "relation");
+  private List<String> takenNamesIn(Catalog catalog) {
+    List<String> known = new ArrayList<>(names);
+    if (keepsDescription) {
+      catalog
+          .names()
+          .formerName(relation, catalog.numbering().firstEpochFrom(after.orElseThrow()))
+          .ifPresent(known::add);
+    }
+    return known.stream()
+        .filter(name ->
+            catalog.find(name).filter(now -> !now.origin().equals(relation.origin())).isPresent())
+        .toList();
+  }
+
+  /** A version is safe to give if the relation still had the name in it. */
+  private void checkNames(Catalog catalog, long version) {
+    for (String name : takenNames) {
+      long epoch = catalog.numbering().firstEpochFrom(version);
+      if (catalog.names().formerName(relation, epoch).filter(name::equals).isEmpty()) {
+        throw taken(name, "relation");
+      }
     }
   }
 

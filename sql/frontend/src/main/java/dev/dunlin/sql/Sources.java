@@ -86,9 +86,16 @@ final class Sources {
     }
     Expr where = where(node, DroppedColumns.hiddenIn(relation), binding);
     Expr lasting = lastingWhere(node, DroppedColumns.hiddenIn(relation), binding);
+    List<String> names = binding.searchPath().triedFor(node.name(), relation.name());
     if (node.AFTER() == null) {
       return new Statement.Subscribe(
-          relation, OptionalLong.empty(), node.WITHOUT() == null, showsCause, lasting, where);
+          relation,
+          OptionalLong.empty(),
+          node.WITHOUT() == null,
+          showsCause,
+          lasting,
+          where,
+          names);
     }
     Expr written = new ExpressionBinder(binding, Scope.EMPTY, "AFTER").bind(node.operand());
     if (written instanceof Expr.Literal literal && literal.cell() == null) {
@@ -98,7 +105,7 @@ final class Sources {
         QueryBinder.count(written, node.operand(), "AFTER", SqlState.INVALID_PARAMETER, binding)
             .orElse(0L);
     return new Statement.Subscribe(
-        relation, OptionalLong.of(version), false, showsCause, lasting, where);
+        relation, OptionalLong.of(version), false, showsCause, lasting, where, names);
   }
 
   static Statement underCursorIfAny(@Nullable DeclareContext node, Statement.Source rows) {

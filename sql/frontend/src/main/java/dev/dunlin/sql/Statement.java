@@ -63,6 +63,7 @@ public sealed interface Statement {
    *     see journal/cause-of-changes.md
    * @param where over the columns that have not been dropped, however wide they may get
    * @param snapshotWhere the same for their present types, which lets a read use their indexes
+   * @param names the relation's, after those that would hide it on the search path
    */
   record Subscribe(
       Relation relation,
@@ -70,12 +71,13 @@ public sealed interface Statement {
       boolean snapshot,
       boolean showsCause,
       Expr where,
-      Expr snapshotWhere)
+      Expr snapshotWhere,
+      List<String> names)
       implements Source {
     public static final String CAUSE = "_cause";
 
     public Subscribe(Relation relation, OptionalLong after, boolean snapshot, boolean showsCause) {
-      this(relation, after, snapshot, showsCause, Ops.TRUE, Ops.TRUE);
+      this(relation, after, snapshot, showsCause, Ops.TRUE, Ops.TRUE, List.of(relation.name()));
     }
 
     /**

@@ -3,11 +3,14 @@ package dev.dunlin.plan;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.plan.access.Schemas;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * What the names of tables, materialized views and columns used to mean. A client resumes a
@@ -44,14 +47,22 @@ public record NameHistory(
    * need not have had the name any more, since a subscription outlasts a rename.
    */
   public boolean mayHaveMeantAnother(Relation relation, long epoch, Catalog catalog) {
-    return formerName(relation, epoch).isPresent()
-        && (epoch < forgottenThrough
-            || vacated.stream()
-                .filter(past -> past.name().equals(relation.name()))
-                .map(Vacated::origin)
-                .filter(other -> !other.equals(relation.origin()))
-                .anyMatch(other ->
-                    catalog.findByOrigin(other).isPresent() || epoch < endOf(other, vacated)));
+    if (formerName(relation, epoch).isEmpty()) {
+      return false;
+    }
+    // The client may have left the schema to its search path.
+    Schemas schemas = catalog.access().schemas();
+    Predicate<String> isAlike =
+        name -> schemas.bareName(name).equals(schemas.bareName(relation.name()));
+    return epoch < forgottenThrough
+        || Stream.concat(
+                vacated.stream().filter(past -> isAlike.test(past.name())).map(Vacated::origin),
+                catalog.relations().stream()
+                    .filter(live -> isAlike.test(live.name()))
+                    .map(Relation::origin))
+            .filter(other -> !other.equals(relation.origin()))
+            .anyMatch(
+                other -> catalog.findByOrigin(other).isPresent() || epoch < endOf(other, vacated));
   }
 
   /** With the changes between two committed catalogs, of which the second governs from an epoch. */

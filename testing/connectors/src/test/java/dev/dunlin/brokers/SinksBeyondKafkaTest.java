@@ -131,6 +131,22 @@ class SinksBeyondKafkaTest {
   }
 
   @Test
+  void aRefillMovesARowToItsNewParentBeforeItDeletesTheOld() throws Exception {
+    pair.here(
+        "CREATE TABLE @ (id INT PRIMARY KEY, boss INT); INSERT INTO @ VALUES (1, NULL), (2, 1), (3, 2), (4, 3)");
+    pair.there("CREATE TABLE @ (id INT PRIMARY KEY, boss INT REFERENCES @ ON DELETE CASCADE)");
+    pair.sinkToTable("@", "");
+    String all = "SELECT * FROM @ ORDER BY id";
+    awaitSameThere(all);
+    pair.here("ALTER TABLE @ ADD n INT");
+    pair.awaitSink("@_s", "stalled", "");
+    pair.here(
+        "INSERT INTO @ VALUES (5, 1); UPDATE @ SET boss = 5 WHERE id = 3; DELETE FROM @ WHERE id = 2");
+    pair.there("ALTER TABLE @ ADD n INT");
+    awaitSameThere(all);
+  }
+
+  @Test
   void aRefillSwapsUniqueValuesAndPassesARowThatATriggerRefused() throws Exception {
     pair.here("CREATE TABLE @ (id INT PRIMARY KEY, n INT); INSERT INTO @ VALUES (1, 1), (2, 2)");
     pair.there(

@@ -27,6 +27,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -159,6 +160,30 @@ class SubscriberMigrationsTest {
     Stream stream = cutOff(link, "t");
     link.setCut(false);
     assertThat(outcomeAfter("INSERT INTO t VALUES (1, 7)", stream)).isEqualTo("7");
+  }
+
+  @Test
+  void aSubscriberThatIsBehindGetsNoVersionPastASwapThoughItsTableIsDropped() throws Exception {
+    Stream stream = sql("", "t");
+    var _ = stream.next();
+    run(db, "ALTER TABLE t RENAME TO aside; ALTER TABLE u RENAME TO t");
+    run(db, "INSERT INTO aside VALUES (1, 7)");
+    assertThat(SqlCluster.rows(db, "SELECT n FROM aside")).containsExactly("7");
+    assertThat(outcomeAfter("DROP TABLE aside", stream)).isIn("42804", "42P01");
+  }
+
+  @Test
+  void aNamePassesAlsoToARelationThatHidesItOnTheSearchPath() throws Exception {
+    run(db, "CREATE SCHEMA admin; CREATE TABLE admin.draft (id INT PRIMARY KEY, n INT)");
+    opened.add(() -> run(db, "DROP SCHEMA admin CASCADE"));
+    var _ = sql("", "draft").next();
+    Stream qualified = sql("", "public.t");
+    Stream stream = sql("", "t");
+    long version = stream.next().version();
+    run(db, "ALTER TABLE draft RENAME TO t");
+    assertThat(outcomeAfter("INSERT INTO public.t VALUES (1, 7)", stream)).isEqualTo("42804");
+    assertThat(outcomeAfter("INSERT INTO t VALUES (1, 8)", qualified)).isEqualTo("7");
+    assertThat(outcome(() -> sql("", "t AFTER " + version), Long.MAX_VALUE)).isEqualTo("72000");
   }
 
   /** It was never sent the values of the new column, and may hold others under that name. */

@@ -475,7 +475,7 @@ class UsersTest {
     assertThat(rows(admin, "SELECT query FROM pg_stat_activity WHERE usename = 'ann'"))
         .singleElement()
         .asString()
-        .endsWith("ssl_key ...");
+        .isEqualTo("CREATE SINK s FROM pay WITH (brokers = ...");
     assertThat(rows(ann, "TABLE public.pg_stat_activity")).containsExactly("forged");
     run(ann, "CREATE VIEW pg_type AS TABLE pay");
     assertThat(rows(bob, "SELECT typname FROM pg_type WHERE oid = 23")).containsExactly("int4");

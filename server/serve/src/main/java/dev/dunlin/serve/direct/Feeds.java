@@ -81,6 +81,7 @@ final class Feeds {
             call,
             new ClientSubscription(
                 relation,
+                List.of(relation.name()),
                 failedRows.applyTo(subscription, database, request.snapshot()),
                 after,
                 request.isReconnection(),

@@ -96,6 +96,7 @@ final class SubscriptionRows implements Rows {
     subscription =
         new ClientSubscription(
             relation,
+            statement.names(),
             failedRows.applyTo(
                 session
                     .database()

@@ -30,6 +30,38 @@ final class Refill {
    * compared, since 1.0 equals 1.00, NULL equals nothing, and JSON has no equality.
    */
   void apply(List<String> identity) throws SQLException {
+    findDifference(identity);
+    if (database
+        .run(
+            "SELECT 1 FROM pg_constraint WHERE conrelid = confrelid AND conrelid = ?::regclass",
+            table)
+        .isPresent()) {
+      applyDeletesLast(identity);
+      return;
+    }
+    delete("new_row IS NULL");
+    boolean isUpdated = update();
+    if (!isUpdated) {
+      delete("new_row IS NOT NULL");
+    }
+    insert(isUpdated ? "old_row IS NULL" : "true");
+  }
+
+  /** In a table that refers to itself, a delete may cascade to the rows that stay. */
+  private void applyDeletesLast(List<String> identity) throws SQLException {
+    insert("old_row IS NULL");
+    var _ = update();
+    delete("new_row IS NULL");
+    database.run("DROP TABLE pg_temp.dunlin_difference");
+    findDifference(identity);
+    if (database.run("SELECT 1 FROM pg_temp.dunlin_difference LIMIT 1").isPresent()) {
+      throw new SQLException(
+          "a row refers to one that is gone, so the table's own foreign key would change it",
+          "23503");
+    }
+  }
+
+  private void findDifference(List<String> identity) throws SQLException {
     String rows =
         """
         SELECT tableoid, ctid, ROW(%s)::text COLLATE "C" AS cells, ROW(%s)::text COLLATE "C" AS id,
@@ -44,14 +76,12 @@ final class Refill {
         """
             .formatted(rows, table, SNAPSHOT));
     database.run("ANALYZE pg_temp.dunlin_difference");
-    delete("new_row IS NULL");
-    boolean isUpdated = update();
-    if (!isUpdated) {
-      delete("new_row IS NOT NULL");
-    }
+  }
+
+  private void insert(String condition) throws SQLException {
     database.run(
         "INSERT INTO %s (%s) SELECT %2$s FROM %3$s WHERE ctid IN (SELECT new_row FROM pg_temp.dunlin_difference WHERE %4$s)"
-            .formatted(table, columns, SNAPSHOT, isUpdated ? "old_row IS NULL" : "true"));
+            .formatted(table, columns, SNAPSHOT, condition));
   }
 
   private void delete(String condition) throws SQLException {

@@ -9,6 +9,7 @@ import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Names;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Turns the names that a statement gives into the catalog's {@linkplain Schemas full names}. */
 public record SearchPath(List<String> schemas, Catalog catalog) {
@@ -35,6 +36,17 @@ public record SearchPath(List<String> schemas, Catalog catalog) {
       }
     }
     return Optional.empty();
+  }
+
+  /** The full names that a name is tried as, up to the one that has been found. */
+  public List<String> triedFor(NameContext name, String found) {
+    List<String> parts = Names.relation(name);
+    Stream<String> earlier =
+        schemas.stream()
+            .filter(_ -> parts.size() == 1)
+            .map(schema -> Schemas.fullName(schema, parts.getLast()))
+            .takeWhile(full -> !full.equals(found));
+    return Stream.concat(earlier, Stream.of(found)).toList();
   }
 
   /** For a relation that should exist. If this node lacks it, the cluster says whether it does. */
