@@ -6,8 +6,9 @@
 
 **Cause.** The client orders writes by a hash of their keys, and only the node brings such a text to one form.
 
-**Fix.** Every type that is sent as text stays out of the hash, as `JSONB` did. Normalizing in the client would need the parsers there.
+**Fix.** Arrays stay out of the hash, as `JSONB` did, and an address counts by a text that all its spellings share.
+My first fix left addresses out too. Their writes then went one at a time, and an independent tester (a model) of that fix had 24,000 of 40,000 fail at their deadline.
 
-**Test.** `ClientFaultsTest.twoSpellingsOfOneAddressTakeTurns`, seen to fail.
+**Test.** `ClientFaultsTest.onlySpellingsOfOneAddressTakeTurns`, seen to fail.
 
-**Cost.** A client's writes to a table whose whole key is an address or an array go one batch at a time.
+**Cost.** A client's writes to a table whose whole key is an array go one batch at a time.

@@ -326,6 +326,8 @@ final class Producer {
           };
       if (hasOneForm) {
         key.add(rows.column(place));
+      } else if (type.equals(Type.INET) || type.equals(Type.CIDR)) {
+        key.add(AddressKeys.of(rows.column(place), rows.size()));
       }
     }
     long[] hashes = Hashing.hash(key, rows.size());

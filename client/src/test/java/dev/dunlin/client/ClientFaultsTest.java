@@ -381,7 +381,7 @@ class ClientFaultsTest {
   }
 
   @Test
-  void twoSpellingsOfOneAddressTakeTurns() {
+  void onlySpellingsOfOneAddressTakeTurns() {
     connect(PATIENT);
     RelationInfo table =
         new RelationInfo(
@@ -390,10 +390,19 @@ class ClientFaultsTest {
             true,
             List.of(new Field("id", Type.INET, false)),
             Optional.of(List.of(0)));
-    for (String key : List.of("2001:db8:0:0:0:0:0:1", "2001:db8::1")) {
+    for (String key :
+        List.of(
+            "2001:DB8:0:0:0:0:0:1",
+            "2001:db8::1/128",
+            "::ffff:010.0.0.1",
+            "::ffff:a00:1",
+            "10.1/16",
+            "010.1.0.0/16",
+            "2001:db8::2",
+            "10.1.0.2")) {
       var _ = client.write(table, new BatchBuilder(table.types(), 1).add(1, key).build());
     }
-    assertThat(client.counts().rowsHeldBack()).isOne();
+    assertThat(client.counts().rowsHeldBack()).isEqualTo(3);
   }
 
   @Test

@@ -217,7 +217,7 @@ final class DeferredWrites {
   Query overlaid(Query query) {
     return workspace == null && !definitions.hasSteps()
         ? query
-        : workspace().overlaid(query, definitions.columns(), session.transaction().start());
+        : workspace().overlaid(query, definitions.columns(), session.transaction()::start);
   }
 
   /** Runs a write statement, unless its transaction has been committed before under its name. */

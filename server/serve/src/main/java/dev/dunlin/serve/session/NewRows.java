@@ -21,7 +21,7 @@ final class NewRows {
     if (!areIn(mutation)) {
       return mutation;
     }
-    if (id.isPresent()) {
+    if (id.isPresent() && session.transaction().hasReadTime()) {
       refuseKeyOfTheMoment(
           mutation.rows(),
           table,

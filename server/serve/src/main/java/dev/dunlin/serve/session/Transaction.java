@@ -80,6 +80,11 @@ final class Transaction {
     return start;
   }
 
+  /** Whether any statement has asked for {@link #start}. */
+  boolean hasReadTime() {
+    return start != null;
+  }
+
   void begin() {
     state = State.OPEN;
   }

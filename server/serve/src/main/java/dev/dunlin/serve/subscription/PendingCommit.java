@@ -148,7 +148,7 @@ final class PendingCommit implements AutoCloseable, SavedRows.Reader {
             .overlaid(
                 new Query(keys, table.fields(), List.of(), 0, Long.MAX_VALUE),
                 new PendingColumns(database.catalog(), Map.of()),
-                Instant.now());
+                Instant::now);
     Database.Answer answer = host.await(database.readAnySize(all, 0, false));
     try (Spool more = answer.more().orElseGet(database::newSpool)) {
       if (answer.stale()) {

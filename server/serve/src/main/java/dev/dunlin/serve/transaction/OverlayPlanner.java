@@ -19,6 +19,7 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.WindowFinder;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
@@ -30,15 +31,14 @@ final class OverlayPlanner {
   private final Map<RelationId, Draft> drafts;
   private final Catalog catalog;
   private final PendingColumns columns;
-  private final Expr start;
+  private final InstantSource start;
   private final WindowFinder windows;
 
   /** For each changed table that is read, the only keys that matter, if the query pins them. */
   private final Map<RelationId, Optional<Batch>> pinned = new HashMap<>();
 
-  OverlayPlanner(Map<RelationId, Draft> drafts, PendingColumns columns, Instant start) {
-    this.start =
-        new Expr.Literal(Type.TIMESTAMPTZ, ChronoUnit.MICROS.between(Instant.EPOCH, start));
+  OverlayPlanner(Map<RelationId, Draft> drafts, PendingColumns columns, InstantSource start) {
+    this.start = start;
     this.drafts = drafts;
     this.columns = columns;
     catalog = columns.catalog();
@@ -90,7 +90,12 @@ final class OverlayPlanner {
   private Rel atStart(Relation.View view) {
     return Rels.mapExpressions(
         view.query(),
-        expr -> expr.mapLeaves(leaf -> leaf instanceof Expr.VersionTime ? start : leaf));
+        expr ->
+            expr.mapLeaves(leaf ->
+                leaf instanceof Expr.VersionTime
+                    ? new Expr.Literal(
+                        Type.TIMESTAMPTZ, ChronoUnit.MICROS.between(Instant.EPOCH, start.instant()))
+                    : leaf));
   }
 
   /** Without this, each lookup in a long transaction would pass over all its changes. */

@@ -18,7 +18,7 @@ import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
 import dev.dunlin.serve.room.ClientMemory;
-import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -233,7 +233,7 @@ public final class Workspace implements AutoCloseable {
   }
 
   /** The query as the transaction, which began at {@code start}, sees it. */
-  public Query overlaid(Query query, PendingColumns columns, Instant start) {
+  public Query overlaid(Query query, PendingColumns columns, InstantSource start) {
     Catalog catalog = columns.catalog();
     Map<RelationId, Draft> changed = new HashMap<>();
     for (Draft draft : drafts.values()) {

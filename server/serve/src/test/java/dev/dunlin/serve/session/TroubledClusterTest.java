@@ -79,6 +79,7 @@ class TroubledClusterTest {
   private volatile Relation.Table table = TABLE;
   private volatile Relation.Table tableAfterRead = TABLE;
   private volatile boolean isStale = true;
+  private volatile boolean knowsTime = true;
   private Connection connection;
   private Statement statement;
 
@@ -136,6 +137,14 @@ class TroubledClusterTest {
   }
 
   @Test
+  void aNodeThatDoubtsTheTimeRefusesOnlyWhatNeedsIt() throws Exception {
+    isStale = false;
+    knowsTime = false;
+    statement.execute("BEGIN; INSERT INTO t VALUES (1); TABLE t; ROLLBACK");
+    assertThat(stateOf("SELECT now()")).isEqualTo("57P03");
+  }
+
+  @Test
   void heldInsertsAreOneWriteAndNoneIsAcknowledgedEarly() throws Exception {
     for (int id = 0; id < 20; id++) {
       statement.addBatch("INSERT INTO t VALUES (" + id + ")");
@@ -177,6 +186,14 @@ class TroubledClusterTest {
     @Override
     public Catalog catalog() {
       return this;
+    }
+
+    @Override
+    public long nowMicros() {
+      if (!knowsTime) {
+        throw new SqlException("57P03", "the clocks disagree");
+      }
+      return Database.super.nowMicros();
     }
 
     @Override
