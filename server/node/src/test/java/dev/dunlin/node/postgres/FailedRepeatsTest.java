@@ -43,6 +43,7 @@ class FailedRepeatsTest {
 
   private static final String SAVED = "saved";
   private static final String RECREATE = "DROP TABLE t; CREATE TABLE t (id INT, x INT)";
+  private static final String RENAME = "ALTER TABLE t RENAME TO former";
 
   private final String key = UUID.randomUUID() + ":1";
   private final String name = "SET write_id = '%s';".formatted(key);
@@ -52,7 +53,7 @@ class FailedRepeatsTest {
   @BeforeEach
   void createTables() throws SQLException {
     admin = CLUSTER.connect(0, "&user=admin");
-    run(admin, "DROP TABLE IF EXISTS t, source");
+    run(admin, "DROP TABLE IF EXISTS t, source, former");
     run(admin, "DROP USER IF EXISTS feed");
     run(
         admin,
@@ -128,7 +129,8 @@ class FailedRepeatsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"DROP TABLE t", RECREATE})
+  @ValueSource(
+      strings = {"DROP TABLE t", RECREATE, RENAME, RENAME + "; CREATE TABLE t (id INT, x TEXT)"})
   void onceItsTableHasGone(String change) throws Exception {
     List<String> inserts = List.of("INSERT INTO t VALUES (1)", "INSERT INTO t VALUES (2, 'b')");
     for (String expected : List.of(SAVED, "40003")) {
@@ -145,6 +147,98 @@ class FailedRepeatsTest {
         run(admin, change);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " RETURNING id"})
+  void onceItsRowsLackADefault(String returning) throws SQLException {
+    run(admin, "ALTER TABLE t ADD state TEXT NOT NULL DEFAULT 'new'");
+    String saved = name + "INSERT INTO t (id) VALUES (1)" + returning;
+    String refused = name.replace(":1", ":2") + "INSERT INTO t VALUES (2, '', NULL)" + returning;
+    run(admin, saved);
+    assertThat(stateOf(admin, refused)).isEqualTo("23502");
+    run(admin, "ALTER TABLE t ALTER state DROP DEFAULT");
+    for (int tries = 0; tries < 2; tries++) {
+      assertThat(stateOf(admin, saved)).isEqualTo("40003");
+      assertThat(stateOf(admin, refused)).isEqualTo("23502");
+    }
+    run(admin, "ALTER TABLE t ALTER state SET DEFAULT 'other'");
+    run(admin, saved);
+    assertThat(rows(admin, "SELECT id, state FROM t")).containsExactly("1|new");
+  }
+
+  @Test
+  void aCopyOnceAColumnIsDropped() throws SQLException {
+    run(admin, name);
+    assertThat(copy(admin, "1\ta\n")).isEqualTo(SAVED);
+    run(admin, name);
+    assertThat(copy(admin, "1\ta\tb\n")).isEqualTo("22P04");
+    run(admin, "ALTER TABLE t DROP x");
+    run(admin, name);
+    assertThat(copy(admin, "1\ta\n")).isEqualTo("40003");
+  }
+
+  @Test
+  void onceItsParameterHasAWiderType() throws SQLException {
+    run(admin, "ALTER TABLE t ADD n INT");
+    for (String expected : List.of(SAVED, "40003")) {
+      run(admin, name);
+      try (PreparedStatement insert = admin.prepareStatement("INSERT INTO t VALUES (4, '', ?)")) {
+        insert.setObject(1, "5", Types.OTHER);
+        assertThat(outcomeOf(insert::execute)).isEqualTo(expected);
+      }
+      run(admin, "ALTER TABLE t ALTER n TYPE BIGINT");
+    }
+  }
+
+  @Test
+  void oneThatTookTheLastNumbersNeedsNoMore() throws Exception {
+    run(admin, "DROP TABLE t");
+    run(
+        admin,
+        "CREATE TABLE t (id INT, x TEXT, n SMALLINT GENERATED ALWAYS AS IDENTITY (START WITH 32766))");
+    for (int tries = 0; tries < 2; tries++) {
+      run(admin, name.replace(":1", ":2"));
+      assertThat(rows(admin, "INSERT INTO t (id) VALUES (1) RETURNING n")).containsExactly("32766");
+      assertThat(post()).isEqualTo(200);
+    }
+    assertThat(stateOf(admin, name.replace(":1", ":3") + "INSERT INTO t (id) VALUES (1)"))
+        .isEqualTo("2200H");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "BEGIN;"})
+  void itNeverReturnsAnotherColumn(String begin) throws SQLException {
+    run(admin, "INSERT INTO t VALUES (1, 'a')");
+    String update = "UPDATE t SET x = x || 'b' WHERE id = 1 RETURNING x";
+    for (String change : List.of("ADD fresh TEXT DEFAULT 'z'", "RENAME x TO old")) {
+      run(admin, begin + name);
+      assertThat(rows(admin, update)).containsExactly("ab");
+      run(admin, "COMMIT");
+      run(admin, "ALTER TABLE t " + change);
+    }
+    run(admin, "ALTER TABLE t RENAME fresh TO x");
+    assertThat(stateOf(admin, begin + name + update)).isEqualTo("40003");
+    run(admin, "ROLLBACK");
+    assertThat(rows(admin, "TABLE t")).containsExactly("1|ab|z");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t VALUES (1)",
+        "INSERT INTO t TABLE source",
+        "BEGIN; INSERT INTO t VALUES (1); COMMIT",
+        "CREATE TABLE former AS TABLE source"
+      })
+  void itIsToldItsFirstVersionAfterALaterWrite(String statements) throws SQLException {
+    run(admin, name + statements);
+    List<String> first = rows(admin, "SHOW last_version");
+    for (int id = 8; rows(admin, "SHOW last_version").equals(first); id++) {
+      run(admin, "INSERT INTO source VALUES (" + id + ")");
+    }
+    run(admin, name + statements);
+    assertThat(rows(admin, "SHOW last_version")).isEqualTo(first);
   }
 
   @Test

@@ -34,17 +34,13 @@ record EarlierTry(Writes writes, WriteId name, Statement.Write write, boolean is
     }
     NamedWrite named = new NamedWrite(writes, name, session.versions().request(), write.table());
     if (!named.isDescribedBy(receipt.get().description())) {
-      throw NamedWrite.mismatch(name, receipt.get().description(), session);
+      throw named.mismatch(receipt.get().description());
     }
     if (!restsOnRead) {
       throw isUnbound ? FailedRepeat.inDoubt(error) : error;
     }
     session.versions().setWriteId(Optional.empty());
-    try {
-      return named.recall(receipt.get().description());
-    } catch (SqlException unsaved) {
-      throw unsaved.state().equals(SqlState.INVALID_PARAMETER) ? error : unsaved;
-    }
+    return named.recallInPlaceOf(error, receipt.get().description());
   }
 
   /** Only a write that reads another relation can lose one of its names, or its grant. */

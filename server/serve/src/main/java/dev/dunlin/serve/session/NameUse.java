@@ -49,16 +49,22 @@ record NameUse(Kind kind, Optional<Transcript.Reader> answers, Optional<Bytes> r
 
   /**
    * Whether a write with this error could be the repeat of a saved one. A lone write fits its own
-   * table for as long as that exists, so one that does not is another request. But an earlier
-   * release may have taken what this one refuses.
+   * table for as long as that is unchanged, so one that does not is then another request.
    */
   boolean mayBeHiddenBy(SqlException error, Session session) {
     return registration
         .map(first ->
-            FailedRepeat.isOfSession(error)
-                || NamedWrite.isOfEarlierRelease(first)
-                || NamedWrite.hasLostTable(first, session))
+            FailedRepeat.isOfSession(error) || !NamedWrite.hasUnchangedTable(first, session))
         .orElse(isUsed());
+  }
+
+  /** The same for a statement that does not bind, which a search path can also cause. */
+  boolean mayBeHiddenBy(SqlException error, Session session, String sql) {
+    return mayBeHiddenBy(error, session)
+        || registration
+            .flatMap(NamedWrite::bindingIn)
+            .filter(first -> first.hasSql(sql))
+            .isPresent();
   }
 
   private static NameUse in(Database.Receipt receipt) {

@@ -121,7 +121,7 @@ final class NamedDefinition {
   }
 
   private Result give(DefinitionTries.Answer answer) {
-    session.versions().wrote(answer.version());
+    session.versions().wroteUnderName(answer.version());
     session.transaction().noteWrite();
     return Result.done(answer.tag());
   }

@@ -164,7 +164,7 @@ final class NamedTransaction implements AutoCloseable {
               "the transaction has been saved, but this repeat was given the answer of a write that it undid")
           .withDetail("Send it again with all its writes and savepoints.");
     } else {
-      session.versions().wrote(first.get().version());
+      session.versions().wroteUnderName(first.get().version());
       session.transaction().noteWrite();
       first.get().record().staging().ifPresent(commit::finish);
     }
@@ -199,9 +199,15 @@ final class NamedTransaction implements AutoCloseable {
       }
       throw unlessOvertaken(error);
     }
+    Batch returned = returning ? saved.returned() : Batch.empty(List.of());
     Transcript.Done done =
         new Transcript.Done(
-            statement, saved.rowCount(), returning ? saved.returned() : Batch.empty(List.of()));
+            statement,
+            saved.rowCount(),
+            returned,
+            returned.isEmpty()
+                ? Optional.empty()
+                : Optional.of(session.versions().returned().digest()));
     note(done, text);
     return done;
   }
@@ -238,7 +244,13 @@ final class NamedTransaction implements AutoCloseable {
     }
     return switch (entry.orElseThrow(this::otherRequest)) {
       case Transcript.Failed failed -> throw failed.error();
-      case Transcript.Done done -> done;
+      case Transcript.Done done -> {
+        if (done.columns().filter(session.versions().returned()::differFrom).isPresent()) {
+          session.deferred().otherFailures().noteDoubt();
+          throw ReturnedColumns.changed();
+        }
+        yield done;
+      }
     };
   }
 

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -41,13 +42,14 @@ final class NamedWrite {
   /** The refusals of one request are logged and kept, so their texts share this many characters. */
   private static final int REFUSAL_CHARACTERS_MAX = 512 << 10;
 
+  private static final int BINDING_START = Fingerprint.BYTES + Integer.BYTES;
   private static final LongColumn NO_ORDER = new LongColumn(new long[0]);
 
   /**
    * One attempt under a name.
    *
    * @param request the fingerprint of what the client sent. From format 7 on, the number of its
-   *     table follows
+   *     table follows, and from format 8 on its {@link FirstBinding}
    * @param rowsHash stands for the rows that were made from it, as far as a repeat needs the same
    * @param refusals the lines that were left out as bad
    * @param secret what keys from {@code gen_random_uuid()} follow from. Format 5 had none
@@ -114,6 +116,7 @@ final class NamedWrite {
   private final Writes writes;
   private final Session session;
   private final WriteId id;
+  private final Fingerprint sent;
   private final Bytes request;
   private final Relation.Table table;
 
@@ -122,14 +125,20 @@ final class NamedWrite {
     this.id = id;
     this.table = table;
     session = writes.session();
-    // A table that is dropped and created again is another, which the first try never reached.
-    int number = table.id().number();
+    sent = request.copy();
+    byte[] binding = FirstBinding.of(table, session.versions()).encode();
     this.request =
         new Bytes(
-            ByteBuffer.allocate(Fingerprint.BYTES + Integer.BYTES)
-                .put(request.copy().add(Integer.toString(number)).finish().array())
-                .putInt(number)
+            ByteBuffer.allocate(BINDING_START + binding.length)
+                .put(fingerprintFor(table.id()).array())
+                .putInt(table.id().number())
+                .put(binding)
                 .array());
+  }
+
+  /** A table that is dropped and created again is another, which the first try never reached. */
+  private Bytes fingerprintFor(RelationId target) {
+    return sent.copy().add(Integer.toString(target.number())).finish();
   }
 
   /** Saves a statement's rows. {@code searched} is present if they come from a query. */
@@ -140,14 +149,19 @@ final class NamedWrite {
       Function<Database.Write, CompletableFuture<Database.Saved>> send) {
     Mutation filled = mutation;
     boolean isInsert = mutation instanceof Mutation.Insert || mutation instanceof Mutation.Upsert;
+    Try first;
     if (searched.isPresent() && !isInsert) {
-      registerSearch();
+      first = register(new Try(request, 0, List.of()));
     } else {
       long rowsHash = hash(mutation, searched.isPresent() ? varying(mutation.rows()) : List.of());
-      Try own =
-          new Try(request, rowsHash, List.of()).with(NewIdentities.take(mutation, table, session));
       boolean keepsOrder = searched.isPresent() && returning.isWanted();
-      Try first = register(keepsOrder ? own.withOrder(orderOf(own, mutation)) : own);
+      first =
+          registerWithNumbers(
+              mutation,
+              taken -> {
+                Try own = new Try(request, rowsHash, List.of()).with(taken);
+                return keepsOrder ? own.withOrder(orderOf(own, mutation)) : own;
+              });
       if (first.rowsHash() != rowsHash) {
         if (searched.isEmpty()) {
           throw otherKeys();
@@ -160,7 +174,71 @@ final class NamedWrite {
         throw Violations.unknownOutcome("an earlier release may have saved its equal rows as one");
       }
     }
-    return writes.save(Optional.of(id), table, filled, returning, searched, send);
+    Database.Saved saved;
+    try {
+      saved = writes.save(Optional.of(id), table, filled, returning, searched, send);
+    } catch (SqlException error) {
+      if (isInsert
+          && session.versions().registration() == Versions.Registration.REPEAT
+          && isOfOwnCells(error, filled)) {
+        return recallInPlaceOf(error, first);
+      }
+      throw error;
+    }
+    return answer(saved, first);
+  }
+
+  private Database.Saved answer(Database.Saved saved, Try first) {
+    session.versions().wroteUnderName(saved.version());
+    if (!saved.returned().isEmpty()
+        && bindingOf(first.request())
+            .map(FirstBinding::returned)
+            .filter(session.versions().returned()::differFrom)
+            .isPresent()) {
+      throw ReturnedColumns.changed();
+    }
+    return saved;
+  }
+
+  /** Whether the gateway has refused the rows by today's table, and so has asked no shard. */
+  private boolean isOfOwnCells(SqlException error, Mutation mutation) {
+    if (!FailedRepeat.isFinal(error) || FailedRepeat.isOfSession(error)) {
+      return false;
+    }
+    try {
+      return SessionMeter.running(
+          session,
+          () -> {
+            Violations.checkCells(table, mutation.rows(), false);
+            return false;
+          });
+    } catch (SqlException _) {
+      return true;
+    }
+  }
+
+  /** A repeat has the numbers of its first try, so it does not matter that none is left. */
+  private Try registerWithNumbers(Mutation mutation, Function<NewIdentities, Try> own) {
+    NewIdentities taken;
+    try {
+      taken = NewIdentities.take(mutation, table, session);
+    } catch (SqlException error) {
+      if (!FailedRepeat.isFinal(error)) {
+        throw error;
+      }
+      long token = ThreadLocalRandom.current().nextLong();
+      Database.Receipt first =
+          Waiter.outcome(session.database().claim(session.principal().scoped(id), token))
+              .orElseThrow(() -> error);
+      if (first.version() > 0) {
+        // As if it had registered. EarlierTry then compares it with that transaction.
+        throw usedForAnother(id);
+      }
+      checkIsDescribedBy(first.description());
+      session.versions().noteRegistration(Versions.Registration.REPEAT);
+      return Try.decode(first.description());
+    }
+    return register(own.apply(taken));
   }
 
   /** Whether the gateway would refuse it before any shard could give its first answer. */
@@ -175,17 +253,27 @@ final class NamedWrite {
     return KnownRows.distinctKeys(whole, table.primaryKey()).size() < rows.size();
   }
 
-  /** The first answer of a write that rests on a query. What it has not saved, it never will. */
-  Database.Saved recall(Bytes description) {
-    return recall(Try.decode(description));
+  /**
+   * The first answer, from the shards. Throws the error itself if nothing was saved. What the first
+   * try has not saved, it never will.
+   */
+  Database.Saved recallInPlaceOf(SqlException error, Bytes description) {
+    return recallInPlaceOf(error, Try.decode(description));
+  }
+
+  private Database.Saved recallInPlaceOf(SqlException error, Try first) {
+    try {
+      return recall(first);
+    } catch (SqlException unsaved) {
+      throw unsaved.state().equals(SqlState.INVALID_PARAMETER) ? error : unsaved;
+    }
   }
 
   private Database.Saved recall(Try first) {
-    Database.Saved saved =
+    return answer(
         writes.await(
-            session.database().recall(session.principal().scoped(id), table, first.order()));
-    session.versions().wrote(saved.version());
-    return saved;
+            session.database().recall(session.principal().scoped(id), table, first.order())),
+        first);
   }
 
   /** The shards keep the rows that they have returned, but not their places. */
@@ -212,23 +300,65 @@ final class NamedWrite {
         .map(bytes -> new RelationId(ByteBuffer.wrap(bytes).getInt(Fingerprint.BYTES)));
   }
 
-  static boolean isOfEarlierRelease(Bytes description) {
-    return tableOf(requestOf(description)).isEmpty();
+  private static Optional<FirstBinding> bindingOf(Bytes request) {
+    return Optional.of(request.array())
+        .filter(bytes -> bytes.length > BINDING_START)
+        .map(bytes -> FirstBinding.decode(Arrays.copyOfRange(bytes, BINDING_START, bytes.length)));
   }
 
-  /** Whether the table of the write that is described has been dropped. */
-  static boolean hasLostTable(Bytes description, Session session) {
+  static Optional<FirstBinding> bindingIn(Bytes description) {
+    return bindingOf(requestOf(description));
+  }
+
+  /** The table of the write that is described, as it is now. */
+  private static Optional<Relation.Table> tableIn(Bytes description, Session session) {
     return tableOf(requestOf(description))
-        .filter(table -> session.database().catalog().find(table).isEmpty())
+        .flatMap(table -> session.database().catalog().find(table))
+        .filter(Relation.Table.class::isInstance)
+        .map(Relation.Table.class::cast);
+  }
+
+  /** Never so for a write of an earlier release, which may have taken what this one refuses. */
+  static boolean hasUnchangedTable(Bytes description, Session session) {
+    return bindingIn(description)
+        .flatMap(first -> tableIn(description, session).filter(first::isUnchangedIn))
         .isPresent();
   }
 
-  /** For a request that is not the one described, unless only its table is another. */
-  static SqlException mismatch(WriteId id, Bytes description, Session session) {
+  private static boolean hasLostTable(Bytes description, Session session) {
+    return tableOf(requestOf(description)).isPresent() && tableIn(description, session).isEmpty();
+  }
+
+  /** For a request that is not the one described, unless only its binding is another. */
+  SqlException mismatch(Bytes description) {
+    Bytes first = requestOf(description);
+    // A POST's fingerprint leaves out the name of its table, which a statement has in its text.
+    boolean namesOtherTable =
+        session.versions().text().equals(FirstBinding.Text.NONE)
+            && hasUnchangedTable(description, session);
+    if (!namesOtherTable
+        && tableIn(description, session)
+            .filter(other -> isSame(fingerprintFor(other.id()), first))
+            .isPresent()) {
+      return otherTable("its name was used when \"%s\" was another table".formatted(table.name()));
+    }
+    return bindingOf(first)
+            .filter(binding -> binding.hasOtherTypesThan(session.versions().text()))
+            .isPresent()
+        ? Violations.unknownOutcome("its name was used when its parameters had other types")
+            .withDetail("Nothing of this try was saved.")
+        : mismatch(id, description, session);
+  }
+
+  private static SqlException mismatch(WriteId id, Bytes description, Session session) {
     return hasLostTable(description, session)
-        ? Violations.unknownOutcome("its name was used for a table that has been dropped since")
-            .withDetail("Nothing of this try was saved. To write to this table, use a new name.")
+        ? otherTable("its name was used for a table that has been dropped since")
         : usedForAnother(id);
+  }
+
+  private static SqlException otherTable(String cause) {
+    return Violations.unknownOutcome(cause)
+        .withDetail("Nothing of this try was saved. To write to this table, use a new name.");
   }
 
   /** Format 5 registered a transaction as it did a search: with no rows, and no secret. */
@@ -251,10 +381,10 @@ final class NamedWrite {
 
   /** The rows and refusals of the first try. A line that was bad then may be good by now. */
   RowLoader.Loaded asAtFirst(RowLoader.Loaded loaded) {
+    long rowsHash = hash(loaded.mutation(), List.of());
     Try first =
-        register(
-            new Try(request, hash(loaded.mutation(), List.of()), shortened(loaded.refusals()))
-                .with(NewIdentities.take(loaded.mutation(), table, session)));
+        registerWithNumbers(
+            loaded.mutation(), new Try(request, rowsHash, shortened(loaded.refusals()))::with);
     Set<Long> refused =
         first.refusals().stream().map(RowLoader.Refusal::line).collect(Collectors.toSet());
     long[] lines = loaded.lines().values();
@@ -285,7 +415,9 @@ final class NamedWrite {
 
   /** Gives the first try under this name, which may be this one. */
   private Try register(Try own) {
-    Try first = register(session, id, own);
+    Bytes description = register(session, id, own);
+    checkIsDescribedBy(description);
+    Try first = Try.decode(description);
     session
         .versions()
         .noteRegistration(
@@ -297,17 +429,23 @@ final class NamedWrite {
 
   /** Takes a name for a request that has no rows, or throws if it stands for another. */
   static void claim(Session session, WriteId id, Bytes request) {
-    var _ = register(session, id, new Try(request, 0, List.of()));
-  }
-
-  private static Try register(Session session, WriteId id, Try own) {
-    Bytes first =
-        Waiter.outcome(session.database().register(session.principal().scoped(id), own.encode()));
-    if (!isSame(requestOf(first), own.request())) {
+    Bytes first = register(session, id, new Try(request, 0, List.of()));
+    if (!isSame(requestOf(first), request)) {
       session.versions().noteRegistration(Versions.Registration.ANOTHER_REQUEST);
       throw mismatch(id, first, session);
     }
-    return Try.decode(first);
+  }
+
+  private void checkIsDescribedBy(Bytes description) {
+    if (!isDescribedBy(description)) {
+      session.versions().noteRegistration(Versions.Registration.ANOTHER_REQUEST);
+      throw mismatch(description);
+    }
+  }
+
+  private static Bytes register(Session session, WriteId id, Try own) {
+    return Waiter.outcome(
+        session.database().register(session.principal().scoped(id), own.encode()));
   }
 
   static SqlException usedForAnother(WriteId id) {

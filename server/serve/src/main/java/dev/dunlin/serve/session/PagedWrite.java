@@ -101,7 +101,11 @@ final class PagedWrite {
       Catalogs.awaitChange(session, tries);
     }
     versions.setWriteId(Optional.empty());
-    versions.wrote(version);
+    if (id.isPresent()) {
+      versions.wroteUnderName(version);
+    } else {
+      versions.wrote(version);
+    }
     return rowCount;
   }
 

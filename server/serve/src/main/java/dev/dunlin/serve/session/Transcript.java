@@ -20,7 +20,10 @@ final class Transcript {
     Bytes statement();
   }
 
-  record Done(Bytes statement, long rowCount, Batch returned) implements Entry {
+  /** {@code columns} is absent if no row is returned, and before format 8. */
+  record Done(
+      Bytes statement, long rowCount, Batch returned, Optional<ReturnedColumns.Digest> columns)
+      implements Entry {
     Bytes fingerprint() {
       return new Fingerprint()
           .add(WireWriter.encode(out -> BatchCodec.write(returned, out.writeLong(rowCount))))
@@ -33,12 +36,19 @@ final class Transcript {
   /** A false match of so many bytes of a text's fingerprint only leaves a repeat in doubt. */
   private static final int TEXT_BYTES = 4;
 
+  private static final int TEXT_END = Fingerprint.BYTES + TEXT_BYTES;
+
   /** It is kept encoded, which takes a small part of the memory. */
   private final WireWriter entries = new WireWriter();
 
   /** {@code text} is the statement's fingerprint without its table. */
   void add(Entry entry, Bytes text) {
-    byte[] key = Arrays.copyOf(entry.statement().array(), Fingerprint.BYTES + TEXT_BYTES);
+    WireWriter columns = new WireWriter(16);
+    if (entry instanceof Done done) {
+      done.columns().ifPresent(digest -> digest.write(columns));
+    }
+    byte[] key = Arrays.copyOf(entry.statement().array(), TEXT_END + columns.size());
+    System.arraycopy(columns.toBytes(), 0, key, TEXT_END, columns.size());
     System.arraycopy(text.array(), 0, key, Fingerprint.BYTES, TEXT_BYTES);
     entries.writeBytes(key).writeBoolean(entry instanceof Done);
     switch (entry) {
@@ -83,7 +93,10 @@ final class Transcript {
     boolean hasText(Bytes text) {
       return find(
               unread.fork(),
-              key -> Arrays.equals(key, Fingerprint.BYTES, key.length, text.array(), 0, TEXT_BYTES))
+              key ->
+                  key.length >= TEXT_END
+                      && Arrays.equals(
+                          key, Fingerprint.BYTES, TEXT_END, text.array(), 0, TEXT_BYTES))
           .isPresent();
     }
 
@@ -92,13 +105,21 @@ final class Transcript {
         byte[] key = in.readBytes();
         Entry entry =
             in.readBoolean()
-                ? new Done(statementOf(key), in.readLong(), BatchCodec.read(in))
+                ? new Done(statementOf(key), in.readLong(), BatchCodec.read(in), columnsOf(key))
                 : new Failed(statementOf(key), SqlException.read(in));
         if (isWanted.test(key)) {
           return Optional.of(entry);
         }
       }
       return Optional.empty();
+    }
+
+    private static Optional<ReturnedColumns.Digest> columnsOf(byte[] key) {
+      return key.length > TEXT_END
+          ? Optional.of(
+              ReturnedColumns.Digest.read(
+                  new WireReader(Arrays.copyOfRange(key, TEXT_END, key.length))))
+          : Optional.empty();
     }
 
     private static Bytes statementOf(byte[] key) {

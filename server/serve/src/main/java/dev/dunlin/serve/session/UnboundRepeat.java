@@ -32,7 +32,7 @@ record UnboundRepeat(
     NameUse use = useOfName(session, parsed);
     boolean mayHaveAnswer = parsed.defines() ? !session.deferred().isNamed() : parsed.writes();
     if (!use.isUsed() || !mayHaveAnswer) {
-      throw parsed.copiesIn() && !use.mayBeHiddenBy(error, session)
+      throw parsed.copiesIn() && !use.mayBeHiddenBy(error, session, parsed.text())
           ? error
           : FailedRepeat.unlessAsAtFirst(error, use, session);
     }
@@ -45,7 +45,8 @@ record UnboundRepeat(
               session, () -> Binder.bindTarget(parsed, new SessionContext(session, values)));
       return new UnboundRepeat(session, parsed, error, Optional.of(target));
     } catch (SqlException other) {
-      throw other.state().equals(SqlState.UNDEFINED_TABLE) && !use.mayBeHiddenBy(other, session)
+      throw other.state().equals(SqlState.UNDEFINED_TABLE)
+              && !use.mayBeHiddenBy(other, session, parsed.text())
           ? error
           : FailedRepeat.unlessAsAtFirst(error, use, session);
     }

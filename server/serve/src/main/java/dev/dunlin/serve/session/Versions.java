@@ -26,6 +26,8 @@ final class Versions {
   private Optional<WriteId> nextWriteId = Optional.empty();
   private int definitionCount;
   private Fingerprint request = new Fingerprint();
+  private FirstBinding.Text text = FirstBinding.Text.NONE;
+  private ReturnedColumns returned = ReturnedColumns.NONE;
 
   /** No read may be below this. */
   long floor() {
@@ -49,6 +51,14 @@ final class Versions {
     lastWrite = Math.max(lastWrite, version);
     lastTold = version;
     saw(version);
+  }
+
+  /** For a request under a name. It may be a repeat, and older than the session's other writes. */
+  void wroteUnderName(long version) {
+    wrote(version);
+    if (version > 0) {
+      lastWrite = version;
+    }
   }
 
   /** The version of what a commit saves. That of a repeat may be below the session's last. */
@@ -85,13 +95,28 @@ final class Versions {
   }
 
   /** Notes the statement that is about to run, in case it uses the name. */
-  void describeRequest(String text, List<Expr.Literal> parameters) {
+  void describeRequest(String sql, List<Expr.Literal> parameters) {
     registration = Registration.NONE;
+    returned = ReturnedColumns.NONE;
     if (nextWriteId.isPresent()) {
-      WireWriter out = new WireWriter(64).writeString(text);
+      WireWriter out = new WireWriter(64).writeString(sql);
       RelCodec.writeExpressions(List.copyOf(parameters), out);
       request = new Fingerprint().add(out.toBytes());
+      text = FirstBinding.Text.of(sql, parameters);
     }
+  }
+
+  FirstBinding.Text text() {
+    return text;
+  }
+
+  void noteReturned(ReturnedColumns columns) {
+    returned = columns;
+  }
+
+  /** Of the running statement. */
+  ReturnedColumns returned() {
+    return returned;
   }
 
   /** Of the last statement that began while a name was set. */

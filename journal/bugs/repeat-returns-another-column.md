@@ -1,0 +1,16 @@
+# A repeat returns the values of another column
+
+**Found by** an independent tester (a model) who checked a record of clients' requests.
+
+**How it showed.** A named `UPDATE ... RETURNING balance` gave 95. The column was replaced by add, fill, drop and rename. The repeat succeeded with 0.00, the new column's default.
+
+**Cause.** The table's rows are remembered, and the repeat evaluated today's binding of `RETURNING` over them.
+
+**Fix.** A lone write's name, and each saved answer of a transaction, logs a digest of the places that `RETURNING` reads (`ReturnedColumns`). A repeat that reads others gets `40003`, which says that the write is saved.
+A hash of the whole expressions would not do, since `now()` is a constant in them, and differs at each try.
+
+**Test.** `FailedRepeatsTest.itNeverReturnsAnotherColumn`, alone and in a block. Both failed without the fix.
+
+**Cost.** About 12 bytes for each answer with rows.
+
+**What is left.** Names from before format 8 have no digest, and are answered as before. By the code, a function in `RETURNING` that is replaced between the tries is still evaluated as it is now.
