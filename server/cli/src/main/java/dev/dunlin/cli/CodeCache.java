@@ -101,7 +101,9 @@ record CodeCache(Path file) {
       try {
         if (!rehearsal.waitFor(TRAINING_MAX.toSeconds(), TimeUnit.SECONDS)
             || rehearsal.exitValue() != 0
-            || !Files.exists(draft)) {
+            || !Files.exists(draft)
+            // The JVM exits with 0 even if it could not write the cache.
+            || Files.size(draft) == 0) {
           throw new CommandFailure("the rehearsal failed: see " + log);
         }
       } finally {
@@ -128,6 +130,9 @@ record CodeCache(Path file) {
     command.add(NodeJvm.executable());
     command.addAll(NodeJvm.options());
     command.addAll(List.of("-Xms" + HEAP, "-Xmx" + HEAP, "-XX:AOTCacheOutput=" + draft));
+    // With lambdas linked, the JVM's table of method types outgrows the 256 KiB that it can
+    // archive.
+    command.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTInvokeDynamicLinking"));
     // A cache suits only the layout of objects that it was made with.
     HotSpotDiagnosticMXBean own =
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
