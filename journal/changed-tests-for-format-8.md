@@ -7,7 +7,7 @@ A reviewer (a model) who wrote none of them read the existing tests, oracles and
 | `ExpiringView`, `WindowDesk` | Still exact. A window that starts before the horizon is expected only under a horizon that may be older than the view. They trust `retention_start()`, so `ShortWindowsTest` is what pins the lag |
 | The benchmark's `Kept` | One more wait, and the same rule. It does not check the lag |
 | Timings of retention | Each moved by exactly one window, with the same assertions |
-| `40003` in `StatementsTest` and `RequestsTest` | Right, but three assertions had lost the cause's `0A000` |
+| `40003` in `StatementsTest` and `RequestsTest` | Right, but three assertions had lost the cause's `0A000`. They check it again |
 | `skip_corrections` in `SourceTest` | Needed since `json` stalls. The assertions are the same |
 | `KeyPlacementTest` | The old row asserted the bug. Two new rows keep `TOO_MANY_KEYS` covered |
 | The others | As strict as before |

@@ -76,13 +76,11 @@ class RequestsTest {
     assertThat(stateOf(db, "SET write_id = 'v:1';" + DEBIT + ";" + CREDIT + " RETURNING _version"))
         .isEqualTo("0A000");
     assertThat(balances()).containsExactly("100", "0");
-    assertThat(
-            stateOf(
-                db,
-                "SET write_id = 'v:2';"
-                    + DEBIT
-                    + "; SHOW last_version; INSERT INTO a VALUES (3, 1)"))
-        .isEqualTo("40003");
+    String request =
+        "SET write_id = 'v:2';" + DEBIT + "; SHOW last_version; INSERT INTO a VALUES (3, 1)";
+    var error = SqlCluster.error(() -> run(db, request));
+    assertThat(error.getSQLState()).isEqualTo("40003");
+    assertThat(error.getMessage()).contains("failed with 0A000");
     assertThat(balances()).containsExactly("95", "0");
   }
 
@@ -101,6 +99,7 @@ class RequestsTest {
 
       assertThat(error.getSQLState()).isEqualTo(before.startsWith(DEBIT) ? "40003" : "0A000");
       assertThat(error.getMessage()).contains("write_id", "is not supported");
+      assertThat(error.getSQLState() + error.getMessage()).contains("0A000");
       run(client, "ROLLBACK");
     }
     assertThat(balances()).endsWith("0");

@@ -153,8 +153,9 @@ class StatementsTest {
       db.rollback();
       assertThat(rows(db, "SELECT * FROM kept")).containsExactly("1");
       db.setAutoCommit(true);
-      assertThat(stateOf(db, "INSERT INTO kept VALUES (4); SHOW last_version; ROLLBACK"))
-          .isEqualTo("40003");
+      var late = error(() -> run(db, "INSERT INTO kept VALUES (4); SHOW last_version; ROLLBACK"));
+      assertThat(late.getSQLState()).isEqualTo("40003");
+      assertThat(late.getMessage()).contains("failed with 0A000");
       db.setAutoCommit(false);
 
       db.setReadOnly(true);
