@@ -10,7 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpServer;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.ForwardingDatabase;
+import dev.dunlin.membership.Tenure;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Definition;
 import dev.dunlin.serve.ClientServer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -197,6 +199,8 @@ class SerialDefinitionsTest {
   @ValueSource(
       strings = {
         "UPDATE t SET m = m + 1; ALTER TABLE t DROP n",
+        "UPDATE t SET m = m + 1 WHERE id = 1 RETURNING m; DELETE FROM t WHERE id = 2; ALTER TABLE t DROP n",
+        "INSERT INTO t VALUES (4, 4) RETURNING n; INSERT INTO t VALUES (5); ALTER TABLE t DROP n",
         "UPDATE t SET n = NULL; ALTER TABLE t DROP n",
         "UPDATE u SET m = m + 1 WHERE id > 0; ALTER TABLE u DROP n",
         "SELECT * FROM t; DROP TABLE t"
@@ -206,6 +210,59 @@ class SerialDefinitionsTest {
     run(db, "BEGIN;" + migration);
     run(other, "INSERT INTO t VALUES (3, 30); INSERT INTO u VALUES (3, 30)");
     assertThat(outcome(db, "COMMIT")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          INSERT INTO t VALUES (3, 1) | SELECT 1
+          INSERT INTO t VALUES (3) | TABLE t
+          INSERT INTO t VALUES (3) ON CONFLICT (id) DO UPDATE SET m = 0 | INSERT INTO t VALUES (4)
+          INSERT INTO t VALUES (3); SAVEPOINT s | INSERT INTO t VALUES (4); ROLLBACK TO s
+          """)
+  void aMigrationWipesNoValueThatEqualsTheDefault(String before, String after) throws SQLException {
+    run(db, "ALTER TABLE t ALTER n SET DEFAULT 1");
+    run(other, "BEGIN;" + before);
+    try (Connection sameNode = CLUSTER.connect(1)) {
+      run(sameNode, "ALTER TABLE t ADD w numeric; UPDATE t SET w = n; ALTER TABLE t DROP n");
+    }
+    run(other, after);
+    assertThat(outcome(other, "COMMIT")).containsExactly("40001");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE t SET m = n WHERE id IN (1, 2, 3)",
+        "UPDATE t SET m = n WHERE id = 3",
+        "INSERT INTO t VALUES (1) ON CONFLICT (id) DO UPDATE SET m = t.n",
+        "UPDATE t SET m = 0 RETURNING n; INSERT INTO u VALUES (150)",
+        "DELETE FROM t WHERE id IN (1, 3) RETURNING n + 1; INSERT INTO u VALUES (151)",
+        "UPDATE u SET m = 0 RETURNING n; INSERT INTO t VALUES (4, 4, 4)"
+      })
+  void aColumnThatAWriteHasReadIsGuarded(String copy) throws SQLException {
+    run(db, "CREATE TABLE u AS TABLE t");
+    String migration = "BEGIN; %s; ALTER TABLE t DROP n; ALTER TABLE u DROP n".formatted(copy);
+    run(db, migration);
+    run(other, "INSERT INTO t VALUES (3, 30); INSERT INTO u VALUES (3, 30)");
+    assertThat(outcome(db, "COMMIT")).containsExactly("40001");
+    run(db, migration + "; COMMIT");
+  }
+
+  @Test
+  void anUndoneWriteHasNoConflictWithADrop() throws SQLException {
+    String undone = "BEGIN; SAVEPOINT s; INSERT INTO t VALUES (9, 9); ROLLBACK TO s;";
+    try (Connection sameNode = CLUSTER.connect(0)) {
+      run(db, undone + "INSERT INTO t VALUES (3)");
+      run(sameNode, "ALTER TABLE t DROP n");
+      run(db, "COMMIT");
+      run(db, undone);
+      run(sameNode, "ALTER TABLE t ADD w numeric; UPDATE t SET w = m; ALTER TABLE t DROP m");
+      run(db, "INSERT INTO t VALUES (4, 4); COMMIT");
+    }
+    assertThat(rows(db, "TABLE t ORDER BY 1")).containsExactly("1|1", "2|2", "3|null", "4|4");
   }
 
   @Test
@@ -281,6 +338,50 @@ class SerialDefinitionsTest {
     assertThat(outcome(db, write + ";" + replace))
         .isEqualTo(state == null ? List.of() : List.of(state));
     assertThat(rows(other, "TABLE v ORDER BY 1")).containsExactly("1|150", "2|1");
+  }
+
+  @Test
+  void aReplaceWithRowsIsJudgedAfterItsBackfill() throws Exception {
+    Database database =
+        new ForwardingDatabase(CLUSTER.nodes().database(0)) {
+          @Override
+          public CompletableFuture<Defined> define(Definition definition, long author, Tenure sentIn) {
+            if (definition instanceof Definition.Prepare) {
+              assertThat(outcome(other, "UPDATE t SET m = 0 WHERE id = 2")).isEmpty();
+            }
+            return super.define(definition, author, sentIn);
+          }
+        };
+    run(db, "CREATE MATERIALIZED VIEW v AS SELECT id, n FROM t");
+    try (Connection author = OneSession.connect(new ClientServer(database, database.memory()))) {
+      run(author, "BEGIN; UPDATE t SET n = 5 WHERE id = 1");
+      run(author, "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT id, n / m AS n FROM t");
+      assertThat(outcome(author, "COMMIT")).containsExactly("22012");
+    }
+    assertThat(rows(db, "TABLE v ORDER BY 1")).containsExactly("1|150", "2|1");
+  }
+
+  @Test
+  void aViewWithABadRowIsReplacedTwiceAfterAWrite() throws SQLException {
+    String replace = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT id, %d / (m - 1) AS x FROM t;";
+    run(db, replace.formatted(2));
+    run(db, "INSERT INTO t VALUES (3, 3, 3);" + replace.formatted(4) + replace.formatted(8));
+    assertThat(rows(other, "SELECT x FROM v WHERE id = 3")).containsExactly("4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t ALTER m TYPE bigint",
+        "ALTER TABLE t ADD y INT DEFAULT 1; ALTER TABLE t ALTER m TYPE bigint",
+        "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT id, 101 / m AS x FROM t"
+      })
+  void aReplaceIsNotBlamedForARowThatFailsWithoutIt(String replace) throws SQLException {
+    run(db, "CREATE MATERIALIZED VIEW v AS SELECT id, 100 / m AS x FROM t");
+    run(db, "CREATE MATERIALIZED VIEW w AS SELECT id, x + 1 AS x FROM v");
+    run(db, "INSERT INTO t VALUES (3, 3, 0);" + replace);
+    assertThat(rows(other, "SELECT x FROM w WHERE id = 2")).containsExactly("51");
+    assertThat(stateOf(other, "SELECT x FROM w WHERE id = 3")).isEqualTo("22012");
   }
 
   @Test
