@@ -60,9 +60,10 @@ final class DefinitionCommit {
           boolean needsPreparing = false;
           if (pending.stepCount() > 0) {
             Catalog whole = Catalogs.confirmed(session.database());
-            scope =
-                new ReplacesOverWrites(session, whole, pending.visible(whole))
-                    .check(pending.scope(written, reads, whole));
+            scope = pending.scope(written, reads, whole);
+            if (replaces(whole).check(scope.written())) {
+              scope = scope.withCheckedViews();
+            }
             needsPreparing = pending.needsPreparing(scope, whole);
           }
           tryOnce(
@@ -89,20 +90,30 @@ final class DefinitionCommit {
     }
   }
 
+  private ReplacesOverWrites replaces(Catalog whole) {
+    return new ReplacesOverWrites(session, whole, pending.visible(whole));
+  }
+
   private void tryOnce(
       CommitScope scope,
       boolean needsPreparing,
       boolean hasRows,
-      Consumer<Optional<Database.TableChanges>> saveRows) {
+      Consumer<Optional<Database.TableChanges>> saveRows)
+      throws IOException {
     Optional<StagedName> holder =
         needsPreparing ? Optional.of(session.database().stagedNames().take()) : Optional.empty();
     Definition.Batch batch = pending.batch(holder, scope);
     try {
       if (holder.isPresent()) {
         prepare(batch);
+        // Others may have saved a bad row during the backfill.
+        if (scope.hasCheckedViews()
+            && !replaces(Catalogs.confirmed(session.database())).check(scope.written())) {
+          throw new SqlException(SqlState.OUTDATED_PLAN, "its views must be judged anew");
+        }
       }
       decide(batch, hasRows, saveRows);
-    } catch (SqlException error) {
+    } catch (SqlException | IOException error) {
       session.deferred().definitions().rollBack(holder.stream().toList());
       throw error;
     } finally {

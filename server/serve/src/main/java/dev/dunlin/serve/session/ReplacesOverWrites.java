@@ -9,10 +9,11 @@ import dev.dunlin.engine.rules.DraftCatalog;
 import dev.dunlin.operators.ErrorCount;
 import dev.dunlin.operators.Faults;
 import dev.dunlin.plan.Catalog;
-import dev.dunlin.plan.CommitScope;
+import dev.dunlin.plan.WindowFinder;
 import dev.dunlin.plan.Query;
-import dev.dunlin.plan.QueryVersions;
+import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Rels;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.HashSet;
@@ -28,8 +29,11 @@ import java.util.Set;
  * @param draft the transaction's
  */
 record ReplacesOverWrites(Session session, Catalog saved, Catalog draft) {
-  /** Throws if a replace would turn a working view into errors. */
-  CommitScope check(CommitScope scope) throws IOException {
+  /**
+   * Throws if a replace would turn a working view into errors. Returns false if it leaves that
+   * judgment to the cluster.
+   */
+  boolean check(List<RelationId> written) throws IOException {
     List<Relation.View> views =
         draft.relations().stream()
             .filter(view -> DraftCatalog.isDraft(view.id()) && view.queryVersion() > 1)
@@ -38,55 +42,78 @@ record ReplacesOverWrites(Session session, Catalog saved, Catalog draft) {
             .toList();
     Set<RelationId> read = new HashSet<>();
     views.forEach(view -> draft.addWithInputs(view.id(), read));
-    if (Collections.disjoint(read, scope.written())) {
-      return scope;
+    if (Collections.disjoint(read, written)) {
+      return false;
     }
     for (Relation.View view : views) {
-      ErrorCount after;
-      try {
-        after = countAfter(view);
-      } catch (SqlException error) {
-        if (List.of(SqlState.LIMIT_EXCEEDED, SqlState.OUT_OF_MEMORY).contains(error.state())) {
-          // It is too large for a one-off query, so only its backfill can be judged.
-          return scope;
-        }
-        throw error;
+      Optional<ErrorCount> after = countOverWrites(view);
+      if (after.isEmpty()) {
+        return false;
       }
-      if (after.errorRows() > 0
-          && countBefore(view).filter(before -> ReplaceChecks.breaks(before, after)).isPresent()) {
-        throw ReplaceChecks.refusal(view, after);
+      if (after.get().errorRows() > 0 && isToBlame(view, after.get())) {
+        throw ReplaceChecks.refusal(view, after.get());
       }
     }
-    return scope.withCheckedViews();
+    return true;
   }
 
-  private ErrorCount countAfter(Relation.View view) throws IOException {
-    Query own =
-        session
-            .deferred()
-            .overlaid(new Query(view.scan(), view.fields(), List.of(), 0, Long.MAX_VALUE));
-    Query count = ErrorCount.query(Faults.carry(own.rows(), this::find, view.key()));
-    Query overlaid =
-        new Query(count.rows(), count.fields(), List.of(), 0, Long.MAX_VALUE, own.overlays());
-    return ErrorCount.of(
-        new Reads(session).readForTransaction(overlaid.keepingErrors(), true).rows());
+  /** Whether the live version does better, both without the commit's rows and with them. */
+  private boolean isToBlame(Relation.View view, ErrorCount after) throws IOException {
+    Relation.View live = workingVersionOf(view).orElse(null);
+    return live != null
+        && ReplaceChecks.breaks(count(ErrorCount.query(live)), after)
+        && countOverWrites(live).map(before -> ReplaceChecks.breaks(before, after)).orElse(true);
   }
 
-  /** Empty if the live version is suspended, and so has nothing to lose. */
-  private Optional<ErrorCount> countBefore(Relation.View view) throws IOException {
-    List<QueryVersions.Entry> versions = draft.queryVersions(view).entries();
-    Relation.View live =
-        (Relation.View) saved.find(versions.get(versions.size() - 2).id()).orElseThrow();
-    if (session.database().viewStates().stream()
+  /** Empty if the view is new, or is suspended, and so has nothing to lose. */
+  private Optional<Relation.View> workingVersionOf(Relation.View view) {
+    return draft.queryVersions(view).entries().reversed().stream()
+        .flatMap(version -> saved.find(version.id()).stream())
+        .map(Relation.View.class::cast)
+        .findFirst()
+        .filter(live -> !isSuspended(live));
+  }
+
+  private boolean isSuspended(Relation.View live) {
+    return session.database().viewStates().stream()
         .anyMatch(
-            state -> state instanceof ViewState.Suspended && state.view().id().equals(live.id()))) {
-      return Optional.empty();
+            state -> state instanceof ViewState.Suspended && state.view().id().equals(live.id()));
+  }
+
+  /** Empty if the view is too large for a one-off query. */
+  private Optional<ErrorCount> countOverWrites(Relation.View view) throws IOException {
+    try {
+      Rel rows = withEndedViewsInlined(view.scan());
+      Query own =
+          session.deferred().overlaid(new Query(rows, view.fields(), List.of(), 0, Long.MAX_VALUE));
+      Query count = ErrorCount.query(Faults.carry(own.rows(), this::find, view.key()));
+      Query overlaid =
+          new Query(count.rows(), count.fields(), List.of(), 0, Long.MAX_VALUE, own.overlays());
+      return Optional.of(count(overlaid.keepingErrors()));
+    } catch (SqlException error) {
+      if (List.of(SqlState.LIMIT_EXCEEDED, SqlState.OUT_OF_MEMORY).contains(error.state())) {
+        return Optional.empty();
+      }
+      throw error;
     }
-    return Optional.of(
-        ErrorCount.of(new Reads(session).readForTransaction(ErrorCount.query(live), true).rows()));
+  }
+
+  /** An overlay reaches only through the views that the transaction still has. */
+  private Rel withEndedViewsInlined(Rel rel) {
+    if (rel instanceof Rel.Scan scan
+        && draft.find(scan.relation()).isEmpty()
+        && find(scan.relation()) instanceof Relation.View ended) {
+      Rel query = withEndedViewsInlined(new WindowFinder(saved::find).mark(ended.query()));
+      return Rels.firstColumns(query, scan.types().size());
+    }
+    return Rels.map(rel, this::withEndedViewsInlined, expr -> expr);
+  }
+
+  private ErrorCount count(Query query) throws IOException {
+    return ErrorCount.of(new Reads(session).readForTransaction(query, true).rows());
   }
 
   private Relation find(RelationId id) {
-    return draft.find(id).orElseThrow();
+    return draft.find(id).or(() -> saved.find(id)).orElseThrow();
   }
 }

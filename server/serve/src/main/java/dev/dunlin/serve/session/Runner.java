@@ -221,6 +221,9 @@ final class Runner {
     } catch (SqlException error) {
       session.endTransaction(false);
       throw wrote ? error.withContext("a COMMIT, after statements that were saved early") : error;
+    } catch (RuntimeException unexpected) {
+      session.endTransaction(false);
+      throw unexpected;
     }
     session.endTransaction(commit);
     if (wrote && !commit) {
