@@ -25,8 +25,16 @@ import java.util.function.Consumer;
  * the lock.
  */
 final class Draft {
+  /**
+   * What its writes need of the saved table.
+   *
+   * @param columns those that were given values. It is never changed
+   * @param newRowWidth the fewest columns that the table had when a row was inserted
+   */
+  record Given(BitSet columns, int newRowWidth) {}
+
   private final ClientMemory memory;
-  private final BitSet givenColumns = new BitSet();
+  private Given given = new Given(new BitSet(), Integer.MAX_VALUE);
   private ScratchRows entries;
   private Relation.Table table;
 
@@ -53,13 +61,29 @@ final class Draft {
     }
   }
 
+  synchronized Given given() {
+    return given;
+  }
+
+  /** Call after the write's last {@link #put}, so that to undo those takes this back too. */
   synchronized void noteColumnsOf(Mutation mutation, Relation.Table bound) {
-    givenColumns.or(StaleWrites.columnsGivenBy(mutation, bound));
+    if (mutation.rows().isEmpty()) {
+      return;
+    }
+    BitSet columns = StaleWrites.columnsGivenBy(mutation, bound);
+    columns.or(given.columns());
+    boolean inserts = !(mutation instanceof Mutation.Update || mutation instanceof Mutation.Delete);
+    int width = inserts ? bound.fields().size() : Integer.MAX_VALUE;
+    given = new Given(columns, Math.min(given.newRowWidth(), width));
   }
 
   /** Follows the saved table. Throws if that has lost a column to which values were written. */
   synchronized void commitTo(Relation.Table saved) {
-    StaleWrites.checkNoneIsDropped(givenColumns, saved);
+    StaleWrites.checkNoneIsDropped(given.columns(), saved);
+    // Even a default is lost, since the fill of the column's successor has not seen the row.
+    if (StaleWrites.isFencedOff(given.newRowWidth(), saved)) {
+      throw StaleWrites.conflict(saved);
+    }
     follow(saved);
   }
 
@@ -96,7 +120,8 @@ final class Draft {
   }
 
   /** Takes back the last {@link #put} that still stands, given what it returned. */
-  synchronized void undo(Batch changes) {
+  synchronized void undo(Batch changes, Given before) {
+    given = before;
     if (!isDiscarded) {
       entries.add(new Batch(fitted(changes).columns(), changes.weights()).negate());
     }

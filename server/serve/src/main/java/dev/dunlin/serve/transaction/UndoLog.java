@@ -15,7 +15,7 @@ final class UndoLog {
   private static final long RECORD_BYTES = 64;
 
   /** If {@code held} is null, the changes are in the file. */
-  private record Undo(Draft draft, @Nullable Bytes held, long offset, int length) {}
+  private record Undo(Draft draft, Draft.Given given, @Nullable Bytes held, long offset, int length) {}
 
   private final Scratch disk;
   private final List<Undo> undos = new ArrayList<>();
@@ -40,10 +40,10 @@ final class UndoLog {
     int length = encoded.array().length;
     if (heldBytes + length > HELD_BYTES_MAX
         && file().write(fileBytes, encoded.array(), 0, length)) {
-      undos.add(new Undo(draft, null, fileBytes, length));
+      undos.add(new Undo(draft, draft.given(), null, fileBytes, length));
       fileBytes += length;
     } else {
-      undos.add(new Undo(draft, encoded, fileBytes, length));
+      undos.add(new Undo(draft, draft.given(), encoded, fileBytes, length));
       heldBytes += length;
     }
   }
@@ -59,7 +59,7 @@ final class UndoLog {
       heldBytes -= encoded.length;
     }
     fileBytes = undo.offset();
-    undo.draft().undo(BatchCodec.read(new WireReader(encoded)));
+    undo.draft().undo(BatchCodec.read(new WireReader(encoded)), undo.given());
   }
 
   void clear() {

@@ -100,11 +100,12 @@ public final class Workspace implements AutoCloseable {
     Mutation mutation = CheckedWrites.stored(table, asBound, id);
     Draft draft = drafts.computeIfAbsent(table.id(), _ -> new Draft(table, memory));
     draft.follow(table);
-    draft.noteColumnsOf(asBound, table);
     boolean hadSavepoints = keepsUndo;
     int start = undoLog.size();
     try {
-      return writeInSteps(draft, table, mutation, saved, out);
+      long rowCount = writeInSteps(draft, table, mutation, saved, out);
+      draft.noteColumnsOf(asBound, table);
+      return rowCount;
     } catch (SqlException error) {
       rollBackTo(start);
       throw error;
