@@ -345,7 +345,8 @@ class SerialDefinitionsTest {
     Database database =
         new ForwardingDatabase(CLUSTER.nodes().database(0)) {
           @Override
-          public CompletableFuture<Defined> define(Definition definition, long author, Tenure sentIn) {
+          public CompletableFuture<Defined> define(
+              Definition definition, long author, Tenure sentIn) {
             if (definition instanceof Definition.Prepare) {
               assertThat(outcome(other, "UPDATE t SET m = 0 WHERE id = 2")).isEmpty();
             }
@@ -363,7 +364,8 @@ class SerialDefinitionsTest {
 
   @Test
   void aViewWithABadRowIsReplacedTwiceAfterAWrite() throws SQLException {
-    String replace = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT id, %d / (m - 1) AS x FROM t;";
+    String replace =
+        "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT id, %d / (m - 1) AS x FROM t;";
     run(db, replace.formatted(2));
     run(db, "INSERT INTO t VALUES (3, 3, 3);" + replace.formatted(4) + replace.formatted(8));
     assertThat(rows(other, "SELECT x FROM v WHERE id = 3")).containsExactly("4");

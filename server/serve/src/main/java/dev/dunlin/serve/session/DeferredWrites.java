@@ -290,7 +290,7 @@ final class DeferredWrites {
           .withDetail("Write before the ALTER TABLE, or after the COMMIT.");
     }
     Naming names = naming();
-    reads.noteUse(table, mutation);
+    reads.noteUse();
     Mutation filled = NewRows.prepare(TextGrowth.limit(mutation), table, Optional.empty(), session);
     Workspace.Written written =
         write(table, filled, new WriteId(names.seed, ++names.writeCount), returning);
@@ -303,7 +303,8 @@ final class DeferredWrites {
     boolean isFresh = session.freshRead().servesRunningStatement();
     // JDBC sends a batch as many small requests. New rows need no fresh read for each, since the
     // commit finds a key that was taken just before. Only an error must be confirmed by one.
-    SavedRows saved = new SavedRows(new ClusterReader(), isFresh);
+    ClusterReader reader = new ClusterReader();
+    SavedRows saved = new SavedRows(reader, isFresh);
     if (isRecent
         && mutation instanceof Mutation.Insert insert
         && !insert.skipConflicts()
@@ -311,7 +312,10 @@ final class DeferredWrites {
         && table.options().revision().isEmpty()) {
       saved.allowStaleReads();
     }
-    return workspace().write(table, mutation, id, saved, returning);
+    Workspace.Written written = workspace().write(table, mutation, id, saved, returning);
+    // Keys that the transaction has written before are not looked up: the commit checks their rows.
+    reads.noteUse(table, mutation, Math.min(reader.firstVersion, session.versions().floor()));
+    return written;
   }
 
   /** A repeat that was grouped in another way would count twice. */
@@ -426,6 +430,8 @@ final class DeferredWrites {
   }
 
   private final class ClusterReader implements SavedRows.Reader {
+    long firstVersion = Long.MAX_VALUE;
+
     @Override
     public Batch read(Query asked, Relation.Table seen, Batch keys, boolean fresh) {
       boolean isAltered = definitions.waitsFor(seen);
@@ -440,7 +446,12 @@ final class DeferredWrites {
             .lookUp(
                 table,
                 keys,
-                mustBeFresh -> new Reads(session).readForTransaction(query, fresh || mustBeFresh));
+                mustBeFresh -> {
+                  Database.Answer answer =
+                      new Reads(session).readForTransaction(query, fresh || mustBeFresh);
+                  firstVersion = Math.min(firstVersion, answer.version());
+                  return answer;
+                });
       } catch (IOException gone) {
         throw ended(gone);
       }

@@ -85,7 +85,7 @@ final class Runner {
     return switch (statement) {
       case Statement.Define define -> writes.define(define.definition());
       case Statement.CreateAs create -> new CreateTableAs(session, writes).run(create);
-      case Statement.Write write -> writes.write(write);
+      case Statement.Write write -> write(write);
       case Statement.Source source -> reads.open(source);
 
       case Statement.CopyIn copy -> copies.copyIn(copy);
@@ -207,6 +207,14 @@ final class Runner {
       transaction.begin();
     }
     return Result.done(begin.start() ? "START TRANSACTION" : "BEGIN");
+  }
+
+  private Result write(Statement.Write write) throws IOException {
+    Result result = writes.write(write);
+    write.returning().stream()
+        .flatMap(returning -> returning.columns().stream())
+        .forEach(column -> session.deferred().reads().noteReadByLastWrite(write.table(), column));
+    return result;
   }
 
   private Result end(boolean commit) {

@@ -35,6 +35,9 @@ public final class TableReads {
   /** The same for the reads that a write has followed. */
   private final Map<Column, Long> used = new HashMap<>();
 
+  /** The version at which each table's last write has read saved rows, if it has. */
+  private final Map<RelationId, Long> lastWrites = new HashMap<>();
+
   /** It is looked at only if more follows, so a lone query costs nothing. */
   private @Nullable Read last;
 
@@ -50,17 +53,36 @@ public final class TableReads {
     unused.clear();
   }
 
-  /** A search finds only the keys. The mutation then reads the columns of their rows. */
-  public void noteUse(Relation.Table table, Mutation mutation) {
-    noteUse();
+  /**
+   * A search finds only the keys, if the statement does not name them. The mutation then reads the
+   * columns of their rows, and finds out which keys have none.
+   *
+   * @param lookedUp the first version at which it did
+   */
+  public void noteUse(Relation.Table table, Mutation mutation, long lookedUp) {
     Long searched = used.get(new Column(table.id(), ROWS));
     List<Expr> expressions = mutation.expressions();
-    for (int place = 0; searched != null && place < expressions.size(); place++) {
+    lastWrites.remove(table.id());
+    if (expressions.isEmpty() || (searched == null && mutation.rows().isEmpty())) {
+      return;
+    }
+    lastWrites.put(table.id(), searched == null ? lookedUp : Math.min(searched, lookedUp));
+    for (int place = 0; place < expressions.size(); place++) {
       // After the condition comes the new row, in which a column may only be kept.
       if (!(expressions.get(place) instanceof Expr.Input kept && kept.index() == place - 1)) {
-        expressions.get(place).inputs().stream()
-            .forEach(c -> used.merge(new Column(table.id(), c), searched, Math::min));
+        noteReadByLastWrite(table, expressions.get(place));
       }
+    }
+    noteUse();
+  }
+
+  /** For an expression over the rows that the last write to a table has found, as in RETURNING. */
+  public void noteReadByLastWrite(Relation.Table table, Expr expression) {
+    Long version = lastWrites.get(table.id());
+    if (version != null) {
+      expression.inputs().stream()
+          .filter(c -> c < table.fields().size())
+          .forEach(c -> unused.merge(new Column(table.id(), c), version, Math::min));
     }
   }
 

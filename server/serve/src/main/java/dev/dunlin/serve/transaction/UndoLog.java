@@ -15,7 +15,8 @@ final class UndoLog {
   private static final long RECORD_BYTES = 64;
 
   /** If {@code held} is null, the changes are in the file. */
-  private record Undo(Draft draft, Draft.Given given, @Nullable Bytes held, long offset, int length) {}
+  private record Undo(
+      Draft draft, Draft.Given given, @Nullable Bytes held, long offset, int length) {}
 
   private final Scratch disk;
   private final List<Undo> undos = new ArrayList<>();
