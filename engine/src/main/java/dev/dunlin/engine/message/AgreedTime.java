@@ -56,6 +56,9 @@ public final class AgreedTime {
   private volatile boolean isOwnClockFast;
   private long settledAtMillis = Long.MIN_VALUE;
 
+  /** From the monotonic clock to the time on which a majority last agreed. */
+  private long agreedOffsetMicros;
+
   private static boolean isAgreed(ClusterTime time) {
     return time.latestMicros() - time.earliestMicros() <= SPREAD_MICROS_MAX;
   }
@@ -107,13 +110,18 @@ public final class AgreedTime {
             && ownMicros > bounds.at(nowMillis).latest + LEAD_MICROS_MAX;
   }
 
-  /** Hears a time, and gives a whole second that the true time has reached, or 0. */
+  /**
+   * Gives a whole second that the true time has reached, or 0. A monotonic clock can jump too, so
+   * what it has counted since the last agreement only serves to confirm the later bound.
+   */
   public long reachedMicros(ClusterTime time, long nowMillis) {
-    hear(time, nowMillis, nowMillis);
-    Bounds bounds = known;
-    return bounds == null || time.equals(ClusterTime.UNKNOWN)
-        ? 0
-        : bounds.earliest / Timestamps.SECOND * Timestamps.SECOND;
+    if (isAgreed(time)) {
+      agreedOffsetMicros = time.earliestMicros() - 1000 * nowMillis;
+    }
+    long counted = (agreedOffsetMicros + 1000 * nowMillis) / Timestamps.SECOND * Timestamps.SECOND;
+    return Math.abs(time.latestMicros() - counted) <= LEAD_MICROS_MAX
+        ? Math.clamp(counted, time.earliestMicros(), time.latestMicros())
+        : time.earliestMicros();
   }
 
   /**

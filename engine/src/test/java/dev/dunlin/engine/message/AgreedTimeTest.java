@@ -2,12 +2,21 @@ package dev.dunlin.engine.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AgreedTimeTest {
   private static final long SECOND = 1_000_000;
   private static final long START = 1_800_000_000 * SECOND + 300_000;
+
+  @Test
+  void aJumpOfTheMonotonicClockBesideAFastCalendarMovesNoVersionsTime() {
+    AgreedTime time = new AgreedTime();
+    long second = START / SECOND * SECOND;
+    assertThat(time.reachedMicros(new ClusterTime(second, second), 0)).isEqualTo(second);
+    assertThat(time.reachedMicros(new ClusterTime(second, second + 3600 * SECOND), 23_000)).isEqualTo(second);
+  }
 
   @ParameterizedTest
   @ValueSource(longs = {-20 * SECOND, -SECOND / 2, 0, 20 * SECOND})
