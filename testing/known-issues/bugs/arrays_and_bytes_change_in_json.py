@@ -26,6 +26,7 @@ def documents_in(cluster):
 
 
 @pytest.mark.parametrize("case", [array_out, bytes_in, documents_in])
+@pytest.mark.quick
 def test(cluster, case):
     cluster.found()
     found, right_ones = case(cluster)

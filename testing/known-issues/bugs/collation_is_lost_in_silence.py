@@ -1,5 +1,6 @@
 """`COLLATE "C"` must hold for a value wherever it goes, as in PostgreSQL, or the query must be refused."""
 
+import pytest
 from scenes.same_as_postgres import expect_like_postgres
 
 SET_UP = ["CREATE TABLE names (name TEXT)", "INSERT INTO names VALUES ('rené')"]
@@ -17,6 +18,7 @@ def run(cluster, again):
     expect_like_postgres(cluster, SET_UP, cases)
 
 
+@pytest.mark.quick
 def test(cluster):
     run(cluster, "")
 

@@ -5,6 +5,7 @@ Each dump is loaded into PostgreSQL, since Dunlin takes few of its statements.
 
 import subprocess
 
+import pytest
 from rig import expect
 from rig.postgres import Postgres
 
@@ -57,6 +58,7 @@ def run(cluster, cases):
     expect(not wrong, f"{len(wrong)} of {len(cases)}: " + "; ".join(wrong))
 
 
+@pytest.mark.quick
 def test(cluster):
     run(cluster, CASES)
 

@@ -1,5 +1,6 @@
 """Each row's series comes whole and in order, also where two rows are equal (SQ1, SQ4)."""
 
+import pytest
 from rig import expect
 
 
@@ -11,6 +12,7 @@ def run(cluster, columns):
     expect(stops == "cabcab", f"the stops came as {stops}")
 
 
+@pytest.mark.quick
 def test(cluster):
     run(cluster, "stops")
 

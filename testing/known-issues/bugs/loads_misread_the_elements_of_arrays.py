@@ -6,6 +6,7 @@ Under DECIMAL ',', COPY reads 1.234 as a thousand and more (guides/clients.md).
 
 import json
 
+import pytest
 from rig import expect
 from scenes.copy_in import copy
 
@@ -20,6 +21,7 @@ def run(cluster, brackets, written):
     expect(stored <= {written("1234.00")}, f"these values were changed in silence: {sorted(stored)}")
 
 
+@pytest.mark.quick
 def test(cluster):
     run(cluster, "[]", lambda text: "{" + text + "}")
 

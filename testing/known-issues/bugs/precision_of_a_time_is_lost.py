@@ -1,5 +1,6 @@
 """SQ1: a time is rounded to the precision that its column has now, and CREATE TABLE AS keeps that precision."""
 
+import pytest
 from scenes.script_oracle import expect_as_postgres
 
 
@@ -20,6 +21,7 @@ def cases(time):
     ]
 
 
+@pytest.mark.quick
 def test(cluster):
     expect_as_postgres(cluster, "", cases("2027-01-31 23:59:59.999"))
 

@@ -1,5 +1,6 @@
 """SQ1: rare forms give PostgreSQL's values, or are refused with 0A000. Each pair is such a form and its control."""
 
+import pytest
 from scenes.oracle import expect_as_postgres
 
 SETUP = """
@@ -22,6 +23,7 @@ PAIRS = [
 ]
 
 
+@pytest.mark.quick
 def test(cluster):
     expect_as_postgres(cluster, SETUP, [case for case, _ in PAIRS], may_refuse=True)
 

@@ -1,5 +1,6 @@
 """A query mixes two NUMERIC types, and also casts one to the other. Its table must keep all digits of later writes."""
 
+import pytest
 from scenes.same_as_postgres import expect_like_postgres
 
 SET_UP = ["CREATE TABLE pay (fee NUMERIC(8, 2), tax NUMERIC(8, 2), amount NUMERIC(12, 2))"]
@@ -22,6 +23,7 @@ def run(cluster, fee):
     expect_like_postgres(cluster, SET_UP, cases)
 
 
+@pytest.mark.quick
 def test(cluster):
     run(cluster, "fee::NUMERIC(12, 2)")
 

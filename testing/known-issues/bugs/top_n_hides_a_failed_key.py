@@ -1,5 +1,6 @@
 """A row's group cannot be computed, and the largest group depends on it. A read of that ranking must fail, as in PostgreSQL."""
 
+import pytest
 from scenes.same_as_postgres import expect_like_postgres
 
 SET_UP = [
@@ -10,6 +11,7 @@ SET_UP = [
 BEST = "SELECT * FROM (SELECT region, merchant::int, sum(amount) FROM pay GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 1) best"
 
 
+@pytest.mark.quick
 def test(cluster):
     expect_like_postgres(cluster, SET_UP, [[f"{BEST} WHERE region = 2"]])
 

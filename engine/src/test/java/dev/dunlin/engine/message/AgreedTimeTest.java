@@ -15,7 +15,8 @@ class AgreedTimeTest {
     AgreedTime time = new AgreedTime();
     long second = START / SECOND * SECOND;
     assertThat(time.reachedMicros(new ClusterTime(second, second), 0)).isEqualTo(second);
-    assertThat(time.reachedMicros(new ClusterTime(second, second + 3600 * SECOND), 23_000)).isEqualTo(second);
+    assertThat(time.reachedMicros(new ClusterTime(second, second + 3600 * SECOND), 23_000))
+        .isEqualTo(second);
   }
 
   @ParameterizedTest
