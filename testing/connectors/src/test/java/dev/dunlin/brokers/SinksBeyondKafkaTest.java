@@ -167,6 +167,52 @@ class SinksBeyondKafkaTest {
   }
 
   @Test
+  void aRefillNeedsTemporaryTablesOnlyIfDeletesWouldReachFurther() throws Exception {
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY); INSERT INTO @ VALUES (1), (2)");
+    pair.there(
+        """
+        CREATE TABLE @ (id INT PRIMARY KEY, a INT, b INT); CREATE USER @_writer PASSWORD '%s';
+        GRANT ALL ON SCHEMA public TO @_writer; GRANT ALL ON @ TO @_writer;
+        REVOKE TEMPORARY ON DATABASE %s FROM PUBLIC\
+        """
+            .formatted(pair.login("PGPASSWORD"), pair.login("PGDATABASE")));
+    pair.here(
+        pair.sinkStatement("@_s", "@", "").replaceFirst("username = '.*?'", "username = '@_writer'"));
+    awaitSameThere("SELECT id FROM @ ORDER BY id");
+    pair.here("ALTER TABLE @ ADD a INT DEFAULT 3");
+    awaitSameThere("SELECT id, a FROM @ ORDER BY id");
+
+    pair.there(
+        "CREATE TABLE notes (id INT REFERENCES @ ON DELETE CASCADE); INSERT INTO notes VALUES (1)");
+    pair.here("ALTER TABLE @ ADD b INT DEFAULT 4");
+    awaitStall("temporary");
+    assertThat(pair.there("TABLE notes")).containsExactly("1");
+  }
+
+  @Test
+  void aColumnOfAnotherTypeStallsItOnlyForAValueThatItWouldRound() throws Exception {
+    pair.here(
+        "CREATE TABLE @ (id INT PRIMARY KEY, n NUMERIC, big BIGINT, flag INT, ip TEXT, j TEXT, at TEXT, day TEXT, price TEXT)");
+    pair.there(
+        "CREATE TABLE @ (id INT PRIMARY KEY, n MONEY, big MONEY, flag BOOL, ip INET, j JSONB, at TIMESTAMPTZ(0), day DATE, price MONEY)");
+    String insert =
+        "INSERT INTO @ VALUES (%d, 2.5, 3, 1, '10.0.0.1', '{\"a\":1}', '2027-01-05T10:30:00Z', '20270105', '$1,000.5')";
+    pair.sinkToTable("@", "");
+    int id = 0;
+    for (String change :
+        List.of(
+            "n = 1.239",
+            "price = '1.239'",
+            "at = '2027-01-05T10:30:00.5Z'",
+            "day = '2027-01-05 10:30'")) {
+      pair.here("DELETE FROM @; " + insert.formatted(++id));
+      awaitSameThere("SELECT id FROM @");
+      pair.here("UPDATE @ SET " + change);
+      awaitStall("\"%s\" is %% would round".formatted(change.substring(0, change.indexOf(' '))));
+    }
+  }
+
+  @Test
   void aTableThatWasEmptiedOrChangedIsFilledAgain() throws Exception {
     pair.here(ALERTS + "; INSERT INTO @ VALUES (3, 7, 500), (4, 7, 500)");
     pair.sinkToTable("@_v", ", key = 'rule'");

@@ -10,6 +10,7 @@ import java.util.List;
 final class Refill {
   static final String SNAPSHOT = "pg_temp.dunlin_snapshot";
   private static final List<String> CONFLICTS = List.of("23505", "23P01");
+  private static final int TRIGGER_ON_DELETE = 1 << 3;
 
   private final TargetDatabase database;
   private final String table;
@@ -23,6 +24,25 @@ final class Refill {
     database.run(
         "CREATE TEMPORARY TABLE %s ON COMMIT DROP AS SELECT %s FROM %s WITH NO DATA"
             .formatted(SNAPSHOT, this.columns, table));
+  }
+
+  /**
+   * Whether the user may not create temporary tables, and a delete would reach no other rows. A
+   * foreign key that refers to the table is a trigger too.
+   */
+  static boolean givesWayToDelete(TargetDatabase database, String table) throws SQLException {
+    return database
+        .run(
+            """
+            WITH parts AS (SELECT ?::regclass UNION SELECT relid FROM pg_partition_tree(?::regclass))
+            SELECT 1 WHERE NOT has_database_privilege(current_database(), 'TEMPORARY')
+              AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid IN (TABLE parts) AND tgtype & ? <> 0)
+              AND NOT EXISTS (SELECT FROM pg_rewrite WHERE ev_class IN (TABLE parts))\
+            """,
+            table,
+            table,
+            TRIGGER_ON_DELETE)
+        .isPresent();
   }
 
   /**

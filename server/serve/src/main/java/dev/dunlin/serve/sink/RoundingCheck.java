@@ -5,6 +5,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.serve.wire.PgType;
 import java.sql.SQLException;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -12,6 +13,8 @@ import java.util.Set;
  * type are first cast there and back, and must come back equal.
  */
 final class RoundingCheck {
+  private static final Set<Long> MONEY_OIDS = Set.of(790L, 791L);
+
   private final Field field;
   private final TargetShape.Column column;
   private final boolean isNeeded;
@@ -35,14 +38,55 @@ final class RoundingCheck {
     }
     Object values = unchecked.toArray(String[]::new);
     unchecked.clear();
-    String query =
-        "SELECT 1 FROM unnest(?::text[]) v WHERE v::%s::text::%s <> v::%2$s LIMIT 1"
-            .formatted(column.type(), comparedAs(field.type()));
+    String query = "SELECT 1 FROM unnest(?::text[]) v WHERE %s LIMIT 1".formatted(isChanged());
     if (database.run(query, values).isPresent()) {
       throw new SQLException(
           "The column \"%s\" is %s there, which would round or change a value. Alter it to %s."
               .formatted(field.name(), column.type(), field.type().sqlName()));
     }
+  }
+
+  /** The condition that the column does not keep the value whose text is {@code v}. */
+  private String isChanged() {
+    Type type = field.type();
+    boolean isMoney = MONEY_OIDS.contains(column.typeOid());
+    if (isMoney && isText(type) && !type.isArray()) {
+      // Only an amount with decimals can be rounded.
+      return "CASE WHEN v ~ '^[-+$0-9, ]*[.][0-9]+ *$' THEN v::money::numeric <> translate(v, '$, ', '')::numeric END";
+    }
+    int oid = (int) column.typeOid();
+    PgType target = elementType(oid).orElse(PgType.TEXT);
+    String brackets = column.type().endsWith("[]") ? "[]" : "";
+    String by = "text";
+    String compared = comparedAs(type);
+    if (isMoney) {
+      by = "numeric" + brackets;
+      compared = by;
+    } else if (isText(type) && !target.category().equals("S")) {
+      compared = unrounded(target) + brackets;
+    } else if (target == PgType.BOOL && PgType.of(type.element()).category().equals("N")) {
+      by = "int" + brackets;
+    }
+    return "v::%s::%s::%s <> v::%3$s".formatted(column.type(), by, compared);
+  }
+
+  /** The type that keeps all that a spelling of this one can say. */
+  private static String unrounded(PgType target) {
+    return switch (target) {
+      case FLOAT4, FLOAT8 -> "numeric";
+      case DATE, TIMESTAMP -> "timestamptz";
+      case TIME -> "timetz";
+      case JSON -> "text";
+      default -> target.catalogName();
+    };
+  }
+
+  private static boolean isText(Type type) {
+    return PgType.of(type.element()).category().equals("S");
+  }
+
+  private static Optional<PgType> elementType(int oid) {
+    return PgType.find(oid).or(() -> PgType.elementOf(oid));
   }
 
   private static boolean mayRound(Type type, TargetShape.Column column) {
@@ -52,9 +96,7 @@ final class RoundingCheck {
     }
     // A text is the only way to give a value of a type that Dunlin lacks, in any of its spellings.
     boolean isSpelling =
-        PgType.of(type.element()).category().equals("S")
-            && !column.isDomain()
-            && PgType.find(oid).or(() -> PgType.elementOf(oid)).isEmpty();
+        isText(type) && !column.isDomain() && !MONEY_OIDS.contains(column.typeOid()) && elementType(oid).isEmpty();
     return !isSpelling && !(type.isJson() && oid == PgType.JSONB.oid());
   }
 

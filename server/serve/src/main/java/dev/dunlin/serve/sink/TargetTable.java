@@ -88,7 +88,12 @@ final class TargetTable {
 
   /** All the relation's rows follow, and replace those that the table has. */
   void beginSnapshot() throws SQLException {
-    if (database.hasRows(quotedName)) {
+    if (!database.hasRows(quotedName)) {
+      return;
+    }
+    if (Refill.givesWayToDelete(database, quotedName)) {
+      database.run("DELETE FROM " + quotedName);
+    } else {
       refill = new Refill(database, quotedName, columns);
     }
   }
