@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -153,6 +154,66 @@ class SinkMigrationsTest {
           .filteredOn(each -> each.get("id").asInt() == 1)
           .extracting(each -> each.get("_op").asString())
           .containsSubsequence("insert", "delete");
+    } finally {
+      pair.here("DROP TABLE @ CASCADE");
+    }
+  }
+
+  @Test
+  void aTopicOfEventsGetsThemAllBeforeTheSnapshotOfNewColumns(Rig rig) throws Exception {
+    Subscribed pair = new Subscribed(PostgresServer.shared(), rig.cluster, "m_topic");
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY)");
+    rig.createTopic("m_topic", 1);
+    try (SinkReader reader = new SinkReader(rig, "m_topic", "read_committed")) {
+      pair.here("CREATE SINK @_k FROM @ WITH (%s, snapshot = 'false')".formatted(rig.options("@")));
+      pair.here("INSERT INTO @ VALUES (1)");
+      awaitEqual("topic", () -> byParsedKeys(reader), List.of("id=1"));
+      pair.here("ALTER SINK @_k SET (paused = 'true')");
+      // A writer that has yet to stop delivers nothing after this.
+      pair.here("ALTER TABLE @ ADD n INT DEFAULT 5");
+      pair.here("INSERT INTO @ VALUES (2), (3)");
+      pair.here("DELETE FROM @ WHERE id = 2");
+      pair.here("ALTER SINK @_k SET (paused = 'false')");
+      awaitEqual("topic", () -> byParsedKeys(reader), List.of("id=1|n=5", "id=3|n=5"));
+      assertThat(reader.changes)
+          .filteredOn(change -> change.key().equals("{\"id\":2}"))
+          .extracting(SinkReader.Change::op)
+          .containsExactly("insert", "delete");
+      assertThat(reader.repeats).isZero();
+    } finally {
+      pair.here("DROP TABLE @ CASCADE");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aViewsNewColumnsStallOnlyASinkOfEventsThatIsBehind(boolean isKafka, Rig rig)
+      throws Exception {
+    String name = "m_behind_" + isKafka;
+    Subscribed pair = new Subscribed(PostgresServer.shared(), rig.cluster, name);
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY, n INT)");
+    pair.here(VIEW + "SELECT id FROM @");
+    rig.createTopic(name, 1);
+    try (Hook hook = new Hook();
+        SinkReader reader = new SinkReader(rig, name, "read_committed")) {
+      Callable<Collection<String>> rows =
+          () -> isKafka ? byParsedKeys(reader) : hook.rows(List.of("id"));
+      pair.here(
+          "CREATE SINK @_s FROM @_v WITH (%s, snapshot = 'false')"
+              .formatted(isKafka ? rig.options(name) : "url = '%s'".formatted(hook.url())));
+      pair.here("INSERT INTO @ VALUES (1, 5)");
+      awaitEqual(name, rows, List.of("id=1"));
+      pair.here(VIEW + "SELECT id, n FROM @");
+      awaitEqual(name, rows, List.of("id=1|n=5"));
+
+      pair.here("ALTER SINK @_s SET (paused = 'true')");
+      // A writer that has yet to stop may come to the end of one query, but not of the next.
+      pair.here(VIEW + "SELECT id, n, 1 AS one FROM @");
+      pair.here(VIEW + "SELECT id, 2 AS two FROM @");
+      pair.here("ALTER SINK @_s SET (paused = 'false')");
+      pair.awaitSink("@_s", "stalled", "accept_gap");
+      pair.here("ALTER SINK @_s SET (accept_gap = 'true')");
+      awaitEqual(name, rows, List.of("id=1|two=2"));
     } finally {
       pair.here("DROP TABLE @ CASCADE");
     }

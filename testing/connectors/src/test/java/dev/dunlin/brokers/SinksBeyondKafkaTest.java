@@ -177,7 +177,8 @@ class SinksBeyondKafkaTest {
         """
             .formatted(pair.login("PGPASSWORD"), pair.login("PGDATABASE")));
     pair.here(
-        pair.sinkStatement("@_s", "@", "").replaceFirst("username = '.*?'", "username = '@_writer'"));
+        pair.sinkStatement("@_s", "@", "")
+            .replaceFirst("username = '.*?'", "username = '@_writer'"));
     awaitSameThere("SELECT id FROM @ ORDER BY id");
     pair.here("ALTER TABLE @ ADD a INT DEFAULT 3");
     awaitSameThere("SELECT id, a FROM @ ORDER BY id");

@@ -11,6 +11,7 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.serve.json.JsonCells;
+import dev.dunlin.serve.sink.SinkFeed;
 import dev.dunlin.serve.sink.SinkLayout;
 import dev.dunlin.serve.sink.SinkStatements;
 import java.time.Duration;
@@ -210,13 +211,26 @@ final class SinkWriter {
       SinkRecords records =
           new SinkRecords(
               shift.connector, relation, encoding, partitionCount, new StandingErrors());
+      // Changes that the topic may have already are not written again.
+      boolean owesChanges = !isSameLayout && !bookmark.layout().isEmpty() && lost.isEmpty();
+      SinkRecords missed =
+          new SinkRecords(
+              shift.connector,
+              relation,
+              encoding,
+              partitionCount,
+              errors.orElseGet(StandingErrors::new));
       // The snapshot must be later than any version in the topic, and than its first tombstones.
       try (Subscription subscription =
           LiveColumns.of(
               relation,
               shift.database.subscribe(
                   relation, OptionalLong.empty(), true, bookmark.version() + 2))) {
-        writeAfter(writeSnapshot(subscription, records, old), subscription, records);
+        Changes first = take(subscription.next());
+        if (owesChanges) {
+          writeMissed(bookmark.version(), first.version(), missed, old);
+        }
+        writeAfter(writeSnapshot(first, subscription, records, old), subscription, records);
       }
     }
   }
@@ -252,7 +266,7 @@ final class SinkWriter {
         }
         changes = take(subscription.next());
       } catch (SqlException error) {
-        if (SinkStatements.needsSnapshot(error, shift.connector, version)) {
+        if (SinkStatements.needsSnapshot(error, shift, relation, version)) {
           return false;
         }
         throw error;
@@ -263,9 +277,20 @@ final class SinkWriter {
     }
   }
 
+  private void writeMissed(long after, long snapshotVersion, SinkRecords records, TopicKeys old) {
+    try (SinkFeed missed = SinkFeed.missed(after, relation, shift).orElse(null)) {
+      if (missed == null || shift.oversized.isOutdated(after, shift, relation, encoding)) {
+        return;
+      }
+      while (missed.nextVersion() < snapshotVersion) {
+        write(missed.take(), records, old::add);
+      }
+    }
+  }
+
   /** Makes the topic say what the snapshot does, whatever it said before. Gives the last part. */
-  private Changes writeSnapshot(Subscription subscription, SinkRecords records, TopicKeys old) {
-    Changes first = take(subscription.next());
+  private Changes writeSnapshot(
+      Changes first, Subscription subscription, SinkRecords records, TopicKeys old) {
     begin();
     shift.sinkBudget.write(
         shift,

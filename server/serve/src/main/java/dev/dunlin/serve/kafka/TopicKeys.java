@@ -157,6 +157,13 @@ final class TopicKeys implements AutoCloseable {
         : fittingCounts.length() - 1;
   }
 
+  /** The topic gets this record before the snapshot. */
+  void add(ProducerRecord<byte[], byte[]> record) {
+    if (!SinkRecords.areEvents(shift.connector)) {
+      set(new Key(record.partition(), new Bytes(record.key())), record.value() != null);
+    }
+  }
+
   /** The snapshot has this record's key. */
   void keep(ProducerRecord<byte[], byte[]> record) {
     remove(new Key(record.partition(), new Bytes(record.key())));
@@ -181,11 +188,14 @@ final class TopicKeys implements AutoCloseable {
         count = fittingCounts.nextSetBit(count + 1)) {
       fittingCounts.set(count, hash % count == record.partition());
     }
-    Key key = new Key(record.partition(), new Bytes(record.key()));
-    if (record.value() == null) {
+    set(new Key(record.partition(), new Bytes(record.key())), record.value() != null);
+  }
+
+  private void set(Key key, boolean isPresent) {
+    if (!isPresent) {
       remove(key);
     } else if (keys.add(key)) {
-      hold(KEY_OVERHEAD_BYTES + record.key().length);
+      hold(KEY_OVERHEAD_BYTES + key.bytes().array().length);
     }
   }
 

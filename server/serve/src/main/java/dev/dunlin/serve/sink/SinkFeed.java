@@ -2,6 +2,7 @@ package dev.dunlin.serve.sink;
 
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.LiveColumns;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.plan.DroppedColumns;
@@ -16,7 +17,7 @@ import java.util.concurrent.TimeUnit;
  * A relation's changes for one try of a sink, cut into <em>deliveries</em> of whole versions. One
  * takes the versions that there were as it began, so a slow destination gets fewer and larger ones.
  */
-final class SinkFeed implements AutoCloseable {
+public final class SinkFeed implements AutoCloseable {
   /**
    * With no changes the saved version still moves, so that it stays among those that shards keep.
    */
@@ -66,8 +67,28 @@ final class SinkFeed implements AutoCloseable {
     return resumed(version, relation, host).orElseGet(() -> snapshot(0, relation, host));
   }
 
+  /**
+   * What a sink owes before the snapshot of a new layout. Only one that asked for no snapshot wants
+   * each change, also of rows that are gone by then.
+   */
+  public static Optional<SinkFeed> missed(long version, Relation relation, SinkHost host) {
+    if (SinkStatements.startVersion(host.connector()) == 0) {
+      return Optional.empty();
+    }
+    OptionalLong switched = SinkStatements.switchRightAfter(version, relation, host);
+    try {
+      return resumed(switched.orElse(version), relation, host);
+    } catch (SqlException error) {
+      // Until a view's new columns have a subscriber, their changes last only seconds.
+      if (switched.isPresent() && error.state().equals(SqlState.VERSION_TOO_OLD)) {
+        return Optional.empty();
+      }
+      throw error;
+    }
+  }
+
   /** Empty if {@code version} is 0, or the changes after it are not to be had. */
-  static Optional<SinkFeed> resumed(long version, Relation relation, SinkHost host) {
+  private static Optional<SinkFeed> resumed(long version, Relation relation, SinkHost host) {
     if (version > 0) {
       SinkFeed resumed = new SinkFeed(host, relation, OptionalLong.of(version), 0);
       try {
@@ -76,7 +97,7 @@ final class SinkFeed implements AutoCloseable {
       } catch (RuntimeException failure) {
         resumed.close();
         if (!(failure instanceof SqlException error
-            && SinkStatements.needsSnapshot(error, host.connector(), version))) {
+            && SinkStatements.needsSnapshot(error, host, relation, version))) {
           throw failure;
         }
       }
@@ -102,6 +123,18 @@ final class SinkFeed implements AutoCloseable {
 
   /** Waits for the first changes of a delivery. They have no rows if it only moves the version. */
   Changes begin() {
+    try {
+      return skipIdleVersions();
+    } catch (SqlException end) {
+      if (!isAtSnapshot && version > 0 && end.state().equals(SqlState.DATATYPE_MISMATCH)) {
+        // The next try must know that nothing is left of the old columns.
+        host.reportDelivered(version);
+      }
+      throw end;
+    }
+  }
+
+  private Changes skipIdleVersions() {
     Changes changes = take();
     while (!isAtSnapshot
         && changes.rows().isEmpty()
@@ -133,7 +166,7 @@ final class SinkFeed implements AutoCloseable {
   }
 
   /** Waits for the next changes, and leaves them to be taken. */
-  long nextVersion() {
+  public long nextVersion() {
     host.checkRunning();
     long startNanos = System.nanoTime();
     Changes changes = host.await(next);
@@ -142,7 +175,7 @@ final class SinkFeed implements AutoCloseable {
   }
 
   /** In place of {@link #begin}, it begins a delivery of one version. */
-  Changes take() {
+  public Changes take() {
     version = nextVersion();
     SinkLayout.check(host.connector(), stored, host.database().catalog());
     Changes changes = next.resultNow();

@@ -6,6 +6,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.connect.Connector;
@@ -83,13 +84,31 @@ public final class SinkStatements {
     return sink.option(Option.START_VERSION).map(Long::parseLong).orElse(0L);
   }
 
+  /** The version in which a view got its columns, if that is the next after {@code version}. */
+  static OptionalLong switchRightAfter(long version, Relation relation, SinkHost host) {
+    Catalog catalog = host.database().catalog().committed();
+    Relation live = catalog.findByOrigin(relation.origin()).orElseThrow(SinkLayout.Changed::new);
+    QueryVersions versions = catalog.queryVersions(live);
+    long next = catalog.numbering().firstEpochFrom(version + 1);
+    return versions.at(next).origin().equals(live.origin())
+            && !versions.at(next - 1).origin().equals(live.origin())
+        ? OptionalLong.of(catalog.numbering().versionOf(next))
+        : OptionalLong.empty();
+  }
+
   /**
    * Whether a resume has failed for good. Besides a gap or other columns, the changes may hold a
    * suspension that is over, or a version too large to fetch. A sink that asked for no snapshot is
    * there for each change, so for it this throws until the gap is accepted.
    */
-  public static boolean needsSnapshot(SqlException error, Connector sink, long after) {
-    if (error.state().equals(SqlState.VERSION_TOO_OLD)
+  public static boolean needsSnapshot(
+      SqlException error, SinkHost host, Relation relation, long after) {
+    Connector sink = host.connector();
+    boolean isGap =
+        error.state().equals(SqlState.VERSION_TOO_OLD)
+            || (error.state().equals(SqlState.DATATYPE_MISMATCH)
+                && switchRightAfter(after, relation, host).isEmpty());
+    if (isGap
         && startVersion(sink) > 0
         && after > sink.option(Option.ACCEPT_GAP).map(Long::parseLong).orElse(0L)) {
       throw new SqlException(

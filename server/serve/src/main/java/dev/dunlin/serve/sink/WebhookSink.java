@@ -87,9 +87,12 @@ public final class WebhookSink {
         owesSnapshot
             ? SinkFeed.snapshot(saved.since(), relation, host)
             : SinkFeed.after(after, relation, host)) {
-      if (owesSnapshot && SinkStatements.startVersion(sink) > 0) {
+      if (owesSnapshot) {
         long end = feed.nextVersion();
-        try (SinkFeed missed = SinkFeed.resumed(after, relation, host).orElse(null)) {
+        try (SinkFeed missed =
+            SinkFeed.missed(after, relation, host)
+                .or(() -> SinkFeed.missed(saved.since() - 1, relation, host))
+                .orElse(null)) {
           if (missed != null && !new WebhookSink(host, missed, client).deliverBefore(end)) {
             return;
           }
@@ -105,10 +108,7 @@ public final class WebhookSink {
     }
   }
 
-  /**
-   * A receiver that asked for no snapshot wants each change, also of rows that are gone by the
-   * snapshot's version. Says false if it had to go further, so that the snapshot would be old.
-   */
+  /** Says false if it had to go further, so that the snapshot would be old. */
   private boolean deliverBefore(long snapshotVersion) {
     while (feed.nextVersion() < snapshotVersion) {
       deliver(feed.take());
