@@ -31,3 +31,5 @@ SELECT * FROM firsts WHERE id > 3 ORDER BY id
 SELECT id + 5 FROM routes UNION ALL (SELECT id + 1 FROM routes UNION ALL SELECT id FROM routes)
 SELECT array_agg(id) FROM (SELECT id + 5 AS id FROM routes UNION ALL SELECT count(*) FROM routes) u
 SELECT id, n FROM routes, LATERAL (SELECT n FROM generate_series(3, 1, -1) n WHERE n >= id OFFSET 0) s
+-- Rows that differ only in a text are not mixed either.
+SELECT array_agg(n) FROM (SELECT id::text AS name FROM routes) r, LATERAL (SELECT id AS n FROM routes WHERE id / 4 + 1 = length(name) ORDER BY id DESC LIMIT 2) s

@@ -63,23 +63,23 @@ final class DependentJoins {
                     || (on.isEmpty() && first.correlation().others().isEmpty()))
             .orElseGet(() -> written.settled(binding));
     LateralJoin join = new LateralJoin(binding, block, outputs);
+    JoinTree tree = left.tree();
+    SortOrder order = left.order();
+    if (!written.order().isEmpty() && written.limit() != 1) {
+      // Each left row's matches come together, and in the subquery's order.
+      RowIdentity.Digested apart = RowIdentity.of(left.ranges()).digested(tree, binding.symbols());
+      tree = apart.tree();
+      order =
+          order
+              .then(SortOrder.ascending(apart.values()))
+              .then(written.order().takeWhile(written.flow()::covers));
+    }
     return new FromBinder.Source(
         new JoinTree.Lateral(
-            left.tree(),
-            rows -> keepsAll ? join.keepingAll(rows, on) : join.keepingMatched(rows, on)),
+            tree, rows -> keepsAll ? join.keepingAll(rows, on) : join.keepingMatched(rows, on)),
         pairing.ranges(),
         pairing.columns(),
-        orderOf(left, written));
-  }
-
-  /** Each left row's matches come together, and in the subquery's order. */
-  private static SortOrder orderOf(FromBinder.Source left, Block subquery) {
-    if (subquery.order().isEmpty() || subquery.limit() == 1) {
-      return left.order();
-    }
-    return left.order()
-        .then(SortOrder.ascending(RowIdentity.of(left.ranges()).scalars()))
-        .then(subquery.order().takeWhile(subquery.flow()::covers));
+        order);
   }
 
   FromBinder.Source asOf(FromBinder.Source left, FromBinder.Source right, JoinContext node) {

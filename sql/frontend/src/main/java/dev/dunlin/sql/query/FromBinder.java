@@ -283,7 +283,7 @@ final class FromBinder {
   private static Source source(SeriesBinder series, TableFunctionContext node) {
     Range range = series.range(node);
     return new Source(
-        new JoinTree.Series(series::repeat),
+        new JoinTree.Series(series::repeat, series.number()),
         List.of(range),
         range.columns(),
         SortOrder.ascending(List.of(series.number())));
@@ -331,8 +331,15 @@ final class FromBinder {
   }
 
   private Source product(Source left, Source right, ParserRuleContext node) {
+    JoinTree rows = left.tree();
+    SortOrder order = left.order().joinedTo(right.order());
+    if (right.tree() instanceof JoinTree.Series series) {
+      RowIdentity.Digested apart = RowIdentity.of(left.ranges()).digested(rows, symbols);
+      rows = apart.tree();
+      order = left.order().repeated(apart.values(), series.number());
+    }
     List<JoinTree> items =
-        Stream.of(left.tree(), right.tree())
+        Stream.of(rows, right.tree())
             .flatMap(tree ->
                 tree instanceof JoinTree.Product inner ? inner.items().stream() : Stream.of(tree))
             .toList();
@@ -340,11 +347,7 @@ final class FromBinder {
         new JoinTree.Product(items),
         ranges(left, right, node),
         concat(left.columns(), right.columns()),
-        right.tree() instanceof JoinTree.Series
-            ? left.order()
-                .repeated(
-                    RowIdentity.of(left.ranges()).scalars(), right.order().values().getFirst())
-            : left.order().joinedTo(right.order()));
+        order);
   }
 
   private static int keyword(JoinContext node) {

@@ -135,7 +135,7 @@ final class OrderedAggregates {
     boolean isMax = name.contains("max");
     List<SortKey> order =
         Stream.of(key, value)
-            .limit(hasSortText(value) ? 2 : 1)
+            .limit(breaksTies(value) ? 2 : 1)
             .map(term -> new SortKey(term, false, isMax))
             .toList();
     Expr keyed = Ops.onlyIf(Ops.isNotNull(key), keyed(order, apply(ArrayFunctions.ITEM, value)));
@@ -226,13 +226,20 @@ final class OrderedAggregates {
     }
     if (!name.equals("string_agg")) {
       // The text of a value does not sort as the value does, and equal values may have two texts.
-      order = order.then(SortOrder.ascending(arguments).takeWhile(OrderedAggregates::hasSortText));
+      order =
+          order.then(
+              SortOrder.ascending(arguments).takeWhile(value -> distinct || breaksTies(value)));
     }
     return read(keyed(order.keys(), text), distinct, Reading.joined(separator));
   }
 
   private static boolean hasSortText(Expr value) {
     return SortText.exists(value.type());
+  }
+
+  /** The digits that sort a document or an array are many times as long as its text. */
+  private static boolean breaksTies(Expr value) {
+    return !value.type().isJson() && !value.type().isArray();
   }
 
   private Expr keyed(List<SortKey> order, Expr text) {

@@ -4,6 +4,11 @@ import dev.dunlin.core.Lists;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.sql.relational.Flow;
+import dev.dunlin.sql.relational.JoinTree;
+import dev.dunlin.sql.relational.Symbols;
+import dev.dunlin.sql.syntax.Literals;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -31,9 +36,34 @@ record RowIdentity(List<Expr> keys, List<Expr> others) {
     return Lists.concat(keys, othersOf(test));
   }
 
-  /** The values that are worth sorting by where no {@link #digest} can be computed. */
-  List<Expr> scalars() {
-    return values(type -> !type.isArray() && !type.isJson());
+  /** Rows, and the short values that tell them apart. */
+  record Digested(JoinTree tree, List<Expr> values) {}
+
+  /** Each item of a product gets its own digest, so they can still be joined in any order. */
+  Digested digested(JoinTree tree, Symbols symbols) {
+    List<Expr> apart = new ArrayList<>(values(Type::heldAsLong));
+    boolean areShort = others.stream().allMatch(value -> value.type().heldAsLong());
+    return new Digested(areShort ? tree : withDigests(tree, symbols, apart), apart);
+  }
+
+  private JoinTree withDigests(JoinTree tree, Symbols symbols, List<Expr> apart) {
+    if (tree instanceof JoinTree.Product product) {
+      return new JoinTree.Product(
+          product.items().stream().map(item -> withDigests(item, symbols, apart)).toList());
+    }
+    if (tree instanceof JoinTree.Series series) {
+      apart.add(series.number());
+      return series;
+    }
+    Expr symbol = symbols.fresh(Type.BIGINT);
+    apart.add(symbol);
+    return new JoinTree.Lateral(tree, rows -> rows.extend(symbol, digestWithin(rows)));
+  }
+
+  private Expr digestWithin(Flow rows) {
+    return new RowIdentity(keys, others.stream().filter(rows::covers).toList())
+        .digest(type -> !type.heldAsLong())
+        .orElse(Literals.bigint(0));
   }
 
   /** One number for the other values of these types, which are too long to go with each copy. */

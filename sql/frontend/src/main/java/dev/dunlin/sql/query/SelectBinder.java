@@ -131,10 +131,9 @@ final class SelectBinder {
         correlation = correlation.afterTotal(aggregates.calls());
       }
     }
+    boolean anyOrderWillDo = asksForNoOrder(orderBy);
     SortOrder inherited =
-        sets.size() > 1 || asksForNoOrder(orderBy)
-            ? SortOrder.NONE
-            : from.order().takeWhile(flow::covers);
+        sets.size() > 1 || anyOrderWillDo ? SortOrder.NONE : from.order().takeWhile(flow::covers);
     if (!windows.symbols().isEmpty()) {
       flow = windows.addTo(flow, correlation.partition("a window function"), inherited);
       inherited = windows.orderAfter(inherited);
@@ -166,7 +165,7 @@ final class SelectBinder {
                     .toList())
             : RowIdentity.of(from.ranges());
     if (series != null && !isSeriesLast) {
-      inherited = series.orderAfter(inherited, identity);
+      inherited = anyOrderWillDo ? inherited : series.orderAfter(inherited, identity);
       flow = series.repeat(flow);
     }
     SortOrder result;
@@ -183,7 +182,7 @@ final class SelectBinder {
       result = written.then(inherited);
     }
     if (series != null && isSeriesLast) {
-      result = series.orderAfter(result, identity);
+      result = anyOrderWillDo ? result : series.orderAfter(result, identity);
       flow = series.repeat(flow);
     }
     return new Block(flow, outputs, correlation, result, 0, Long.MAX_VALUE);
@@ -192,7 +191,7 @@ final class SelectBinder {
   /** {@code ORDER BY NULL::int} spares a large result the sort that its input needs. */
   private boolean asksForNoOrder(@Nullable OrderByContext orderBy) {
     return orderBy != null
-        && !from.order().isEmpty()
+        && (!from.order().isEmpty() || binder.series().isPresent())
         && orderBy.sortKey().size() == 1
         && Sorting.output(orderBy.sortKey(0).expression(), outputs, "ORDER BY").isEmpty()
         && sortKey(orderBy.sortKey(0).expression()) instanceof Expr.Literal literal

@@ -19,7 +19,7 @@ public sealed interface JoinTree {
   record Leaf(Flow flow) implements JoinTree {}
 
   /** A series of constants. {@code crossJoin} gives some rows each of its values, with no join. */
-  record Series(UnaryOperator<Flow> crossJoin) implements JoinTree {}
+  record Series(UnaryOperator<Flow> crossJoin, Expr number) implements JoinTree {}
 
   /** Rows that each have a series, a subquery or nearest rows of their own. */
   record Lateral(JoinTree rows, UnaryOperator<Flow> step) implements JoinTree {}

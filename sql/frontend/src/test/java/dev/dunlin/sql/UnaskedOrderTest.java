@@ -1,0 +1,72 @@
+package dev.dunlin.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.function.PlanFunctions;
+import dev.dunlin.plan.Query;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An order that no ORDER BY has asked for must not make rows much larger. */
+class UnaskedOrderTest {
+  private final TestCatalog catalog = Scripts.catalog();
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "jsonb_agg(t::jsonb ORDER BY id)",
+        "jsonb_agg(t::int[] ORDER BY id)",
+        "array_agg(t::jsonb ORDER BY id)",
+        "jsonb_object_agg(id, t::jsonb)",
+        "max_by(t::jsonb, id)"
+      })
+  void documentsBreakTiesByTheirOwnText(String call) {
+    var plan = (Statement.ExplainPlan) catalog.bind("EXPLAIN SELECT " + call + " FROM a");
+    assertThat(String.join("\n", plan.lines())).containsOnlyOnce(PlanFunctions.SORT_TEXT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "generate_series(1, 2) n",
+        "(SELECT t FROM b) u, generate_series(1, 2) n",
+        "unnest(ARRAY['x', 'y']) u, nothing, generate_series(1, 2) n",
+        "LATERAL (SELECT y AS n FROM b WHERE b.x = k.id ORDER BY y LIMIT 2) s"
+      })
+  void copiesOfKeylessRowsLeaveUnreadTextsBehind(String items) {
+    assertThat(query("SELECT k.id, n FROM (SELECT id, t FROM a) k, " + items).rows().types())
+        .allMatch(Type::heldAsLong);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"generate_series(1, x) FROM a", "s FROM a, generate_series(1, x) s"})
+  void seriesCanBeReadInAnyOrder(String rest) {
+    Query query = query("SELECT " + rest + " ORDER BY NULL::int");
+    assertThat(query.order()).isEmpty();
+    assertThat(query.rows().types()).hasSize(1);
+  }
+
+  /** PostgreSQL is no guide here, since it may put a constant series on the outer side. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(SELECT id::text FROM pair) p, (SELECT to_jsonb(id) FROM pair) q",
+        "unnest(ARRAY['x', 'y']) u, pair",
+        "pair p JOIN (SELECT ARRAY[id] FROM pair) q ON true"
+      })
+  void theSeriesOfTwoRowsAreNotMixed(String items) {
+    TestDatabase database = new TestDatabase();
+    var _ = database.run("CREATE TABLE pair (id INT PRIMARY KEY)");
+    var _ = database.run("INSERT INTO pair VALUES (1), (2)");
+    assertThat(
+            database
+                .run("SELECT array_agg(n) FROM " + items + ", generate_series(2, 1, -1) n")
+                .rows())
+        .hasToString("[[{2,1,2,1,2,1,2,1}]]");
+  }
+
+  private Query query(String text) {
+    return ((Statement.Select) catalog.bind(text)).query();
+  }
+}
