@@ -246,6 +246,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [last-runs-on-real-machines](last-runs-on-real-machines.md) | Checked runs on 30 and 800 nodes, with a hot root, joins, drains and kills | |
 | [a-long-run-in-real-time](a-long-run-in-real-time.md) | 92 minutes with real windows, expiry and faults, whose answers are unchecked | |
 | [collectors-and-longer-epochs](collectors-and-longer-epochs.md) | Options of the JVM, longer epochs, and two changes that are not merged | |
+| [cost-of-the-fixes-for-format-8](cost-of-the-fixes-for-format-8.md) | The main job before and after those fixes | |
 
 ## Testing
 
@@ -266,6 +267,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [promises-checked-for-format-7](promises-checked-for-format-7.md) | The promises under faults on up to 36 real nodes, and an index read that gave rows twice | |
 | [known-issues-and-seeds-for-format-7](known-issues-and-seeds-for-format-7.md) | A run of all expected failures, and of 510 simulator seeds | |
 | [changed-tests-for-format-7](changed-tests-for-format-7.md) | Whether the tests that changed with format 7 are as strict as before | |
+| [changed-tests-for-format-8](changed-tests-for-format-8.md) | The same for format 8 | |
 | [changed-tests-after-the-redesigns](changed-tests-after-the-redesigns.md) | Whether later changes to tests are as strict, and the switches that are off by default | |
 | [test-tiers](test-tiers.md) | The quick tier, and suites that run side by side | |
 | [renames](renames.md) | The old names, which earlier entries use, and the new ones | |

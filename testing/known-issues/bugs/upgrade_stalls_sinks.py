@@ -55,11 +55,11 @@ def test(cluster, kafka):
     check_view(cluster, kafka, "false")
 
 
-def test_without_temporary_tables(cluster):
+def test_control_without_temporary_tables(cluster):
     check_table(cluster, "numeric", "CONNECT")
 
 
-def test_money(cluster):
+def test_control_with_money(cluster):
     check_table(cluster, "money", "ALL")
 
 
