@@ -23,3 +23,16 @@ A reader that starts just after a tombstone does not know the newest one, and ot
 
 - **Several tables or partitions.** Their readers are on different nodes. One reader would have to merge them in the transaction topic's order, and commit rows of several sources at once. That was not tried.
 - **A transaction beyond a reader's memory, or with a truncate.** It needs a staged write that passes a source's places.
+
+## What a tester found, and an unfinished attempt
+
+An independent tester (a model) of this change found four bugs in it. They are among the [known issues](../docs/known-issues.md). The two stalls meet only sources without `unchecked = 'transactions'`, which earlier releases refused.
+
+| bug | cause | what was tried |
+|---|---|---|
+| Busy sources tear each other's transactions | Memory that other readers hold counts as "too large" | Readers queue for the room, and all but the first read their transaction again |
+| Repeats after a delete show in parts | A reader recalls only the last record, and a tombstone has no mark | Read back up to eight records |
+| Many repeats stall a source | They are held as one transaction | Skip them |
+| A delete and an insert of one key stall it, beside a column that the database lacks | The wave ends between them | Let a row after its key's delete rest on nothing |
+
+None of it is merged. The tests of the first and third did not get their clusters started, and that of the fourth still failed.
