@@ -3,7 +3,6 @@
 import json
 import re
 
-import pytest
 from rig import expect, until
 from scenes.avro import Registry
 
@@ -31,7 +30,6 @@ def check(kafka, first_digits):
     expect(until(lambda: precision() >= 9, 10), f"1234567.89 stays in the topic as a decimal of {precision()} digits")
 
 
-@pytest.mark.quick
 def test(kafka):
     check(kafka, 6)
 

@@ -196,8 +196,8 @@ class SinksBeyondKafkaTest {
         "CREATE TABLE @ (id INT PRIMARY KEY, n NUMERIC, big BIGINT, flag INT, ip TEXT, j TEXT, at TEXT, day TEXT, price TEXT)");
     pair.there(
         "CREATE TABLE @ (id INT PRIMARY KEY, n MONEY, big MONEY, flag BOOL, ip INET, j JSONB, at TIMESTAMPTZ(0), day DATE, price MONEY)");
-    String insert =
-        "INSERT INTO @ VALUES (%d, 2.5, 3, 1, '10.0.0.1', '{\"a\":1}', '2027-01-05T10:30:00Z', '20270105', '$1,000.5')";
+    String values =
+        "2.5, 3, 1, '10.0.0.1', '{\"a\":1}', '2027-01-05T10:30:00Z', '20270105', '$1,000.5'";
     pair.sinkToTable("@", "");
     int id = 0;
     for (String change :
@@ -206,7 +206,7 @@ class SinksBeyondKafkaTest {
             "price = '1.239'",
             "at = '2027-01-05T10:30:00.5Z'",
             "day = '2027-01-05 10:30'")) {
-      pair.here("DELETE FROM @; " + insert.formatted(++id));
+      pair.here("DELETE FROM @; INSERT INTO @ VALUES (%d, %s)".formatted(++id, values));
       awaitSameThere("SELECT id FROM @");
       pair.here("UPDATE @ SET " + change);
       awaitStall("\"%s\" is %% would round".formatted(change.substring(0, change.indexOf(' '))));
