@@ -12,8 +12,16 @@
 
 We first sought 5 s before the transaction's last event. A test whose `END` had an earlier timestamp then stalled for good, so the search now starts from its first event.
 
-**Repeats.** A killed connector sends a stretch again, from the middle of a transaction too. PostgreSQL's `source.sequence` shows such events, and they are joined into one transaction that ends with the newest one known.
-A reader that starts just after a tombstone does not know the newest one, and other databases have no such field. Their rows then pass through earlier values.
+**Repeats.** A killed connector sends a stretch again, from the middle of a transaction too. Applying those would take rows back to earlier values.
+
+| what to do with them | verdict |
+|---|---|
+| Join them into one transaction, which ends with the newest one known | The first design. They outgrew the memory, and a new reader did not always know the newest. It remains for events that are not proven repeats |
+| Skip those with an earlier place in the WAL, if the newest transaction then comes again | Written, and dropped as unsafe. If a broker refused one record and took later ones, the second sending has a new event with an earlier place |
+| Save the newest place with the progress | Not built. It has the same flaw |
+| Skip an event only if the topic has an equal one before it | Built, as `ResentEvents`. A second consumer walks the originals in step with the repeats. It needs no saved state, and no other database or snapshot can deceive it |
+
+Only PostgreSQL's events have `source.sequence`, without which two equal events may both be true. Other databases' rows still pass through earlier values.
 
 **Stalls.** A stall saves none of its transaction. With two bad corrections in one, `skip_corrections` would have gone back and forth, so it also covers its transaction's earlier records.
 
@@ -24,15 +32,6 @@ A reader that starts just after a tombstone does not know the newest one, and ot
 - **Several tables or partitions.** Their readers are on different nodes. One reader would have to merge them in the transaction topic's order, and commit rows of several sources at once. That was not tried.
 - **A transaction beyond a reader's memory, or with a truncate.** It needs a staged write that passes a source's places.
 
-## What a tester found, and an unfinished attempt
+## What a tester found
 
-An independent tester (a model) of this change found four bugs in it. They are among the [known issues](../docs/known-issues.md). The two stalls meet only sources without `unchecked = 'transactions'`, which earlier releases refused.
-
-| bug | cause | what was tried |
-|---|---|---|
-| Busy sources tear each other's transactions | Memory that other readers hold counts as "too large" | Readers queue for the room, and all but the first read their transaction again |
-| Repeats after a delete show in parts | A reader recalls only the last record, and a tombstone has no mark | Read back up to eight records |
-| Many repeats stall a source | They are held as one transaction | Skip them |
-| A delete and an insert of one key stall it, beside a column that the database lacks | The wave ends between them | Let a row after its key's delete rest on nothing |
-
-None of it is merged. The tests of the first and third did not get their clusters started, and that of the fourth still failed.
+An independent tester (a model) of this change found four bugs in it: [busy sources tore each other's transactions](bugs/sources-tear-each-others-transactions.md), repeats [showed after a delete](bugs/repeats-after-a-tombstone.md) and [outgrew the memory](bugs/repeats-outgrow-a-readers-memory.md), and [an added column stalled a source](bugs/added-column-stalls-a-reinsert.md).

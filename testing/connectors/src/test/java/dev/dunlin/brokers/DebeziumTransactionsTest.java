@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -28,15 +29,14 @@ class DebeziumTransactionsTest {
   }
 
   @Test
-  void eventsThatConnectRepeatsWaitUntilTheyHaveCaughtUp(Rig rig) throws Exception {
+  void eventsThatConnectRepeatsNeverShow(Rig rig) throws Exception {
     Upstream database = Upstream.of(rig, "repeated", "");
     database.transfer(1);
     database.transfer(2);
     rig.awaitRead("repeated");
     database.update(1, 2, 2, -1);
     database.end(1, 2);
-    var _ = database.feed.awaitStallAt(4, "the rest of it has not come");
-    assertThat(database.shown()).containsExactly("1|2", "2|-2");
+    assertThat(database.feed.rows()).containsExactly("1|2", "2|-2");
     database.transfer(2);
     assertThat(database.feed.rows()).containsExactly("1|2", "2|-2");
   }
@@ -87,6 +87,88 @@ class DebeziumTransactionsTest {
     assertThat(database.feed.rows()).containsExactly("3|0");
   }
 
+  @Test
+  void onesThatFitTheMemoryOnlyInTurnStayWhole(@TempDir Path folder) throws Exception {
+    try (Rig rig = new Rig(folder, 3, 384, "--cores-per-node=1")) {
+      List<Upstream> databases = new ArrayList<>();
+      for (int table = 0; table < 9; table++) {
+        databases.add(Upstream.of(rig, "crowded" + table, ", unchecked = 'transactions'"));
+        databases.getLast().transfer(1);
+        rig.awaitRead("crowded" + table);
+      }
+      String padding = ",'_padding':'" + "x".repeat(200_000) + "'";
+      for (int id = 1; id <= 40; id++) {
+        for (Upstream database : databases) {
+          assertThat(database.shown()).containsExactly("1|1", "2|-1");
+          database.event(2, id, "'op':'u','after':{'id':" + id + ",'n':7}" + padding);
+        }
+      }
+      for (Upstream database : databases) {
+        database.end(2, 40);
+      }
+      for (Upstream database : databases) {
+        assertThat(database.feed.rows()).hasSize(40);
+      }
+    }
+  }
+
+  @Test
+  void repeatsNeedNotFitTheMemory(@TempDir Path folder) throws Exception {
+    try (Rig rig = new Rig(folder, 3, 384, "--cores-per-node=1")) {
+      Upstream database = Upstream.of(rig, "resent", "");
+      String padding = ",'_padding':'" + "x".repeat(200_000) + "'";
+      for (int round = 0; round < 2; round++) {
+        for (int n = 1; n <= 80; n++) {
+          database.event(n, 1, "'op':'u','after':{'id':1,'n':" + n + "}" + padding);
+          database.end(n, 1);
+        }
+        assertThat(database.feed.rows()).containsExactly("1|80");
+      }
+    }
+  }
+
+  @Test
+  void anEventThatTheFirstSendingLostIsSavedWithAllLaterOnes(Rig rig) throws Exception {
+    Upstream database = Upstream.of(rig, "lookalike", "");
+    database.transfer(1);
+    database.transfer(3);
+    rig.awaitRead("lookalike");
+    database.transfer(1);
+    database.update(2, 1, 1, 20);
+    database.update(2, 2, 3, 30);
+    database.end(2, 2);
+    database.transfer(3);
+    assertThat(database.feed.rows()).containsExactly("1|3", "2|-3", "3|30");
+  }
+
+  @Test
+  void aNewReaderKnowsRepeatsAfterATombstoneAndInTheirMidst(Rig rig) throws Exception {
+    Upstream database = Upstream.of(rig, "recalled", "");
+    database.transfer(1);
+    database.transfer(2);
+    database.delete(3, 1, 9);
+    database.end(3, 1);
+    rig.awaitRead("recalled");
+    for (int id = 1; id <= 2; id++) {
+      rig.sql("ALTER SOURCE recalled SET (ignore_fields = 'reader" + id + "')");
+      database.update(1, id, id, id == 1 ? 1 : -1);
+      assertThat(database.feed.rows()).containsExactly("1|2", "2|-2");
+    }
+  }
+
+  @Test
+  void aKeyMayBeDeletedAndInsertedWhileTheDatabaseLacksAColumn(Rig rig) throws Exception {
+    Upstream database = Upstream.of(rig, "reinserted", "");
+    database.transfer(1);
+    rig.awaitRead("reinserted");
+    rig.sql("ALTER TABLE reinserted ADD COLUMN note TEXT");
+    rig.sql("UPDATE reinserted SET note = 'old'");
+    database.delete(2, 1, 1);
+    database.event(2, 2, "'op':'c','after':{'id':1,'n':70}");
+    database.end(2, 2);
+    rig.awaitRows("SELECT id, n FROM reinserted WHERE note IS NULL", "1|70");
+  }
+
   /** Writes what a connector with {@code provide.transaction.metadata} would. */
   private record Upstream(Feed feed) {
     static Upstream of(Rig rig, String name, String options) throws Exception {
@@ -108,6 +190,11 @@ class DebeziumTransactionsTest {
 
     void update(int transaction, int order, int id, int n) throws Exception {
       event(transaction, order, "'op':'u','after':{'id':%d,'n':%d}".formatted(id, n));
+    }
+
+    void delete(int transaction, int order, int id) throws Exception {
+      event(transaction, order, "'op':'d','before':{'id':%d}".formatted(id));
+      feed.send(0, null);
     }
 
     void event(int transaction, int order, String fields) throws Exception {

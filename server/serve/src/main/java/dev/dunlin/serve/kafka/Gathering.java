@@ -81,8 +81,14 @@ final class Gathering {
   void finishTransaction() {
     account.stretch();
     transactions.startWaiting();
-    while (batch.endsInTransaction() && account.hasRoom()) {
+    while (batch.endsInTransaction()) {
       shift.checkRunning();
+      if (!account.hasRoom()) {
+        if (!account.awaitTurn(shift)) {
+          break;
+        }
+        transactions.startWaiting();
+      }
       ConsumerRecords<byte[], byte[]> records = account.poll(consumer, TRANSACTION_POLL);
       for (ConsumerRecord<byte[], byte[]> record : records) {
         transactions.meet(record, batch);
@@ -98,8 +104,8 @@ final class Gathering {
     if (!batch.endsInTransaction()) {
       return;
     }
-    if (batch.openEvents() < batch.events().size()) {
-      // It may fit a batch of its own.
+    if (!account.isTooLarge() || batch.openEvents() < batch.events().size()) {
+      // It may fit in this reader's turn, or in a batch of its own.
       batch.dropLast(Optional.empty());
     } else {
       transactions.tear(batch, "it is too large for the memory that this node has for records");
@@ -108,7 +114,11 @@ final class Gathering {
 
   /** False if it must stop before the record. */
   private boolean take(ConsumerRecord<byte[], byte[]> record) {
-    transactions.take(record, batch);
+    if (!transactions.take(record, batch)) {
+      takenOf(record.partition()).add(record, Decoder.Effect.NONE);
+      account.skipped(record);
+      return true;
+    }
     Decoder.Effect effect = batch.add(record);
     if (effect.stops()) {
       stop = Optional.of(new Stop(record, effect));

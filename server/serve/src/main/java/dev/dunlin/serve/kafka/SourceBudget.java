@@ -8,6 +8,8 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -45,6 +47,9 @@ final class SourceBudget {
   private final RequestMemory.Account unpacked;
   private final AtomicInteger holders = new AtomicInteger();
 
+  /** The readers whose transactions have found no room. Only the first may hold on and wait. */
+  private final Queue<Account> crowded = new ConcurrentLinkedQueue<>();
+
   SourceBudget(RequestMemory memory) {
     unpacked = memory.newFirmAccount();
   }
@@ -58,6 +63,11 @@ final class SourceBudget {
         connectors.all().stream().filter(each -> each.kind() == Connector.Kind.SOURCE).count();
     long share = FETCHED_BYTES_MAX / (2 * Math.max(1, sources));
     return Math.clamp(Long.highestOneBit(share), FETCH_BYTES_MIN, FETCH_BYTES_MAX);
+  }
+
+  /** For a key or a value. A null one has a negative size. */
+  private static long admittedBytes(Headers headers, int size) {
+    return size < 0 ? 0 : (long) COPIES * size + bytesOf(headers);
   }
 
   private static long bytesOf(Headers headers) {
@@ -81,6 +91,7 @@ final class SourceBudget {
     private long sentBytes;
     private long grownInPollBytes;
     private boolean isStretched;
+    private boolean keepsPlace;
     private int keysInPoll;
     private int valuesInPoll;
 
@@ -125,6 +136,16 @@ final class SourceBudget {
       }
     }
 
+    /** The batch does not keep this record. */
+    void skipped(ConsumerRecord<byte[], byte[]> record) {
+      long bytes =
+          RECORD_OVERHEAD_BYTES
+              + admittedBytes(record.headers(), record.serializedKeySize())
+              + admittedBytes(record.headers(), record.serializedValueSize());
+      // With nothing held, it would no longer be stretched.
+      hold(Math.max(1, gatheredBytes - bytes), sentBytes);
+    }
+
     /**
      * Whether the rest of a poll must go back. It is then fetched again, so there is some slack.
      */
@@ -134,10 +155,39 @@ final class SourceBudget {
 
     boolean hasRoom() {
       if (isStretched) {
-        return gatheredBytes < STRETCHED_BYTES_MAX
-            && unpacked.heldBytes() < UNPACKED_BYTES_MAX * 3 / 2;
+        return !isTooLarge()
+            && unpacked.heldBytes() < (hasTurn() ? UNPACKED_BYTES_MAX * 3 / 2 : UNPACKED_BYTES_MAX);
       }
       return gatheredBytes < shareBytes() && unpacked.heldBytes() < UNPACKED_BYTES_MAX;
+    }
+
+    /** Whether the batch could not grow even if no other reader held anything. */
+    boolean isTooLarge() {
+      return gatheredBytes >= STRETCHED_BYTES_MAX;
+    }
+
+    /**
+     * Waits until a stretched batch has room. False if it is too large, or if it must be dropped
+     * and read again, since another reader has the turn.
+     */
+    boolean awaitTurn(Shift shift) {
+      if (isTooLarge()) {
+        return false;
+      }
+      if (!crowded.contains(this)) {
+        crowded.add(this);
+      }
+      if (!hasTurn()) {
+        keepsPlace = true;
+        return false;
+      }
+      pauseUntilRoom(shift);
+      return true;
+    }
+
+    private boolean hasTurn() {
+      Account first = crowded.peek();
+      return first == null || first.equals(this);
     }
 
     /** The readers that are busy have equal shares, each of two batches. */
@@ -145,11 +195,17 @@ final class SourceBudget {
       return Math.min(UNPACKED_BYTES_MAX / (2L * Math.max(1, holders.get())), BATCH_BYTES_MAX);
     }
 
-    /** Only a reader that holds nothing may wait, or readers could wait for each other. */
+    /** Only a reader that holds nothing waits here, or readers could wait for each other. */
     void awaitRoom(Shift shift) {
       shift.checkRunning();
+      if (gatheredBytes + sentBytes == 0) {
+        pauseUntilRoom(shift);
+      }
+    }
+
+    private void pauseUntilRoom(Shift shift) {
       long reportAtMillis = Shift.nowMillis() + SILENT_WAIT_MILLIS_MAX;
-      while (gatheredBytes + sentBytes == 0 && !hasRoom()) {
+      while (!hasRoom() || (!hasTurn() && crowded.contains(this))) {
         if (Shift.nowMillis() >= reportAtMillis) {
           shift.heldUp("other sources hold all the memory that this node has for records");
         }
@@ -166,6 +222,10 @@ final class SourceBudget {
     /** The last batch is saved, and what was gathered is sent. */
     void nextBatch() {
       hold(0, gatheredBytes);
+      if (!keepsPlace) {
+        crowded.remove(this);
+      }
+      keepsPlace = false;
     }
 
     void releaseAll() {
@@ -174,6 +234,7 @@ final class SourceBudget {
 
     @Override
     public void close() {
+      crowded.remove(this);
       releaseAll();
     }
 
@@ -181,7 +242,7 @@ final class SourceBudget {
       if (!isFirst && !hasRoom()) {
         throw new SerializationException("no room");
       }
-      hold(gatheredBytes + (long) COPIES * data.remaining() + bytesOf(headers), sentBytes);
+      hold(gatheredBytes + admittedBytes(headers, data.remaining()), sentBytes);
       return Utils.toArray(data);
     }
 

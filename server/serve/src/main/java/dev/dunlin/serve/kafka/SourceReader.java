@@ -60,7 +60,8 @@ final class SourceReader {
       Topic topic,
       KafkaConsumer<byte[], byte[]> consumer,
       SourceBudget.Account account,
-      TransactionEnds transactionEnds) {
+      TransactionEnds transactionEnds,
+      ResentEvents resent) {
     this.shift = shift;
     this.topic = topic;
     this.consumer = consumer;
@@ -69,7 +70,7 @@ final class SourceReader {
     ends = new PartitionEnds(shift, topic);
     writes = new SourceWrites(shift, ends);
     decoder = new Decoder(source, writes.table());
-    transactions = new UpstreamTransactions(source, transactionEnds);
+    transactions = new UpstreamTransactions(source, transactionEnds, resent);
     Map<Integer, Long> starts = Offsets.startsOf(source);
     consumer.assign(shift.parts.stream().map(topic::partition).toList());
     for (int part : shift.parts) {
@@ -100,10 +101,12 @@ final class SourceReader {
     }
     try (Topic topic = new Topic(shift.connector);
         TransactionEnds transactionEnds = new TransactionEnds(shift.connector);
+        ResentEvents resent = new ResentEvents(shift);
         SourceBudget.Account account = shift.budget.new Account();
         KafkaConsumer<byte[], byte[]> consumer =
             account.consumer(shift.connector, fetchBytes, Map.of())) {
-      SourceReader reader = new SourceReader(shift, topic, consumer, account, transactionEnds);
+      SourceReader reader =
+          new SourceReader(shift, topic, consumer, account, transactionEnds, resent);
       reader.look();
       reader.resume();
       while (reader.step()) {

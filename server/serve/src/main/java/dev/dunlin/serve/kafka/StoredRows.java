@@ -12,10 +12,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,9 @@ final class StoredRows {
   /** The rows as they were read. */
   private final Map<List<@Nullable Object>, @Nullable Object[]> read = new HashMap<>();
 
+  /** The keys that an event of the wave has deleted, with no row of its own to be rejected. */
+  private final Set<List<@Nullable Object>> emptied = new HashSet<>();
+
   /** What was read, and each copy of a stored text in an event's row. */
   private long bytes;
 
@@ -67,6 +72,11 @@ final class StoredRows {
 
   boolean knows(List<List<@Nullable Object>> keys) {
     return keys.stream().allMatch(rows::containsKey);
+  }
+
+  /** Whether the key's next row follows a delete, and so rests on no other. */
+  boolean isGone(List<@Nullable Object> key) {
+    return emptied.contains(key) && rows.get(key) == null;
   }
 
   void add(Lookup lookup, IntFunction<Collection<List<@Nullable Object>>> keysOfEvents) {
@@ -125,6 +135,9 @@ final class StoredRows {
     }
     if (deleted != null && !loses(deleted)) {
       change(deleted, null);
+      if (stored == null) {
+        emptied.add(keyOf(table, deleted));
+      }
     }
     return guard;
   }
@@ -140,7 +153,8 @@ final class StoredRows {
         needs.unsent().stream()
             .filter(c -> saved != null && Objects.equals(saved[c], row[c]))
             .toList();
-    if (copied.isEmpty() && needs.omitted().isEmpty()) {
+    // The shard judges by the row from before the wave, which is nothing to one after a delete.
+    if ((copied.isEmpty() && needs.omitted().isEmpty()) || emptied.contains(keyOf(table, row))) {
       return null;
     }
     @Nullable Object[] old = row(row);

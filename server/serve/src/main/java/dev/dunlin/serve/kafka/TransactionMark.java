@@ -19,9 +19,16 @@ import tools.jackson.core.JsonToken;
  * @param prefix that of the connector's topics
  * @param lastCommit in PostgreSQL's WAL, where the commit before this transaction's is, or 0
  * @param lsn where the event is there, or 0
+ * @param commitMillis by the database's clock, or 0
  */
 record TransactionMark(
-    String id, long order, String table, String prefix, long lastCommit, long lsn) {
+    String id,
+    long order,
+    String table,
+    String prefix,
+    long lastCommit,
+    long lsn,
+    long commitMillis) {
   private static final Pattern SEQUENCE =
       Pattern.compile("\\[(?:null|\"(\\d{1,18})\"),\"(\\d{1,18})\"]");
 
@@ -49,12 +56,29 @@ record TransactionMark(
             source.getOrDefault("schema", source.get("db")) + "." + source.get("table"),
             source.getOrDefault("name", ""),
             hasSequence ? number(sequence.group(1)) : 0,
-            hasSequence ? number(sequence.group(2)) : 0));
+            hasSequence ? number(sequence.group(2)) : 0,
+            number(source.get("ts_ms"))));
   }
 
   /** Whether its transaction was committed before the other's, so that Connect repeats it. */
   boolean isBefore(TransactionMark other) {
     return lsn > 0 && lastCommit < other.lastCommit && lsn <= other.lastCommit;
+  }
+
+  /** Whether it is of a transaction, and has a place in the WAL. */
+  boolean hasPlace() {
+    return !id.isEmpty() && lsn > 0;
+  }
+
+  boolean hasPlaceOf(TransactionMark other) {
+    return id.equals(other.id) && lsn == other.lsn && commitMillis == other.commitMillis;
+  }
+
+  /** Whether one sending could not have it after the other. The rows of a COPY share places. */
+  boolean stepsBackFrom(TransactionMark other) {
+    return id.equals(other.id)
+        ? lsn < other.lsn || (lsn == other.lsn && order > 0 && order <= other.order)
+        : isBefore(other);
   }
 
   private static void read(

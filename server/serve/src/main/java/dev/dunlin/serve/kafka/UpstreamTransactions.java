@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells a batch where the transactions of Debezium's database end, in a topic of one partition. One
  * ends before the first event of a later one, or where {@link TransactionEnds} says. The events
- * that Connect repeats after a crash count as one transaction, which ends with the newest one
- * before them.
+ * that Connect repeats after a crash are {@linkplain ResentEvents skipped}. Those that only look
+ * like repeats count as one transaction, which ends with the newest one before them.
  */
 final class UpstreamTransactions {
   /** For an end that nothing tells. Debezium pauses for 500 ms between its own batches. */
@@ -25,6 +25,7 @@ final class UpstreamTransactions {
 
   private final Connector source;
   private final TransactionEnds ends;
+  private final ResentEvents resent;
   private final Envelope envelope;
   private final boolean isActive;
   private final boolean mayTear;
@@ -35,11 +36,13 @@ final class UpstreamTransactions {
   /** The last event that was taken of the newest transaction. */
   private @Nullable TransactionMark newest;
 
+  private boolean isMetResent;
   private boolean isRepeating;
   private long firstTimestampMillis;
   private long takenAtMillis;
 
-  UpstreamTransactions(Connector source, TransactionEnds ends) {
+  UpstreamTransactions(Connector source, TransactionEnds ends, ResentEvents resent) {
+    this.resent = resent;
     this.source = source;
     this.ends = ends;
     envelope = new Envelope(source);
@@ -51,6 +54,7 @@ final class UpstreamTransactions {
 
   /** Reading begins again at an earlier place. */
   void restart() {
+    resent.restart();
     newest = null;
   }
 
@@ -62,13 +66,20 @@ final class UpstreamTransactions {
   /** Looks at the next record, and ends the batch's transaction if that is of a later one. */
   void meet(ConsumerRecord<byte[], byte[]> record, SourceBatch batch) {
     met = markOf(record);
-    if (met.filter(mark -> !isOfNewest(mark) && !isRepeat(mark)).isPresent()) {
+    isMetResent = isActive && resent.isResent(record, met);
+    if (!isMetResent && met.filter(mark -> !isOfNewest(mark) && !isRepeat(mark)).isPresent()) {
       batch.endTransaction();
     }
   }
 
-  /** Call before the batch gets the record that was met. */
-  void take(ConsumerRecord<byte[], byte[]> record, SourceBatch batch) {
+  /** Call before the batch gets the record that was met. False if it must not get it. */
+  boolean take(ConsumerRecord<byte[], byte[]> record, SourceBatch batch) {
+    if (isMetResent) {
+      // A connector that starts within a transaction may count its events anew.
+      newest = met.filter(mark -> newest != null && mark.hasPlaceOf(newest)).orElse(newest);
+      startWaiting();
+      return false;
+    }
     met.ifPresent(mark -> {
       isRepeating = isRepeat(mark);
       newest = isRepeating ? newest : mark;
@@ -81,6 +92,7 @@ final class UpstreamTransactions {
         batch.forbidTears(this::stall);
       }
     });
+    return true;
   }
 
   void startWaiting() {
@@ -106,7 +118,9 @@ final class UpstreamTransactions {
   /** Gives up on the batch's last transaction, which stalls the source unless that is accepted. */
   void tear(SourceBatch batch, String why) {
     batch.tearLast(why);
-    newest = null;
+    if (isRepeating) {
+      newest = null;
+    }
   }
 
   private boolean isOfNewest(TransactionMark mark) {

@@ -169,7 +169,9 @@ final class Waves {
       // An earlier row may yet be rejected or lose, so this one cannot be judged by its values.
       boolean restsOnUnsaved =
           !omitted.isEmpty()
-              && keys.stream().anyMatch(key -> !touched.getOrDefault(key, omitted).equals(omitted));
+              && keys.stream()
+                  .anyMatch(key ->
+                      !stored.isGone(key) && !touched.getOrDefault(key, omitted).equals(omitted));
       if (restsOnUnsaved
           || (next > firstOfWave
               && keys.stream().anyMatch((isMove ? touched.keySet() : moved)::contains))) {
