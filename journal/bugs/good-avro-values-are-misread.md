@@ -6,7 +6,7 @@
 
 **Cause.** All became JSON before the columns were known.
 
-**Fix.** A value that cannot be converted is written as text, and a whole float with all its digits. A JSON document `null` still becomes NULL.
+**Fix.** A value that cannot be converted is written as text, and a whole float with all its digits. A JSON document `null` was [fixed later](json-changes-arrays-and-nulls.md).
 
 **Test.** `AvroTest.everyTypeIsRead` and `aValueThatCannotBeConvertedHarmsOnlyItsOwnColumn`.
 

@@ -1,14 +1,17 @@
-# A source dropped offsets and digits of times
+# Sources and loads dropped digits and offsets, above all in arrays
 
-**Found by** an independent tester (a model) of sources under migrations.
+**Found by** two independent testers (models), of sources and of reports.
 
-**How it showed.** `12:00:00+02` was `12:00:00` in a `TIME`, and a seventh decimal moved a `TIMESTAMP(6)` into the next year.
+**How it showed.** `12:00:00+02` was `12:00:00` in a `TIME`, and a seventh decimal moved a `TIMESTAMP(6)` into the next year. `{1.005}` was rounded, and `{1.234}` ignored `DECIMAL ','`. `timestamp_column` put milliseconds into a `TIMESTAMP(0)`.
+By reading, we also found that `COPY` read a `timestamptz[]` in UTC whatever the session's zone, and that unsetting `partial` meant `replace`.
 
-**Cause.** `ExactValues` knew only the offsets of a `TIMESTAMP`, and compared two values that were both rounded already.
+**Cause.** The checks went by the column's kind, which for an array says nothing. The check of times compared two values that were both rounded already.
 
-**Fix.** In part. Such a `TIME` is a bad record. We tried to judge the text's own digits wherever a column has a precision, but a `TIMESTAMP(6)` does not count as one. To judge all timestamps so would reject every producer that writes nanoseconds.
-The elements of an array's literal are still rounded too, and `timestamp_column` still ignores a precision.
+**Fix.** `ExactValues.reviewed` shows each element to the code that judges a lone value. That code reads the text's own digits, and has the parser find a `TIME`'s zone, where a pattern missed names and `pm +02`.
+An earlier try left nanoseconds alone, since many producers write them. They are now refused, but not by a source from before this change, whose records would all have become rejects.
 
-**Test.** `FieldValuesTest.aTimeOfDayDoesNotLoseItsOffset`.
+A record's timestamp is cut to its column's precision. Rounding would let a row beat a later record once the column is widened.
 
-**Cost.** None.
+**Test.** `RecordValuesTest`, `JsonLinesTest` and `OutsideValuesTest`.
+
+**Cost.** A client that posts nanoseconds must round them. Arrays, and values in unusual forms, are parsed more than once. That was not measured.

@@ -6,7 +6,7 @@
 
 **Cause.** The JSON went to SQL's parser as it was.
 
-**Fix.** `JsonArrays` reads it by element. Arrays of decimals, times and bytes are still rejected, since producers spell those in several ways.
+**Fix.** `JsonArrays` reads it by element. Arrays of decimals, times and bytes followed [later](json-changes-arrays-and-nulls.md).
 
 **Test.** `FieldValuesTest.aJsonArrayFillsAnArrayColumn`.
 

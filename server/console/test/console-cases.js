@@ -566,6 +566,23 @@ visit("one part of a page that works does not hide another's failure", "sql", as
   assert.ok(await page.locator("#trouble").isVisible());
 });
 
+visit("documents that look alike are rows of their own", "sql", async (page) => {
+  await sql(`
+    CREATE TABLE papers (doc JSONB);
+    INSERT INTO papers VALUES (NULL), ('null'), ('"null"'), ('123'), ('"123"');
+    CREATE MATERIALIZED VIEW by_paper AS SELECT doc, ARRAY[doc] AS listed, count(*) FROM papers GROUP BY 1`);
+  for (const statement of ["SUBSCRIBE by_paper", "TABLE by_paper"]) {
+    await page.reload();
+    await run(page, statement);
+    await badge(page, "live").waitFor();
+    const shown = async (/** @type {number} */ place) =>
+      (await page.locator(`.result tbody td:nth-child(${place})`).allTextContents()).sort();
+    assert.deepEqual(await shown(1), ['"123"', '"null"', "123", "NULL", "null"]);
+    assert.deepEqual(await shown(2), ['["123"]', '["null"]', "[123]", "[NULL]", "[null]"]);
+  }
+  await sql("DROP TABLE papers CASCADE");
+});
+
 visit("a hot key is shown with its tree", "sql", async (page) => {
   await sql(`INSERT INTO payments SELECT n, '${MARKUP}', 1 FROM generate_series(10, 5000) n`);
   await page.getByRole("link", { name: "Hot keys" }).click();

@@ -1,6 +1,6 @@
 /** @typedef {string | null} Cell */
 /** @typedef {{name: string, type: string}} Column */
-/** @typedef {{command: string, columns?: Column[], rows?: unknown[][]}} Result */
+/** @typedef {{command: string, columns?: Column[], rows?: unknown[][], json_nulls?: unknown[][]}} Result */
 /** @typedef {{code: string, message: string, detail?: string, position?: unknown}} Failure */
 /** @typedef {{results?: Result[], version?: unknown, warnings?: Failure[], error?: Failure}} Answer */
 
@@ -17,6 +17,19 @@ export function parseExactly(text) {
 
 /** @param {unknown} value @returns {Cell} */
 export const toCell = (value) => (value === null || typeof value === "string" ? value : JSON.stringify(value));
+
+/**
+ * A document is shown as JSON, so that no two look alike.
+ * @param {Column} column
+ * @param {unknown} value
+ * @param {(...element: number[]) => boolean} isJsonNull whether it, or that element, is the document null
+ * @returns {Cell}
+ */
+export function toTypedCell({ type }, value, isJsonNull) {
+  if (/^jsonb?$/.test(type)) return value === null && !isJsonNull() ? null : JSON.stringify(value);
+  if (!Array.isArray(value)) return toCell(value);
+  return `[${value.map((each, place) => (each === null && !isJsonNull(place) ? "NULL" : JSON.stringify(each)))}]`;
+}
 
 /** A page that was opened with a password in its address may not fetch a relative one. @param {string} path */
 export const address = (path) => location.origin + location.pathname + path;

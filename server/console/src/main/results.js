@@ -1,5 +1,5 @@
 // Runs a statement, and keeps its result on show for as long as it changes.
-import { address, parseExactly, repeat, run, toCell } from "./api.js";
+import { address, parseExactly, repeat, run, toCell, toTypedCell } from "./api.js";
 import { badge, html, show } from "./dom.js";
 import { counted, millis } from "./format.js";
 import { LiveRows } from "./live-rows.js";
@@ -101,8 +101,12 @@ export function subscribe(path, outlet, notice) {
   events.onmessage = ({ data, lastEventId }) => {
     if (!view) return;
     for (const row of data.split("\n").slice(0, -1).map(parseExactly)) {
-      const cells = view.columns.map((column) => toCell(row[column.name]));
-      view.rows.change(row._op, cells, view.key?.map((column) => toCell(row[column])) ?? null, row._cause);
+      const { columns, key } = view;
+      const cells = columns.map((column) =>
+        toTypedCell(column, row[column.name], (...at) => `_json_null:${column.name}${at.map((n) => `[${n}]`)}` in row),
+      );
+      const keyCells = key?.map((name) => cells[columns.findIndex((column) => column.name === name)]);
+      view.rows.change(row._op, cells, keyCells ?? null, row._cause);
     }
     version = lastEventId;
     if (performance.now() - describedAt > DESCRIBE_MILLIS) checkColumns();
@@ -141,7 +145,7 @@ export async function execute(text, giveUp, { output, status, signal }, locate) 
   const first = await run(text, { readOnly: false, once: mayChange(text), signal: giveUp });
   const { results = [], error } = first;
   const tookMillis = performance.now() - start;
-  const tables = results.map(({ columns, rows = [] }) => columns && table(new LiveRows(columns), rows));
+  const tables = results.map((result) => result.columns && table(new LiveRows(result.columns), result));
   const remarks = html("div");
   /** @param {import("./api.js").Answer} answer */
   const remark = ({ warnings = [], error }) =>
@@ -168,13 +172,13 @@ export async function execute(text, giveUp, { output, status, signal }, locate) 
   const onStale = () => label(status, summary, "stale", "bad");
   const refresh = async () => {
     const next = await run(text, { signal });
-    const { columns, rows } = next.results?.[0] ?? {};
+    const { columns, rows, json_nulls } = next.results?.[0] ?? {};
     if (JSON.stringify(columns ?? results[0].columns) !== JSON.stringify(results[0].columns)) {
       throw new Error("The query's columns have changed. Run it again.");
     }
     remark(next);
     if (!rows || next.error) return onStale();
-    table(live, rows);
+    table(live, { columns, rows, json_nulls });
     summary = summarize(next);
     if (next.warnings?.some(({ message }) => message.startsWith("stale"))) onStale();
     else label(status, summary, "live", "good");
@@ -209,9 +213,14 @@ function caveat({ results = [], error }, place) {
   return isPartSaved || (error && end >= 0) ? "may or may not be saved" : "undone";
 }
 
-/** @param {LiveRows} live @param {unknown[][]} rows */
-function table(live, rows) {
-  live.replaceAll(rows.map((row) => row.map(toCell)));
+/** @param {LiveRows} live @param {Omit<import("./api.js").Result, "command">} result */
+function table(live, { columns = [], rows = [], json_nulls = [] }) {
+  const nulls = new Set(json_nulls.map((place) => JSON.stringify(place)));
+  live.replaceAll(
+    rows.map((row, r) =>
+      columns.map((column, c) => toTypedCell(column, row[c], (...at) => nulls.has(JSON.stringify([r, c, ...at])))),
+    ),
+  );
   live.draw();
   return live;
 }

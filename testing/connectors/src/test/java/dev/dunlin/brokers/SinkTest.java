@@ -374,7 +374,7 @@ class SinkTest {
     }
     try (SinkReader countries = new SinkReader(rig, "countries", "read_committed");
         SinkReader ratios = new SinkReader(rig, "ratios", "read_committed")) {
-      Rig.await(countries::rows, List.of("null|1", "null|2"));
+      Rig.await(countries::rows, List.of("null|2", "null|true|1"));
       Rig.await(ratios::rows, List.of("4|1", "null|null"));
       // The next writer must know that two errors stand.
       rig.sql("ALTER SINK ratios SET (security_protocol = 'plaintext')");

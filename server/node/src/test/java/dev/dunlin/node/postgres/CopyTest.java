@@ -217,7 +217,7 @@ class CopyTest {
             .hasMessageContaining("HEADER would drop it");
       }
       for (String bad :
-          List.of("01.02.27;;;", "01.13.2027;;;", ";;1.5;", ";;0.123;", ";;1,234.5;")) {
+          List.of("01.02.027;;;", "01.13.2027;;;", ";;1.5;", ";;0.123;", ";;1,234.5;")) {
         assertThatThrownBy(() -> files.copyIn(sql, new StringReader(bad)))
             .as(bad)
             .isInstanceOfSatisfying(

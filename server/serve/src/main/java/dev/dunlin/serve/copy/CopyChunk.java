@@ -60,6 +60,9 @@ final class CopyChunk {
       if (isBinary() && row.count() != columns.size()) {
         throw badFormat("row field count is " + row.count() + ", expected " + columns.size());
       }
+      if (!isBinary()) {
+        cells.warnings.beginRow(row, line);
+      }
       if (row.count() > columns.size()) {
         throw badFormat("extra data after last expected column");
       }

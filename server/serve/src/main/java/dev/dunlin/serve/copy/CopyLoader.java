@@ -39,6 +39,7 @@ public final class CopyLoader {
   private final Deque<Converting> converting = new ArrayDeque<>();
   private final Deque<Paid> chunks = new ArrayDeque<>();
   private final Overflow overflow;
+  private final LoadWarnings warnings = new LoadWarnings();
   private List<Field> columns;
   private TextCells cells;
   private Projection toTableRow;
@@ -95,6 +96,10 @@ public final class CopyLoader {
       values.set(places.get(c), new Expr.Input(c, columns.get(c).type()));
     }
     return Projection.compile(values);
+  }
+
+  public List<SqlException> warnings() {
+    return warnings.all();
   }
 
   public boolean isBinary() {
@@ -198,6 +203,7 @@ public final class CopyLoader {
 
   private void add(CopyChunk.Converted chunk, long rawBytes, ClientMemory.Share memory) {
     memory.shrink(rawBytes);
+    warnings.addLater(chunk.cells().warnings);
     Batch rows = toTableRow.apply(chunk.rows());
     chunks.add(new Paid(rows, chunk.cells().pay(rows, memory)));
   }

@@ -85,4 +85,9 @@ final class CsvRows extends NamedRows {
   Encoding encoding() {
     return options.encoding();
   }
+
+  @Override
+  Notation notation() {
+    return options.notation();
+  }
 }

@@ -102,4 +102,9 @@ final class JsonRows extends NamedRows {
     }
     return input.peek();
   }
+
+  @Override
+  Notation notation() {
+    return Notation.SQL;
+  }
 }

@@ -19,6 +19,7 @@ public abstract sealed class NamedRows permits CsvRows, JsonRows {
   static final int ABSENT = -1;
 
   final RawRow row = new RawRow();
+  final LoadWarnings warnings = new LoadWarnings();
 
   /** The table's columns, and then {@link #OP}. */
   private final Map<String, Integer> columns = new LinkedHashMap<>();
@@ -54,6 +55,13 @@ public abstract sealed class NamedRows permits CsvRows, JsonRows {
   abstract long line();
 
   abstract Encoding encoding();
+
+  abstract Notation notation();
+
+  /** Those of the rows, once they are loaded. */
+  public List<SqlException> warnings() {
+    return warnings.all();
+  }
 
   boolean isKnown(String name) {
     return columns.containsKey(name);

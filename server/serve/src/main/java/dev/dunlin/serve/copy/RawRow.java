@@ -186,6 +186,10 @@ final class RawRow {
     return starts[first + field + 1] - starts[first + field];
   }
 
+  boolean beginsWithSpace(int field) {
+    return length(field) > 0 && bytes[starts[first + field]] == ' ';
+  }
+
   byte[] bytes(int field) {
     return Arrays.copyOfRange(bytes, starts[first + field], starts[first + field + 1]);
   }

@@ -91,7 +91,7 @@ public final class RowLoader {
             table,
             table.fields(),
             source.encoding(),
-            Notation.SQL,
+            source.notation(),
             zone,
             source instanceof JsonRows);
     // Each row has its line and its shape in two more columns.
@@ -115,6 +115,7 @@ public final class RowLoader {
     } catch (SqlException error) {
       throw error.context().isEmpty() ? error.withContext("line " + source.line()) : error;
     }
+    source.warnings.addLater(cells.warnings);
     Batch all = Batch.concat(chunks);
     refusals.sort(Comparator.comparingLong(Refusal::line));
     return new Loaded(mutation(all), (LongColumn) all.column(width), refusals);
@@ -142,6 +143,9 @@ public final class RowLoader {
     int c = 0;
     try {
       source.split();
+      if (source instanceof CsvRows) {
+        cells.warnings.beginRow(source.row, source.line());
+      }
       weight = weight(source);
       for (; c < width; c++) {
         if (source.fields[c] != ABSENT) {

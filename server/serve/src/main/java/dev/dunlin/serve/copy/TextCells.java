@@ -19,7 +19,6 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Turns fields of text into cells, and counts the memory of the objects that this makes. */
@@ -34,13 +33,15 @@ final class TextCells {
   private static final int OBJECT_BYTES = 48;
   private static final int QUOTED_LENGTH_MAX = 100;
 
+  final LoadWarnings warnings = new LoadWarnings();
+
   private final List<Field> columns;
   private final Optional<LocalEventTime> eventTime;
   private final Encoding encoding;
   private final Notation notation;
   private final ZoneId zone;
 
-  /** Whether a value that would be rounded or lose its offset is refused, unlike in COPY. */
+  /** Whether a value that would be rounded or lose its offset is refused. COPY only warns. */
   private final boolean isExact;
 
   /** For each column, the first values seen. Codes and statuses then cost one object in all. */
@@ -146,9 +147,11 @@ final class TextCells {
 
   private Object parse(int column, RawRow row, int field) {
     Type type = columns.get(column).type();
+    String written = null;
     String text = null;
     try {
-      text = notation.toSql(type, row.text(field, encoding));
+      written = row.text(field, encoding);
+      text = notation.toSql(type, written);
       boolean isEventTime =
           eventTime.isPresent() && eventTime.get().column().equals(columns.get(column));
       if (isEventTime) {
@@ -158,31 +161,47 @@ final class TextCells {
           type.heldAsLong()
               ? TextFormat.parse(type, text, zone)
               : sharedValue(column, text, row.length(field));
-      if (isExact) {
-        checkExact(type, text, cell, isEventTime);
+      if (notation.hasShortYear(type, written)) {
+        warnings.note(LoadWarnings.Cause.SHORT_YEAR, place(column));
       }
+      ZoneId own = isEventTime ? Zones.named(eventTime.get().zone().name()) : zone;
+      var _ =
+          ExactValues.reviewed(
+              type, text, cell, (given, value) -> checked(column, given, value, own));
       return cell;
     } catch (SqlException error) {
-      throw error.withContext(place(column) + (text == null ? "" : ": \"" + shorten(text) + "\""));
+      throw written == null
+          ? error.withContext(place(column))
+          : notation
+              .explain(error, type, written, text == null ? written : text)
+              .withContext(place(column) + ": \"" + shorten(written) + "\"");
     }
   }
 
-  private void checkExact(Type type, String text, Object cell, boolean isEventTime) {
-    ExactValues.checkNotRounded(type, text, cell, "Round it before you send it.");
-    OptionalLong instant = ExactValues.instantOf(type, text, cell);
-    if (instant.isPresent()) {
-      ZoneId own = isEventTime ? Zones.named(eventTime.orElseThrow().zone().name()) : zone;
-      if (Zones.toLocal(own, instant.getAsLong()) != (Long) cell) {
-        throw ExactValues.offsetDropped(Zones.name(own));
+  /** {@code own} is the zone of the column's times. */
+  private Object checked(int column, String text, Object cell, ZoneId own) {
+    Type type = columns.get(column).type().element();
+    if (!warnings.has(LoadWarnings.Cause.ROUNDED) && ExactValues.isRounded(type, text, cell)) {
+      if (isExact) {
+        throw ExactValues.rounded(type).withDetail("Round it before you send it.");
       }
+      warnings.note(LoadWarnings.Cause.ROUNDED, place(column));
     }
+    if (!warnings.has(LoadWarnings.Cause.OFFSET_DROPPED)
+        && ExactValues.dropsOffset(type, text, cell, own)) {
+      if (isExact) {
+        throw ExactValues.offsetDropped(type.kind() == Type.Kind.TIME ? "UTC" : Zones.name(own));
+      }
+      warnings.note(LoadWarnings.Cause.OFFSET_DROPPED, place(column));
+    }
+    return cell;
   }
 
   private Object sharedValue(int column, String text, int bytes) {
     Map<String, Object> shared = sharedValues.get(column);
     Object value = bytes <= SHARED_BYTES_MAX ? shared.get(text) : null;
     if (value == null) {
-      value = TextFormat.parse(columns.get(column).type(), text);
+      value = TextFormat.parse(columns.get(column).type(), text, zone);
       objectBytes += OBJECT_BYTES + bytes;
       if (bytes <= SHARED_BYTES_MAX && shared.size() < SHARED_VALUES_MAX) {
         shared.put(text, value);

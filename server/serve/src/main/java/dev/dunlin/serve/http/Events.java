@@ -138,8 +138,7 @@ final class Events implements Replies {
     boolean isProgress = "progress".equals(rows.column(OP_COLUMN).cell(row));
     out.writeRaw("data: ").writeStartObject();
     for (int c = 0; c < (isProgress ? LABEL_COLUMNS : fields.size()); c++) {
-      out.writeName(fields.get(c).name());
-      JsonCells.write(fields.get(c).type(), rows.column(c).cell(row), zone, json.out);
+      JsonCells.writeField(fields.get(c), rows.column(c).cell(row), zone, json.out);
     }
     out.writeEndObject().writeRaw(isProgress ? "\nid: " + rows.column(0).cell(row) + "\n\n" : "\n");
     hasRows = true;

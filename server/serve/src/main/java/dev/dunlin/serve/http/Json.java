@@ -1,6 +1,7 @@
 package dev.dunlin.serve.http;
 
 import dev.dunlin.core.Field;
+import dev.dunlin.core.SqlException;
 import dev.dunlin.serve.room.ClientMemory;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.ByteArrayOutputStream;
@@ -85,5 +86,11 @@ final class Json {
           .writeEndObject();
     }
     out.writeEndArray();
+  }
+
+  void writeWarnings(List<SqlException> warnings) {
+    if (!warnings.isEmpty()) {
+      out.writePOJOProperty("warnings", warnings.stream().map(Failures::json).toList());
+    }
   }
 }

@@ -4,6 +4,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.serve.json.JsonCells;
+import dev.dunlin.serve.json.JsonNulls;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.wire.Formats;
 import dev.dunlin.serve.wire.Replies;
@@ -18,6 +19,7 @@ import tools.jackson.core.JsonGenerator;
 /** The answer to a request's statements. It is held to the end, since that decides its status. */
 final class Results implements Replies {
   private static final int WARNINGS_MAX = 100;
+  private static final int JSON_NULL_BYTES = 40;
 
   private final ClientMemory.Share memory;
   private final Json json = new Json();
@@ -25,6 +27,10 @@ final class Results implements Replies {
   private final List<SqlException> warnings = new ArrayList<>();
   private @Nullable SqlException failure;
   private boolean isInRows;
+  private int rowCount;
+
+  /** Where the open result has the document null: a row, a column and perhaps an element. */
+  private final List<int[]> jsonNulls = new ArrayList<>();
 
   Results(ClientMemory.Share memory) {
     this.memory = memory;
@@ -37,22 +43,33 @@ final class Results implements Replies {
     json.writeColumns(fields);
     out.writeArrayPropertyStart("rows");
     isInRows = true;
+    rowCount = 0;
   }
 
   @Override
   public void dataRow(List<Field> fields, Formats formats, ZoneId zone, Batch rows, int row) {
     out.writeStartArray();
     for (int c = 0; c < fields.size(); c++) {
-      JsonCells.write(fields.get(c).type(), rows.column(c).cell(row), zone, json.out);
+      Object cell = rows.column(c).cell(row);
+      JsonCells.write(fields.get(c).type(), cell, zone, json.out);
+      for (int place : JsonNulls.placesIn(fields.get(c).type(), cell)) {
+        memory.take(JSON_NULL_BYTES);
+        jsonNulls.add(
+            place == JsonNulls.WHOLE ? new int[] {rowCount, c} : new int[] {rowCount, c, place});
+      }
     }
     out.writeEndArray();
+    rowCount++;
   }
 
   @Override
   public void commandComplete(String tag) {
-    (isInRows ? out.writeEndArray() : out.writeStartObject())
-        .writeStringProperty("command", tag)
-        .writeEndObject();
+    var _ = isInRows ? out.writeEndArray() : out.writeStartObject();
+    if (!jsonNulls.isEmpty()) {
+      out.writePOJOProperty("json_nulls", jsonNulls);
+      jsonNulls.clear();
+    }
+    out.writeStringProperty("command", tag).writeEndObject();
     isInRows = false;
     flushIfFull();
   }
@@ -89,9 +106,7 @@ final class Results implements Replies {
       return;
     }
     out.writeEndArray().writeNumberProperty("version", version);
-    if (!warnings.isEmpty()) {
-      out.writePOJOProperty("warnings", warnings.stream().map(Failures::json).toList());
-    }
+    json.writeWarnings(warnings);
     if (error != null) {
       out.writePOJOProperty("error", Failures.json(error));
     }

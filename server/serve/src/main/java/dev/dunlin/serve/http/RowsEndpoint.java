@@ -1,5 +1,6 @@
 package dev.dunlin.serve.http;
 
+import dev.dunlin.core.SqlException;
 import dev.dunlin.serve.copy.CopyInput;
 import dev.dunlin.serve.copy.NamedRows;
 import dev.dunlin.serve.copy.PartialRule;
@@ -24,7 +25,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Saves a body of JSON Lines or CSV in a table, and says what became of each row. */
 final class RowsEndpoint {
-  private static final List<String> CSV_OPTIONS = List.of("delimiter", "null", "quote", "escape");
+  private static final List<String> CSV_OPTIONS =
+      List.of("delimiter", "null", "quote", "escape", "date_order", "decimal");
 
   private RowsEndpoint() {}
 
@@ -46,7 +48,7 @@ final class RowsEndpoint {
               session, () -> new TableFeed(session, table).save(rows, rule, request, memory));
       // The rows are saved, so the answer may not fail for want of memory. It is sent as it is
       // made.
-      tell(exchange, outcome, listsAll);
+      tell(exchange, outcome, rows.warnings(), listsAll);
     }
   }
 
@@ -71,7 +73,8 @@ final class RowsEndpoint {
     };
   }
 
-  private static void tell(Exchange exchange, TableFeed.Outcome outcome, boolean listsAll)
+  private static void tell(
+      Exchange exchange, TableFeed.Outcome outcome, List<SqlException> warnings, boolean listsAll)
       throws IOException {
     Deque<RowLoader.Refusal> refusals = new ArrayDeque<>(outcome.loaded().refusals());
     HttpResponseStatus status =
@@ -101,7 +104,9 @@ final class RowsEndpoint {
       json.out.writeEndObject();
       json.sendIfFull(exchange, status);
     }
-    json.out.writeEndArray().writeEndObject();
+    json.out.writeEndArray();
+    json.writeWarnings(warnings);
+    json.out.writeEndObject();
     json.respond(exchange, status);
   }
 }

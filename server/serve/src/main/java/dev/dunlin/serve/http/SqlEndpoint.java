@@ -6,6 +6,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.ArrayText;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.TextFormat;
+import dev.dunlin.serve.json.JsonArrays;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.session.Attempt;
 import dev.dunlin.serve.session.Command;
@@ -105,20 +106,26 @@ final class SqlEndpoint {
     if (value.isNull()) {
       return null;
     }
-    String text;
-    if (type.isJson() || value.isObject()) {
-      text = value.toString();
-    } else if (value.isArray()) {
-      text =
-          ArrayText.format(
-              value
-                  .valueStream()
-                  .<@Nullable String>map(one -> one.isNull() ? null : scalar(one))
-                  .toList());
-    } else {
-      text = scalar(value);
+    if (value.isArray() && value.valueStream().anyMatch(JsonNode::isArray)) {
+      JsonArrays.checkMayNest(type);
     }
+    // The list of "= ANY($1)" is a parameter of the type TEXT.
+    String text =
+        value.isArray() && (type.isArray() || type.equals(Type.TEXT))
+            ? ArrayText.format(
+                value
+                    .valueStream()
+                    .<@Nullable String>map(one -> one.isNull() ? null : text(type.element(), one))
+                    .toList())
+            : text(type, value);
     return TextFormat.parse(type, checked(text), zone);
+  }
+
+  private static String text(Type type, JsonNode value) {
+    if (value.isArray() || value.isObject()) {
+      JsonArrays.checkHoldsDocuments(type);
+    }
+    return type.isJson() ? value.toString() : scalar(value);
   }
 
   private static String scalar(JsonNode value) {

@@ -74,7 +74,7 @@ public final class FieldPaths {
       descend(step, place, parser);
       return;
     }
-    String text = token.isStructStart() ? JsonRow.copy(parser) : parser.getString();
+    String text = JsonRow.valueAt(parser);
     if (namedColumn >= 0) {
       row.set(namedColumn, token, text);
     }
@@ -113,7 +113,9 @@ public final class FieldPaths {
       }
       case VALUE_NULL -> step.next.values().forEach(this::fillWithNull);
       default -> {
-        if (step.ending.isEmpty()) {
+        if (JsonNulls.STAND_IN.equals(parser.getString())) {
+          step.next.values().forEach(this::fillWithNull);
+        } else if (step.ending.isEmpty()) {
           row.unknownFields().add(place);
         }
       }

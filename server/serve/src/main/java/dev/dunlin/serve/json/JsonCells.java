@@ -4,6 +4,7 @@ import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.TextFormat;
+import dev.dunlin.expr.value.ArrayCells;
 import java.time.ZoneId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +28,22 @@ public final class JsonCells {
       case JSON -> out.writeRawValue(((String) cell).replace('\n', ' ').replace('\r', ' '));
       case JSONB -> out.writeRawValue((String) cell);
       case TIMESTAMP, TIMESTAMPTZ -> out.writeString(iso(TextFormat.format(type, cell, zone)));
+      case ARRAY -> {
+        out.writeStartArray();
+        for (Object element : ArrayCells.elements(type, (String) cell)) {
+          write(type.element(), element, zone, out);
+        }
+        out.writeEndArray();
+      }
       default -> out.writeString(TextFormat.format(type, cell, zone));
     }
+  }
+
+  /** A field of a row's object, with its {@linkplain JsonNulls marks}. */
+  public static void writeField(
+      Field column, @Nullable Object cell, ZoneId zone, JsonGenerator out) {
+    write(column.type(), cell, zone, out.writeName(column.name()));
+    JsonNulls.writeMarks(column, cell, out);
   }
 
   /** A change is one object, with its operation as the field {@code _op} beside the columns. */

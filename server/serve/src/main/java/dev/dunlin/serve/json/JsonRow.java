@@ -45,7 +45,10 @@ public final class JsonRow {
     @Nullable String text(Field column, JsonToken token, String given);
   }
 
-  /** Has the last word on a value that is not written in its type's plainest way. */
+  /**
+   * Has the last word on an array's element, and on a value that is not written in the plainest
+   * way.
+   */
   public interface Review {
     /** The cell to store in place of {@code cell}, which was parsed from {@code text}. */
     Object cell(int column, String text, Object cell);
@@ -130,8 +133,12 @@ public final class JsonRow {
 
   /** Takes the value that the parser is at. */
   public void set(int column, JsonParser parser) {
-    JsonToken token = parser.currentToken();
-    set(column, token, token.isStructStart() ? copy(parser) : parser.getString());
+    set(column, parser.currentToken(), valueAt(parser));
+  }
+
+  /** A string's content, or any other value as JSON. */
+  static String valueAt(JsonParser parser) {
+    return parser.currentToken().isStructStart() ? copy(parser) : parser.getString();
   }
 
   public void set(int column, JsonToken token, String text) {
@@ -174,21 +181,36 @@ public final class JsonRow {
   /** A column's value as SQL would have it in quotes: null if it has none. */
   public @Nullable String text(int column, Spelling spelling) {
     JsonToken token = tokens[column];
-    if (token == null || token == JsonToken.VALUE_NULL) {
-      return null;
+    return token == null
+        ? null
+        : text(fields.get(column), JsonNulls.WHOLE, token, texts[column], spelling);
+  }
+
+  /** An array's element is read as a column of its type would be. */
+  private @Nullable String text(
+      Field field, int place, JsonToken token, String given, Spelling spelling) {
+    Type type = field.type();
+    if (token == JsonToken.VALUE_NULL) {
+      return type.isJson() && metadata(JsonNulls.mark(field, place)).equals("true") ? "null" : null;
     }
-    Field field = fields.get(column);
-    String spelled = spelling.text(field, token, texts[column]);
+    if (given.equals(JsonNulls.STAND_IN)) {
+      return type.isJson() ? "null" : null;
+    }
+    if (token == JsonToken.START_ARRAY && type.isArray()) {
+      checkCharacters(given);
+      Field element = new Field(field.name(), type.element(), true);
+      return JsonArrays.literal(
+          type, given, (index, kind, text) -> text(element, index, kind, text, spelling));
+    }
+    String spelled = spelling.text(field, token, given);
     if (spelled != null) {
       return spelled;
     }
-    if (token == JsonToken.START_ARRAY && JsonArrays.fits(field.type())) {
-      checkCharacters(texts[column]);
-      return JsonArrays.literal(texts[column]);
+    if (token.isStructStart()) {
+      JsonArrays.checkHoldsDocuments(type);
+      return JsonNulls.withoutStandIns(given);
     }
-    return token == JsonToken.VALUE_STRING && field.type().isJson()
-        ? quoted(texts[column])
-        : texts[column];
+    return token == JsonToken.VALUE_STRING && type.isJson() ? quoted(given) : given;
   }
 
   /**
@@ -235,7 +257,11 @@ public final class JsonRow {
       }
     }
     checkCharacters(text);
-    return review.cell(column, text, TextFormat.parse(type, text, ZoneOffset.UTC));
+    return ExactValues.reviewed(
+        type,
+        text,
+        TextFormat.parse(type, text, ZoneOffset.UTC),
+        (written, cell) -> review.cell(column, written, cell));
   }
 
   /** An escape can give what no text may hold. */
@@ -250,7 +276,7 @@ public final class JsonRow {
     }
   }
 
-  private static String quoted(String text) {
+  static String quoted(String text) {
     StringBuilder out = new StringBuilder("\"");
     JsonStringEncoder.getInstance().quoteAsString(text, out);
     return out.append('"').toString();

@@ -168,6 +168,11 @@ final class ConnectValues {
   }
 
   private static JsonRow.Spelling of(JsonNode field) {
+    if (field.has("items")) {
+      JsonRow.Spelling ofElements = of(field.path("items"));
+      return (column, token, given) ->
+          token == JsonToken.START_ARRAY ? null : ofElements.text(column, token, given);
+    }
     String name =
         field
             .path("name")

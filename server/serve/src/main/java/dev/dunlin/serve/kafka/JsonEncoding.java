@@ -7,9 +7,11 @@ import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.Type;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.serve.json.JsonCells;
+import dev.dunlin.serve.json.JsonNulls;
 import dev.dunlin.serve.json.JsonRow;
 import dev.dunlin.serve.sink.SinkKeys;
 import java.io.ByteArrayOutputStream;
@@ -23,7 +25,6 @@ import tools.jackson.core.ObjectWriteContext;
 
 /** A sink's keys and values as JSON objects. */
 final class JsonEncoding implements SinkEncoding {
-  private static final String JSON_NULL = "_json_null:";
 
   private final List<Field> fields;
   private final List<Integer> key;
@@ -62,11 +63,7 @@ final class JsonEncoding implements SinkEncoding {
         return given.unknownFields().isEmpty() ? KeyForm.SAME : KeyForm.UNRELATED;
       }
       for (int k = 0; k < key.size(); k++) {
-        boolean isJsonNull = !given.metadata(JSON_NULL + fields.get(key.get(k)).name()).isEmpty();
-        cells[key.get(k)] =
-            isJsonNull && fields.get(key.get(k)).type().isJson()
-                ? "null"
-                : given.cell(k, JsonRow.Spelling.PLAIN);
+        cells[key.get(k)] = given.cell(k, JsonRow.Spelling.PLAIN);
       }
       Batch row = new BatchBuilder(Field.types(fields), 1).add(1, cells).build();
       return Arrays.equals(keyBytes, encoder.key(row, 0)) ? KeyForm.SAME : KeyForm.ALIKE;
@@ -89,20 +86,15 @@ final class JsonEncoding implements SinkEncoding {
     @Override
     public byte[] key(Batch rows, int row) {
       json.writeStartObject();
-      writeCells(rows, row, key);
-      // JSON's null and SQL's NULL are written alike, and are two keys.
-      for (int c : key) {
-        if (fields.get(c).type().isJson() && "null".equals(rows.column(c).cell(row))) {
-          json.writeBooleanProperty(JSON_NULL + fields.get(c).name(), true);
-        }
-      }
+      writeKeyCells(rows, row, key);
+      key.forEach(c -> JsonNulls.writeMarks(fields.get(c), rows.column(c).cell(row), json));
       return end();
     }
 
     @Override
     public byte[] errorKey(Batch rows, int row) {
       json.writeStartObject().writeObjectPropertyStart("_error");
-      writeCells(rows, row, all);
+      writeKeyCells(rows, row, all);
       json.writeEndObject();
       return end();
     }
@@ -113,14 +105,20 @@ final class JsonEncoding implements SinkEncoding {
           .writeNumberProperty(VERSION, changes.version())
           .writeNumberProperty(QUERY_VERSION, changes.queryVersion())
           .writeStringProperty(OP, op);
-      writeCells(changes.rows(), row, all);
+      for (int c : all) {
+        JsonCells.writeField(
+            fields.get(c), changes.rows().column(c).cell(row), ZoneOffset.UTC, json);
+      }
       return end();
     }
 
-    private void writeCells(Batch rows, int row, List<Integer> columns) {
+    /**
+     * A key's bytes are its identity in the topic, so an array stays the text that it always was.
+     */
+    private void writeKeyCells(Batch rows, int row, List<Integer> columns) {
       for (int c : columns) {
         JsonCells.write(
-            fields.get(c).type(),
+            fields.get(c).type().isArray() ? Type.TEXT : fields.get(c).type(),
             rows.column(c).cell(row),
             ZoneOffset.UTC,
             json.writeName(fields.get(c).name()));

@@ -142,8 +142,12 @@ public final class Preflight {
       }
       if (connector.kind() == Connector.Kind.SOURCE) {
         learned.put(Option.TOPIC_ID, shape.id());
-        if (before.isEmpty() && connector.option(Option.PARTIAL).isEmpty()) {
-          learned.put(Option.PARTIAL, "reject");
+        // Only a source of an earlier format lacks these, and is the more lenient for it.
+        for (Option option : List.of(Option.PARTIAL, Option.EXTRA_DECIMALS)) {
+          if (connector.option(option).isEmpty()
+              && before.stream().allMatch(old -> old.option(option).isPresent())) {
+            learned.put(option, "reject");
+          }
         }
         if (before.isEmpty()
             && connector.format().equals("debezium")

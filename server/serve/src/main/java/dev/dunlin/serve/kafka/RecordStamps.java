@@ -1,5 +1,8 @@
 package dev.dunlin.serve.kafka;
 
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.value.Decimals;
+import dev.dunlin.expr.value.Timestamps;
 import dev.dunlin.plan.Mutation;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,7 +20,14 @@ final class RecordStamps {
   /** Change events are in the database's order, even if their producer's clock went back. */
   private final boolean neverFall;
 
-  RecordStamps(boolean neverFall) {
+  /** The finest step of a stamp. One is cut to it, so that it does not pass a later record's. */
+  private final long stepMicros;
+
+  RecordStamps(boolean neverFall, Type column) {
+    stepMicros =
+        column.hasTimePrecision()
+            ? Math.max(MILLISECOND, Timestamps.SECOND / Decimals.powerOfTen(column.precision()))
+            : MILLISECOND;
     this.neverFall = neverFall;
   }
 
@@ -31,10 +41,10 @@ final class RecordStamps {
   }
 
   long of(ConsumerRecord<byte[], byte[]> record) {
-    long own = ConnectValues.micros(record.timestamp(), "millis");
+    long own = ConnectValues.micros(record.timestamp(), "millis") / stepMicros * stepMicros;
     long next = next(record.partition());
-    // Rows that were saved in format 5 may be some microseconds ahead of their records.
-    return neverFall || next - own < MILLISECOND ? Math.max(own, next) : own;
+    // Rows that earlier formats saved may be ahead of their records by a part of a step.
+    return neverFall || next - own < stepMicros ? Math.max(own, next) : own;
   }
 
   void pass(ConsumerRecord<byte[], byte[]> record) {

@@ -44,6 +44,9 @@ final class RowMaker {
    */
   private final boolean rounds;
 
+  /** A source of format 7 or earlier lacks that option, and its producers may send nanoseconds. */
+  private final boolean checksOnlyDeclaredScales;
+
   private final @Nullable LocalEventTime eventTime;
   private List<@Nullable Object> defaults = List.of();
   private Instant renewedAt = Instant.EPOCH;
@@ -54,6 +57,7 @@ final class RowMaker {
     eventTime = LocalEventTime.of(table).orElse(null);
     unknownFields = new UnknownFields(source, table);
     rounds = source.option(Option.EXTRA_DECIMALS).equals(Optional.of("round"));
+    checksOnlyDeclaredScales = source.option(Option.EXTRA_DECIMALS).isEmpty();
     timestampColumn = ConnectorTables.timestampColumn(source, table);
     stampsAreRevisions =
         timestampColumn.isPresent() && timestampColumn.equals(table.options().revision());
@@ -61,7 +65,12 @@ final class RowMaker {
         table.options().revision().stream()
             .anyMatch(c -> !(table.defaults().get(c) instanceof Expr.Literal));
     replacesWholeRows = table.key().isEmpty() || Omissions.of(source) == Omissions.REPLACE;
-    stamps = new RecordStamps(source.format().equals("debezium"));
+    stamps =
+        new RecordStamps(
+            source.format().equals("debezium"),
+            timestampColumn.isPresent()
+                ? table.fields().get(timestampColumn.getAsInt()).type()
+                : Type.TIMESTAMP);
   }
 
   /** Works out {@code now()} for the records that follow. It is later each time. */
@@ -184,13 +193,12 @@ final class RowMaker {
 
   /** Nobody is there to correct a record, so a time with an offset is converted. */
   private Object exactCell(int column, String text, Object cell) {
-    Type type = table.fields().get(column).type();
-    if (!rounds) {
-      ExactValues.checkNotRounded(
-          type,
-          text,
-          cell,
-          "To round such values, set the source's option extra_decimals to round.");
+    Type type = table.fields().get(column).type().element();
+    if (checksOnlyDeclaredScales
+        ? ExactValues.isPastDeclaredScale(type, text, cell)
+        : !rounds && ExactValues.isRounded(type, text, cell)) {
+      throw ExactValues.rounded(type)
+          .withDetail("To round such values, set the source's option extra_decimals to round.");
     }
     OptionalLong instant = ExactValues.instantOf(type, text, cell);
     if (instant.isEmpty()) {

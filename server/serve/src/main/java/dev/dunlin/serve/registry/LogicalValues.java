@@ -7,6 +7,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.TextFormat;
 import dev.dunlin.expr.value.Timestamps;
+import dev.dunlin.serve.json.JsonNulls;
 import dev.dunlin.serve.json.JsonRow;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -23,6 +24,7 @@ import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonToken;
 
 /** Writes the values of Avro's logical types, and of Debezium's, as the text that SQL reads. */
 final class LogicalValues {
@@ -78,7 +80,17 @@ final class LogicalValues {
 
   static void writeString(Schema schema, byte[] utf8, JsonGenerator out) {
     if (nameOf(schema).equals(JSON) && !Arrays.equals(utf8, PLACEHOLDER)) {
-      JsonRow.parse(utf8, 0, utf8.length, out::copyCurrentStructureExact);
+      JsonRow.parse(
+          utf8,
+          0,
+          utf8.length,
+          parser -> {
+            if (parser.currentToken() == JsonToken.VALUE_NULL) {
+              out.writeString(JsonNulls.STAND_IN);
+            } else {
+              out.copyCurrentStructureExact(parser);
+            }
+          });
     } else {
       out.writeUTF8String(utf8, 0, utf8.length);
     }

@@ -37,6 +37,7 @@ record Copies(Session session, ClientMemory memory, Writes writes) {
               : this::nextPiece;
       loader.takeFewerColumnsIf(() -> NameUse.of(session, name -> name).isUsed());
       Batch rows = loader.load(new CopyInput(data), share);
+      loader.warnings().forEach(session::warn);
       if (!isDeferring && !session.isLastAfterCopy()) {
         session.deferred().decide(false);
         isDeferring = true;

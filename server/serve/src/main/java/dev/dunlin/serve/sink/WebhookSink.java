@@ -152,11 +152,7 @@ public final class WebhookSink {
         .writeStringProperty("_cause", changes.causes().get(row).text());
     List<Field> fields = feed.relation.fields();
     for (int c = 0; c < fields.size(); c++) {
-      JsonCells.write(
-          fields.get(c).type(),
-          changes.rows().column(c).cell(row),
-          ZoneOffset.UTC,
-          json.writeName(fields.get(c).name()));
+      JsonCells.writeField(fields.get(c), changes.rows().column(c).cell(row), ZoneOffset.UTC, json);
     }
     json.writeEndObject();
   }

@@ -71,6 +71,18 @@ class JsonLinesTest {
     assertThat(refusals(Type.TIMESTAMP, "\"2027-01-03T12:00:00+02:00\"", "1798970400")).hasSize(2);
   }
 
+  @Test
+  void anArraysElementsAreCheckedAsValuesAre() throws IOException {
+    assertThat(refusals(Type.arrayOf(Type.numeric(6, 2)), "[1.5]", "[1.005]", "\"{1.005}\""))
+        .containsExactly("22003", "22003");
+    assertThat(
+            refusals(
+                Type.arrayOf(Type.TIMESTAMP),
+                "[\"2027-01-03T10:00Z\"]",
+                "\"{2027-01-03T10:00+05}\""))
+        .containsExactly("22023");
+  }
+
   private static List<Object> refusals(Type type, String... values) throws IOException {
     String lines = Stream.of(values).map("{\"v\": %s}\n"::formatted).collect(Collectors.joining());
     return List.copyOf((List<?>) load(type, lines).getLast());

@@ -57,6 +57,20 @@ public final class DateTimeParser {
         : OptionalInt.of((int) ((local - Zones.toInstant(parser.zone, local)) / Timestamps.SECOND));
   }
 
+  /** Whether a time of day names a zone or an offset other than UTC. */
+  public static boolean isTimeOutsideUtc(String text) {
+    DateTimeParser parser = new DateTimeParser(Type.TIME, text);
+    var _ = parser.read(ZoneOffset.UTC);
+    return parser.zone != null && !parser.zone.normalized().equals(ZoneOffset.UTC);
+  }
+
+  /** Whether a date is followed by a time other than midnight. */
+  public static boolean hasTimeOfDay(String text) {
+    DateTimeParser parser = new DateTimeParser(Type.DATE, text);
+    var _ = parser.read(ZoneOffset.UTC);
+    return parser.time != 0;
+  }
+
   /** A zone as {@code make_timestamptz} takes it, where a bare offset counts eastward. */
   public static ZoneId zone(String text) {
     if (text.matches("[+-]\\d+(:\\d+){0,2}")) {

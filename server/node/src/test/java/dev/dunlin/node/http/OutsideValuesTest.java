@@ -1,0 +1,129 @@
+package dev.dunlin.node.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.dunlin.node.TestCluster;
+import java.io.StringReader;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLWarning;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
+
+/** How values come in by COPY and HTTP, and how they leave as JSON. */
+class OutsideValuesTest {
+  private static TestCluster cluster;
+  private static Caller node;
+
+  @BeforeAll
+  static void start(@TempDir Path directory) throws Exception {
+    cluster = TestCluster.start(directory, 3);
+    node = Caller.plain(cluster.port(0));
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void arraysLeaveAsJsonArrays() throws Exception {
+    assertThat(node.sql("SELECT ARRAY[1, NULL], '{}'::text[], '{2027-01-01 10:00}'::timestamp[]"))
+        .isEqualTo("[[[1,null],[],[\"2027-01-01T10:00:00\"]]]");
+  }
+
+  @Test
+  void aResultSaysWhichNullsAreDocuments() throws Exception {
+    assertThat(call("SELECT NULL::jsonb, 'null'::jsonb, ARRAY[NULL, 'null'::jsonb]", ""))
+        .contains("\"rows\":[[null,null,[null,null]]],\"json_nulls\":[[0,1],[0,2,1]]");
+    assertThat(call("SELECT NULL::jsonb", "")).doesNotContain("json_nulls");
+  }
+
+  @Test
+  void aParameterIsReadAsAPostedValueIs() throws Exception {
+    assertThat(call("SELECT jsonb_typeof(($1::jsonb[])[1])", "[\"1\"]")).contains("[[\"string\"]]");
+    assertThat(call("SELECT $1::bytea", "[1, 2]")).contains("22P02");
+    assertThat(call("SELECT $1::text[]", "[[\"a\"]]")).contains("22P02");
+    assertThat(call("SELECT 2 = ANY($1)", "[1, 2]")).contains("[[true]]");
+  }
+
+  @Test
+  void elementsHaveTheNotationAndTheZoneOfValues() throws Exception {
+    node.sql("CREATE TABLE lists (amounts NUMERIC(8, 2)[], days DATE[], times TIMESTAMPTZ[])");
+    copy(
+        "lists",
+        ", DELIMITER ';', DECIMAL ',', DATE_ORDER dmy",
+        "{1.234,\"1,5\"};{01.02.2027};{2027-01-01 09:00}\n");
+    assertThat(node.sql("SELECT concat(amounts, days, times[1] AT TIME ZONE 'UTC') FROM lists"))
+        .isEqualTo("[[\"{1234.00,1.50}{2027-02-01}2027-01-01 00:00:00\"]]");
+  }
+
+  @Test
+  void localFilesLoadOnBothWays() throws Exception {
+    node.sql("CREATE TABLE entries (day DATE, amount NUMERIC(10, 2))");
+    String german =
+        "day;amount\n31.01.27;1 234,50\n31.1.2027;1\u00a0234,5\n31/01/2027;1\u202f234,5\n";
+    String options = ", DELIMITER ';', HEADER, DECIMAL ',', DATE_ORDER dmy";
+    assertThat(copy("entries", options, german)).contains("1970 to 2069");
+    post("entries", "?delimiter=%3B&decimal=,&date_order=dmy", german);
+    post(
+        "entries",
+        "?decimal=.&date_order=mdy",
+        "day,amount\n1/31/27,\"1,234.50\"\n1/31/27,1'234.5\n");
+    assertThat(node.sql("SELECT day, amount::text, count(*) FROM entries GROUP BY 1, 2"))
+        .isEqualTo("[[\"2027-01-31\",\"1234.50\",8]]");
+    assertThatThrownBy(() -> copy("entries", options, "day;amount\n01/31/2027;1\n"))
+        .hasMessageContainingAll("\"01/31/2027\"", "DATE_ORDER dmy")
+        .hasMessageNotContaining("2027-31-01");
+    assertThatThrownBy(() -> copy("entries", options, "day;amount\n;1 23,5\n"))
+        .hasMessageContainingAll("\"1 23,5\"", "DECIMAL");
+    assertThat(post("entries", "", "day,amount\n31.01.2027,1\n,\"1,5\"\n"))
+        .contains("DATE_ORDER", "DECIMAL");
+  }
+
+  @Test
+  void aLoadTellsOfWhatItsFileMayNotMean() throws Exception {
+    node.sql("CREATE TABLE shops (name TEXT, town TEXT, rate NUMERIC(4, 2), at TIMESTAMP)");
+    assertThat(copy("shops", "", "a,b,1.5,\nc,\" \",,\n")).isEmpty();
+    assertThat(copy("shops", "", "a,b,1,\n,,,\n,,,\n"))
+        .containsOnlyOnce("empty")
+        .contains("line 2");
+    String odd = "name,town,rate,at\na, b, 1.005, 2027-01-01 10:00+02\n";
+    assertThat(copy("shops", ", HEADER", odd)).contains("space", "rounded", "offset");
+    assertThat(post("shops", "", odd))
+        .contains("\"saved\":1", "warnings", "space", "rounded", "offset");
+  }
+
+  private static String call(String sql, String parameters) throws Exception {
+    return node.post(
+            "/v1/sql",
+            "application/json",
+            "{\"sql\": \"%s\", \"params\": [%s]}".formatted(sql, parameters))
+        .body();
+  }
+
+  private static String post(String table, String query, String data) throws Exception {
+    return node.post("/v1/tables/" + table + "/rows" + query, "text/csv", data).body();
+  }
+
+  /** Gives the warnings. */
+  private static String copy(String table, String options, String data) throws Exception {
+    try (Connection db = cluster.connect(0)) {
+      db.createStatement().execute("SET timezone = 'Asia/Tokyo'");
+      db.unwrap(PGConnection.class)
+          .getCopyAPI()
+          .copyIn(
+              "COPY %s FROM STDIN (FORMAT csv%s)".formatted(table, options),
+              new StringReader(data));
+      StringBuilder all = new StringBuilder();
+      for (SQLWarning each = db.getWarnings(); each != null; each = each.getNextWarning()) {
+        all.append(each.getMessage()).append('\n');
+      }
+      return all.toString();
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package dev.dunlin.serve.json;
+
+import dev.dunlin.core.Field;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.ArrayText;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** Tells the document {@code null} from SQL's NULL, which JSON writes alike. */
+public final class JsonNulls {
+  /** The place of a cell that is no array. An element's place is its index. */
+  public static final int WHOLE = -1;
+
+  /**
+   * The string that stands for that document in JSON that was made from Avro. No text may hold a
+   * zero, so no good value is taken for it.
+   */
+  public static final String STAND_IN = "\0the document null\0";
+
+  private static final String QUOTED_STAND_IN = JsonRow.quoted(STAND_IN);
+
+  private JsonNulls() {}
+
+  /** Where a cell has the document {@code null}. */
+  public static List<Integer> placesIn(Type type, @Nullable Object cell) {
+    if (!type.element().isJson() || !(cell instanceof String text)) {
+      return List.of();
+    }
+    if (!type.isArray()) {
+      return isNull(text) ? List.of(WHOLE) : List.of();
+    }
+    List<@Nullable String> elements = ArrayText.parse(text);
+    return IntStream.range(0, elements.size())
+        .filter(at -> isNull(elements.get(at)))
+        .boxed()
+        .toList();
+  }
+
+  /** Adds a field to a row's object for each of those places. */
+  public static void writeMarks(Field column, @Nullable Object cell, JsonGenerator out) {
+    for (int place : placesIn(column.type(), cell)) {
+      out.writeBooleanProperty(mark(column, place), true);
+    }
+  }
+
+  static String mark(Field column, int place) {
+    return "_json_null:" + column.name() + (place == WHOLE ? "" : "[" + place + "]");
+  }
+
+  static String withoutStandIns(String json) {
+    return json.replace(QUOTED_STAND_IN, "null");
+  }
+
+  private static boolean isNull(@Nullable String document) {
+    return document != null && document.strip().equals("null");
+  }
+}

@@ -1,0 +1,34 @@
+package dev.dunlin.serve.registry;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.Field;
+import dev.dunlin.core.Type;
+import dev.dunlin.serve.json.JsonRow;
+import java.util.List;
+import org.apache.avro.Schema;
+import org.junit.jupiter.api.Test;
+
+class AvroToJsonTest {
+  @Test
+  void theDocumentNullIsNoNull() {
+    Schema document = Schema.create(Schema.Type.STRING);
+    document.addProp(LogicalValues.CONNECT_NAME, LogicalValues.JSON);
+    byte[] alone = {8, 'n', 'u', 'l', 'l'};
+    byte[] listed = {2, 8, 'n', 'u', 'l', 'l', 0};
+    assertThat(cell(document, alone, Type.JSONB)).isEqualTo("null");
+    assertThat(cell(document, alone, Type.INTEGER)).isNull();
+    assertThat(cell(Schema.createArray(document), listed, Type.JSONB)).isEqualTo("[null]");
+    assertThat(cell(Schema.createArray(document), listed, Type.arrayOf(Type.JSONB)))
+        .isEqualTo("{\"null\"}");
+  }
+
+  private static Object cell(Schema field, byte[] bytes, Type type) {
+    Schema record =
+        Schema.createRecord("R", null, null, false, List.of(new Schema.Field("v", field)));
+    byte[] json = new AvroToJson().convert(record, bytes, 0);
+    JsonRow row = new JsonRow(List.of(new Field("v", type, true)));
+    JsonRow.parse(json, 0, json.length, row::read);
+    return row.cell(0, JsonRow.Spelling.PLAIN);
+  }
+}
