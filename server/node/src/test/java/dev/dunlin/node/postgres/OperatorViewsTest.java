@@ -74,6 +74,13 @@ class OperatorViewsTest {
       Thread.sleep(100);
     }
     assertThat(viewMetrics(cluster)).contains("dunlin_view_cpu_seconds{view=\"v\"}");
+    sql.execute("CREATE INDEX by_g ON t (g)");
+    String ofIndex = "SELECT name FROM dunlin.queries WHERE name = 'by_g' AND cpu_millis >= 0";
+    for (int tries = 0; tries < 300 && column(sql, ofIndex).isEmpty(); tries++) {
+      Thread.sleep(100);
+    }
+    assertThat(column(sql, ofIndex)).hasSize(1);
+    sql.execute("DROP INDEX by_g");
   }
 
   private static void findsTheCausesOfErrors(TestCluster cluster, Statement sql) throws Exception {

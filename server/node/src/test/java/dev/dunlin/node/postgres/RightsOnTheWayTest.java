@@ -78,6 +78,18 @@ class RightsOnTheWayTest {
   }
 
   @Test
+  void theSearchPathSkipsASchemaThatSheMayNotUse() throws SQLException {
+    run(admin, "CREATE TABLE risk.pay (n INT); GRANT SELECT ON risk.pay TO ann");
+    run(ann, "SET search_path = risk, lab");
+    String read = "SELECT current_schema() || count(*) FROM pay";
+    assertThat(rows(ann, read)).containsExactly("lab1");
+    run(admin, "GRANT USAGE ON SCHEMA risk TO ann");
+    assertThat(rows(ann, read)).containsExactly("risk0");
+    run(admin, "REVOKE USAGE ON SCHEMA risk FROM ann");
+    assertThat(rows(ann, read)).containsExactly("lab1");
+  }
+
+  @Test
   void aLaterUserLooksBackNoFurtherThanPublicCould() throws SQLException {
     run(admin, "GRANT SELECT ON risk.cards TO PUBLIC");
     run(bob, FOLLOW.formatted("risk.cards"));

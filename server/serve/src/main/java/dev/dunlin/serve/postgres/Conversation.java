@@ -1,5 +1,6 @@
 package dev.dunlin.serve.postgres;
 
+import dev.dunlin.serve.session.Portal;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.session.Attempt;
@@ -89,8 +90,11 @@ final class Conversation {
       case 'D' -> extended.describe(message);
       case 'E' -> extended.execute(message);
       case 'C' -> extended.close(message);
-      case 'H' -> flush();
-      case 'S' -> session.finishRequest();
+      case 'H' -> {
+        Portal.startBoundQueries(session);
+        flush();
+      }
+      case 'S' -> session.sync();
       case 'F' -> throw SqlException.notSupported("the function call message");
       // Copy data may still come after its COPY has failed.
       default -> {}

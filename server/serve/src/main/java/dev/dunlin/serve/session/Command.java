@@ -172,7 +172,7 @@ public sealed interface Command {
     private Function<Catalog, Definition> binderOfDefinition(
         Session session, List<Expr.Literal> values) {
       ZoneId zone = session.zone();
-      List<String> searchPath = SearchPathSetting.of(session);
+      List<String> searchPath = new SessionContext(session, values).searchPath();
       return catalog -> {
         SessionContext context = new SessionContext(session, values, catalog, zone, searchPath);
         return ((Statement.Define)

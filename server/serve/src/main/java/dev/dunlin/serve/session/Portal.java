@@ -136,7 +136,14 @@ public final class Portal {
 
   /** A query sees the session's rows as they were when it was bound, as in PostgreSQL. */
   private void startBoundQueries() throws IOException {
-    if (kind != Kind.OTHER || session.transaction().hasFailed()) {
+    if (kind == Kind.OTHER) {
+      startBoundQueries(session);
+    }
+  }
+
+  /** Call it before a client hears that a query is bound, which must then see no later commit. */
+  public static void startBoundQueries(Session session) throws IOException {
+    if (session.transaction().hasFailed()) {
       return;
     }
     List<Portal> bound = new ArrayList<>();

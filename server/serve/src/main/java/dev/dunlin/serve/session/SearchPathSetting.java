@@ -1,5 +1,9 @@
 package dev.dunlin.serve.session;
 
+import java.util.Collections;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import java.util.Map;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.expr.value.Texts;
 import dev.dunlin.plan.Catalog;
@@ -40,8 +44,20 @@ final class SearchPathSetting {
     return Optional.of(schemas);
   }
 
+  /** As {@link #written}, without the schemas that the user may not use. */
+  static List<String> of(Session session, Supplier<Optional<Catalog>> catalog) {
+    List<String> written = written(session);
+    if (written.equals(SearchPath.DEFAULT) ) {
+      return written;
+    }
+    Map<String, Schema> schemas = catalog.get().map(known -> known.access().schemas().byName()).orElse(Collections.emptySortedMap());
+    return written.stream()
+        .filter(name -> Stream.ofNullable(schemas.get(name)).allMatch(schema -> schema.letsUse(session.principal().user())))
+        .toList();
+  }
+
   /** Without {@code pg_catalog}, which is always searched first. */
-  static List<String> of(Session session) {
+  static List<String> written(Session session) {
     String text = session.settings().get(Setting.SEARCH_PATH);
     String user = session.login().user();
     return text.equals(Schemas.PUBLIC) || (text.equals(INITIAL) && !mayHaveOwnSchema(session))

@@ -172,6 +172,14 @@ public final class Session implements AutoCloseable {
     }
   }
 
+  /** Ends a request of the extended protocol. In a block, its portals outlive it. */
+  public void sync() throws IOException {
+    finishRequest();
+    if (transaction.inBlock()) {
+      Portal.startBoundQueries(this);
+    }
+  }
+
   /** For a session that ends with its request, so that no COMMIT can follow. */
   public void checkNoBlockIsOpen() {
     if (transaction.inBlock()) {

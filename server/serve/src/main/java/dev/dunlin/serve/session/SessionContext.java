@@ -159,8 +159,8 @@ final class SessionContext implements BindContext, Catalog {
     if (named.isEmpty()) {
       return false;
     }
-    List<String> path = searchPath();
-    // An old catalog may lack the relation that hides this one.
+    List<String> path = searchPath == null ? SearchPathSetting.written(session) : searchPath;
+    // An old catalog may lack the relation that hides this one, or the right to use its schema.
     if (path.size() > 1
         && named.stream()
             .anyMatch(relation ->
@@ -262,7 +262,7 @@ final class SessionContext implements BindContext, Catalog {
 
   @Override
   public List<String> searchPath() {
-    return searchPath == null ? SearchPathSetting.of(session) : searchPath;
+    return searchPath == null ? SearchPathSetting.of(session, () -> catalogAtHand().map(_ -> this)) : searchPath;
   }
 
   @Override
