@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A one-off query, split into fragments that run on every shard, and the rest, which runs on their
@@ -135,23 +136,41 @@ public final class SplitQuery {
     return finish(resultsByFragment, new Charges());
   }
 
+  /** If it {@link #canFinishInParts}: the answer of each query of its UNION ALL, in turn. */
+  public List<Batch> finishEach(List<List<Batch>> resultsByFragment) {
+    Charges charges = new Charges();
+    return branches(split.rest())
+        .map(branch -> finish(branch, resultsByFragment, charges))
+        .toList();
+  }
+
+  private static Stream<Rel> branches(Rel rel) {
+    return switch (rel) {
+      case Rel.Union union -> union.inputs().stream().flatMap(SplitQuery::branches);
+      case Rel.Project project ->
+          branches(project.input()).map(branch -> new Rel.Project(branch, project.columns()));
+      default -> Stream.of(rel);
+    };
+  }
+
   Batch finish(List<List<Batch>> resultsByFragment, Charges charges) {
+    return finish(split.rest(), resultsByFragment, charges);
+  }
+
+  private Batch finish(Rel rest, List<List<Batch>> resultsByFragment, Charges charges) {
     OneOff.Source source =
         (scan, out) -> {
           resultsByFragment.get(scan.relation().number()).forEach(out);
           answerFromOverlay(split.fragments().get(scan.relation().number()), charges, out);
         };
-    Batch rows = Batches.withSign(new OneOff(source, charges).collect(split.rest()), 1);
+    Batch rows = Batches.withSign(collect(new OneOff(source, charges), rest, charges), 1);
     int[] sorted = inOrder(rows);
     int width = query.fields().size();
     IntArrayList answer = new IntArrayList();
     long skipsLeft = query.offset();
     for (int i = 0; i < sorted.length && answer.size() < query.limit(); i++) {
       int row = sorted[i];
-      byte mark = rows.worstMark(row);
-      if (Marks.isError(mark) && !query.keepsErrors()) {
-        throw Marks.exception(mark).withDetail(describe(rows, row));
-      }
+      checkHasNoError(rows, row);
       long skipped = Math.min(skipsLeft, rows.weights()[row]);
       skipsLeft -= skipped;
       long copies = Math.min(rows.weights()[row] - skipped, query.limit() - answer.size());
@@ -162,6 +181,49 @@ public final class SplitQuery {
     }
     Batch shown = rows.withColumns(rows.columns().subList(0, width));
     return Batch.inserts(shown.gather(answer.buffer, 0, answer.size()).columns(), answer.size());
+  }
+
+  /**
+   * A result that is too large to be tidied lets go of the columns that are only there for that.
+   */
+  private Batch collect(OneOff run, Rel rest, Charges charges) {
+    if (!anyOrderWillDo() || rest.types().size() == query.fields().size() || mayRetract(rest)) {
+      return run.collect(rest);
+    }
+    List<Batch> held = new ArrayList<>(List.of(Batch.empty(rest.types())));
+    long[] count = {0};
+    run.stream(
+        rest,
+        rows -> {
+          count[0] += rows.size();
+          held.add(count[0] > TIDY_ROWS_MAX ? shown(rows) : rows);
+          charges.holdRows(rows.size(), held.getLast().width());
+        });
+    if (count[0] > TIDY_ROWS_MAX) {
+      held.replaceAll(rows -> rows.width() > query.fields().size() ? shown(rows) : rows);
+    }
+    return Batches.net(held);
+  }
+
+  /** Only a join takes back a row that it has given. */
+  private static boolean mayRetract(Rel rel) {
+    return rel instanceof Rel.Join
+        || (!(rel instanceof Rel.Repeat)
+            && Rels.inputs(rel).stream().anyMatch(SplitQuery::mayRetract));
+  }
+
+  private Batch shown(Batch rows) {
+    for (int row = 0; row < rows.size(); row++) {
+      checkHasNoError(rows, row);
+    }
+    return rows.withColumns(List.copyOf(rows.columns().subList(0, query.fields().size())));
+  }
+
+  private void checkHasNoError(Batch rows, int row) {
+    byte mark = rows.worstMark(row);
+    if (Marks.isError(mark) && !query.keepsErrors()) {
+      throw Marks.exception(mark).withDetail(describe(rows, row));
+    }
   }
 
   /** An error keeps only its kind, so the row's other values are what leads to its cause. */
@@ -186,17 +248,19 @@ public final class SplitQuery {
     return FAILING_ROW + names + "=" + values + ".";
   }
 
+  private boolean anyOrderWillDo() {
+    return order.isEmpty() && query.offset() == 0 && query.limit() >= Integer.MAX_VALUE;
+  }
+
   private int[] inOrder(Batch rows) {
-    boolean anyOrderWillDo =
-        order.isEmpty() && query.offset() == 0 && query.limit() >= Integer.MAX_VALUE;
-    return (anyOrderWillDo && rows.size() > TIDY_ROWS_MAX)
+    return (anyOrderWillDo() && rows.size() > TIDY_ROWS_MAX)
             || (order.isEmpty() && Rels.isListed(split.rest()))
         ? IntStream.range(0, rows.size()).toArray()
         : new SortColumns(split.rest().types(), order.isEmpty() ? byHiddenColumns() : order)
             .firstRows(rows, rowsWanted());
   }
 
-  /** These number the parts of a UNION ALL, which tidying must not mix. */
+  /** These hold the order of a UNION ALL or a series, which tidying must not mix. */
   private List<SortKey> byHiddenColumns() {
     return Ops.identity(split.rest().types()).stream()
         .skip(query.fields().size())

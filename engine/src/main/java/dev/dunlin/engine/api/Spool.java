@@ -9,14 +9,18 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.disk.Scratch;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a large result or snapshot, which wait on this node's disk for their client. So the
  * shards hand them over at their own speed, and a slow client holds no version open there. Batches
- * are read once, in the order in which they were added, or else by their places. Any thread may
- * call.
+ * are read once, in the order in which they were added, or else by their sections or their places.
+ * Any thread may call.
  */
 public final class Spool implements AutoCloseable {
   /** A batch's length, and its checksum. */
@@ -27,6 +31,9 @@ public final class Spool implements AutoCloseable {
   private long writtenBytes;
   private long readBytes;
   private boolean isClosed;
+
+  /** The places of the unread batches, if they were added to sections. */
+  private final NavigableMap<Integer, Deque<Long>> sections = new TreeMap<>();
 
   public Spool(Scratch disk) {
     this.disk = disk;
@@ -50,6 +57,17 @@ public final class Spool implements AutoCloseable {
           "the result is too large for memory, and this node's disk is nearly full");
     }
     writtenBytes += HEADER_BYTES + rows.length;
+  }
+
+  /**
+   * It is read after all batches of earlier sections. Either every batch has a section, or none
+   * has.
+   */
+  public synchronized void add(int section, Bytes encodedRows) {
+    long place = writtenBytes;
+    add(encodedRows);
+    sections.computeIfAbsent(section, _ -> new ArrayDeque<>()).add(place);
+    readBytes = sections.firstEntry().getValue().getFirst();
   }
 
   public void add(Batch rows) {
@@ -93,8 +111,17 @@ public final class Spool implements AutoCloseable {
     if (header.getInt() != checksum(rows)) {
       throw damaged();
     }
-    readBytes += HEADER_BYTES + length;
+    readBytes = sections.isEmpty() ? readBytes + HEADER_BYTES + length : nextInSections();
     return new Bytes(rows);
+  }
+
+  private long nextInSections() {
+    Deque<Long> current = sections.firstEntry().getValue();
+    current.removeFirst();
+    if (current.isEmpty()) {
+      sections.pollFirstEntry();
+    }
+    return sections.isEmpty() ? writtenBytes : sections.firstEntry().getValue().getFirst();
   }
 
   @Override

@@ -482,7 +482,14 @@ final class Reads {
           Supplier<Database.Answer> answer =
               () ->
                   new Database.Answer(
-                      version, stale, finish(split, parts), spool, catalog, Optional.empty());
+                      version,
+                      stale,
+                      spool.isPresent()
+                          ? finishBefore(spool.get(), split, parts)
+                          : finish(split, parts),
+                      spool,
+                      catalog,
+                      Optional.empty());
           if (homes.isPresent() && split.isOnlyGathered() && areFew(parts)) {
             // This costs less than handing it on, and the pool may be busy with subscribers.
             GatewayContext.completing(read.result, answer).run();
@@ -556,9 +563,25 @@ final class Reads {
     Spool spool = read.spool == null ? gatewayContext.newSpool() : read.spool;
     read.spool = spool;
     read.movedAtMillis = gatewayContext.nowMillis();
-    CompletableFuture<Batch> finished = new CompletableFuture<>();
-    gatewayContext.queries.execute(new LastStep<>(part, () -> finish(split, part), finished));
-    return finished.thenAccept(rows -> spool.add(BatchCodec.encode(rows)));
+    CompletableFuture<List<Batch>> finished = new CompletableFuture<>();
+    gatewayContext.queries.execute(
+        new LastStep<>(part, () -> split.finishEach(byFragment(split, part)), finished));
+    return finished.thenAccept(each -> addSections(each, 0, spool));
+  }
+
+  /** Finishes the last parts of an answer that has a spool. It gives the rows that come first. */
+  private static Batch finishBefore(Spool spool, SplitQuery split, List<Tagged> parts) {
+    List<Batch> each = split.finishEach(byFragment(split, parts));
+    addSections(each, 1, spool);
+    return each.getFirst();
+  }
+
+  private static void addSections(List<Batch> sections, int first, Spool spool) {
+    for (int section = first; section < sections.size(); section++) {
+      if (!sections.get(section).isEmpty()) {
+        spool.add(section, BatchCodec.encode(sections.get(section)));
+      }
+    }
   }
 
   private static void closeIfUnwanted(Spool spool, CompletableFuture<?> result) {
@@ -620,6 +643,10 @@ final class Reads {
   }
 
   static Batch finish(SplitQuery split, List<Tagged> parts) {
+    return split.finish(byFragment(split, parts));
+  }
+
+  private static List<List<Batch>> byFragment(SplitQuery split, List<Tagged> parts) {
     List<List<Batch>> results = new ArrayList<>();
     for (int i = 0; i < split.fragments().size(); i++) {
       results.add(new ArrayList<>());
@@ -627,6 +654,6 @@ final class Reads {
     for (Tagged part : parts) {
       results.get((int) part.tag()).add(part.rows());
     }
-    return split.finish(results);
+    return results;
   }
 }

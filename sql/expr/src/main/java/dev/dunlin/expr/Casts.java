@@ -48,6 +48,23 @@ public final class Casts {
         : convert(value, target);
   }
 
+  /**
+   * The same for a default. A time keeps the digits that its column lacks, since that may be
+   * widened.
+   */
+  public static Expr assignDefault(Expr value, Type target) {
+    Expr assigned = assign(value, target);
+    Expr whole = target.hasTimePrecision() ? convert(value, target.ofValues()) : assigned;
+    return assigned.equals(whole) || !(assigned instanceof Expr.Literal)
+        ? assigned
+        : new Expr.Call(
+            PlanFunctions.ROUND_TIME, List.of(whole, precisionOf(target)), whole.type());
+  }
+
+  private static Expr precisionOf(Type type) {
+    return new Expr.Literal(Type.INTEGER, (long) type.precision());
+  }
+
   /** A conversion that needs no asking. */
   public static Expr implicit(Expr value, Type target) {
     if (!Types.convertsImplicitly(value.type(), target)) {
@@ -141,9 +158,9 @@ public final class Casts {
 
   static Expr convert(Expr value, Type target) {
     if (target.hasTimePrecision()) {
-      Expr decimals = new Expr.Literal(Type.INTEGER, (long) target.precision());
       return Functions.call(
-          PlanFunctions.ROUND_TIME, List.of(convert(value, target.ofValues()), decimals));
+          PlanFunctions.ROUND_TIME,
+          List.of(convert(value, target.ofValues()), precisionOf(target)));
     }
     if (value.type().equals(target)) {
       return value;

@@ -160,9 +160,9 @@ public final class Functions {
     if (ofArrays.isPresent()) {
       return ofArrays.get();
     }
-    if (name.startsWith("#>") && arguments.size() == 2 && arguments.getLast().type().isArray()) {
-      return resolve(
-          name, List.of(arguments.getFirst(), Casts.explicit(arguments.getLast(), Type.TEXT)));
+    if (name.startsWith("#>") && arguments.size() == 2 && mayBeArray(arguments.getLast())) {
+      Expr path = Casts.explicit(arguments.getLast(), Type.arrayOf(Type.TEXT));
+      return resolve(name, List.of(arguments.getFirst(), Casts.explicit(path, Type.TEXT)));
     }
     Comparison comparison = Comparison.named(name);
     if (comparison != null) {
@@ -210,6 +210,11 @@ public final class Functions {
       case "date" -> Casts.explicit(counted(name, arguments, 1, 1).getFirst(), Type.DATE);
       default -> Resolution.call(name, arguments);
     };
+  }
+
+  private static boolean mayBeArray(Expr value) {
+    return value.type().isArray()
+        || (value instanceof Expr.Parameter && Types.isUnknown(value.type()));
   }
 
   /** A constant goes on the right, where planners and kernels look for it. */
@@ -271,7 +276,7 @@ public final class Functions {
     if (Types.isText(base)) {
       value = Casts.implicit(value, Type.TEXT);
     } else if (value.type().kind() != base.kind()
-        && List.of(Type.CHAR, Type.INTERVAL, Type.JSONB).contains(base)) {
+        && List.of(Type.CHAR, Type.INET, Type.INTERVAL, Type.JSONB).contains(base)) {
       value = Casts.implicit(value, base);
     } else if (Types.isExact(value.type()) && !Integers.isInteger(base)) {
       value =

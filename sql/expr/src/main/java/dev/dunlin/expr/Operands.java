@@ -32,6 +32,12 @@ public final class Operands {
     if (base.equals(Type.CHAR)) {
       return alignPadded(typed);
     }
+    if (typed.getFirst().type().equals(Type.CIDR)) {
+      List<Expr> networks = typed.stream().map(Operands::asNetwork).toList();
+      if (Ops.types(networks).stream().allMatch(Type.CIDR::equals)) {
+        return networks;
+      }
+    }
     // A list is brought to one type first.
     Type target =
         typed.size() == 2
@@ -64,6 +70,9 @@ public final class Operands {
     }
     if (known.equals(Type.JSON)) {
       throw Resolution.undefined(operator, List.of(known, known));
+    }
+    if (known.equals(Type.CIDR) && operands.size() == 2) {
+      return Type.INET;
     }
     if (Types.isString(known)) {
       List<Type.Kind> kinds = operands.stream().map(operand -> operand.type().kind()).toList();
@@ -130,6 +139,15 @@ public final class Operands {
       }
     }
     return operand;
+  }
+
+  /** A constant address as a CIDR, if it is one. */
+  private static Expr asNetwork(Expr operand) {
+    if (!(operand instanceof Expr.Literal)) {
+      return operand;
+    }
+    Expr network = Casts.explicit(operand, Type.CIDR);
+    return Casts.explicit(network, operand.type()).equals(operand) ? network : operand;
   }
 
   private static boolean isHeldAs(Type type, Type other) {

@@ -74,7 +74,7 @@ record ColumnBinder(Field field, Expr initial) {
     if (!Symbols.isConstant(value)) {
       throw Errors.unsupported(node, "a subquery in a column default");
     }
-    Expr stored = TableColumns.assign(value, field, node, binding);
+    Expr stored = TableColumns.assignDefault(value, field, node, binding);
     Expr now = Errors.located(node, () -> Defaults.resolve(stored, binding));
     if (Defaults.makesUuid(stored) && !Defaults.isNewUuid(now, binding)) {
       throw Errors.unsupported(node, "gen_random_uuid() as a part of a default");

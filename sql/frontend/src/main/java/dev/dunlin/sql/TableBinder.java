@@ -21,6 +21,7 @@ import dev.dunlin.sql.grammar.SqlParser.TableElementContext;
 import dev.dunlin.sql.grammar.SqlParser.UnsupportedTableOptionContext;
 import dev.dunlin.sql.query.Binding;
 import dev.dunlin.sql.query.Block;
+import dev.dunlin.sql.query.Declared;
 import dev.dunlin.sql.query.ExpressionBinder;
 import dev.dunlin.sql.query.Named;
 import dev.dunlin.sql.query.Outputs;
@@ -103,9 +104,10 @@ final class TableBinder {
 
   /** CREATE TABLE AS, which makes a table with no key. */
   Statement bindAs() {
+    binding.beginTable();
     Block block = QueryBinder.bind(node.query(), Scope.EMPTY, binding);
-    List<Type> types = DeclaredTypes.of(block.query(binding).rows(), binding);
     List<Expr> values = Outputs.typed(block.outputs(), binding);
+    List<Type> types = values.stream().map(this::typeOfColumnFrom).toList();
     Query rows =
         block
             .giving(
@@ -115,7 +117,7 @@ final class TableBinder {
             .query(binding);
     List<String> columns = Definitions.columnNames(block, node.name(), node.names());
     for (int place = 0; place < columns.size(); place++) {
-      Type type = rows.fields().get(place).type();
+      Type type = types.get(place);
       fields.add(new Field(columns.get(place), type, true));
       defaults.add(new Expr.Literal(type, null));
     }
@@ -125,6 +127,16 @@ final class TableBinder {
     Definition.Create create = new Definition.Create(table, node.ifNotExists() != null);
     new SequenceNames(binding.catalog()).check(create);
     return node.NO() != null ? new Statement.Define(create) : new Statement.CreateAs(create, rows);
+  }
+
+  /** An inferred precision would round or refuse later rows, so only a declared one is kept. */
+  private Type typeOfColumnFrom(Expr value) {
+    Declared declared = binding.declared(value);
+    if (declared.isInC()) {
+      throw Errors.unsupported(node.query(), "a table's column with a collation")
+          .withDetail("Write COLLATE \"default\" after its value.");
+    }
+    return declared.type().orElse(value.type().unconstrained());
   }
 
   private void addColumn(ColumnDefinitionContext column) {

@@ -120,6 +120,10 @@ final class TableColumns {
     return assign(value, column, node, binding, () -> Casts.assign(value, column.type()));
   }
 
+  static Expr assignDefault(Expr value, Field column, ParserRuleContext node, Binding binding) {
+    return assign(value, column, node, binding, () -> Casts.assignDefault(value, column.type()));
+  }
+
   private static Expr assign(
       Expr value, Field column, ParserRuleContext node, Binding binding, Supplier<Expr> fitting) {
     try {

@@ -65,6 +65,18 @@ class AgainstPostgresTest {
     return each(Scripts.lines("orders.sql"), this::compareInOrder);
   }
 
+  @TestFactory
+  Stream<DynamicTest> scriptsGiveTheSameRows() {
+    return each(
+        Scripts.lines("scripts.sql"),
+        script -> {
+          for (String sql : script.split("; ", -1)) {
+            List<String> expected = Outcome.of(postgres, sql).rows();
+            assertThat(dunlin.run(sql).rows()).as(sql).isEqualTo(expected);
+          }
+        });
+  }
+
   @Test
   void randomQueriesGiveTheSameAnswers() throws SQLException {
     List<Source.Column> columns =

@@ -16,6 +16,7 @@ import dev.dunlin.operators.SplitQuery;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -23,6 +24,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Runs bound statements over tables in memory, as the contracts of plans and mutations say. */
@@ -64,10 +66,17 @@ final class TestDatabase {
                 query.order(),
                 query.offset(),
                 query.limit()));
-    OneOff.Source source =
-        (scan, rows) -> rows.accept(batch(scan.types(), tables.get(scan.relation()).values()));
     return rows(
-        split.finish(split.fragments().stream().map(part -> OneOff.run(part, source)).toList()));
+        split.finish(
+            split.fragments().stream().map(part -> OneOff.run(part, this::scan)).toList()));
+  }
+
+  private void scan(Rel.Scan scan, Consumer<Batch> rows) {
+    if (catalog.find(scan.relation()).orElseThrow() instanceof Relation.View view) {
+      OneOff.run(view.query(), this::scan).forEach(rows);
+    } else {
+      rows.accept(batch(scan.types(), tables.get(scan.relation()).values()));
+    }
   }
 
   private Outcome write(Statement.Write write) {

@@ -3,8 +3,14 @@ package dev.dunlin.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Type;
+import dev.dunlin.core.meter.Meter;
 import dev.dunlin.expr.function.PlanFunctions;
+import dev.dunlin.operators.SplitQuery;
 import dev.dunlin.plan.Query;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,6 +59,8 @@ class UnaskedOrderTest {
       strings = {
         "(SELECT id::text FROM pair) p, (SELECT to_jsonb(id) FROM pair) q",
         "unnest(ARRAY['x', 'y']) u, pair",
+        "(SELECT 1 FROM pair) p, (SELECT 'x' FROM pair) q",
+        "(SELECT FROM pair, pair other) p",
         "pair p JOIN (SELECT ARRAY[id] FROM pair) q ON true"
       })
   void theSeriesOfTwoRowsAreNotMixed(String items) {
@@ -64,6 +72,54 @@ class UnaskedOrderTest {
                 .run("SELECT array_agg(n) FROM " + items + ", generate_series(2, 1, -1) n")
                 .rows())
         .hasToString("[[{2,1,2,1,2,1,2,1}]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"generate_series(1, 2) n", "generate_series(1, x) n"})
+  void equalRowsAreNumberedOnlyIfTheirOrderIsRead(String series) {
+    String from = " FROM (SELECT x FROM a) k, " + series;
+    assertThat(query("SELECT array_agg(n)" + from).rows().toString()).contains("Rank");
+    assertThat(query("SELECT sum(n)" + from).rows().toString()).doesNotContain("Rank");
+    assertThat(catalog.view("SELECT n" + from).query().toString()).doesNotContain("Rank");
+  }
+
+  @Test
+  void numberingEqualRowsKeepsNoFilterFromTheShards() {
+    Query query =
+        query("SELECT n FROM (SELECT x, t FROM a) k, generate_series(1, x) n WHERE t = 'wanted'");
+    assertThat(SplitQuery.of(query).fragments().toString()).contains("wanted");
+  }
+
+  @Test
+  void aLargeSeriesTakesNoMemoryForItsOrder() {
+    TestDatabase database = new TestDatabase();
+    var _ = database.run("CREATE TABLE pair (id INT PRIMARY KEY)");
+    var _ = database.run("INSERT INTO pair VALUES (1), (2)");
+    AtomicLong held = new AtomicLong();
+    Meter meter =
+        new Meter() {
+          @Override
+          public void charge(long bytes) {
+            held.addAndGet(bytes);
+          }
+        };
+    int count = 100_000;
+    List<String> rows =
+        meter.during(() ->
+            database
+                .run(
+                    "SELECT generate_series("
+                        + count
+                        + ", z, -1) FROM (SELECT sign(id)::int AS z FROM pair) p")
+                .rows());
+    assertThat(rows.size()).isEqualTo(2 * count);
+    assertThat(
+            IntStream.range(0, rows.size())
+                .filter(at -> !rows.get(at).equals("[" + (count - at % count) + "]"))
+                .count())
+        .isZero();
+    // A row's value and its weight take 16 bytes.
+    assertThat(held.get() / rows.size()).isLessThan(20);
   }
 
   private Query query(String text) {

@@ -33,3 +33,9 @@ SELECT array_agg(id) FROM (SELECT id + 5 AS id FROM routes UNION ALL SELECT coun
 SELECT id, n FROM routes, LATERAL (SELECT n FROM generate_series(3, 1, -1) n WHERE n >= id OFFSET 0) s
 -- Rows that differ only in a text are not mixed either.
 SELECT array_agg(n) FROM (SELECT id::text AS name FROM routes) r, LATERAL (SELECT id AS n FROM routes WHERE id / 4 + 1 = length(name) ORDER BY id DESC LIMIT 2) s
+SELECT unnest(stops) FROM (SELECT '{c,a,b}'::text[] AS stops FROM a) r
+SELECT unnest(stops) FROM (SELECT '{c,a,b}'::text[] AS stops FROM a) r LIMIT 4
+SELECT string_agg(u, '') FROM (SELECT ARRAY['c', 'a', (id * 0)::text] AS stops FROM a) r, unnest(stops) u
+SELECT string_agg(u || v, ' ') FROM (SELECT ARRAY['c', (id * 0)::text] AS stops FROM a) r, unnest(stops) u, unnest(stops) v
+SELECT n, lag(n) OVER () FROM (SELECT id * 0 AS z FROM a) r, generate_series(2, z, -1) n WHERE z = 0
+SELECT array_agg(s.id) FROM (SELECT id * 0 AS z FROM a) r, LATERAL (SELECT id FROM b WHERE id * 0 = z ORDER BY id DESC LIMIT 2) s

@@ -119,3 +119,6 @@ SELECT regexp_replace(t, 'a', 'b', 2) FROM a -- regexp_replace
 REVOKE GRANT OPTION FOR SELECT ON a FROM ann -- GRANT OPTION
 TRUNCATE TABLE a RESTART IDENTITY -- RESTART IDENTITY
 SELECT * FROM a MATCH_RECOGNIZE (PARTITION BY x) -- MATCH_RECOGNIZE
+SELECT 65::"char" -- type "char"
+CREATE TABLE d (k pg_catalog.char) -- type "char"
+CREATE TABLE d AS SELECT max(t COLLATE "C") FROM a -- a table's column with a collation

@@ -50,6 +50,8 @@ public final class FilterPushdown {
                   Rels.map(rel, input -> push(input, List.of(), List.of()), expr -> expr),
                   conjuncts)
               : pushThrough(rel, aggregate.keys(), _ -> true, conjuncts, held);
+      case Rel.Rank rank when CopyNumbers.are(rank) ->
+          pushThrough(rel, Ops.identity(rank.input().types()), _ -> true, conjuncts, held);
       case Rel.Partitioned step ->
           pushThrough(
               rel, Ops.identity(step.input().types()), step.partition()::contains, conjuncts, held);

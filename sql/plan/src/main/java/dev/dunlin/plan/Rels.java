@@ -122,12 +122,22 @@ public final class Rels {
     };
   }
 
-  /** Whether it only filters, projects and unites the rows of relations. */
-  public static boolean isOnlyScanned(Rel rel) {
+  /** Whether one run gives its rows in the order of its unions and series, with no sort. */
+  public static boolean comesInOrder(Rel rel) {
     return switch (rel) {
-      case Rel.Scan _ -> true;
-      case Rel.Filter _, Rel.Project _, Rel.Union _ ->
-          inputs(rel).stream().allMatch(Rels::isOnlyScanned);
+      case Rel.Scan _, Rel.Values _ -> true;
+      case Rel.Repeat repeat when hasNoOrder(repeat.input()) -> true;
+      case Rel.Filter _, Rel.Project _, Rel.Repeat _, Rel.Union _ ->
+          inputs(rel).stream().allMatch(Rels::comesInOrder);
+      default -> false;
+    };
+  }
+
+  private static boolean hasNoOrder(Rel rel) {
+    return switch (rel) {
+      case Rel.Rank rank -> CopyNumbers.are(rank) && hasNoOrder(rank.input());
+      case Rel.Scan _, Rel.Filter _, Rel.Project _, Rel.Join _, Rel.Aggregate _ ->
+          inputs(rel).stream().allMatch(Rels::hasNoOrder);
       default -> false;
     };
   }

@@ -40,7 +40,7 @@ final class Widening {
     if (identity.isPresent()) {
       return identity.get().asDefault(type);
     }
-    return Casts.assign(
+    return Casts.assignDefault(
         value instanceof Expr.Call call && call.function().equals(PlanFunctions.ROUND_TIME)
             ? call.arguments().getFirst()
             : value,

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -189,6 +190,28 @@ class GatewayCasesTest {
     keys.addAll(keysOf(changes.rows()));
     assertIsEachKeyOnce(keys, count + 1);
     assertThat(gateway.cold().totalBytes()).isZero();
+  }
+
+  @Test
+  void aUnionBeyondMemoryGivesItsPartsInTurn() {
+    start(5, SMALL_HEAP_BYTES);
+    int count = 60_000;
+    for (int from = 0; from < count; from += 5_000) {
+      console.await(put(database, from, 5_000, 1));
+      console.scheduler.runFor(SECOND);
+    }
+    String parts =
+        "SELECT v + 1, k FROM t UNION ALL SELECT v, k FROM t UNION ALL SELECT v + 1, k FROM t";
+    Query all = ((Statement.Select) Console.bind(database, parts)).query();
+    Database.Answer answer = console.await(database.readAnySize(all, 0, false));
+    List<Long> labels = new ArrayList<>(keysOf(answer.rows()));
+    try (Spool more = answer.more().orElseThrow()) {
+      while (more.hasNext()) {
+        labels.addAll(keysOf(more.next()));
+      }
+    }
+    assertThat(labels.size()).isEqualTo(3 * count);
+    assertThat(Set.copyOf(labels.subList(count, 2 * count))).containsExactly(1L);
   }
 
   private static void assertIsEachKeyOnce(List<Long> keys, int count) {

@@ -3,6 +3,7 @@ package dev.dunlin.operators.rewrite;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.AggregateCall;
+import dev.dunlin.plan.CopyNumbers;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.WindowCall;
@@ -50,7 +51,7 @@ public final class ColumnPruning {
   /** Whether a step gives the same whatever the order of the rows that tie. */
   static boolean ignoresTies(Rel.Partitioned step) {
     return switch (step) {
-      case Rel.Rank _ -> false;
+      case Rel.Rank rank -> CopyNumbers.are(rank);
       case Rel.Repeat _, Rel.Timed _ -> true;
       case Rel.Window window ->
           window.calls().stream()

@@ -7,6 +7,7 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Failures;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.AggregateCall;
+import dev.dunlin.plan.CopyNumbers;
 import dev.dunlin.plan.FilterPushdown;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
@@ -30,12 +31,18 @@ public final class FaultCarrier {
    */
   public static final int EXACT_SINCE = 7;
 
+  /** The first in which no filter of the first rows can hide a failed group key beneath them. */
+  private static final int FIRST_ROWS_SINCE = 8;
+
   private final Function<RelationId, Relation> relations;
   private final Function<Relation.View, BitSet> safeColumns;
   private final int planVersion;
 
   /** Whether rows in doubt may break what the plan's key was proved from. */
   private boolean keyMayRepeat;
+
+  /** How many of the aggregates so far may have a group whose key is an error. */
+  private int failingGroupings;
 
   /** For one plan. {@code safeColumns} gives some columns of a view that never hold an error. */
   public FaultCarrier(
@@ -135,7 +142,9 @@ public final class FaultCarrier {
       case Rel.AsOf join -> asOf(join, carry(join.left()), carry(join.right()));
       case Rel.Aggregate aggregate -> aggregate(carry(aggregate.input()), aggregate);
       case Rel.Rank rank when rank.kind() == Rel.RankKind.CAPPED -> cap(carry(rank.input()), rank);
-      case Rel.Rank rank -> rank(carry(rank.input()), rank);
+      case Rel.Rank rank when CopyNumbers.are(rank) ->
+          WindowFaults.copyNumbers(carry(rank.input()), rank);
+      case Rel.Rank rank -> rank(contenders(rank), rank);
       case Rel.Window window -> WindowFaults.window(carry(window.input()), window);
       case Rel.Repeat repeat -> WindowFaults.repeat(carry(repeat.input()), repeat);
       case Rel.Timed timed -> timed(carry(timed.input()), timed);
@@ -252,12 +261,13 @@ public final class FaultCarrier {
     return new Carried(kept, input.width(), faults, fallible, input.groupKeys());
   }
 
-  private static Carried aggregate(Carried input, Rel.Aggregate aggregate) {
+  private Carried aggregate(Carried input, Rel.Aggregate aggregate) {
     List<Expr> keys = aggregate.keys();
     List<AggregateCall> calls = new ArrayList<>(aggregate.calls());
     int width = keys.size() + calls.size();
     BitSet faults = new BitSet();
     IntStream.range(0, keys.size()).filter(at -> input.risks(keys.get(at))).forEach(faults::set);
+    failingGroupings += faults.isEmpty() ? 0 : 1;
     if (!input.faults().isEmpty()) {
       calls.add(ErrorExprs.count(ErrorExprs.any(input.faultColumns())));
       faults.set(width);
@@ -281,6 +291,49 @@ public final class FaultCarrier {
         .subList(keys.size(), width)
         .replaceAll(call -> ErrorExprs.unless(call, carried.faultColumns()));
     return carried.project(columns, List.of());
+  }
+
+  /**
+   * A rank's input. A row whose group key has failed may belong to any group, and so bring in a row
+   * that the rank leaves out. Its cells become errors, so that it stands for that row under any
+   * filter.
+   */
+  private Carried contenders(Rel.Rank rank) {
+    int before = failingGroupings;
+    Carried input = carry(rank.input());
+    if (planVersion < FIRST_ROWS_SINCE
+        || rank.placeMax() == Long.MAX_VALUE
+        || input.faults().isEmpty()
+        || (failingGroupings == before
+            && Rels.relations(rank).stream().noneMatch(this::mayHoldFailedGroup))) {
+      return input;
+    }
+    BitSet partition = new BitSet();
+    rank.partition().forEach(term -> partition.or(term.inputs()));
+    // One column stands for all faults, or a wide row would name each of them in each cell.
+    Carried flagged =
+        input
+            .plain()
+            .project(input.visibleColumns(), List.of(ErrorExprs.any(input.faultColumns())));
+    List<Expr> columns = new ArrayList<>(flagged.visibleColumns());
+    for (int at = partition.nextClearBit(0);
+        at < input.width();
+        at = partition.nextClearBit(at + 1)) {
+      columns.set(at, ErrorExprs.unless(columns.get(at), flagged.faultColumns()));
+    }
+    return flagged.project(columns, List.of());
+  }
+
+  /** When unsure, as for a view of views, this says yes. */
+  private boolean mayHoldFailedGroup(RelationId id) {
+    if (!(relations.apply(id) instanceof Relation.View view)) {
+      return false;
+    } else if (!Rels.relations(view.query()).stream().allMatch(this::hasTableRows)) {
+      return true;
+    }
+    FaultCarrier inner = new FaultCarrier(relations, _ -> new BitSet(), planVersion);
+    var _ = inner.carry(view.query());
+    return inner.failingGroupings > 0;
   }
 
   private Carried rank(Carried input, Rel.Rank rank) {

@@ -6,6 +6,7 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Frame;
 import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.SortKey;
 import dev.dunlin.plan.WindowCall;
 import java.util.ArrayList;
@@ -62,11 +63,19 @@ final class WindowFaults {
 
   /** A row whose count is an error comes once, and is in doubt. */
   static Carried repeat(Carried input, Rel.Repeat repeat) {
+    return numbered(input, repeat, input.risks(repeat.count()));
+  }
+
+  /** They need only differ, so a row in doubt spoils no other's. */
+  static Carried copyNumbers(Carried input, Rel.Rank rank) {
+    return numbered(input, rank, false);
+  }
+
+  private static Carried numbered(Carried input, Rel step, boolean mayFail) {
     int number = input.rel().types().size();
-    boolean mayFail = input.risks(repeat.count());
     Carried all =
         new Carried(
-            new Rel.Repeat(input.rel(), repeat.count()),
+            Rels.map(step, _ -> input.rel(), expr -> expr),
             number + 1,
             mayFail ? FaultCarrier.with(input.faults(), number) : input.faults(),
             mayFail ? FaultCarrier.with(input.fallible(), number) : input.fallible(),

@@ -43,6 +43,21 @@ class SavedValuesTest {
   }
 
   @Test
+  void aConstantDefaultIsRoundedAsItsColumnNowIs() throws SQLException {
+    inBoth(
+        "CREATE TABLE t (id INT PRIMARY KEY, ends TIMESTAMP(0) DEFAULT '2027-01-31 23:59:59.9876')",
+        "INSERT INTO t VALUES (0)",
+        "ALTER TABLE t ADD opens TIME(0) DEFAULT '10:00:00.55'");
+    for (int digits = 2; digits <= 6; digits += 2) {
+      inBoth(
+          "ALTER TABLE t ALTER ends TYPE TIMESTAMP(" + digits + ")",
+          "ALTER TABLE t ALTER opens TYPE TIME(" + digits + ")",
+          "INSERT INTO t VALUES (" + digits + ")");
+    }
+    assertSame("TABLE t");
+  }
+
+  @Test
   void aTableFromAQueryKeepsOnlyDeclaredPrecisions() throws SQLException {
     inBoth(
         "CREATE TABLE s (id INT PRIMARY KEY, n NUMERIC(12, 2), m NUMERIC(10, 2), v VARCHAR(5))",

@@ -123,13 +123,15 @@ class WireTest {
 
   @Test
   void aBoundQueryDoesNotSeeAnotherSessionsLaterCommit() throws Exception {
-    try (WireClient client = started(CLUSTER.port(0)); Connection other = CLUSTER.connect(1)) {
+    try (WireClient client = started(CLUSTER.port(0));
+        Connection other = CLUSTER.connect(1)) {
       run(other, "CREATE TABLE chores (id INT); INSERT INTO chores VALUES (0), (1)");
       client.send(message('Q', "BEGIN")).answers();
       client.send(parse("SELECT id FROM chores"), message('B', "all", "", NONE, NONE, NONE));
       assertThat(client.send(SYNC).answers()).isEqualTo("1 2 Z:T");
       run(other, "DELETE FROM chores");
-      assertThat(client.send(message('E', "all", 0), SYNC).answers()).isEqualTo("D D C:SELECT 2 Z:T");
+      assertThat(client.send(message('E', "all", 0), SYNC).answers())
+          .isEqualTo("D D C:SELECT 2 Z:T");
     }
   }
 

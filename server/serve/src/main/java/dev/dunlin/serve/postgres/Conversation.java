@@ -1,10 +1,10 @@
 package dev.dunlin.serve.postgres;
 
-import dev.dunlin.serve.session.Portal;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.session.Attempt;
 import dev.dunlin.serve.session.Command;
+import dev.dunlin.serve.session.Portal;
 import dev.dunlin.serve.session.Session;
 import dev.dunlin.serve.session.SimpleQuery;
 import dev.dunlin.serve.wire.Backend;

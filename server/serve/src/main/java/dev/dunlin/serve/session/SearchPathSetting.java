@@ -1,9 +1,5 @@
 package dev.dunlin.serve.session;
 
-import java.util.Collections;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
-import java.util.Map;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.expr.value.Texts;
 import dev.dunlin.plan.Catalog;
@@ -12,10 +8,14 @@ import dev.dunlin.plan.access.Schemas;
 import dev.dunlin.sql.query.SearchPath;
 import dev.dunlin.sql.syntax.Names;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Reads the setting {@code search_path}: names with commas between them, quoted as in SQL. */
 final class SearchPathSetting {
@@ -47,12 +47,18 @@ final class SearchPathSetting {
   /** As {@link #written}, without the schemas that the user may not use. */
   static List<String> of(Session session, Supplier<Optional<Catalog>> catalog) {
     List<String> written = written(session);
-    if (written.equals(SearchPath.DEFAULT) ) {
+    if (written.equals(SearchPath.DEFAULT)) {
       return written;
     }
-    Map<String, Schema> schemas = catalog.get().map(known -> known.access().schemas().byName()).orElse(Collections.emptySortedMap());
+    Map<String, Schema> schemas =
+        catalog
+            .get()
+            .map(known -> known.access().schemas().byName())
+            .orElse(Collections.emptySortedMap());
     return written.stream()
-        .filter(name -> Stream.ofNullable(schemas.get(name)).allMatch(schema -> schema.letsUse(session.principal().user())))
+        .filter(name ->
+            Stream.ofNullable(schemas.get(name))
+                .allMatch(schema -> schema.letsUse(session.principal().user())))
         .toList();
   }
 

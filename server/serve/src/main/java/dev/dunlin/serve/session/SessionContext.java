@@ -262,7 +262,9 @@ final class SessionContext implements BindContext, Catalog {
 
   @Override
   public List<String> searchPath() {
-    return searchPath == null ? SearchPathSetting.of(session, () -> catalogAtHand().map(_ -> this)) : searchPath;
+    return searchPath == null
+        ? SearchPathSetting.of(session, () -> catalogAtHand().map(_ -> this))
+        : searchPath;
   }
 
   @Override

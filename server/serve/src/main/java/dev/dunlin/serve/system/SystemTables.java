@@ -146,7 +146,11 @@ public record SystemTables(
         ViewState state = states.get(view.id());
         ViewState.Suspended suspended = state instanceof ViewState.Suspended each ? each : null;
         // These follow the view's rows, which even its owner may no longer be allowed to read.
-        boolean isOpen = permissions.mayRead(view.kind() == Relation.Kind.INDEX ? relations.getOrDefault(Rels.relations(view.query()).getFirst(), view) : view);
+        boolean isOpen =
+            permissions.mayRead(
+                view.kind() == Relation.Kind.INDEX
+                    ? relations.getOrDefault(Rels.relations(view.query()).getFirst(), view)
+                    : view);
         Optional<Costs.Cost> cost =
             Optional.ofNullable(state == null && isOpen ? costsByView.get(view.name()) : null);
         rows.add(

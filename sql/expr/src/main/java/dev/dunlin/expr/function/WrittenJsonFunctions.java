@@ -7,11 +7,13 @@ import static dev.dunlin.core.Type.TEXT;
 import dev.dunlin.expr.ArrayText;
 import dev.dunlin.expr.kernel.Arguments;
 import dev.dunlin.expr.value.Errors;
+import dev.dunlin.expr.value.Meaning;
 import dev.dunlin.expr.value.Texts;
 import dev.dunlin.expr.value.WrittenJson;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Functions of JSON. It converts to JSONB for any other. */
@@ -53,18 +55,25 @@ final class WrittenJsonFunctions {
         });
   }
 
+  /** A key may come twice in an object. The last value that the whole path leads to counts. */
   private static @Nullable String follow(String top, List<? extends @Nullable String> path) {
-    String value = top.strip();
+    List<String> values = List.of(top.strip());
     for (String step : path) {
-      if (value == null || step == null) {
+      if (values.isEmpty() || step == null) {
         return null;
       }
-      value =
-          value.startsWith("[") && JsonFunctions.isIndex(step)
-              ? WrittenJson.item(value, Long.parseLong(Texts.trimSpace(step)))
-              : WrittenJson.member(value, step);
+      values =
+          (Meaning.FORMAT_7.applies() ? Stream.of(values.getLast()) : values.stream())
+              .flatMap(value -> children(value, step))
+              .toList();
     }
-    return value;
+    return WrittenJson.last(values);
+  }
+
+  private static Stream<String> children(String value, String step) {
+    return value.startsWith("[") && JsonFunctions.isIndex(step)
+        ? Stream.ofNullable(WrittenJson.item(value, Long.parseLong(Texts.trimSpace(step))))
+        : WrittenJson.members(value, step).stream();
   }
 
   private static int arrayLength(String cell) {

@@ -1,5 +1,7 @@
 package dev.dunlin.expr.value;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
@@ -23,17 +25,26 @@ public final class WrittenJson {
 
   /** Of several members with that key, the last counts. */
   public static @Nullable String member(String cell, String key) {
+    return last(members(cell, key));
+  }
+
+  public static List<String> members(String cell, String key) {
     return JsonText.whole(
         cell,
         parser ->
-            child(cell, parser, JsonToken.START_OBJECT, _ -> key.equals(parser.currentName())));
+            children(cell, parser, JsonToken.START_OBJECT, _ -> key.equals(parser.currentName())));
+  }
+
+  public static @Nullable String last(List<String> found) {
+    return found.isEmpty() ? null : found.getLast();
   }
 
   /** A negative index counts from the end. */
   public static @Nullable String item(String cell, long index) {
     long wanted = index < 0 ? index + length(cell) : index;
-    return JsonText.whole(
-        cell, parser -> child(cell, parser, JsonToken.START_ARRAY, at -> at == wanted));
+    return last(
+        JsonText.whole(
+            cell, parser -> children(cell, parser, JsonToken.START_ARRAY, at -> at == wanted)));
   }
 
   /** The number of an array's items, or 0 for any other value. */
@@ -41,7 +52,7 @@ public final class WrittenJson {
     int[] count = {0};
     var _ =
         JsonText.whole(
-            cell, parser -> child(cell, parser, JsonToken.START_ARRAY, _ -> count[0]++ < 0));
+            cell, parser -> children(cell, parser, JsonToken.START_ARRAY, _ -> count[0]++ < 0));
     return count[0];
   }
 
@@ -63,14 +74,16 @@ public final class WrittenJson {
     };
   }
 
-  /** The last child that is wanted. That is asked with its place, while the parser is at it. */
-  private static @Nullable String child(
+  /**
+   * The children that are wanted. That is asked with a child's place, while the parser is at it.
+   */
+  private static List<String> children(
       String cell, JsonParser parser, JsonToken container, IntPredicate isWanted) {
     if (parser.nextToken() != container) {
       parser.skipChildren();
-      return null;
+      return List.of();
     }
-    String found = null;
+    List<String> found = new ArrayList<>(1);
     for (int at = 0; !parser.nextValue().isStructEnd(); at++) {
       int start = (int) parser.currentTokenLocation().getCharOffset();
       boolean isFound = isWanted.test(at);
@@ -82,7 +95,7 @@ public final class WrittenJson {
             parser.currentToken() == JsonToken.VALUE_STRING || parser.currentToken().isStructEnd()
                 ? parser.currentLocation().getCharOffset()
                 : start + tokenLength;
-        found = cell.substring(start, (int) end);
+        found.add(cell.substring(start, (int) end));
       }
     }
     return found;

@@ -81,6 +81,10 @@ final class Aggregates {
             .map(argument ->
                 name.equals("count") ? countable(argument, inner) : inner.bind(argument))
             .toList();
+    return binding.declarations.computedFrom(arguments, bind(name, node, inner, arguments));
+  }
+
+  private Expr bind(String name, CallContext node, ExpressionBinder inner, List<Expr> arguments) {
     Expr filter = Ops.and(new ExpressionBinder(binding, scope, "FILTER").conjuncts(node.where()));
     if (OrderedAggregates.NAMES.contains(name)) {
       return new OrderedAggregates(node, name, inner, filter, this::symbol)

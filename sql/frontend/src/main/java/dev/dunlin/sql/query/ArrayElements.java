@@ -135,8 +135,6 @@ record ArrayElements(ExpressionBinder binder, Type compared) {
   }
 
   private List<Expr> cast(List<Expr> elements, Type type, ParserRuleContext node) {
-    return elements.stream()
-        .map(element -> binder.binding.made(node, () -> Casts.explicit(element, type)))
-        .toList();
+    return elements.stream().map(element -> binder.cast(element, type, node.getStart())).toList();
   }
 }

@@ -38,12 +38,12 @@ public final class Binding {
   private final BindContext context;
   private final Catalog catalog;
   final Parameters parameters;
-  final Collations collations = new Collations();
   private final Symbols symbols = new Symbols();
+  final Declarations declarations = new Declarations(symbols);
+  private ViewDeclarations viewDeclarations = new ViewDeclarations();
   private Optional<String> storedIn = Optional.empty();
   private Optional<String> withoutParameters = Optional.empty();
   private final PlainViews plainViews = new PlainViews(this);
-  private final WrittenCasts writtenCasts = new WrittenCasts();
   private @Nullable List<Expr> arguments;
   private int depth;
   private boolean hasReadSession;
@@ -78,8 +78,26 @@ public final class Binding {
     return symbols;
   }
 
-  public WrittenCasts writtenCasts() {
-    return writtenCasts;
+  public Declared declared(Expr value) {
+    return declarations.of(value);
+  }
+
+  List<Declared> declared(Relation.View view) {
+    return viewDeclarations.of(view, this);
+  }
+
+  /** What is bound from now on gives a new table its columns. */
+  public void beginTable() {
+    viewDeclarations.needsTypes = true;
+  }
+
+  /** A fresh one, for the text of a materialized view that this statement reads. */
+  Binding forViewBeneath() {
+    Binding inner = over(catalog);
+    inner.viewDeclarations = viewDeclarations;
+    inner.depth = depth + 1;
+    inner.beginStandingQuery();
+    return inner;
   }
 
   public PlainViews plainViews() {
@@ -232,7 +250,7 @@ public final class Binding {
   Expr coerce(Expr expression, Type type) {
     Expr coerced = Casts.implicit(expression, type);
     parameters.learn(coerced);
-    return coerced;
+    return declarations.declare(coerced, declarations.of(expression));
   }
 
   /** A table or view of the catalog, which the statement reads. */

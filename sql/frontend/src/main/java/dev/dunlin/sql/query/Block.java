@@ -3,9 +3,11 @@ package dev.dunlin.sql.query;
 import static dev.dunlin.sql.query.Calls.apply;
 
 import dev.dunlin.core.Field;
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.plan.CopyNumbers;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rels;
@@ -108,7 +110,7 @@ public record Block(
   DerivedTable table(List<Expr> columns, Binding binding) {
     correlation.requireNone(flow);
     return DerivedTable.of(settled(binding).flow(), columns, order)
-        .withColumnsInC(place -> binding.collations.isInC(outputs.get(place).value()));
+        .declaring(Named.values(outputs).stream().map(binding::declared).toList());
   }
 
   public DerivedTable table(Binding binding) {
@@ -116,9 +118,8 @@ public record Block(
   }
 
   /**
-   * The rows as a one-off query. A UNION ALL of tables may be too large for memory, so it is not
-   * sorted: its parts' numbers only follow its columns. Any other result with an order is held in
-   * memory anyway.
+   * The rows as a one-off query. A UNION ALL or a series may be too large to sort. If its rows come
+   * in order anyway, the keys of that order only follow its columns.
    */
   public Query query(Binding binding) {
     return query(binding, order.isWritten() || offset > 0 || limit < Long.MAX_VALUE);
@@ -137,9 +138,13 @@ public record Block(
       table = DerivedTable.unordered(flow.project(columns));
     }
     List<Field> fields = Outputs.fields(Named.names(outputs), table.rows(), binding.catalog());
-    List<SortKey> keys =
-        mustSort || !Rels.isOnlyScanned(table.rows()) ? table.order().keys() : List.of();
-    return new Query(table.rows(), fields, keys, offset, limit)
-        .hidingRows(binding.plainViews().wereRead());
+    Rel rows = CopyNumbers.withoutUnread(table.rows());
+    List<SortKey> keys = table.order().keys();
+    if (!mustSort && !keys.isEmpty() && Rels.comesInOrder(rows)) {
+      rows =
+          new Rel.Project(rows, Lists.concat(Ops.identity(table.types()), table.order().values()));
+      keys = List.of();
+    }
+    return new Query(rows, fields, keys, offset, limit).hidingRows(binding.plainViews().wereRead());
   }
 }

@@ -41,9 +41,8 @@ final class DependentJoins {
     for (Expr value : values) {
       Expr symbol = binding.symbols().fresh(value.type());
       outputs.put(symbol, value);
-      if (binding.collations.isInC(value)) {
-        binding.collations.markInC(symbol);
-      }
+      binding.declarations.addColumn(
+          symbol, binding.declared(written.outputs().get(outputs.size() - 1).value()));
     }
     Range range =
         Range.of("", Named.zip(Named.names(written.outputs()), List.copyOf(outputs.keySet())))
@@ -67,7 +66,7 @@ final class DependentJoins {
     SortOrder order = left.order();
     if (!written.order().isEmpty() && written.limit() != 1) {
       // Each left row's matches come together, and in the subquery's order.
-      RowIdentity.Digested apart = RowIdentity.of(left.ranges()).digested(tree, binding.symbols());
+      RowIdentity.Digested apart = RowIdentity.of(left.ranges()).digested(tree, order, binding);
       tree = apart.tree();
       order =
           order

@@ -4,6 +4,7 @@ import dev.dunlin.core.Lists;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.plan.CopyNumbers;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
@@ -16,10 +17,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * The plan of a subquery, a WITH query or a view, with the order of its rows.
@@ -27,11 +24,11 @@ import java.util.stream.IntStream;
  * @param rows its columns, and after those any that are only sorted by
  * @param width the number of its own columns
  * @param order whose keys are columns of {@code rows}
- * @param columnsInC see {@link Collations}
+ * @param declared of each of its own columns, or empty if nothing is
  */
-public record DerivedTable(Rel rows, int width, SortOrder order, Set<Integer> columnsInC) {
+public record DerivedTable(Rel rows, int width, SortOrder order, List<Declared> declared) {
   private DerivedTable(Rel rows, int width, SortOrder order) {
-    this(rows, width, order, Set.of());
+    this(rows, width, order, List.of());
   }
 
   static DerivedTable unordered(Rel rows) {
@@ -67,19 +64,16 @@ public record DerivedTable(Rel rows, int width, SortOrder order, Set<Integer> co
 
   /** The same, without an order that no ORDER BY asked for. */
   public DerivedTable withWrittenOrder() {
-    return order.isWritten() ? this : unordered(shown());
+    DerivedTable kept = order.isWritten() ? this : unordered(shown());
+    return kept.with(CopyNumbers.withoutUnread(kept.rows));
   }
 
   DerivedTable with(Rel other) {
-    return new DerivedTable(other, width, order, columnsInC);
+    return new DerivedTable(other, width, order, declared);
   }
 
-  DerivedTable withColumnsInC(IntPredicate test) {
-    return new DerivedTable(
-        rows,
-        width,
-        order,
-        IntStream.range(0, width).filter(test).boxed().collect(Collectors.toSet()));
+  DerivedTable declaring(List<Declared> columns) {
+    return new DerivedTable(rows, width, order, columns);
   }
 
   /** The symbols of its own columns, and new ones for the rest. */

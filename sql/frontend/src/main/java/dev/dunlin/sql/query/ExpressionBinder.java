@@ -140,7 +140,7 @@ public final class ExpressionBinder {
         token,
         () -> {
           try {
-            return binding.collations.call(function, arguments);
+            return binding.declarations.call(function, arguments);
           } catch (SqlException error) {
             throw atLiteral(error, arguments);
           }
@@ -254,7 +254,7 @@ public final class ExpressionBinder {
       case ExistsContext exists -> Subqueries.exists(this, QueryBinder.inside(exists.subquery()));
       case ScalarQueryContext scalar -> Subqueries.scalar(this, scalar);
       case CollateContext collate ->
-          binding.collations.collate(bind(collate.operand()), collate.name());
+          binding.declarations.collate(bind(collate.operand()), collate.name());
       case WholeRowContext row -> WholeRows.counted(row, this);
       case FieldContext _ -> throw Errors.unsupported(node, "a field of a row");
       case ArrayContext array -> new ArrayValues(this).listed(array);
@@ -307,7 +307,9 @@ public final class ExpressionBinder {
   Expr cast(Expr value, Type type, Token token) {
     return binding.made(
         quotes.getOrDefault(value, token),
-        () -> binding.writtenCasts().note(Casts.explicit(value, type)));
+        () ->
+            binding.declarations.declare(
+                Casts.explicit(value, type), binding.declared(value).withType(type)));
   }
 
   private Expr intervalInUnits(IntervalInUnitsContext node) {

@@ -41,6 +41,7 @@ import dev.dunlin.sql.syntax.Names;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -126,8 +127,12 @@ final class FromBinder {
       PlainViews views = binding.plainViews();
       DerivedTable rows =
           switch (relation.get()) {
-            case Relation.Table table -> DerivedTable.unordered(DroppedColumns.blankedScan(table));
-            case Relation.View view -> views.forAuthor(view, DerivedTable.of(view));
+            case Relation.Table table ->
+                DerivedTable.unordered(DroppedColumns.blankedScan(table))
+                    .declaring(
+                        table.fields().stream().map(field -> Declared.as(field.type())).toList());
+            case Relation.View view ->
+                views.forAuthor(view, DerivedTable.of(view).declaring(binding.declared(view)));
             case Relation.PlainView view -> views.forAuthor(view, views.rows(view, name));
           };
       Range range =
@@ -324,7 +329,9 @@ final class FromBinder {
 
   private Source leaf(DerivedTable table, List<Expr> shown, Range range) {
     List<Expr> held = table.withSortSymbols(shown, symbols);
-    table.columnsInC().forEach(place -> binding.collations.markInC(held.get(place)));
+    for (int place = 0; place < Math.min(shown.size(), table.declared().size()); place++) {
+      binding.declarations.addColumn(held.get(place), table.declared().get(place));
+    }
     Flow flow = Flow.of(symbols, table.rows(), held);
     return new Source(
         new JoinTree.Leaf(flow), List.of(range), range.columns(), table.orderOver(held));
@@ -334,7 +341,8 @@ final class FromBinder {
     JoinTree rows = left.tree();
     SortOrder order = left.order().joinedTo(right.order());
     if (right.tree() instanceof JoinTree.Series series) {
-      RowIdentity.Digested apart = RowIdentity.of(left.ranges()).digested(rows, symbols);
+      RowIdentity.Digested apart =
+          RowIdentity.of(left.ranges()).digested(rows, left.order(), binding);
       rows = apart.tree();
       order = left.order().repeated(apart.values(), series.number());
     }
@@ -411,13 +419,24 @@ final class FromBinder {
   }
 
   /** The one column that USING makes of two. */
-  private static Expr merge(List<Expr> sides, int keyword) {
+  private Expr merge(List<Expr> sides, int keyword) {
     Type type = Casts.common(sides);
-    return switch (keyword) {
-      case SqlLexer.FULL -> Functions.call(Ops.COALESCE, sides);
-      case SqlLexer.RIGHT -> Casts.implicit(sides.getLast(), type);
-      default -> Casts.implicit(sides.getFirst(), type);
-    };
+    Declared declared = binding.declarations.common(sides);
+    // An inner join shows the first side that needs no conversion, as in PostgreSQL.
+    Predicate<Expr> fits =
+        side ->
+            side.type().unconstrained().equals(type.unconstrained())
+                && binding.declared(side).type().equals(declared.type());
+    Expr merged =
+        switch (keyword) {
+          case SqlLexer.FULL -> Functions.call(Ops.COALESCE, sides);
+          case SqlLexer.LEFT -> sides.getFirst();
+          case SqlLexer.RIGHT -> sides.getLast();
+          default -> sides.stream().filter(fits).findFirst().orElse(sides.getFirst());
+        };
+    return binding.declarations.declare(
+        Casts.implicit(merged, type),
+        new Declared(declared.type(), binding.declared(merged).collation()));
   }
 
   private static List<String> sharedNames(Source left, Source right, JoinContext node) {

@@ -150,7 +150,7 @@ public final class QueryBinder {
     }
     Limits.checkColumns(rows.getFirst().size(), "VALUES");
     List<Type> types = Errors.located(node, () -> SetOperations.unify(rows, binding));
-    List<Expr> shown = binding.symbols().fresh(types);
+    List<Expr> shown = SetOperations.columnsOf(rows, types, binding);
     List<Expr> place = binding.symbols().fresh(rows.size() > 1 ? List.of(Type.BIGINT) : List.of());
     if (!place.isEmpty()) {
       IntStream.range(0, rows.size()).forEach(at -> rows.get(at).add(Literals.bigint(at)));

@@ -130,7 +130,9 @@ public record Scope(
                 .findFirst()
                 .map(range -> range.alias() + "." + column.name())
                 .orElse(column.name());
-    return binding.symbols().reference(column.used(), qualified, Errors.position(node));
+    return binding.declarations.declare(
+        binding.symbols().reference(column.used(), qualified, Errors.position(node)),
+        binding.declared(column.value()));
   }
 
   static List<Expr> matching(List<Named> columns, String name) {

@@ -162,7 +162,8 @@ final class SelectBinder {
                     .flatMap(List::stream)
                     .filter(key -> !Symbols.isConstant(key))
                     .distinct()
-                    .toList())
+                    .toList(),
+                true)
             : RowIdentity.of(from.ranges());
     if (series != null && !isSeriesLast) {
       inherited = anyOrderWillDo ? inherited : series.orderAfter(inherited, identity);

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.antlr.v4.runtime.ParserRuleContext;
 
@@ -36,6 +37,7 @@ final class SeriesBinder {
   private static final String NAME = "generate_series";
 
   private final String name;
+  private final Binding binding;
   private final Symbols symbols;
   private final Expr number;
   private final Expr length;
@@ -44,11 +46,14 @@ final class SeriesBinder {
   /** What is computed once for a row, before it is copied. */
   private final Map<Expr, Expr> shared = new LinkedHashMap<>();
 
+  private UnaryOperator<Flow> tellingApart = UnaryOperator.identity();
+
   private final List<Named> columns = new ArrayList<>();
   private final Map<Expr, Expr> values = new LinkedHashMap<>();
 
   SeriesBinder(ParserRuleContext node, String name, List<Expr> written, Binding binding) {
     this.name = name;
+    this.binding = binding;
     symbols = binding.symbols();
     number = symbols.fresh(Type.BIGINT);
     isConstant = written.stream().allMatch(Symbols::isConstant);
@@ -73,6 +78,8 @@ final class SeriesBinder {
           .columns()
           .apply(apply(ArrayFunctions.ELEMENT, array, ordinal()))
           .forEach(column -> add(column));
+      Declared declared = binding.declarations.common(written).withoutType();
+      values.keySet().forEach(symbol -> binding.declarations.addColumn(symbol, declared));
     }
     if (node instanceof TableFunctionContext item && item.WITH() != null) {
       if (!Names.of(item.IDENTIFIER().getSymbol()).equals("ordinality")) {
@@ -136,12 +143,12 @@ final class SeriesBinder {
 
   /** The order of rows once they are repeated. Call it first, since it adds to that step. */
   SortOrder orderAfter(SortOrder before, RowIdentity rows) {
-    List<Expr> apart = new ArrayList<>(rows.values(Type::heldAsLong));
-    rows.digest(type -> !type.heldAsLong())
-        .ifPresent(digest -> {
-          apart.add(symbols.fresh(Type.BIGINT));
-          shared.put(apart.getLast(), digest);
-        });
+    List<Expr> apart = new ArrayList<>(rows.shortValues());
+    if (rows.mayRepeat()) {
+      Expr digest = symbols.fresh(Type.BIGINT);
+      apart.add(digest);
+      tellingApart = flow -> rows.withDigest(flow, digest, before, binding);
+    }
     return before.repeated(apart, number);
   }
 
@@ -165,7 +172,8 @@ final class SeriesBinder {
   }
 
   private Flow withShared(Flow rows) {
-    return shared.isEmpty() ? rows : rows.extend(shared);
+    Flow apart = tellingApart.apply(rows);
+    return shared.isEmpty() ? apart : apart.extend(shared);
   }
 
   /** The start, the stop and the step. */

@@ -38,7 +38,7 @@ final class SetOperations {
     List<Type> types =
         Errors.located(Outputs.written(node.body(1), 0), () -> unifyInTurn(rows, binding));
     Symbols symbols = binding.symbols();
-    List<Expr> held = symbols.fresh(types);
+    List<Expr> held = columnsOf(rows, types, binding);
     List<Named> outputs = Named.zip(Named.names(blocks.getFirst().outputs()), held);
     IntStream places = IntStream.range(0, blocks.size());
     if (node.UNION() != null && node.ALL() != null) {
@@ -59,6 +59,18 @@ final class SetOperations {
       flow = flow.groupAsWritten(held.isEmpty() ? List.of(Ops.TRUE) : held, List.of(), Map.of());
     }
     return Block.of(flow, outputs);
+  }
+
+  /** New symbols for the columns of rows that have been unified. */
+  static List<Expr> columnsOf(List<List<Expr>> rows, List<Type> types, Binding binding) {
+    List<Expr> columns = binding.symbols().fresh(types);
+    for (int column = 0; column < columns.size(); column++) {
+      int place = column;
+      binding.declarations.addColumn(
+          columns.get(place),
+          binding.declarations.common(rows.stream().map(row -> row.get(place)).toList()));
+    }
+    return columns;
   }
 
   /** Brings each column of the rows to one type, in place, and gives the types. */

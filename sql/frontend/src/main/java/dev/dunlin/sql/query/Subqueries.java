@@ -105,6 +105,7 @@ final class Subqueries {
       // A constant cannot be a join's key, but a column that holds it can.
       if (Symbols.isConstant(row.get(place))) {
         Expr column = subquery.symbols.fresh(row.get(place).type());
+        binder.binding.declarations.addColumn(column, binder.binding.declared(row.get(place)));
         inner = inner.extend(column, row.set(place, column));
       }
     }
@@ -155,7 +156,9 @@ final class Subqueries {
       throw Errors.syntax(node, "subquery must return only one column");
     }
     Expr value = Outputs.typed(subquery.block.outputs(), binder.binding).getFirst();
-    return subquery.symbols.defer(value.type(), subquery.new Scalar(value));
+    Expr symbol = subquery.symbols.defer(value.type(), subquery.new Scalar(value));
+    binding.declarations.addColumn(symbol, binding.declared(value));
+    return symbol;
   }
 
   /** Whether its equalities find at most one row, of which its other conditions ask more. */

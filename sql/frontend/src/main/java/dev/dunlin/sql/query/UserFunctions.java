@@ -37,7 +37,9 @@ public record UserFunctions(Binding binding) {
         .map(function -> {
           // The arguments are the caller's text, so its zone reads their quoted times.
           List<Expr> converted = converted(function, arguments);
-          return binding.plainViews().expand(function, written, () -> body(function, converted));
+          return binding.declarations.computedFrom(
+              arguments,
+              binding.plainViews().expand(function, written, () -> body(function, converted)));
         });
   }
 
@@ -70,11 +72,18 @@ public record UserFunctions(Binding binding) {
 
   private List<Expr> converted(SqlFunction function, List<Expr> arguments) {
     List<Expr> values = new ArrayList<>();
+    // Only a body that is read at each call takes the call's collation.
+    Declared declared =
+        function.view().traits().isQuoted()
+            ? binding.declarations.common(arguments).withoutType().asColumn()
+            : Declared.NOTHING;
     for (Field parameter : function.parameters()) {
       Expr value = arguments.get(values.size());
       // A NUMERIC that keeps its precision is held as a long, which is faster and gives the same.
       boolean fits = value.type().unconstrained().equals(parameter.type());
-      values.add(fits ? value : binding.coerce(value, parameter.type()));
+      values.add(
+          binding.declarations.declare(
+              fits ? value : binding.coerce(value, parameter.type()), declared));
     }
     return values;
   }

@@ -117,6 +117,10 @@ final class Windows {
   Expr bind(String name, CallContext node) {
     ExpressionBinder inner = clause("the arguments of a window function");
     List<Expr> arguments = node.expression().stream().map(inner::bind).toList();
+    return binding.declarations.computedFrom(arguments, bind(name, node, arguments));
+  }
+
+  private Expr bind(String name, CallContext node, List<Expr> arguments) {
     Errors.refuse(node.DISTINCT(), "DISTINCT in a window function");
     if (node.orderBy() != null) {
       throw Errors.unsupported(node, "ORDER BY in the arguments of a window function");

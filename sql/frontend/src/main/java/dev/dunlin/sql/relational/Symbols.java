@@ -151,6 +151,26 @@ public final class Symbols {
     });
   }
 
+  /** An equal expression that is another object. */
+  public Expr copyOf(Expr value) {
+    Expr copy =
+        switch (value) {
+          case Expr.Input(int index, Type type) -> new Expr.Input(index, type);
+          case Expr.Parameter(int index, Type type) -> new Expr.Parameter(index, type);
+          case Expr.Literal literal -> new Expr.Literal(literal.type(), literal.cell());
+          case Expr.Call call -> new Expr.Call(call.function(), call.arguments(), call.type());
+          case Expr.TableHorizon horizon ->
+              new Expr.TableHorizon(horizon.table(), horizon.isStart(), horizon.type());
+          case Expr.ReadVersion _ -> new Expr.ReadVersion();
+          case Expr.VersionTime _ -> new Expr.VersionTime();
+        };
+    Reference written = references.get(value);
+    if (written != null) {
+      references.put(copy, written);
+    }
+    return copy;
+  }
+
   /** The symbols that an expression reads, in order, each once. */
   public static Set<Expr> in(Expr expression) {
     Set<Expr> found = new LinkedHashSet<>();

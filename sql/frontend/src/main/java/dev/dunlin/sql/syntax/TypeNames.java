@@ -38,6 +38,10 @@ public final class TypeNames {
 
   public static Type of(ScalarTypeContext node) {
     String name = internalName(node);
+    if (name.equals("bpchar") && node.name().getText().matches("(?i).*\\W\"?char\"?")) {
+      // Unless it is the bare keyword, that names a type of one byte.
+      throw Errors.unsupported(node, "type \"char\"").withDetail("Write CHAR(1).");
+    }
     Type type =
         switch (name) {
           case "bool" -> Type.BOOLEAN;

@@ -1,0 +1,62 @@
+package dev.dunlin.sql.query;
+
+import dev.dunlin.core.Lists;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Rels;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What is {@link Declared} of the columns of materialized views. Only their texts say, and those
+ * are bound again only if it can matter.
+ */
+final class ViewDeclarations {
+  private final Map<RelationId, List<Declared>> bound = new HashMap<>();
+
+  /** Otherwise any precision of a view's column passes for a declared one. */
+  boolean needsTypes;
+
+  List<Declared> of(Relation.View view, Binding reader) {
+    if (!needsTypes
+        && !(view.types().stream().anyMatch(Declarations::isCollatable)
+            && mayCollate(view.id(), reader.catalog()))) {
+      return view.types().stream().map(Declared::as).toList();
+    }
+    List<Declared> known = bound.get(view.id());
+    if (known == null) {
+      known = reader.forViewBeneath().plainViews().bindAgain(view).declared();
+      bound.put(view.id(), known);
+    }
+    return known;
+  }
+
+  /** Whether its text, or one beneath it, has the word. */
+  private boolean mayCollate(RelationId id, Catalog catalog) {
+    Set<RelationId> seen = new HashSet<>(List.of(id));
+    Deque<RelationId> waiting = new ArrayDeque<>(seen);
+    while (!waiting.isEmpty()) {
+      String text = "";
+      Relation relation = catalog.find(waiting.remove()).orElse(null);
+      if (relation instanceof Relation.View view) {
+        text = view.sql();
+        Lists.concat(Rels.relations(view.query()), view.plainViews()).stream()
+            .filter(seen::add)
+            .forEach(waiting::add);
+      } else if (relation instanceof Relation.PlainView view) {
+        text = view.sql();
+      }
+      if (text.toLowerCase(Locale.ROOT).contains("collate")) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

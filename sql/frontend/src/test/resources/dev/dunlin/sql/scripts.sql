@@ -1,0 +1,34 @@
+-- Each line is a script, whose statements must all give PostgreSQL's rows.
+-- A collation goes wherever its value does.
+SELECT upper(n), n ~ '^\w+$' FROM (SELECT max(t || 'é' COLLATE "C") AS n FROM a) s
+SELECT upper(max(n COLLATE "C")), upper(max(n)), upper(string_agg(n, '' ORDER BY n COLLATE "C")) FROM (VALUES ('é')) v (n)
+SELECT upper(n) FROM (SELECT 'é' AS n UNION SELECT 'è' COLLATE "C") s ORDER BY 1
+SELECT upper(n) FROM (SELECT 'é'::text AS n UNION ALL SELECT 'è' COLLATE "C") s
+SELECT upper(n) FROM (SELECT 'é' COLLATE "C" AS n EXCEPT SELECT 'è') s
+SELECT upper(first_value(n COLLATE "C") OVER ()), upper(first_value(n) OVER ()) FROM (VALUES ('é')) v (n)
+SELECT upper(n), upper(n COLLATE "default"), upper(n || ('é' COLLATE "default")) FROM (VALUES ('é'), ('è' COLLATE "C")) v (n)
+SELECT upper((SELECT 'é' COLLATE "C")), upper(('é' COLLATE "C")::varchar(3)), upper((ARRAY['é' COLLATE "C"])[1])
+SELECT upper(u), upper(unnest(string_to_array(u, ','))) FROM unnest(ARRAY['é' COLLATE "C"]) u
+SELECT upper(n) FROM (SELECT 'é'::text AS n) l JOIN (SELECT 'é' COLLATE "C" AS n) r USING (n)
+SELECT upper(length('é' COLLATE "C") || 'é'), upper(to_jsonb('é'::text COLLATE "C") #>> '{}')
+SELECT 'é' ILIKE ANY (SELECT 'É' COLLATE "C"), 'é' ILIKE ANY (ARRAY['É' COLLATE "C"])
+CREATE FUNCTION accented(t TEXT) RETURNS TEXT RETURN upper(t) || 'é'; SELECT upper(accented('é' COLLATE "C")), upper(accented('é'))
+CREATE FUNCTION loud(t TEXT) RETURNS TEXT LANGUAGE SQL AS 'SELECT upper(t)'; SELECT loud('é' COLLATE "C"), loud('é')
+CREATE MATERIALIZED VIEW m1 AS SELECT 'é' COLLATE "C" AS n, 'é' AS o; CREATE VIEW m2 AS TABLE m1; CREATE MATERIALIZED VIEW m3 AS SELECT * FROM m2; SELECT upper(n), upper(o) FROM m3
+CREATE TABLE c1 AS SELECT upper(t COLLATE "C") COLLATE "default" AS v FROM a WITH NO DATA; INSERT INTO c1 VALUES ('é') RETURNING upper(v)
+-- A table from a query has only the precisions that were declared.
+CREATE TABLE fees (fee NUMERIC(6, 2), tax NUMERIC(6, 2), amount NUMERIC(12, 2), steps NUMERIC(6, 2)[], at TIMESTAMP(0), opens TIME(1))
+CREATE TABLE d1 AS SELECT fee::numeric(12, 2) p, fee q, fee::numeric(12, 2) r FROM fees UNION ALL SELECT tax, tax, amount FROM fees WITH NO DATA; INSERT INTO d1 VALUES (1.005, 1.005, 1.005) RETURNING *
+CREATE TABLE d2 AS SELECT coalesce(amount, tax) p, fee::numeric(12, 2) q, greatest(fee, tax) r FROM fees WITH NO DATA; INSERT INTO d2 VALUES (1.005, 1.005, 1.005) RETURNING *
+CREATE TABLE d3 AS SELECT steps[1] p, (fee + fee)::numeric(7, 2) q, fee + fee r, +fee s, (ARRAY[fee, tax])[1] t, unnest(steps) u, steps[1:2] v FROM fees WITH NO DATA; INSERT INTO d3 VALUES (1.005, 1.005, 1.005, 1.005, 1.005, 1.005, '{1.005}') RETURNING *
+CREATE TABLE d4 AS SELECT 1.50 p, 1.50::numeric(3, 2) q, (SELECT fee FROM fees) r, NULL::numeric(3, 1) s WITH NO DATA; INSERT INTO d4 VALUES (1.005, 1.005, 1.005, 1.005) RETURNING *
+CREATE TABLE d5 AS SELECT fee p, max(tax) q, lag(fee) OVER () r, nullif(fee, 0) s, CASE WHEN fee > 0 THEN fee END t, CASE WHEN fee > 0 THEN fee ELSE fee END u FROM fees GROUP BY ROLLUP (fee) WITH NO DATA; INSERT INTO d5 VALUES (1.005, 1.005, 1.005, 1.005, 1.005, 1.005) RETURNING *
+CREATE TABLE d6 AS SELECT at, opens, at::timestamp p, at::timestamp(2) q FROM fees WITH NO DATA; INSERT INTO d6 VALUES ('2027-01-31 23:59:59.999', '10:00:00.55', '2027-01-31 23:59:59.999', '2027-01-31 23:59:59.555') RETURNING *
+CREATE MATERIALIZED VIEW m7 AS SELECT at, fee, fee + tax AS both_fees FROM fees; CREATE TABLE d7 AS TABLE m7 WITH NO DATA; INSERT INTO d7 VALUES ('2027-01-31 23:59:59.999', 1.005, 1.005) RETURNING *
+CREATE TABLE d8 AS SELECT fee, tax FROM fees FULL JOIN (SELECT fee, amount AS tax FROM fees) o USING (fee, tax) WITH NO DATA; INSERT INTO d8 VALUES (1.005, 1.005) RETURNING *
+CREATE FUNCTION same(n NUMERIC) RETURNS NUMERIC RETURN n; CREATE TABLE d9 AS SELECT same(fee) FROM fees WITH NO DATA; INSERT INTO d9 VALUES (1.005) RETURNING *
+-- Rare forms of types.
+SELECT '{"a": {"b": 1}, "a": {}}'::json #> '{a,b}', json_extract_path_text('{"a": [1], "a": [2], "a": 3}', 'a', '0')
+SELECT '{"a": 1}'::jsonb #> '{a}'::char(3)[]
+SELECT nullif(n, '::/0'), n = '10.1.2.3/8', '10.0.0.1' = n, n IN ('10.0.0.0/8',  '10.0.0.1'), n < '10.1.2.3/8' FROM (VALUES ('10.0.0.1/32'::cidr)) v (n)
+SELECT * FROM (SELECT 2 p, 2::numeric(3, 1) q, 2.0 r, 2 s) l JOIN (SELECT 2.00 p, 2.00 q, 2.00::numeric r, 2::numeric(4, 2) s) r USING (p, q, r, s)
