@@ -37,4 +37,4 @@ Its value `all` gives the old behaviour. It keeps a source running with nobody o
 
 ## Left
 
-A record whose key cannot be read at all is only listed, unless it deletes. The format `json` was left out at first, which was [a bug](bugs/bad-correction-leaves-the-old-row.md).
+A record with no sign of a key [is only listed](bugs/correction-with-an-unreadable-key-is-passed.md). The format `json` was left out at first, which was [a bug](bugs/bad-correction-leaves-the-old-row.md).

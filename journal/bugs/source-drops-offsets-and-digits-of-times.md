@@ -8,10 +8,11 @@ By reading, we also found that `COPY` read a `timestamptz[]` in UTC whatever the
 **Cause.** The checks went by the column's kind, which for an array says nothing. The check of times compared two values that were both rounded already.
 
 **Fix.** `ExactValues.reviewed` shows each element to the code that judges a lone value. That code reads the text's own digits, and has the parser find a `TIME`'s zone, where a pattern missed names and `pm +02`.
-An earlier try left nanoseconds alone, since many producers write them. They are now refused, but not by a source from before this change, whose records would all have become rejects.
+An earlier try left nanoseconds alone, since many producers write them. A source now refuses them, unless it is from before this change, since all its records would have become rejects.
+We first refused them over HTTP too. Then our own tests failed for sending Java's `Instant.now()`, as most programs would. A client hears its answer, so HTTP warns.
 
 A record's timestamp is cut to its column's precision. Rounding would let a row beat a later record once the column is widened.
 
 **Test.** `RecordValuesTest`, `JsonLinesTest` and `OutsideValuesTest`.
 
-**Cost.** A client that posts nanoseconds must round them. Arrays, and values in unusual forms, are parsed more than once. That was not measured.
+**Cost.** A new source of nanoseconds needs `extra_decimals`. Arrays, and values in unusual forms, are parsed more than once. That was not measured.

@@ -13,6 +13,7 @@ import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.Renaming;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.connect.Connectors;
+import dev.dunlin.plan.connect.FormerDefaults;
 import dev.dunlin.plan.connect.FormerNames;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -68,15 +69,17 @@ final class MigrationRules {
       }
     }
     Connectors connectors = catalog.connectors();
-    List<Field> newFields = changed.fields();
-    boolean notesNames = catalog.level().isAtLeast(Level.V8);
+    Relation migrated = changed;
+    boolean notesPast = catalog.level().isAtLeast(Level.V8);
     return catalog
         .migrated(target, relations, version)
         .with(catalog.access().renamed(target.name(), name))
         .with(
             new Connectors(
                 connectors.all().stream()
-                    .map(each -> notesNames ? FormerNames.noted(each, target, newFields) : each)
+                    .map(each ->
+                        notesPast ? FormerNames.noted(each, target, migrated.fields()) : each)
+                    .map(each -> notesPast ? FormerDefaults.noted(each, target, migrated) : each)
                     .map(each -> renaming.applyTo(each, catalog.level()))
                     .toList(),
                 connectors.lastId()));

@@ -305,8 +305,8 @@ class CorrectionsTest {
 
   @Test
   void aCorrectionThatMovesARowOutOfTheRetentionMakesItLeave(Rig rig) throws Exception {
-    String now = Instant.now().toString();
-    String old = Instant.now().minus(2, ChronoUnit.HOURS).toString();
+    String now = Instant.now().truncatedTo(ChronoUnit.MICROS).toString();
+    String old = Instant.now().truncatedTo(ChronoUnit.MICROS).minus(2, ChronoUnit.HOURS).toString();
     for (String format : List.of("json", "upsert", "debezium")) {
       Feed feed =
           Feed.create(
@@ -346,9 +346,9 @@ class CorrectionsTest {
     rig.awaitRows("SELECT (retention_horizon('lengthened') IS NOT NULL)::int", "1");
     rig.sql("ALTER TABLE lengthened SET (retention = '1 day')");
     String row = "{'id':%d,'at':'%s'}";
-    Instant old = Instant.now().minus(2, ChronoUnit.HOURS);
+    Instant old = Instant.now().truncatedTo(ChronoUnit.MICROS).minus(2, ChronoUnit.HOURS);
     feed.send(1, row.formatted(1, old));
-    feed.send(2, row.formatted(2, Instant.now()));
+    feed.send(2, row.formatted(2, Instant.now().truncatedTo(ChronoUnit.MICROS)));
     rig.awaitRead(feed.name());
     assertThat(feed.rejects()).containsExactly("0|23514");
 

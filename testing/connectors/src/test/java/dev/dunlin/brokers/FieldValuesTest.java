@@ -172,6 +172,7 @@ class FieldValuesTest {
     Feed keyed = Feed.create(rig, "dated", 1, "(id TIMESTAMP PRIMARY KEY)", "");
     keyed.send(0, "{'id':'2090-01-03T10:00:00Z'}");
     keyed.send(0, "{'id':'2090-01-03T12:00:00+02:00'}");
+    rig.sql(keyed.awaitStallAt(1, "lose its offset"));
     assertThat(keyed.rows()).containsExactly("2090-01-03 10:00:00");
     assertThat(keyed.rejects()).containsExactly("1|22023");
   }

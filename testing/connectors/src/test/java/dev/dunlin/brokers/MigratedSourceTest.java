@@ -3,6 +3,7 @@ package dev.dunlin.brokers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -91,5 +92,33 @@ class MigratedSourceTest {
     feed.send(4, "{'id':4,'money':{'currency':'EUR'}}");
     assertThat(feed.rows()).containsExactly("4|0");
     assertThat(feed.rejects()).containsExactly("0|42703", "1|42703", "2|42703");
+  }
+
+  @Test
+  void aFieldWhoseNameHasGoneToAnotherColumnStallsTheSource(Rig rig) throws Exception {
+    Feed feed = Feed.create(rig, "traded", 1, "(id INT PRIMARY KEY, net INT, gross INT)", "");
+    rig.sql("ALTER TABLE traded RENAME net TO spare");
+    rig.sql("ALTER TABLE traded RENAME gross TO net");
+    rig.sql("ALTER TABLE traded RENAME spare TO gross");
+    feed.send(1, "{'id':1,'net':10,'gross':12}");
+    rig.sql(feed.awaitStallAt(0, "was renamed"));
+    assertThat(feed.rows()).containsExactly("1|10|12");
+    rig.sql("ALTER SOURCE traded SET (paths = 'net: net, gross: gross')");
+    feed.send(1, "{'id':1,'net':10,'gross':12}");
+    assertThat(feed.rows()).containsExactly("1|12|10");
+  }
+
+  @Test
+  void aRowWhoseKeyCannotBeReadMayBeACorrection(Rig rig) throws Exception {
+    Feed feed = Feed.create(rig, "keyblind", 1, FEES, "");
+    for (String value :
+        List.of("{'fee':1,'i", "{'id':1}", "no row", "{'fee':2}", "{'fee':3,'i", "{'id':1.0}")) {
+      rig.send("keyblind", 0, null, value);
+    }
+    for (int offset = 4; offset < 6; offset++) {
+      rig.sql(feed.awaitStallAt(offset, "is bad"));
+    }
+    assertThat(feed.rows()).containsExactly("1|0");
+    assertThat(feed.rejects()).hasSize(5);
   }
 }

@@ -92,6 +92,13 @@ class OutsideValuesTest {
     assertThat(copy("shops", "", "a,b,1,\n,,,\n,,,\n"))
         .containsOnlyOnce("empty")
         .contains("line 2");
+    assertThat(
+            node.post(
+                    "/v1/tables/shops/rows",
+                    "application/jsonl",
+                    "{\"at\": \"2027-01-01T10:00:00.123456789\"}")
+                .body())
+        .contains("\"saved\":1", "rounded");
     String odd = "name,town,rate,at\na, b, 1.005, 2027-01-01 10:00+02\n";
     assertThat(copy("shops", ", HEADER", odd)).contains("space", "rounded", "offset");
     assertThat(post("shops", "", odd))

@@ -21,7 +21,7 @@ final class LoadWarnings {
         "If the spaces are no part of the values, remove them."),
     ROUNDED(
         "has a value that is rounded to fit its column",
-        "To keep all digits, give the column a wider type."),
+        "A wider type may keep all its digits. None keeps nanoseconds."),
     OFFSET_DROPPED(
         "has a time whose offset is dropped", "To convert such times, use a timestamptz column."),
     SHORT_YEAR(

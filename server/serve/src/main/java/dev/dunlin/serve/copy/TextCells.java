@@ -181,10 +181,10 @@ final class TextCells {
   /** {@code own} is the zone of the column's times. */
   private Object checked(int column, String text, Object cell, ZoneId own) {
     Type type = columns.get(column).type().element();
+    if (isExact && ExactValues.isPastDeclaredScale(type, text, cell)) {
+      throw ExactValues.rounded(type).withDetail("Round it before you send it.");
+    }
     if (!warnings.has(LoadWarnings.Cause.ROUNDED) && ExactValues.isRounded(type, text, cell)) {
-      if (isExact) {
-        throw ExactValues.rounded(type).withDetail("Round it before you send it.");
-      }
       warnings.note(LoadWarnings.Cause.ROUNDED, place(column));
     }
     if (!warnings.has(LoadWarnings.Cause.OFFSET_DROPPED)

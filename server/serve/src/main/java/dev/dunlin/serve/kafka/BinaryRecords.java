@@ -117,6 +117,13 @@ final class BinaryRecords implements Decoder.Format {
     return inner.deletes(record);
   }
 
+  /** A value that names a known schema is a row, even if its bytes do not fit that. */
+  @Override
+  public boolean mayHideKey(ConsumerRecord<byte[], byte[]> record) {
+    return (last != null && last.value() == null && record.value() != null)
+        || inner.mayHideKey(record);
+  }
+
   private Decoder.Effect stallAt(ConsumerRecord<byte[], byte[]> record, SqlException cause) {
     return Decoder.Effect.stalling(
         cause.withDetail(

@@ -137,6 +137,11 @@ final class Decoder {
 
     /** Whether the record that has just failed says that it deletes a row. */
     boolean deletes(ConsumerRecord<byte[], byte[]> record);
+
+    /** After {@link #targetsOf}: whether that record is a row, and may have a key in a bad part. */
+    default boolean mayHideKey(ConsumerRecord<byte[], byte[]> record) {
+      return false;
+    }
   }
 
   final RowMaker rows;
@@ -192,7 +197,8 @@ final class Decoder {
 
   /**
    * The rows that a record which has just failed was for, as far as it can be read. Each has its
-   * key, and its revision if that is known. A delete whose key cannot be read has a row of NULLs.
+   * key, and its revision if that is known. A delete or a row whose key cannot be read has a row of
+   * NULLs.
    */
   List<@Nullable Object[]> targetsOf(ConsumerRecord<byte[], byte[]> record) {
     List<@Nullable Object[]> targets = new ArrayList<>();
@@ -204,7 +210,7 @@ final class Decoder {
       }
     }
     targets.removeIf(target -> StoredRows.keyOf(table, target).contains(null));
-    if (targets.isEmpty() && format.deletes(record)) {
+    if (targets.isEmpty() && (format.deletes(record) || format.mayHideKey(record))) {
       targets.add(new Object[table.fields().size()]);
     }
     return targets;

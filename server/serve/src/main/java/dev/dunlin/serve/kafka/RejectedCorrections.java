@@ -154,7 +154,7 @@ final class RejectedCorrections {
         return true;
       }
     }
-    // A delete whose key cannot be read may be for any row.
+    // A record whose key cannot be read may be for any row.
     if (event.effect().stored() == null
         && targets(event).anyMatch(row -> keyOf(row).contains(null))) {
       return !isFirst || lookup.hasRowWith(Map.of());

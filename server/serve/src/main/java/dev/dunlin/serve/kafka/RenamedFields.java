@@ -1,5 +1,6 @@
 package dev.dunlin.serve.kafka;
 
+import dev.dunlin.core.Field;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -8,12 +9,14 @@ import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.FormerNames;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.json.FieldNames;
+import dev.dunlin.serve.json.FieldPaths;
 import dev.dunlin.serve.json.JsonRow;
 import dev.dunlin.sql.syntax.Names;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 
 /**
  * Stalls a source at a record that has a column's value under a name which that column has lost.
@@ -27,7 +30,14 @@ final class RenamedFields {
   private final List<FormerNames.Entry> renamed = new ArrayList<>();
   private final Set<String> dropped = new HashSet<>();
 
-  RenamedFields(Connector source, Relation.Table table, Set<String> ignored) {
+  /** A former name that is now the name of the column {@code taker}. */
+  private record Reuse(FormerNames.Entry former, int taker) {}
+
+  /** Those for which no path says which column is meant. */
+  private final List<Reuse> reuses = new ArrayList<>();
+
+  RenamedFields(
+      Connector source, Relation.Table table, Set<String> ignored, List<FieldPaths.Path> paths) {
     this.source = source;
     this.table = table;
     List<String> foldedIgnored = ignored.stream().map(FieldNames::fold).toList();
@@ -35,8 +45,19 @@ final class RenamedFields {
       String folded = FieldNames.fold(entry.name());
       if (table.fields().get(entry.column()).isDropped()) {
         dropped.add(folded);
-      } else if (!foldedIgnored.contains(folded)) {
+        continue;
+      }
+      if (!foldedIgnored.contains(folded)) {
         renamed.add(new FormerNames.Entry(entry.column(), folded));
+      }
+      int taker = table.fields().stream().map(Field::name).toList().indexOf(entry.name());
+      // Debezium has no paths, and its tables must have their database's names.
+      if (taker >= 0
+          && taker != entry.column()
+          && !source.format().equals("debezium")
+          && paths.stream()
+              .noneMatch(path -> path.column() == taker || path.column() == entry.column())) {
+        reuses.add(new Reuse(entry, taker));
       }
     }
   }
@@ -51,6 +72,11 @@ final class RenamedFields {
 
   /** Throws if the source must stall. */
   void check(JsonRow row) {
+    for (Reuse reuse : reuses) {
+      if (row.has(reuse.taker())) {
+        throw stall(reuse.former());
+      }
+    }
     for (FormerNames.Entry entry : renamed) {
       if (row.has(entry.column())) {
         continue;
@@ -61,6 +87,34 @@ final class RenamedFields {
         }
       }
     }
+  }
+
+  private SqlException stall(FormerNames.Entry former) {
+    return new SqlException(SqlState.UNDEFINED_COLUMN, MESSAGE)
+        .withDetail(
+            "The column \"%s\" was once \"%s\", and another column has that name now. If the records use the new names, go on with %s. If they use the old ones, go on with %s"
+                .formatted(
+                    nameOf(former.column()),
+                    former.name(),
+                    withPaths(Reuse::taker),
+                    withPaths(reuse -> reuse.former().column())));
+  }
+
+  private String withPaths(ToIntFunction<Reuse> column) {
+    return withPaths(
+        reuses.stream()
+            .map(reuse -> nameOf(column.applyAsInt(reuse)) + ": " + reuse.former().name())
+            .distinct()
+            .toList());
+  }
+
+  private String withPaths(List<String> more) {
+    return Offsets.alterStatement(
+        source, Option.PATHS, String.join(",", Lists.concat(source.list(Option.PATHS), more)));
+  }
+
+  private String nameOf(int column) {
+    return table.fields().get(column).name();
   }
 
   private SqlException stall(String field, String column) {
@@ -78,9 +132,7 @@ final class RenamedFields {
               Names.quoteIfNeeded(column),
               Names.quoteIfNeeded(field));
     }
-    List<String> paths = new ArrayList<>(source.list(Option.PATHS));
-    paths.addAll(List.of(column + ": " + column, column + ": " + field));
     return "read both names with "
-        + Offsets.alterStatement(source, Option.PATHS, String.join(",", paths));
+        + withPaths(List.of(column + ": " + column, column + ": " + field));
   }
 }

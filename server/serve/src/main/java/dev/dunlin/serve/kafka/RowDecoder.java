@@ -42,6 +42,9 @@ final class RowDecoder implements Decoder.Format {
   /** The partitions of which the source has read a record. */
   private final BitSet begun = new BitSet();
 
+  /** Whether the last bad record's value is JSON that ends too early, or is wrong within. */
+  private boolean isBroken;
+
   RowDecoder(Connector source, Relation.Table table, RowMaker rows) {
     this.source = source;
     this.table = table;
@@ -112,10 +115,12 @@ final class RowDecoder implements Decoder.Format {
     byte[] bytes = record.value();
     List<JsonRow> inValue = new ArrayList<>(List.of(value));
     value.clear();
+    isBroken = false;
     if (bytes != null) {
       try {
         JsonRow.parse(bytes, 0, bytes.length, valuePaths::read);
       } catch (SqlException _) {
+        isBroken = true;
         inValue.addAll(valueHasKey() ? List.of() : keySearch.candidatesIn(bytes));
       }
     }
@@ -139,6 +144,15 @@ final class RowDecoder implements Decoder.Format {
     } catch (SqlException _) {
       return false;
     }
+  }
+
+  @Override
+  public boolean mayHideKey(ConsumerRecord<byte[], byte[]> record) {
+    return !value.isEmpty()
+        && (isBroken
+            || valueHasKey()
+            || !value.unknownFields().isEmpty()
+            || (isUpsert && record.key() != null));
   }
 
   private boolean valueHasKey() {

@@ -6,6 +6,7 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorTables;
+import dev.dunlin.plan.connect.FormerDefaults;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.json.FieldNames;
 import dev.dunlin.serve.json.FieldPaths;
@@ -44,17 +45,19 @@ final class UnknownFields {
     this.table = table;
     ignored =
         source.list(Option.IGNORE_FIELDS).stream().map(String::strip).collect(Collectors.toSet());
-    renamed = new RenamedFields(source, table, ignored);
     paths = SourcePaths.ofValues(source, table);
+    renamed = new RenamedFields(source, table, ignored, paths);
     foldedNames = table.fields().stream().map(field -> FieldNames.fold(field.name())).toList();
     stampedColumn = ConnectorTables.timestampColumn(source, table).orElse(-1);
     // Producers may leave NULLs out under REPLACE, and may not know of an added column yet.
     if (Omissions.of(source) == Omissions.REJECT) {
+      FormerDefaults former = new FormerDefaults(source, table);
       for (int c = 0; c < table.fields().size() - table.options().fills().size(); c++) {
         expected.set(
             c,
             table.defaults().get(c) instanceof Expr.Literal constant
                 && constant.cell() == null
+                && !former.hasAny(c)
                 && !table.primaryKey().contains(c));
       }
     }
