@@ -1,5 +1,6 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.plan.SavedCatalog;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
@@ -76,10 +77,11 @@ final class Format4Names {
    * is most likely an administrator's, and must not keep another user from her own.
    */
   private boolean wasUsed(List<Long> tags) {
-    boolean isOfFormat4 = gatewayContext.place().ring().roster().histories().lastOfFormat4() > 0;
+    SavedCatalog.OldWrites restored = gatewayContext.epochCatalog().restored();
+    boolean isOfFormat4 = restored == SavedCatalog.OldWrites.SOME || gatewayContext.place().ring().roster().histories().lastOfFormat4() > 0;
     return !has(tags, OldUses.REGISTERED)
         && (has(tags, OldUses.USED)
-            || OldUses.showPostOfFormat4(tags)
+            || (OldUses.showPostOfFormat4(tags) && (restored == SavedCatalog.OldWrites.NONE || !has(tags, OldUses.PLAIN_REGISTERED)))
             || (has(tags, OldUses.PLAIN_REMEMBERED) && !has(tags, OldUses.PLAIN_REGISTERED))
             || (has(tags, OldUses.PLAIN_FORGOTTEN) && isOfFormat4));
   }

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.rules;
 
+import dev.dunlin.plan.SavedCatalog;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
@@ -94,6 +95,7 @@ public final class CatalogStateMachine {
   private ViewChanges viewChanges;
   private long recapped;
   private long upgraded;
+  private SavedCatalog.OldWrites restored = SavedCatalog.OldWrites.NONE;
   private CatalogVersion catalog = CatalogVersion.EMPTY;
   private PartialVersions partialVersions = PartialVersions.NONE;
   private VersionClock clock = VersionClock.NONE;
@@ -107,6 +109,7 @@ public final class CatalogStateMachine {
           Map.of(),
           0,
           0,
+          restored,
           partialVersions,
           clock,
           horizons);
@@ -187,6 +190,9 @@ public final class CatalogStateMachine {
       catalog.level().write(out.writeInt(HAS_LEVEL));
       catalog.numbering().write(out.writeLong(upgraded));
     }
+    if (catalog.level().isAtLeast(Level.V8)) {
+      restored.write(out);
+    }
     planner.write(out);
     viewChanges.write(out);
     if (catalog.level() != Level.V5) {
@@ -217,6 +223,7 @@ public final class CatalogStateMachine {
       upgraded = in.readLong();
       numbering = Numbering.read(in);
     }
+    restored = level.isAtLeast(Level.V8) ? SavedCatalog.OldWrites.read(in) : SavedCatalog.OldWrites.NONE;
     planner = planners.apply(SharedPlanner.read(in));
     viewChanges = new ViewChanges(planner, listener);
     viewChanges.read(in);
@@ -391,6 +398,7 @@ public final class CatalogStateMachine {
             viewChanges.postponed.all(),
             recapped,
             upgraded,
+            restored,
             partialVersions,
             clock,
             horizons);
@@ -466,6 +474,10 @@ public final class CatalogStateMachine {
       if (step instanceof RestoreStep.Finish) {
         restoredHorizons.addAll(Restores.horizonsIn(step.catalog()));
         listener.forgetThrough(version);
+        if (catalog.level().isAtLeast(Level.V8)) {
+          restored = step.catalog().oldWrites();
+          upgraded = restored == SavedCatalog.OldWrites.NONE ? upgraded : version;
+        }
       }
       listener.defined(ticket, version, true);
     } else if (definition instanceof Definition.Prepare || definition.viewsToBuild().isEmpty()) {
@@ -513,7 +525,7 @@ public final class CatalogStateMachine {
     }
     edit.checkLeavesPreparedColumns();
     followPreparation(ticket, definition, edit, version);
-    edit.unbuilt.forEach(viewChanges::cancel);
+    edit.unbuilt.forEach(definition instanceof Definition.Rollback ? name -> viewChanges.cancel(name, ViewChanges.rolledBack()) : viewChanges::cancel);
     release(edit.dropped);
     edit.replacedPlainViews.forEach(viewChanges::abandonAllThatNeed);
     catalog = edit.catalog();

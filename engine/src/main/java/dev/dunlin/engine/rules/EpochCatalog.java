@@ -1,5 +1,6 @@
 package dev.dunlin.engine.rules;
 
+import dev.dunlin.plan.SavedCatalog;
 import dev.dunlin.dataflow.Plan;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Relation;
@@ -13,6 +14,7 @@ import java.util.Map;
  * @param postponed the next query versions that wait for an upgrade's rebuilds, by their tickets
  * @param recapped the first version after the last catalog snapshot, or 0
  * @param upgraded the first version after level 5, or 0 if formats 4 and 5 have made no relation
+ * @param restored what a restore has brought of their writes. If any, {@code upgraded} is its end
  */
 public record EpochCatalog(
     CatalogVersion catalog,
@@ -22,6 +24,7 @@ public record EpochCatalog(
     Map<Long, Relation.View> postponed,
     long recapped,
     long upgraded,
+    SavedCatalog.OldWrites restored,
     PartialVersions partialVersions,
     VersionClock clock,
     Horizons horizons) {

@@ -52,7 +52,10 @@ public final class Restores {
         relations.stream()
             .flatMap(relation -> epochCatalog.horizons().lastStepOf(relation.id()).stream())
             .map(step -> new Bytes(step.encode()))
-            .toList());
+            .toList(),
+        epochCatalog.upgraded() > 0 && epochCatalog.restored() == SavedCatalog.OldWrites.NONE
+            ? SavedCatalog.OldWrites.SOME
+            : epochCatalog.restored());
   }
 
   /** Without them, a window that has left would come back with a part of its total. */

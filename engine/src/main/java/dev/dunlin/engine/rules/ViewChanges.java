@@ -68,6 +68,13 @@ final class ViewChanges implements CatalogEdit.Builds {
     return new SqlException(SqlState.CANCELED, "the build of the materialized view was canceled");
   }
 
+  /** Only an author whose node seemed gone still waits for a build that is rolled back. */
+  static SqlException rolledBack() {
+    return new SqlException(
+        SqlState.UNAVAILABLE,
+        "the transaction was rolled back while its node was out of touch, and nothing was saved");
+  }
+
   /** Between two epochs. */
   void write(WireWriter out) {
     out.writeMap(
@@ -167,7 +174,7 @@ final class ViewChanges implements CatalogEdit.Builds {
   }
 
   void rollBack(StagedName holder) {
-    prepared.ticketOf(holder).ifPresent(ticket -> abandon(ticket, canceled()));
+    prepared.ticketOf(holder).ifPresent(ticket -> abandon(ticket, rolledBack()));
   }
 
   private void checkMayStart(ViewChange change, CatalogVersion catalog, boolean isIsolated) {
@@ -612,10 +619,14 @@ final class ViewChanges implements CatalogEdit.Builds {
 
   /** Gives up the change whose statement gave this name, if there is one. */
   void cancel(String name) {
+    cancel(name, canceled().withDetail("The view was dropped."));
+  }
+
+  void cancel(String name, SqlException why) {
     byTicket.keySet().stream()
         .filter(ticket -> requireNonNull(byTicket.get(ticket)).name().equals(name))
         .findFirst()
-        .ifPresent(ticket -> abandon(ticket, canceled().withDetail("The view was dropped.")));
+        .ifPresent(ticket -> abandon(ticket, why));
   }
 
   private static SqlException ranAway(String name, Suspension suspension, String outcome) {

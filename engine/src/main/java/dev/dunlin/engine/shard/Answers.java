@@ -106,7 +106,7 @@ final class Answers {
                 List.of(
                     Tagged.of(0, HotKeys.ofShard(samples.recent(version), epochCatalog.plan())));
             case Question.OldUses old ->
-                tables.oldUses(old.names(), epochCatalog.endOfOldWrites()).stream()
+                tables.oldUses(old.names(), epochCatalog).stream()
                     .mapToObj(tag -> Tagged.of(tag, Batch.empty(List.of())))
                     .toList();
             case Question.StagedKeys keys -> stagedKeys(ask.gateway(), keys);

@@ -44,13 +44,13 @@ final class Format4Posts {
   }
 
   /** Scans a step of the outcomes from before an epoch, and says whether it has seen them all. */
-  boolean advance(Snapshot outcomes, long upgraded) {
+  boolean advance(Snapshot outcomes, long upgraded, boolean areInOrder) {
     if (scannedTo < Arc.TURN) {
       Snapshot old =
           outcomes.within(new TimeRange(Long.MIN_VALUE, Math.min(upgraded - 1, firstRegistration)));
       long length = Math.ceilDiv(Arc.TURN, 1 + old.rowCount() / STEP_ROWS);
       Arc arc = new Arc(scannedTo, Math.min(Arc.TURN, scannedTo + length));
-      old.scan(arc, this::add);
+      old.scan(arc, rows -> add(rows, areInOrder));
       scannedTo = arc.to();
     }
     return scannedTo == Arc.TURN;
@@ -81,8 +81,8 @@ final class Format4Posts {
     return Hashing.combine(Forgotten.hash(key), key.sequence());
   }
 
-  private void add(Batch rows) {
-    for (int row = 0; row < rows.size(); row++) {
+  private void add(Batch rows, boolean areInOrder) {
+    for (int row = 0; areInOrder && row < rows.size(); row++) {
       if (longs(rows, 3)[row] < 0) {
         firstRegistration = Math.min(firstRegistration, longs(rows, 0)[row]);
       }

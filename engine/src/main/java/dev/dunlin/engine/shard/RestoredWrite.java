@@ -120,6 +120,16 @@ record RestoredWrite(HashRange range, Outcome outcome) {
         lastPosition(saved), piece.to(), touchedAmong(keyHashes, met), Optional.empty());
   }
 
+  /** The answer to a piece that has no keys to go by, such as the refusal of a repeat. */
+  static Outcome answerWithoutRows(List<RestoredWrite> all) {
+    return all.stream()
+            .allMatch(each ->
+                each.outcome instanceof Outcome.Rejected(SqlException error)
+                    && !List.of(SqlState.VERSION_TOO_OLD, SqlState.OUTCOME_UNKNOWN).contains(error.state()))
+        ? all.getFirst().outcome
+        : IN_PART;
+  }
+
   /** Empty if the write touched all of these keys. */
   private static Optional<LongColumn> touchedAmong(long[] keyHashes, List<RestoredWrite> met) {
     LongStream.Builder touched = LongStream.builder();

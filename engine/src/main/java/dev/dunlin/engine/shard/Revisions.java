@@ -66,6 +66,7 @@ final class Revisions {
           }
           default -> Effects.of(mutation, table, stored, level).puts();
         };
+    refuseTakenNumbers(mutation, table, stored);
     boolean winsTies = mutation instanceof Mutation.Sourced sourced && sourced.winsTies();
     boolean beatsTombstones =
         mutation instanceof Mutation.Sourced ordered && ordered.beatsTombstones();
@@ -77,6 +78,26 @@ final class Revisions {
       throw Conflicts.in(table);
     }
     return effects;
+  }
+
+  /** A row with a generated key is no correction. It must replace no row, and lose to no delete. */
+  private void refuseTakenNumbers(Mutation mutation, Relation.Table table, KnownRows stored) {
+    if (IntStream.range(0, mutation.rows().size()).noneMatch(mutation::hasGeneratedKey)) {
+      return;
+    }
+    Batch rows = mutation.rows().where(mutation::hasGeneratedKey).withColumns(0, mutation.width());
+    int[] taken = stored.lookup(rows).places();
+    if (taken.length > 0) {
+      throw Violations.duplicateKey(table, rows, taken[0]);
+    }
+    long[] revisions = longs(rows, table.options().revision().orElseThrow());
+    KnownRows.Found buried = tombstones.lookup(rows.withColumns(rows.columns(table.primaryKey())));
+    for (int i = 0; i < buried.places().length; i++) {
+      if (revisions[buried.places()[i]] <= longs(buried.stored(), keyWidth)[i]) {
+        throw Violations.duplicateKey(table, rows, buried.places()[i])
+            .withContext("a deleted row of that key, whose revision was no lower");
+      }
+    }
   }
 
   private static long writtenCount(Batch puts) {

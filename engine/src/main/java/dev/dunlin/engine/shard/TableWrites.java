@@ -219,7 +219,7 @@ final class TableWrites {
                         new KeyByKey(
                                 tables.table(write.table(), catalog), write, tables.clockMicros())
                             .keyHashes())
-                    : RestoredWrite.IN_PART);
+                    : RestoredWrite.answerWithoutRows(restored));
   }
 
   /** After a split, each half takes its own keys of the whole's block, and all else. */

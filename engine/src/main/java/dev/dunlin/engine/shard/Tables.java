@@ -1,5 +1,6 @@
 package dev.dunlin.engine.shard;
 
+import dev.dunlin.plan.SavedCatalog;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Arc;
@@ -368,8 +369,8 @@ final class Tables {
     return table == null ? _ -> false : table.rows().expiredIn(epoch);
   }
 
-  OptionalLong oldUses(List<WriteId> names, long upgraded) {
-    return deduplicationStore.oldUses(names, upgraded);
+  OptionalLong oldUses(List<WriteId> names, EpochCatalog rules) {
+    return deduplicationStore.oldUses(names, rules.endOfOldWrites(), rules.restored() == SavedCatalog.OldWrites.NONE);
   }
 
   long bytes() {

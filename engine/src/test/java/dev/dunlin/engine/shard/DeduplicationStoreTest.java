@@ -45,7 +45,7 @@ class DeduplicationStoreTest {
     }
     assertTooOld(deduplicationStore.earlier(old, 0));
     assertThat(oldUses(names, upgraded)).isEqualTo(Question.OldUses.PLAIN_FORGOTTEN);
-    assertThat(deduplicationStore.oldUses(List.of(new WriteId("till", 6)), upgraded)).isEmpty();
+    assertThat(deduplicationStore.oldUses(List.of(new WriteId("till", 6)), upgraded, true)).isEmpty();
 
     // The repeat of a later write is not refused for a higher sequence that is forgotten.
     WriteId late = new WriteId("till", 4);
@@ -122,7 +122,7 @@ class DeduplicationStoreTest {
     closeEpoch();
     for (WriteId key : List.of(ofFormat4, unused)) {
       List<Long> tags =
-          List.of(oldUses(List.of(key), epoch), home.oldUses(List.of(key), epoch).orElseThrow());
+          List.of(oldUses(List.of(key), epoch), home.oldUses(List.of(key), epoch, true).orElseThrow());
       assertThat(tags).allMatch(tag -> (tag & Question.OldUses.USED) == 0);
       assertThat(Question.OldUses.showPostOfFormat4(tags)).isEqualTo(key.equals(ofFormat4));
     }
@@ -133,7 +133,7 @@ class DeduplicationStoreTest {
   }
 
   private long oldUses(List<WriteId> names, long upgraded) {
-    return deduplicationStore.oldUses(names, upgraded).orElse(0) & ~Question.OldUses.OTHERS;
+    return deduplicationStore.oldUses(names, upgraded, true).orElse(0) & ~Question.OldUses.OTHERS;
   }
 
   /**

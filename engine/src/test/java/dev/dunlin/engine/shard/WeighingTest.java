@@ -1,5 +1,6 @@
 package dev.dunlin.engine.shard;
 
+import dev.dunlin.plan.SavedCatalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Batch;
@@ -110,6 +111,7 @@ class WeighingTest {
         Map.of(),
         0,
         epoch,
+        SavedCatalog.OldWrites.NONE,
         epochCatalog.partialVersions(),
         epochCatalog.clock(),
         epochCatalog.horizons());

@@ -1,5 +1,13 @@
 package dev.dunlin.node;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.HashSet;
+import java.util.Set;
+import dev.dunlin.core.Arc;
+import dev.dunlin.core.ShardId;
+import dev.dunlin.plan.SavedCatalog;
+import dev.dunlin.engine.api.Backups;
 import static dev.dunlin.node.ReleasedFolders.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -52,6 +60,52 @@ final class ReleasedFormatTest {
         checkViewsEqualTheirQueries(sql);
       }
     }
+  }
+
+  @Test
+  void theNamesOfFormat4StayUsedThroughTwoRestoresAndARestart() throws Exception {
+    ReleasedFolders.unzip("format-4/folders.zip", directory);
+    try (TestCluster last = TestCluster.start(directory.resolve("last"), 3)) {
+      try (TestCluster between = TestCluster.start(directory.resolve("between"), 3)) {
+        try (FileChannel _ = ReleasedFolders.lockPorts("format-4");
+            TestCluster first = TestCluster.open(directory, ADDRESSES)) {
+          restore(first, between);
+        }
+        restore(between, last);
+      }
+      last.stopAll();
+      last.startStopped();
+      try (Connection connection = last.connect(0);
+          Statement sql = connection.createStatement()) {
+        checkNamedWritesAreRemembered(sql);
+        sql.execute("SET write_id = 'till:4'");
+        assertThat(sql.executeUpdate("INSERT INTO visits VALUES ('new', 1)")).isOne();
+      }
+    }
+  }
+
+  private static void restore(TestCluster from, TestCluster to) {
+    long id = 1;
+    Backups.Checkpoint checkpoint = from.database(0).backups().checkpoint().join();
+    SavedCatalog catalog = SavedCatalog.read(new WireReader(checkpoint.catalog().array()));
+    List<List<Backups.HeldShard>> held = IntStream.range(0, 3).mapToObj(node -> from.database(node).backups().hold(id, checkpoint.epoch()).join()).toList();
+    Backups target = to.database(0).backups();
+    target.beginRestore(id, catalog, checkpoint.version()).join();
+    Set<ShardId> left = new HashSet<>(checkpoint.shards());
+    for (int node = 0; node < 3; node++) {
+      Backups source = from.database(node).backups();
+      for (Backups.HeldShard shard : held.get(node)) {
+        if (left.remove(shard.id())) {
+          Backups.Section.wanted(shard.sections(), catalog).stream()
+              .flatMap(section -> source.read(id, shard.id(), section.id(), Arc.WHOLE).join().stream())
+              .map(block -> target.load(id, block))
+              .toList()
+              .forEach(CompletableFuture::join);
+        }
+      }
+    }
+    assertThat(left).isEmpty();
+    target.finishRestore(id, catalog).join();
   }
 
   @Test

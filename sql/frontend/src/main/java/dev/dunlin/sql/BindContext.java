@@ -89,6 +89,11 @@ public interface BindContext {
     return Optional.empty();
   }
 
+  /** A number that no other statement has. One that is bound again keeps it. */
+  default Optional<Long> statementToken() {
+    return Optional.empty();
+  }
+
   /** Throws unless the session may read a relation that the statement's own text names. */
   default void checkRead(Relation relation) {}
 

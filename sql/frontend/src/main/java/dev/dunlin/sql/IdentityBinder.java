@@ -70,7 +70,7 @@ final class IdentityBinder {
         increment);
   }
 
-  static ColumnChange restart(AlterColumnContext node, Relation.Table table) {
+  static ColumnChange restart(AlterColumnContext node, Relation.Table table, Binding binding) {
     String column = Names.of(node.identifier());
     int place = Alteration.place(table, column);
     Type type = table.types().get(place);
@@ -82,7 +82,8 @@ final class IdentityBinder {
                     "55000",
                     "column " + Errors.quote(column) + " is not an identity column"));
     long first = node.wholeNumber() == null ? old.start() : number(node.wholeNumber(), type);
-    return new ColumnChange.SetDefault(column, old.restartedAt(first).asDefault(type));
+    long counter = binding.context().statementToken().orElse(old.counter() + 1);
+    return new ColumnChange.SetDefault(column, old.restartedAt(first, counter).asDefault(type));
   }
 
   /** For a value other than DEFAULT, which is a part of this node. */

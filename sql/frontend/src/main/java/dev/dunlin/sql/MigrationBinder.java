@@ -152,7 +152,7 @@ final class MigrationBinder {
     String column = Names.of(node.identifier());
     Field field = table.fields().get(Alteration.place(table, column));
     if (node.RESTART() != null) {
-      return IdentityBinder.restart(node, table);
+      return IdentityBinder.restart(node, table, binding);
     }
     if (node.DEFAULT() != null) {
       return new ColumnChange.SetDefault(

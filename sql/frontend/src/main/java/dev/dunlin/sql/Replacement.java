@@ -46,7 +46,7 @@ final class Replacement implements Catalog {
   /** For a {@link Migration}: its table, and the plain views with other column types. */
   private final Map<RelationId, Relation> shown = new HashMap<>();
 
-  private Replacement(Binding statement) {
+  Replacement(Binding statement) {
     this.statement = statement;
     before = statement.catalog();
   }

@@ -20,7 +20,7 @@ public final class StoredTexts implements Rebinder {
     return Replacement.again(next, binding(catalog));
   }
 
-  private static Binding binding(Catalog catalog) {
+  static Binding binding(Catalog catalog) {
     return new Binding(BindContext.of(catalog), Parameters.withValues(List.of()));
   }
 }

@@ -1,5 +1,10 @@
 package dev.dunlin.sql;
 
+import dev.dunlin.plan.Readers;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Violations;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
@@ -16,7 +21,7 @@ import java.util.stream.Stream;
  * Tells whether a text computes the same once it is bound to wider columns. A sum of INTEGER is a
  * BIGINT and one of BIGINT is a NUMERIC, so the same text may come to call other functions.
  */
-final class TypedOperations {
+public final class TypedOperations {
   /**
    * These give the same value for whole numbers, whichever type holds them. No other is trusted.
    */
@@ -59,6 +64,43 @@ final class TypedOperations {
   private record Operation(String name, List<Type.Kind> arguments) {}
 
   private TypedOperations() {}
+
+  /**
+   * Throws a conflict if a view that waits for its commit has come to compute something else, since
+   * another session has changed the types under it.
+   */
+  public static void checkComputesTheSame(
+      Definition first, Catalog then, Definition again, Catalog now) {
+    Relation before = viewOf(first).orElse(null);
+    Relation after = viewOf(again).orElse(null);
+    if (before != null
+        && after != null
+        && !inputTypes(before, then).equals(inputTypes(after, now))
+        && difference(planOf(before, then), planOf(after, now)).isPresent()) {
+      throw Violations.conflict(
+          "A column that \"%s\" reads has another type by now.".formatted(after.name()));
+    }
+  }
+
+  private static Optional<Relation> viewOf(Definition definition) {
+    return switch (definition) {
+      case Definition.Create create -> Optional.of(create.relation()).filter(view -> view.kind() != Relation.Kind.INDEX);
+      case Definition.Replace replace -> Optional.of(replace.views().getFirst());
+      case Definition.ReplacePlain replace -> Optional.of(replace.view());
+      default -> Optional.empty();
+    };
+  }
+
+  private static List<List<Type>> inputTypes(Relation view, Catalog catalog) {
+    return Readers.inputsOf(view).stream()
+        .flatMap(input -> catalog.find(input.name()).stream())
+        .map(Relation::types)
+        .toList();
+  }
+
+  private static Rel planOf(Relation view, Catalog catalog) {
+    return new Replacement(StoredTexts.binding(catalog)).rowsOf(view).rows();
+  }
 
   /** The name of an operation that one plan has more often than the other, if there is any. */
   static Optional<String> difference(Rel before, Rel after) {

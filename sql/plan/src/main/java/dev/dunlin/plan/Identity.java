@@ -13,9 +13,9 @@ import java.util.stream.LongStream;
  *
  * @param start what RESTART with no number goes back to
  * @param first the first number since the last RESTART
- * @param restarts each has a counter of its own, so a RESTART is only a change of the catalog
+ * @param counter each RESTART has a counter of its own, and so is only a change of the catalog
  */
-public record Identity(Form form, long start, long increment, long first, long restarts) {
+public record Identity(Form form, long start, long increment, long first, long counter) {
   private static final String FUNCTION = "identity";
 
   /** Their order is stored. */
@@ -49,14 +49,14 @@ public record Identity(Form form, long start, long increment, long first, long r
 
   public Expr asDefault(Type type) {
     List<Expr> parts =
-        LongStream.of(List.of(Form.values()).indexOf(form), start, increment, first, restarts)
+        LongStream.of(List.of(Form.values()).indexOf(form), start, increment, first, counter)
             .<Expr>mapToObj(part -> new Expr.Literal(Type.BIGINT, part))
             .toList();
     return new Expr.Call(FUNCTION, parts, type);
   }
 
-  public Identity restartedAt(long number) {
-    return new Identity(form, start, increment, number, restarts + 1);
+  public Identity restartedAt(long number, long unusedCounter) {
+    return new Identity(form, start, increment, number, unusedCounter);
   }
 
   /** The number that follows so many others. It throws an ArithmeticException past a long. */

@@ -60,6 +60,7 @@ public sealed interface Mutation {
       return omissions != Omissions.NONE;
     }
 
+    @Override
     public boolean hasGeneratedKey(int row) {
       return isPartial()
           && rows.column(width()).cell(row) instanceof String shape
@@ -81,8 +82,29 @@ public sealed interface Mutation {
   /**
    * Inserts rows. A key that is there is an error, or with {@code skipConflicts} is left alone. In
    * a table with a revision column, the higher revision wins instead.
+   *
+   * @param generated the numbers that such a table's key has been given for these rows. A row with
+   *     one of them is no correction, so it must be new
    */
-  record Insert(Batch rows, boolean skipConflicts) implements Mutation {}
+  record Insert(Batch rows, boolean skipConflicts, List<Numbers> generated) implements Mutation {
+    public record Numbers(int column, long first, long last, long increment) {
+      boolean include(long number) {
+        return Math.min(first, last) <= number
+            && number <= Math.max(first, last)
+            && (number - first) % increment == 0;
+      }
+    }
+
+    public Insert(Batch rows, boolean skipConflicts) {
+      this(rows, skipConflicts, List.of());
+    }
+
+    @Override
+    public boolean hasGeneratedKey(int row) {
+      return generated.stream()
+          .anyMatch(run -> run.include(((LongColumn) rows.column(run.column())).values()[row]));
+    }
+  }
 
   /**
    * Inserts rows. For a key that is there, if {@code condition} is true, the row becomes {@code
@@ -254,6 +276,10 @@ public sealed interface Mutation {
     };
   }
 
+  default boolean hasGeneratedKey(int row) {
+    return false;
+  }
+
   default boolean onlyDeletes() {
     return this instanceof Delete
         || ((this instanceof Put || this instanceof Sourced || this instanceof CompareAndSet)
@@ -286,7 +312,7 @@ public sealed interface Mutation {
               sourced.isGuarded(),
               sourced.settledVersion(),
               sourced.beatsTombstones());
-      case Insert insert -> new Insert(others, insert.skipConflicts());
+      case Insert insert -> new Insert(others, insert.skipConflicts(), insert.generated());
       case Upsert upsert -> new Upsert(others, upsert.condition(), upsert.newRow());
       case Update update -> new Update(others, update.condition(), update.newRow());
       case Delete delete -> new Delete(others, delete.condition(), delete.argumentCount());

@@ -23,6 +23,7 @@ public final class MutationCodec {
   private static final byte STAMPED_SOURCED = 11;
   private static final byte COMPARE_AND_SET = 16;
   private static final byte JOINED_DELETE = 24;
+  private static final byte NUMBERED_INSERT = 25;
   private static final byte ORDERED_SOURCED = 119;
 
   private MutationCodec() {}
@@ -59,6 +60,12 @@ public final class MutationCodec {
           out.writeByte(sourced.winsTies() ? SOURCED_WINS_TIES : SOURCED)
               .writeInt(sourced.source())
               .writeBoolean(sourced.passes());
+      case Mutation.Insert insert when !insert.generated().isEmpty() ->
+          out.writeByte(NUMBERED_INSERT)
+              .writeList(
+                  insert.generated(),
+                  (run, to) ->
+                      to.writeInt(run.column()).writeLong(run.first()).writeLong(run.last()).writeLong(run.increment()));
       case Mutation.Insert insert -> out.writeByte(INSERT).writeBoolean(insert.skipConflicts());
       case Mutation.Upsert upsert -> {
         ExprCodec.write(upsert.condition(), out.writeByte(UPSERT));
@@ -107,6 +114,8 @@ public final class MutationCodec {
               in.readBoolean(),
               OptionalLong.of(in.readLong()));
       case INSERT -> new Mutation.Insert(rows, in.readBoolean());
+      case NUMBERED_INSERT ->
+          new Mutation.Insert(rows, false, in.readList(from -> new Mutation.Insert.Numbers(from.readInt(), from.readLong(), from.readLong(), from.readLong())));
       case UPSERT -> new Mutation.Upsert(rows, ExprCodec.read(in), RelCodec.readExpressions(in));
       case UPDATE -> new Mutation.Update(rows, ExprCodec.read(in), RelCodec.readExpressions(in));
       case DELETE -> new Mutation.Delete(rows, ExprCodec.read(in));

@@ -28,7 +28,24 @@ public record SavedCatalog(
     Map<RelationId, String> suspensions,
     Access access,
     Connectors connectors,
-    List<Bytes> horizons) {
+    List<Bytes> horizons,
+    OldWrites oldWrites) {
+
+  /** Whether formats 4 and 5 made any of its remembered writes. Their order is stored. */
+  public enum OldWrites {
+    NONE,
+    /** Level 7 did not say. */
+    UNKNOWN,
+    SOME;
+
+    public void write(WireWriter out) {
+      out.writeInt(List.of(values()).indexOf(this));
+    }
+
+    public static OldWrites read(WireReader in) {
+      return values()[in.readInt()];
+    }
+  }
 
   /** The tables that users know. */
   public List<Relation.Table> tables() {
@@ -53,6 +70,7 @@ public record SavedCatalog(
     connectors.write(out);
     if (level.isAtLeast(Level.V8)) {
       out.writeList(horizons, (step, to) -> to.writeBytes(step.array()));
+      oldWrites.write(out);
     }
   }
 
@@ -65,6 +83,7 @@ public record SavedCatalog(
         in.readMap(RelationId::read, WireReader::readString),
         Access.read(in),
         Connectors.read(in),
-        level.isAtLeast(Level.V8) ? in.readList(from -> new Bytes(from.readBytes())) : List.of());
+        level.isAtLeast(Level.V8) ? in.readList(from -> new Bytes(from.readBytes())) : List.of(),
+ level.isAtLeast(Level.V8) ? OldWrites.read(in) : OldWrites.UNKNOWN);
   }
 }

@@ -16,6 +16,8 @@ import java.util.stream.IntStream;
 
 /** The errors of rows that a table cannot hold, in PostgreSQL's words. */
 public final class Violations {
+  private static final String DROPPED = "a table or view that the statement uses has been dropped";
+
   private Violations() {}
 
   public static SqlException unknownOutcome(String cause) {
@@ -138,7 +140,11 @@ public final class Violations {
   /** For a statement that was planned before its table or view was dropped. */
   public static SqlException dropped() {
     return new SqlException(
-        SqlState.UNDEFINED_TABLE, "a table or view that the statement uses has been dropped");
+        SqlState.UNDEFINED_TABLE, DROPPED);
+  }
+
+  public static boolean isDropped(SqlException error) {
+    return error.getMessage().equals(DROPPED);
   }
 
   /** For a statement that was planned with a query version which has been replaced since. */

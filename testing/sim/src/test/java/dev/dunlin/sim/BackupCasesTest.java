@@ -139,6 +139,19 @@ class BackupCasesTest {
   }
 
   @Test
+  void aRefusedWriteIsRefusedAgain() {
+    String taken = "INSERT INTO t VALUES (1, 2), (2, 2)";
+    original.write(database, 1, "INSERT INTO t VALUES (1, 1)");
+    assertThat(original.outcome(original.startWrite(database, 2, taken)))
+        .isEqualTo(SqlState.UNIQUE_VIOLATION);
+
+    Console restored = copy(original, 3);
+
+    assertThat(restored.outcome(restored.startWrite(databaseOf(restored), 2, taken)))
+        .isEqualTo(SqlState.UNIQUE_VIOLATION);
+  }
+
+  @Test
   void aDefinitionThatWasUnderWayIsNotSaidToHaveFailed() {
     Ticket ticket = Ticket.draw(new SplittableRandom(1), database.status().version());
 

@@ -43,8 +43,8 @@ class MonitoringTest {
       try {
         long lines = node.get("/metrics").body().lines().count();
         node.sql(
-            "CREATE TABLE t (id INT PRIMARY KEY); CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t");
-        node.sql("INSERT INTO t VALUES (1), (2)");
+            "CREATE TABLE t (id SERIAL PRIMARY KEY); CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t");
+        node.sql("INSERT INTO t VALUES (DEFAULT), (2), (2) ON CONFLICT DO NOTHING");
         Caller.plain(cluster.port(1)).post("/v1/tables/t/rows", LINES, "{\"id\":3}");
 
         String metrics = node.get("/metrics").body();

@@ -50,6 +50,19 @@ class IdentityTest {
       INSERT INTO g SELECT 1
       UPDATE g SET id = 1
       INSERT INTO g OVERRIDING SYSTEM VALUE VALUES (1, 1) RETURNING *
+      BEGIN
+      ALTER TABLE g ALTER id RESTART WITH 5
+      INSERT INTO g DEFAULT VALUES RETURNING id
+      ROLLBACK
+      BEGIN
+      SAVEPOINT a
+      ALTER TABLE g ALTER id RESTART WITH 5
+      INSERT INTO g DEFAULT VALUES RETURNING id
+      ROLLBACK TO a
+      ALTER TABLE g ALTER id RESTART WITH 5
+      INSERT INTO g DEFAULT VALUES RETURNING id
+      COMMIT
+      INSERT INTO g DEFAULT VALUES RETURNING id
       ALTER TABLE g ALTER id RESTART WITH 5, ALTER down RESTART
       INSERT INTO g DEFAULT VALUES RETURNING *
       SELECT column_name, column_default, is_nullable, is_identity, identity_generation FROM information_schema.columns WHERE table_name IN ('s', 'g') ORDER BY table_name, 1
@@ -111,8 +124,7 @@ class IdentityTest {
       run(db, "CREATE TABLE once (id SERIAL PRIMARY KEY CHECK (id > 0), n INT)");
     }
     for (int node = 0; node < 3; node++) {
-      try (Connection db = CLUSTER.connect(node);
-          HttpClient http = HttpClient.newHttpClient()) {
+      try (Connection db = CLUSTER.connect(node)) {
         run(db, "SET write_id = 'alone:1'");
         assertThat(rows(db, "INSERT INTO once (n) VALUES (1), (2) RETURNING *"))
             .containsExactly("1|1", "2|2");
@@ -120,18 +132,82 @@ class IdentityTest {
         run(db, "BEGIN");
         assertThat(rows(db, "INSERT INTO once (n) VALUES (3) RETURNING *")).containsExactly("3|3");
         run(db, "COMMIT");
-        HttpRequest post =
-            HttpRequest.newBuilder(
-                    URI.create(
-                        "http://127.0.0.1:%d/v1/tables/once/rows".formatted(CLUSTER.port(node))))
-                .header("Content-Type", "application/x-ndjson")
-                .header("Idempotency-Key", "post:1")
-                .POST(HttpRequest.BodyPublishers.ofString("{\"n\":4}\n{\"n\":\"bad\"}\n{\"n\":5}"))
-                .build();
-        http.send(post, HttpResponse.BodyHandlers.discarding());
+        var _ = post(node, "once", "post:1", "{\"n\":4}\n{\"n\":\"bad\"}\n{\"n\":5}");
         assertThat(rows(db, "SELECT * FROM once ORDER BY id"))
             .containsExactly("1|1", "2|2", "3|3", "4|4", "5|5");
       }
+    }
+  }
+
+  @Test
+  void aNumberedKeyThatIsTakenFailsInATableWithRevisions() throws Exception {
+    try (Connection db = CLUSTER.connect(0)) {
+      run(db, "CREATE TABLE r (id SERIAL PRIMARY KEY, v INT NOT NULL) WITH (revision = 'v')");
+      run(db, "INSERT INTO r SELECT i, 5 FROM generate_series(1, 8) i");
+      run(db, "DELETE FROM r WHERE id > 6");
+      for (String insert :
+          List.of(
+              "INSERT INTO r (v) VALUES (6)",
+              "INSERT INTO r (v) VALUES (5)",
+              "INSERT INTO r (v) SELECT 4 FROM r LIMIT 1",
+              "SELECT 1; INSERT INTO r (v) VALUES (6); SELECT 1",
+              "INSERT INTO r VALUES (100, 1), (DEFAULT, 6)")) {
+        assertThat(SqlCluster.outcome(db, insert)).as(insert).containsExactly("23505");
+      }
+      assertThat(
+              SqlCluster.error(() ->
+                      db.unwrap(PGConnection.class)
+                          .getCopyAPI()
+                          .copyIn("COPY r (v) FROM STDIN", new StringReader("6\n")))
+                  .getSQLState())
+          .isEqualTo("23505");
+      // The next two numbers would lose to their tombstones.
+      assertThat(SqlCluster.outcome(db, "INSERT INTO r (v) VALUES (1)")).containsExactly("23505");
+      assertThat(post(0, "r", "buried:1", "{\"v\":1}")).isEqualTo(409);
+
+      run(db, "INSERT INTO r VALUES (1, 7), (2, 1), (DEFAULT, 1)");
+      assertThat(rows(db, "SELECT * FROM r WHERE v <> 5 ORDER BY id"))
+          .containsExactly("1|7", "9|1");
+    }
+  }
+
+  @Test
+  void aRestartKeepsItsCountWhenItIsBoundAgain() throws Exception {
+    try (Connection db = CLUSTER.connect(0);
+        Connection other = CLUSTER.connect(0)) {
+      run(db, "CREATE TABLE kept (id SERIAL PRIMARY KEY)");
+      run(db, "BEGIN; ALTER TABLE kept ALTER id RESTART WITH 10; INSERT INTO kept DEFAULT VALUES");
+      run(other, "ALTER TABLE kept ALTER id RESTART WITH 500");
+      run(db, "COMMIT");
+      assertThat(rows(db, "INSERT INTO kept DEFAULT VALUES RETURNING id")).containsExactly("11");
+    }
+  }
+
+  @Test
+  void aPostedRowIsCheckedWithItsOwnNumber() throws Exception {
+    try (Connection db = CLUSTER.connect(0)) {
+      run(
+          db,
+          """
+          CREATE TABLE bounded (id SERIAL PRIMARY KEY, n INT,
+            CHECK (id < 1000 AND n > 0), CHECK (id + 1 > 0), CHECK (n <= id))\
+          """);
+      assertThat(post(0, "bounded", "bounded:1", "{\"n\":1}\n{\"n\":0}\n{\"id\":1000,\"n\":1}\n{\"n\":3}\n{\"n\":2}"))
+          .isEqualTo(422);
+      assertThat(rows(db, "TABLE bounded ORDER BY 1")).containsExactly("1|1", "2|2");
+    }
+  }
+
+  private static int post(int node, String table, String key, String lines) throws Exception {
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      String url = "http://127.0.0.1:%d/v1/tables/%s/rows".formatted(CLUSTER.port(node), table);
+      HttpRequest post =
+          HttpRequest.newBuilder(URI.create(url))
+              .header("Content-Type", "application/x-ndjson")
+              .header("Idempotency-Key", key)
+              .POST(HttpRequest.BodyPublishers.ofString(lines))
+              .build();
+      return http.send(post, HttpResponse.BodyHandlers.discarding()).statusCode();
     }
   }
 }

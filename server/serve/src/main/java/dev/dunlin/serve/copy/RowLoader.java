@@ -1,5 +1,11 @@
 package dev.dunlin.serve.copy;
 
+import java.util.function.IntPredicate;
+import java.util.TreeMap;
+import java.util.SortedMap;
+import java.util.BitSet;
+import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.Expr;
 import static dev.dunlin.serve.copy.NamedRows.ABSENT;
 
 import dev.dunlin.core.Batch;
@@ -42,6 +48,16 @@ public final class RowLoader {
 
   /** With its stack trace. Its message counts on top. */
   private static final int REFUSAL_BYTES = 2048;
+
+  private static final int NUMBERED_STEP_ROWS = 64;
+
+  /** Those that were taken for the serial and identity columns. */
+  public interface Numbers {
+    Mutation fill(Mutation rows, Relation.Table table);
+
+    /** What is left once these rows have theirs. */
+    Numbers after(Mutation rows);
+  }
 
   public record Refusal(long line, SqlException error) {}
 
@@ -209,19 +225,64 @@ public final class RowLoader {
     long clockMicros =
         now.map(time -> ChronoUnit.MICROS.between(Instant.EPOCH, time))
             .orElse(TableOptions.Retention.BEFORE_ALL_MICROS);
-    // A row to be merged is judged whole by its owner. Here only its key counts, as in a delete.
-    long[] weights = rows.weights().clone();
-    Arrays.setAll(
-        weights, row -> rule == PartialRule.MERGE && isPartial(rows, row) ? -1 : weights[row]);
     BadRows.find(
-        table,
-        new Batch(rows.columns().subList(0, width), weights),
+        withChecks(false),
+ toJudge(rows, row -> isPartial(rows, row)),
         clockMicros,
         (row, error) -> {
           refuse(lines[row], error, memory);
           isBad[row] = 1;
         });
     return new Buckets(isBad, 2).take(rows, 0);
+  }
+
+  /** Rows have only stand-ins for their numbers at first, so the CHECKs that read those wait. */
+  private Relation.Table withChecks(boolean readNumbers) {
+    TableOptions options = table.options();
+    List<TableOptions.Check> checks =
+        options.checks().stream()
+            .filter(check -> numbered.stream().anyMatch(check.condition().inputs()::get) == readNumbers)
+            .toList();
+    return table.with(new TableOptions(options.revision(), options.retention(), options.fills(), checks));
+  }
+
+  /**
+   * Refuses the rows that fail a CHECK with the numbers that they would get. Each leaves its numbers
+   * to the next row. The others still have their stand-ins.
+   */
+  public Loaded checkNumbered(Loaded loaded, Numbers numbers, ClientMemory.Share memory) {
+    Relation.Table checked = withChecks(true);
+    if (checked.options().checks().isEmpty()) {
+      return loaded;
+    }
+    long[] lines = loaded.lines().values();
+    BitSet isBad = new BitSet();
+    Numbers next = numbers;
+    for (int from = 0; from < lines.length; ) {
+      Mutation step = loaded.mutation().withRows(loaded.rows().slice(from, Math.min(lines.length, from + NUMBERED_STEP_ROWS)));
+      Batch rows = next.fill(step, table).rows();
+      SortedMap<Integer, SqlException> bad = new TreeMap<>();
+      BadRows.find(checked, toJudge(rows, row -> rows.width() > width && rows.column(width).cell(row) != null), TableOptions.Retention.BEFORE_ALL_MICROS, bad::put);
+      int goodCount = bad.isEmpty() ? rows.size() : bad.firstKey();
+      next = next.after(step.withRows(step.rows().slice(0, goodCount)));
+      from += goodCount;
+      if (!bad.isEmpty()) {
+        refuse(lines[from], bad.firstEntry().getValue(), memory);
+        isBad.set(from++);
+      }
+    }
+    refusals.sort(Comparator.comparingLong(Refusal::line));
+    return new Loaded(
+        loaded.mutation().withRows(loaded.rows().where(row -> !isBad.get(row))),
+        new LongColumn(IntStream.range(0, lines.length).filter(row -> !isBad.get(row)).mapToLong(row -> lines[row]).toArray()),
+        refusals);
+  }
+
+  /** A row to be merged is judged whole by its owner. Here only its key counts, as in a delete. */
+  private Batch toJudge(Batch rows, IntPredicate isPartial) {
+    long[] weights = rows.weights().clone();
+    Arrays.setAll(weights, row -> rule == PartialRule.MERGE && isPartial.test(row) ? -1 : weights[row]);
+    return new Batch(rows.columns().subList(0, width), weights);
   }
 
   private void refuse(long line, SqlException error, ClientMemory.Share memory) {

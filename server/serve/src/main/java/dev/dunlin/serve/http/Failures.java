@@ -1,5 +1,6 @@
 package dev.dunlin.serve.http;
 
+import dev.dunlin.core.WriteId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.serve.login.Principal;
@@ -59,7 +60,7 @@ final class Failures {
     return new SqlException(WRONG_MEDIA_TYPE, "the Content-Type must be " + expected);
   }
 
-  private static int code(SqlException error) {
+  static int code(SqlException error) {
     return switch (error.state()) {
       case SqlState.INVALID_PASSWORD, Principal.ENDED -> 401;
       case SqlState.PERMISSION_DENIED, SqlState.LOGIN_REFUSED -> 403;
@@ -71,7 +72,7 @@ final class Failures {
       case WRONG_MEDIA_TYPE -> 415;
       case SqlState.INTERNAL_ERROR -> 500;
       case SqlState.UNAVAILABLE -> 503;
-      case SqlState.OUTCOME_UNKNOWN -> 504;
+      case SqlState.OUTCOME_UNKNOWN -> error.getMessage().endsWith(WriteId.SETTLED_IN_PART) ? 410 : 504;
       default -> isPassing(error) ? 429 : 400;
     };
   }

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.monitor;
 
+import dev.dunlin.plan.HiddenTables;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
@@ -35,14 +36,16 @@ final class MeteredDatabase extends ForwardingDatabase {
 
   @Override
   public CompletableFuture<Saved> write(Write write, Caller caller) {
-    return traffic.write(List.of(write), () -> super.write(write, caller));
+    return HiddenTables.has(write.table().id())
+        ? super.write(write, caller)
+        : traffic.write(() -> super.write(write, caller));
   }
 
   @Override
   public CompletableFuture<Saved> commit(Commit commit, Caller caller) {
     return commit.isTrial() || commit.writes().isEmpty()
         ? super.commit(commit, caller)
-        : traffic.write(commit.writes(), () -> super.commit(commit, caller));
+        : traffic.write(() -> super.commit(commit, caller));
   }
 
   @Override

@@ -101,15 +101,14 @@ final class Traffic {
   }
 
   CompletableFuture<Database.Saved> write(
-      List<Database.Write> all, Supplier<CompletableFuture<Database.Saved>> start) {
+      Supplier<CompletableFuture<Database.Saved>> start) {
     long startNanos = System.nanoTime();
-    int rowCount = all.stream().mapToInt(write -> write.mutation().rows().size()).sum();
     CompletableFuture<Database.Saved> saving = start.get();
     var _ =
-        saving.whenComplete((_, failure) -> {
+        saving.whenComplete((saved, failure) -> {
           wrote(failure);
           if (failure == null) {
-            rowsSaved.add(rowCount);
+            rowsSaved.add(saved.rowCount());
             writeTime.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
           }
         });

@@ -1,5 +1,8 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.sql.TypedOperations;
+import dev.dunlin.core.WriteId;
+import dev.dunlin.plan.Violations;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -142,16 +145,10 @@ public sealed interface Command {
               formats.of(statement),
               checkFields -> {
                 session.show(parsed.text());
-                if (statement instanceof Statement.Define) {
-                  session
-                      .deferred()
-                      .definitions()
-                      .bindAgainWith(binderOfDefinition(session, values));
-                }
                 session.versions().describeRequest(parsed.text(), values);
                 try {
                   return NamedDefinition.runOnce(
-                      session, statement, () -> run(session, first, binding, checkFields));
+                      session, statement, () -> run(session, values, first, binding, checkFields));
                 } catch (SqlException error) {
                   throw FailedRepeat.of(error, session, parsed, statement);
                 }
@@ -168,17 +165,21 @@ public sealed interface Command {
           : bound;
     }
 
-    /** A view keeps the zone that its session has now. */
+    /** A view keeps the zone that its session has now, and must go on to compute the same. */
     private Function<Catalog, Definition> binderOfDefinition(
-        Session session, List<Expr.Literal> values) {
+        Session session, List<Expr.Literal> values, Definition first, SessionContext firstContext) {
       ZoneId zone = session.zone();
       List<String> searchPath = new SessionContext(session, values).searchPath();
-      return catalog -> {
-        SessionContext context = new SessionContext(session, values, catalog, zone, searchPath);
-        return ((Statement.Define)
-                SessionMeter.running(session, () -> Binder.bind(parsed, context)))
-            .definition();
-      };
+      long token = firstContext.statementToken().orElseThrow();
+      return catalog ->
+          SessionMeter.running(
+              session,
+              () -> {
+                SessionContext context = new SessionContext(session, values, catalog, zone, searchPath, token);
+                Definition again = ((Statement.Define) Binder.bind(parsed, context)).definition();
+                TypedOperations.checkComputesTheSame(first, firstContext.fetched(), again, catalog);
+                return again;
+              });
     }
 
     Statement statement(Session session) {
@@ -189,8 +190,9 @@ public sealed interface Command {
      * Where PostgreSQL would wait for a lock and then plan again, this binds again until the plan
      * holds.
      */
-    private static Result run(
+    private Result run(
         Session session,
+        List<Expr.Literal> values,
         Bound first,
         Supplier<Bound> binding,
         Consumer<Optional<List<Field>>> checkFields)
@@ -201,16 +203,32 @@ public sealed interface Command {
         if (statement instanceof Statement.Write) {
           // Drivers send a statement again after this error, so it must come before the write.
           checkFields.accept(statement.fields());
+        } else if (statement instanceof Statement.Define define) {
+          session
+              .deferred()
+              .definitions()
+              .bindAgainWith(binderOfDefinition(session, values, define.definition(), bound.context()));
         }
+        Optional<WriteId> name = session.versions().nextWriteId();
         try {
           session.guardReadsWith(bound.context().readGuard());
           session.checkBindingWith(bound.context()::checkNotOutdated);
           session.readGuard().run();
           return session.runner().run(statement).withFields(session.runner().fields(statement));
         } catch (SqlException error) {
-          if (!error.state().equals(SqlState.OUTDATED_PLAN)
-              || Conflicts.isConflict(error)
-              || statement instanceof Statement.Commit) {
+          boolean isOutdated =
+              error.state().equals(SqlState.OUTDATED_PLAN)
+                  && !Conflicts.isConflict(error)
+                  && !(statement instanceof Statement.Commit);
+          // Another relation may have its name by now. A write's own name is tied to its table.
+          boolean mayBeSwapped =
+              Violations.isDropped(error)
+                  && (statement instanceof Statement.Select
+                      || statement instanceof Statement.CopyOut
+                      || statement instanceof Statement.Write)
+                  && name.equals(session.versions().nextWriteId())
+                  && bound.context().namesDroppedRelation();
+          if (!isOutdated && !mayBeSwapped) {
             throw error;
           }
           session.deferred().definitions().checkMayWaitAgain(error, attempt);

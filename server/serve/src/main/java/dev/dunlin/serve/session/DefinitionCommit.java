@@ -53,6 +53,7 @@ final class DefinitionCommit {
       Set<RelationId> written,
       TableReads reads,
       Consumer<Optional<Database.TableChanges>> saveRows) {
+    session.waiter().beginStatement(session.settings().timeoutMillis());
     try {
       for (int attempt = 0; ; attempt++) {
         try {
@@ -111,6 +112,7 @@ final class DefinitionCommit {
             && !replaces(Catalogs.confirmed(session.database())).check(scope.written())) {
           throw new SqlException(SqlState.OUTDATED_PLAN, "its views must be judged anew");
         }
+        batch = boundAgain(batch);
       }
       decide(batch, hasRows, saveRows);
     } catch (SqlException | IOException error) {
@@ -119,6 +121,23 @@ final class DefinitionCommit {
     } finally {
       holder.ifPresent(session.database().stagedNames()::release);
     }
+  }
+
+  /**
+   * Others' definitions during a backfill may have outdated its steps. As long as those come to the
+   * same queries when they are bound again, the backfill still serves.
+   */
+  private Definition.Batch boundAgain(Definition.Batch prepared) {
+    var _ = pending.visible(Catalogs.confirmed(session.database()));
+    Definition.Batch again = pending.batch(prepared.preparation(), prepared.scope());
+    return builtFor(again).equals(builtFor(prepared)) ? again : prepared;
+  }
+
+  private static List<List<Object>> builtFor(Definition.Batch batch) {
+    return batch.steps().stream()
+        .flatMap(step -> step.viewsToBuild().stream())
+        .map(view -> List.<Object>of(view.name(), view.fields(), view.key(), view.query()))
+        .toList();
   }
 
   private void prepare(Definition.Batch batch) {
@@ -151,7 +170,6 @@ final class DefinitionCommit {
   }
 
   private Database.Defined make(Definition definition, Optional<Ticket> ticket) {
-    session.waiter().beginStatement(session.settings().timeoutMillis());
     return new PendingDefinition(session, definition, ticket).awaitWithoutClient();
   }
 

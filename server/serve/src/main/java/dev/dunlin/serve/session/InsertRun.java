@@ -1,5 +1,6 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.plan.Violations;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Grouping;
 import dev.dunlin.core.RowBytes;
@@ -85,6 +86,12 @@ final class InsertRun {
     try {
       saveAsOne(run);
     } catch (SqlException error) {
+      if (Violations.isDropped(error)) {
+        session.backend().rewind(first.mark());
+        String table = first.write().table().name();
+        // It is too late to bind them again.
+        throw Catalogs.confirmed(session.database()).committed().find(table).isEmpty() ? error : Violations.conflict("Another table has taken the name \"%s\".".formatted(table));
+      }
       boolean isInDoubt = error.state().equals(SqlState.OUTCOME_UNKNOWN);
       if (run.size() == 1 || isInDoubt || isRefusalOfAll(error)) {
         session.backend().rewind(first.mark());

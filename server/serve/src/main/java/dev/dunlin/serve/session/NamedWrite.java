@@ -83,7 +83,7 @@ final class NamedWrite {
     /** With no secret, they are left to follow from the name, as they did at that try. */
     Mutation withNewKeys(Mutation mutation, Relation.Table table) {
       return secret.isPresent() && NewRows.areIn(mutation)
-          ? identities.fill(mutation.withRows(NewUuids.fill(mutation.rows(), table, secret.get())))
+          ? identities.fill(mutation.withRows(NewUuids.fill(mutation.rows(), table, secret.get())), table)
           : mutation;
     }
 
@@ -243,7 +243,7 @@ final class NamedWrite {
 
   /** Whether the gateway would refuse it before any shard could give its first answer. */
   private boolean repeatsKey(Mutation mutation) {
-    if (!(mutation instanceof Mutation.Insert(Batch rows, boolean skipConflicts))
+    if (!(mutation instanceof Mutation.Insert(Batch rows, boolean skipConflicts, _))
         || skipConflicts
         || table.key().isEmpty()
         || table.options().revision().isPresent()) {
@@ -380,11 +380,13 @@ final class NamedWrite {
   }
 
   /** The rows and refusals of the first try. A line that was bad then may be good by now. */
-  RowLoader.Loaded asAtFirst(RowLoader.Loaded loaded) {
-    long rowsHash = hash(loaded.mutation(), List.of());
+  RowLoader.Loaded asAtFirst(RowLoader.Loaded loaded, Function<NewIdentities, RowLoader.Loaded> checkNumbered) {
     Try first =
         registerWithNumbers(
-            loaded.mutation(), new Try(request, rowsHash, shortened(loaded.refusals()))::with);
+            loaded.mutation(), taken -> {
+  RowLoader.Loaded good = checkNumbered.apply(taken);
+  return new Try(request, hash(good.mutation(), List.of()), shortened(good.refusals())).with(taken);
+});
     Set<Long> refused =
         first.refusals().stream().map(RowLoader.Refusal::line).collect(Collectors.toSet());
     long[] lines = loaded.lines().values();

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.serve.copy.RowLoader;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Column;
@@ -30,22 +31,23 @@ import java.util.Optional;
  * with a stand-in, which is replaced just before the rows are sent. A named write logs this with
  * its name, since a retry must bring the same keys to the same shards.
  */
-record NewIdentities(List<Run> runs) {
+record NewIdentities(List<Run> runs) implements RowLoader.Numbers {
   static final NewIdentities NONE = new NewIdentities(List.of());
 
-  /** It is never stored. It is positive, since a POST tries its CHECKs before it takes numbers. */
+  /** It is never stored. */
   static final long STAND_IN = new SecureRandom().nextLong(1L << 62, Long.MAX_VALUE);
 
-  record Run(int column, long first, long increment) {}
+  record Run(int column, long first, long increment) {
+    private Mutation.Insert.Numbers limit(long count) {
+      return new Mutation.Insert.Numbers(column, first, first + (count - 1) * increment, increment);
+    }
+  }
 
   /** Blocks. The numbers are used up, whatever becomes of the write. */
   static NewIdentities take(Mutation mutation, Relation.Table table, Session session) {
     List<Run> runs = new ArrayList<>(0);
     for (int column : columnsOf(mutation, table)) {
-      long count =
-          Arrays.stream(((LongColumn) mutation.rows().column(column)).values())
-              .filter(cell -> cell == STAND_IN)
-              .count();
+      long count = standInCount(mutation, column);
       if (count > 0) {
         runs.add(take(count, table, column, session));
       }
@@ -57,10 +59,43 @@ record NewIdentities(List<Run> runs) {
   static Mutation blanked(Mutation mutation, Relation.Table table) {
     return new NewIdentities(
             columnsOf(mutation, table).stream().map(column -> new Run(column, 0, 0)).toList())
-        .fill(mutation);
+        .replaceStandIns(mutation);
   }
 
-  Mutation fill(Mutation mutation) {
+  /** Under a revision column, an INSERT also tells the shards which of its keys must be new. */
+  @Override
+  public Mutation fill(Mutation mutation, Relation.Table table) {
+    Mutation filled = replaceStandIns(mutation);
+    if (runs.isEmpty()
+        || table.options().revision().isEmpty()
+        || !(mutation instanceof Mutation.Insert insert)
+        || insert.skipConflicts()) {
+      return filled;
+    }
+    return new Mutation.Insert(
+        filled.rows(),
+        false,
+        runs.stream()
+            .filter(run -> table.primaryKey().contains(run.column()))
+            .map(run -> run.limit(standInCount(mutation, run.column())))
+            .toList());
+  }
+
+  @Override
+  public NewIdentities after(Mutation rows) {
+    return new NewIdentities(
+        runs.stream()
+            .map(run -> new Run(run.column(), run.first() + standInCount(rows, run.column()) * run.increment(), run.increment()))
+            .toList());
+  }
+
+  private static long standInCount(Mutation mutation, int column) {
+    return Arrays.stream(((LongColumn) mutation.rows().column(column)).values())
+        .filter(cell -> cell == STAND_IN)
+        .count();
+  }
+
+  private Mutation replaceStandIns(Mutation mutation) {
     if (runs.isEmpty()) {
       return mutation;
     }
@@ -116,7 +151,7 @@ record NewIdentities(List<Run> runs) {
             .orElseThrow(Violations::dropped);
     Batch wanted =
         new BatchBuilder(HiddenTables.IDENTITIES.types(), 1)
-            .add(1, (long) table.id().number(), (long) column, identity.restarts(), count)
+            .add(1, (long) table.id().number(), (long) column, identity.counter(), count)
             .build();
     long taken = addToCounter(wanted, session.database());
     try {

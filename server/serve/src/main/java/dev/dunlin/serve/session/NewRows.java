@@ -28,7 +28,7 @@ final class NewRows {
           ChronoUnit.MICROS.between(Instant.EPOCH, session.transaction().start()));
     }
     return NewIdentities.take(mutation, table, session)
-        .fill(mutation.withRows(NewUuids.fill(mutation.rows(), table, id)));
+        .fill(mutation.withRows(NewUuids.fill(mutation.rows(), table, id)), table);
   }
 
   static boolean areIn(Mutation mutation) {

@@ -61,6 +61,7 @@ final class SessionContext implements BindContext, Catalog {
   private @Nullable Instant statementStart;
   private @Nullable ZoneId zone;
   private @Nullable List<String> searchPath;
+  private @Nullable Long token;
 
   SessionContext(Session session, List<Expr.Literal> parameters) {
     this.session = session;
@@ -73,8 +74,10 @@ final class SessionContext implements BindContext, Catalog {
       List<Expr.Literal> parameters,
       Catalog catalog,
       ZoneId zone,
-      List<String> searchPath) {
+      List<String> searchPath,
+      long token) {
     this(session, parameters);
+    this.token = token;
     this.catalog = catalog;
     this.zone = zone;
     this.searchPath = searchPath;
@@ -247,7 +250,7 @@ final class SessionContext implements BindContext, Catalog {
     return confirmed;
   }
 
-  private Catalog fetched() {
+  Catalog fetched() {
     if (catalog == null) {
       whole = Catalogs.current(session.database());
       catalog = session.deferred().visible(whole);
@@ -316,6 +319,20 @@ final class SessionContext implements BindContext, Catalog {
   @Override
   public Optional<UUID> uuidStandIn() {
     return Optional.of(NewUuids.STAND_IN);
+  }
+
+  /** Blocks. */
+  boolean namesDroppedRelation() {
+    Catalog now = session.deferred().visible(Catalogs.confirmed(session.database()));
+    return named.stream().anyMatch(relation -> now.find(relation.id()).isEmpty());
+  }
+
+  @Override
+  public Optional<Long> statementToken() {
+    if (token == null) {
+      token = UUID.randomUUID().getLeastSignificantBits();
+    }
+    return Optional.of(token);
   }
 
   @Override

@@ -56,9 +56,8 @@ public final class TableFeed {
     Optional<Instant> now =
         Optional.of(Instant.EPOCH.plus(session.database().clockMicrosFor(table), ChronoUnit.MICROS))
             .filter(_ -> given.isEmpty());
-    RowLoader.Loaded loaded =
-        new RowLoader(table, NewIdentities.columnsOf(table), session.zone(), now, rule)
-            .load(rows, memory);
+    RowLoader loader = new RowLoader(table, NewIdentities.columnsOf(table), session.zone(), now, rule);
+    RowLoader.Loaded loaded = loader.load(rows, memory);
     // With no good row, a name and the refusals would still be logged.
     if (!loaded.rows().isEmpty()
         || !session.principal().permissions().holds(Privilege.DELETE, table)) {
@@ -69,17 +68,22 @@ public final class TableFeed {
       confirmColumns();
     }
     Writes writes = new Writes(session, new Reads(session));
+    RowLoader.Loaded numbered;
     if (given.isPresent()) {
-      loaded = new NamedWrite(writes, given.get(), request, table).asAtFirst(loaded);
+      numbered = new NamedWrite(writes, given.get(), request, table).asAtFirst(loaded, taken -> loader.checkNumbered(loaded, taken, memory));
+    } else {
+      NewIdentities taken = NewIdentities.take(loaded.mutation(), table, session);
+      RowLoader.Loaded good = loader.checkNumbered(loaded, taken, memory);
+      numbered = new RowLoader.Loaded(taken.fill(good.mutation(), table), good.lines(), good.refusals());
     }
-    List<RowLoader.Refusal> refusals = loaded.refusals();
+    List<RowLoader.Refusal> refusals = numbered.refusals();
     try {
       return new Outcome(
-          loaded,
+          numbered,
           writes.saveRows(
-              given.map(id -> NamedWrite.nameOfRest(id, refusals)), table, loaded.mutation()));
+              given.map(id -> NamedWrite.nameOfRest(id, refusals)), table, numbered.mutation()));
     } catch (SqlException error) {
-      throw session.principal().told(error, table, loaded.mutation());
+      throw session.principal().told(error, table, numbered.mutation());
     }
   }
 

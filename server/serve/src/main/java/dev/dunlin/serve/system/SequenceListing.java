@@ -44,7 +44,7 @@ public record SequenceListing(long oid, Relation table, int column, Identity ide
   /** Its one row. {@code read} runs a query on the shards. */
   public BindContext.VirtualRelation state(Function<Query, Batch> read) {
     Relation.Table counters = HiddenTables.IDENTITIES;
-    List<Long> key = List.of((long) table.id().number(), (long) column, identity.restarts());
+    List<Long> key = List.of((long) table.id().number(), (long) column, identity.counter());
     Expr isOwn =
         Ops.and(
             IntStream.range(0, key.size())

@@ -1,0 +1,163 @@
+package dev.dunlin.node.postgres;
+
+import static dev.dunlin.node.postgres.SqlCluster.number;
+import static dev.dunlin.node.postgres.SqlCluster.outcome;
+import static dev.dunlin.node.postgres.SqlCluster.rows;
+import static dev.dunlin.node.postgres.SqlCluster.run;
+import static dev.dunlin.node.postgres.SqlCluster.stateOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.ForwardingDatabase;
+import dev.dunlin.membership.Tenure;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Definition;
+import dev.dunlin.serve.ClientServer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import dev.dunlin.engine.api.Caller;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import dev.dunlin.plan.Query;
+import org.junit.jupiter.api.Timeout;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+
+/** Statements whose relations another session changes after they were bound. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class OvertakenStatementsTest {
+  @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
+
+  private static final String SWAP =
+      "CREATE TABLE u AS SELECT 9 AS id, 9 AS n; DROP TABLE t; ALTER TABLE u RENAME TO t";
+
+  private Connection db;
+  private Connection other;
+
+  @BeforeEach
+  void createTable() throws SQLException {
+    db = CLUSTER.connect(0);
+    other = CLUSTER.connect(1);
+    run(db, "DROP TABLE IF EXISTS t, u CASCADE");
+    run(db, "CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 250)");
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    other.close();
+    db.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"VIEW", "MATERIALIZED VIEW"})
+  void aWaitingViewTakesNoOtherMeaningFromAWidening(String kind) throws SQLException {
+    run(db, "CREATE %s v AS SELECT 0::numeric AS x FROM t".formatted(kind));
+    run(db, "BEGIN");
+    run(db, "CREATE OR REPLACE %s v AS SELECT (sum(n) / 100)::numeric AS x FROM t".formatted(kind));
+    assertThat(rows(db, "TABLE v")).containsExactly("2");
+    run(other, "ALTER TABLE t ALTER n TYPE bigint");
+    assertThat(outcome(db, "COMMIT")).containsExactly("40001");
+  }
+
+  @Test
+  void aCommitThatIsHeldUpKeepsToItsTimeOut() throws SQLException {
+    run(db, "CREATE VIEW v AS TABLE t");
+    run(other, "BEGIN; CREATE VIEW w AS TABLE v");
+    run(db, "BEGIN; DROP VIEW v; SET LOCAL statement_timeout = 2000");
+    assertThat(outcome(db, "COMMIT")).containsExactly("57014");
+  }
+
+  @Test
+  void aMigrationKeepsItsBackfillWhenPlainViewsComeMeanwhile() throws Exception {
+    AtomicInteger backfills = new AtomicInteger();
+    Database database =
+        new ForwardingDatabase(CLUSTER.nodes().database(0)) {
+          @Override
+          public CompletableFuture<Defined> define(
+              Definition definition, long author, Tenure sentIn) {
+            CompletableFuture<Defined> made = super.define(definition, author, sentIn);
+            if (definition instanceof Definition.Prepare && backfills.incrementAndGet() == 1) {
+              var _ = made.join();
+              assertThat(outcome(other, "CREATE VIEW w AS SELECT n FROM t")).isEmpty();
+            }
+            return made;
+          }
+        };
+    run(db, "CREATE MATERIALIZED VIEW v AS SELECT n FROM t");
+    try (Connection author = connectTo(database)) {
+      run(author, "ALTER TABLE t ALTER n TYPE bigint");
+    }
+    assertThat(backfills).hasValue(1);
+    run(db, "UPDATE t SET n = 5000000000");
+    assertThat(rows(db, "SELECT * FROM v, w")).containsExactly("5000000000|5000000000");
+  }
+
+  @Test
+  void aReadFindsTheTableThatHasTakenItsName() throws Exception {
+    AtomicBoolean isSwapped = new AtomicBoolean();
+    Database database =
+        new ForwardingDatabase(CLUSTER.nodes().database(0)) {
+          @Override
+          public CompletableFuture<Answer> readAnySize(Query query, long least, boolean latest) {
+            swapOnce(isSwapped);
+            return super.readAnySize(query, least, latest);
+          }
+        };
+    try (Connection reader = connectTo(database)) {
+      assertThat(rows(reader, "TABLE t")).containsExactly("9|9");
+    }
+  }
+
+  @Test
+  void aWriteFindsTheTableThatHasTakenItsName() throws Exception {
+    try (Connection writer = connectTo(swappingAtAWrite())) {
+      run(writer, "UPDATE t SET n = 2 WHERE id IN (1, 9)");
+    }
+    assertThat(rows(db, "TABLE t")).containsExactly("9|2");
+  }
+
+  @Test
+  void anInsertThatWasHeldIsToldToRunAgain() throws Exception {
+    try (Connection writer = connectTo(swappingAtAWrite())) {
+      assertThat(outcome(writer, "INSERT INTO t VALUES (2, 2)")).containsExactly("40001");
+    }
+    assertThat(rows(db, "TABLE t")).containsExactly("9|9");
+  }
+
+  private Database swappingAtAWrite() {
+    AtomicBoolean isSwapped = new AtomicBoolean();
+    return new ForwardingDatabase(CLUSTER.nodes().database(0)) {
+          @Override
+          public CompletableFuture<Saved> write(Write write, Caller caller) {
+            swapOnce(isSwapped);
+            return super.write(write, caller);
+          }
+        };
+  }
+
+  private void swapOnce(AtomicBoolean isSwapped) {
+    if (!isSwapped.getAndSet(true)) {
+      assertThat(outcome(other, SWAP)).isEmpty();
+    }
+  }
+
+  private static Connection connectTo(Database database) throws Exception {
+    return OneSession.connect(new ClientServer(database, database.memory()));
+  }
+}
