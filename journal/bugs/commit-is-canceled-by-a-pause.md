@@ -8,6 +8,6 @@
 
 **Fix.** Such a build ends with `57P03`, also that of a view which the transaction has created at once.
 
-**Test.** `PreparedCommitTest`.
+**Test.** `StallCasesTest.aBuildThatIsRolledBackForItsAuthorIsNotCalledCanceled`.
 
 **Cost.** None.

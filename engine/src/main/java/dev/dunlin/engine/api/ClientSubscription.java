@@ -8,11 +8,12 @@ import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.ColumnHistory;
 import dev.dunlin.plan.Migrations;
 import dev.dunlin.plan.Relation;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +44,7 @@ public final class ClientSubscription implements Subscription {
   /**
    * Wraps a subscription to a relation, as that is described now.
    *
-   * @param names the full names that the client's name could come to mean
+   * @param names the full names that the client's name could come to mean, as they are tried
    * @param keepsDescription whether the client is told nothing of that, and goes on with the name
    *     and the types that it knew at {@code after}
    */
@@ -93,7 +94,9 @@ public final class ClientSubscription implements Subscription {
     if (keepsDescription && checked == null && epoch < columns.retypedAt()) {
       throw Migrations.columnsChanged(relation);
     }
-    if (checked == null && catalog.names().mayHaveMeantAnother(relation, epoch, catalog)) {
+    if (checked == null
+        && (catalog.names().mayHaveMeantAnother(relation, epoch, catalog)
+            || catalog.names().wasAnyTaken(namesThatHide(relation.name()), relation, epoch))) {
       throw tooOld("the name \"%s\" may have meant another relation");
     }
     // Who is told the columns anew at a resume may hold values of any that the table ever had.
@@ -116,27 +119,36 @@ public final class ClientSubscription implements Subscription {
   }
 
   private List<String> takenNamesIn(Catalog catalog) {
-    List<String> known = new ArrayList<>(names);
-    if (keepsDescription) {
-      catalog
-          .names()
-          .formerName(relation, catalog.numbering().firstEpochFrom(after.orElseThrow()))
-          .ifPresent(known::add);
-    }
-    return known.stream()
+    Optional<String> meant =
+        names.stream().filter(name -> catalog.find(name).isPresent()).findFirst();
+    Optional<String> described =
+        keepsDescription
+            ? catalog
+                .names()
+                .formerName(relation, catalog.numbering().firstEpochFrom(after.orElseThrow()))
+            : Optional.empty();
+    return Stream.concat(meant.stream(), described.stream())
         .filter(name ->
             catalog.find(name).filter(now -> !now.origin().equals(relation.origin())).isPresent())
         .toList();
   }
 
-  /** A version is safe to give if the relation still had the name in it. */
+  /** A version is safe to give if the relation still had the name in it, or one that hid it. */
   private void checkNames(Catalog catalog, long version) {
     for (String name : takenNames) {
       long epoch = catalog.numbering().firstEpochFrom(version);
-      if (catalog.names().formerName(relation, epoch).filter(name::equals).isEmpty()) {
+      if (catalog
+          .names()
+          .formerName(relation, epoch)
+          .filter(own -> own.equals(name) || namesThatHide(name).contains(own))
+          .isEmpty()) {
         throw taken(name, "relation");
       }
     }
+  }
+
+  private List<String> namesThatHide(String name) {
+    return names.subList(0, Math.max(0, names.indexOf(name)));
   }
 
   private static SqlException taken(String name, String what) {

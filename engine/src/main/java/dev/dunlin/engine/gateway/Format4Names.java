@@ -1,10 +1,10 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.plan.SavedCatalog;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.message.Question.OldUses;
+import dev.dunlin.plan.SavedCatalog;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -78,10 +78,14 @@ final class Format4Names {
    */
   private boolean wasUsed(List<Long> tags) {
     SavedCatalog.OldWrites restored = gatewayContext.epochCatalog().restored();
-    boolean isOfFormat4 = restored == SavedCatalog.OldWrites.SOME || gatewayContext.place().ring().roster().histories().lastOfFormat4() > 0;
+    boolean isOfFormat4 =
+        restored == SavedCatalog.OldWrites.SOME
+            || gatewayContext.place().ring().roster().histories().lastOfFormat4() > 0;
     return !has(tags, OldUses.REGISTERED)
         && (has(tags, OldUses.USED)
-            || (OldUses.showPostOfFormat4(tags) && (restored == SavedCatalog.OldWrites.NONE || !has(tags, OldUses.PLAIN_REGISTERED)))
+            || (OldUses.showPostOfFormat4(tags)
+                && (restored == SavedCatalog.OldWrites.NONE
+                    || !has(tags, OldUses.PLAIN_REGISTERED)))
             || (has(tags, OldUses.PLAIN_REMEMBERED) && !has(tags, OldUses.PLAIN_REGISTERED))
             || (has(tags, OldUses.PLAIN_FORGOTTEN) && isOfFormat4));
   }

@@ -1,6 +1,5 @@
 package dev.dunlin.engine.rules;
 
-import dev.dunlin.plan.SavedCatalog;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
@@ -23,6 +22,7 @@ import dev.dunlin.plan.OldDefaults;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RestoreMarker;
 import dev.dunlin.plan.RestoreStep;
+import dev.dunlin.plan.SavedCatalog;
 import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.OpenedRelations;
@@ -223,7 +223,8 @@ public final class CatalogStateMachine {
       upgraded = in.readLong();
       numbering = Numbering.read(in);
     }
-    restored = level.isAtLeast(Level.V8) ? SavedCatalog.OldWrites.read(in) : SavedCatalog.OldWrites.NONE;
+    restored =
+        level.isAtLeast(Level.V8) ? SavedCatalog.OldWrites.read(in) : SavedCatalog.OldWrites.NONE;
     planner = planners.apply(SharedPlanner.read(in));
     viewChanges = new ViewChanges(planner, listener);
     viewChanges.read(in);
@@ -525,7 +526,10 @@ public final class CatalogStateMachine {
     }
     edit.checkLeavesPreparedColumns();
     followPreparation(ticket, definition, edit, version);
-    edit.unbuilt.forEach(definition instanceof Definition.Rollback ? name -> viewChanges.cancel(name, ViewChanges.rolledBack()) : viewChanges::cancel);
+    edit.unbuilt.forEach(
+        definition instanceof Definition.Rollback
+            ? name -> viewChanges.cancel(name, ViewChanges.rolledBack())
+            : viewChanges::cancel);
     release(edit.dropped);
     edit.replacedPlainViews.forEach(viewChanges::abandonAllThatNeed);
     catalog = edit.catalog();

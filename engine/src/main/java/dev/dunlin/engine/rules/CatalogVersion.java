@@ -260,23 +260,18 @@ public final class CatalogVersion implements Catalog {
     return next;
   }
 
-  /** Level 7 could leave a renamed view's past query version behind, under the old name. */
+  /** See {@link Leftovers}. */
   CatalogVersion withoutPastVersions() {
-    Map<RelationId, Integer> newest =
-        relations().stream()
-            .collect(Collectors.toMap(Relation::origin, Relation::queryVersion, Math::max));
     CatalogVersion next = without(List.of());
-    Set<String> tables =
-        relations().stream()
-            .filter(Relation.Table.class::isInstance)
-            .map(Relation::name)
-            .collect(Collectors.toSet());
     next.byId.clear();
     next.byName.clear();
-    relations().stream()
-        .filter(relation -> relation.queryVersion() == newest.getOrDefault(relation.origin(), 0))
-        .filter(relation -> relation instanceof Relation.Table || !tables.contains(relation.name()))
-        .forEach(relation -> next.put(entry(relation.id())));
+    for (Relation kept : Leftovers.mended(relations())) {
+      Entry entry = entry(kept.id());
+      next.put(
+          kept.origin().equals(entry.relation().origin())
+              ? new Entry(kept, entry.versions())
+              : new Entry(kept, QueryVersions.first(kept, firstVersion(kept.id()))));
+    }
     return next;
   }
 

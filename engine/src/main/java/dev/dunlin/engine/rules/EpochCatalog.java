@@ -1,9 +1,9 @@
 package dev.dunlin.engine.rules;
 
-import dev.dunlin.plan.SavedCatalog;
 import dev.dunlin.dataflow.Plan;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.SavedCatalog;
 import java.util.List;
 import java.util.Map;
 

@@ -8,6 +8,7 @@ import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Numbering;
+import dev.dunlin.plan.OldChecks;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RestoreMarker;
 import dev.dunlin.plan.RestoreStep;
@@ -84,7 +85,7 @@ public final class Restores {
               "a restore needs a new cluster, and this one has or has had tables, views or users")
           .withDetail("Nothing was changed. Found a cluster on empty folders.");
     }
-    if (!isAsOfToday(begin.catalog().level())) {
+    if (!canBeRestored(begin.catalog().level())) {
       throw SqlException.notSupported("a backup of that level");
     }
     List<Relation> hidden = new ArrayList<>();
@@ -98,20 +99,32 @@ public final class Restores {
   }
 
   /**
-   * Whether definitions of a level can be used as they are. A new level must do here what its
-   * upgrade does to the stored ones. There were no backups before level 7.
+   * A new level must do in {@link #relationsAt} what its upgrade does to stored definitions. There
+   * were no backups before level 7.
    */
-  private static boolean isAsOfToday(Level level) {
+  private static boolean canBeRestored(Level level) {
     return switch (level) {
       case V5, V6 -> false;
       case V7, V8 -> true;
     };
   }
 
+  /** Does to the saved relations what the upgrade to a level does. */
+  static List<Relation> relationsAt(Level level, SavedCatalog saved) {
+    if (saved.level().isAtLeast(level)) {
+      return saved.relations();
+    }
+    return Leftovers.mended(saved.relations()).stream()
+        .map(each ->
+            each instanceof Relation.Table table ? OldChecks.keptWorking(table, level) : each)
+        .toList();
+  }
+
   /** Views start suspended, so that they are built as after an upgrade, and reads wait for that. */
   private static CatalogVersion finish(
       SavedCatalog saved, CatalogVersion catalog, Planner planner, long epoch) {
-    for (Relation relation : saved.relations()) {
+    List<Relation> relations = relationsAt(catalog.level(), saved);
+    for (Relation relation : relations) {
       if (relation instanceof Relation.View view) {
         String reason = saved.suspensions().getOrDefault(view.id(), Suspension.RESTORE);
         planner.addSuspended(view, new Suspension(reason, epoch - 1, epoch, false));
@@ -120,7 +133,7 @@ public final class Restores {
     // The tables begin anew under their own names, so no version with only some rows can be read.
     return catalog
         .without(catalog.relations())
-        .withNew(saved.relations(), epoch)
+        .withNew(relations, epoch)
         .with(saved.access())
         .with(paused(saved.connectors()));
   }

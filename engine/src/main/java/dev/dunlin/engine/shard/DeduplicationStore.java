@@ -318,14 +318,18 @@ final class DeduplicationStore {
     return new Outcome.Registered(new Bytes(WireWriter.encode(out -> out.writeLong(token))));
   }
 
-  /** The answer to {@link Question.OldUses}, about the epochs before one. A restore does not keep the order of outcomes. */
+  /**
+   * The answer to {@link Question.OldUses}, about the epochs before one. A restore does not keep
+   * the order of outcomes.
+   */
   OptionalLong oldUses(List<WriteId> names, long upgraded, boolean areInOrder) {
     WriteId own = names.getFirst();
     WriteId plain = names.getLast();
     long found = earliestEpoch() < upgraded ? Question.OldUses.OTHERS : 0;
     // Until the upgrade has its epoch, the earlier release's log may not all be applied.
     if (found != 0
-        && (upgraded == Long.MAX_VALUE || !oldPosts.advance(outcomes.rows(), upgraded, areInOrder))) {
+        && (upgraded == Long.MAX_VALUE
+            || !oldPosts.advance(outcomes.rows(), upgraded, areInOrder))) {
       found |= Question.OldUses.SCANNING;
     } else if (found != 0) {
       found |= oldPosts.tagFor(names);

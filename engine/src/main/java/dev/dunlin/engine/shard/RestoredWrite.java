@@ -125,7 +125,8 @@ record RestoredWrite(HashRange range, Outcome outcome) {
     return all.stream()
             .allMatch(each ->
                 each.outcome instanceof Outcome.Rejected(SqlException error)
-                    && !List.of(SqlState.VERSION_TOO_OLD, SqlState.OUTCOME_UNKNOWN).contains(error.state()))
+                    && !List.of(SqlState.VERSION_TOO_OLD, SqlState.OUTCOME_UNKNOWN)
+                        .contains(error.state()))
         ? all.getFirst().outcome
         : IN_PART;
   }

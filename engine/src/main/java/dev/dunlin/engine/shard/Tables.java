@@ -1,6 +1,5 @@
 package dev.dunlin.engine.shard;
 
-import dev.dunlin.plan.SavedCatalog;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Arc;
@@ -30,6 +29,7 @@ import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
+import dev.dunlin.plan.SavedCatalog;
 import dev.dunlin.plan.StaleWrites;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.segment.LsmTree;
@@ -370,7 +370,8 @@ final class Tables {
   }
 
   OptionalLong oldUses(List<WriteId> names, EpochCatalog rules) {
-    return deduplicationStore.oldUses(names, rules.endOfOldWrites(), rules.restored() == SavedCatalog.OldWrites.NONE);
+    return deduplicationStore.oldUses(
+        names, rules.endOfOldWrites(), rules.restored() == SavedCatalog.OldWrites.NONE);
   }
 
   long bytes() {

@@ -45,7 +45,8 @@ class DeduplicationStoreTest {
     }
     assertTooOld(deduplicationStore.earlier(old, 0));
     assertThat(oldUses(names, upgraded)).isEqualTo(Question.OldUses.PLAIN_FORGOTTEN);
-    assertThat(deduplicationStore.oldUses(List.of(new WriteId("till", 6)), upgraded, true)).isEmpty();
+    assertThat(deduplicationStore.oldUses(List.of(new WriteId("till", 6)), upgraded, true))
+        .isEmpty();
 
     // The repeat of a later write is not refused for a higher sequence that is forgotten.
     WriteId late = new WriteId("till", 4);
@@ -122,7 +123,8 @@ class DeduplicationStoreTest {
     closeEpoch();
     for (WriteId key : List.of(ofFormat4, unused)) {
       List<Long> tags =
-          List.of(oldUses(List.of(key), epoch), home.oldUses(List.of(key), epoch, true).orElseThrow());
+          List.of(
+              oldUses(List.of(key), epoch), home.oldUses(List.of(key), epoch, true).orElseThrow());
       assertThat(tags).allMatch(tag -> (tag & Question.OldUses.USED) == 0);
       assertThat(Question.OldUses.showPostOfFormat4(tags)).isEqualTo(key.equals(ofFormat4));
     }

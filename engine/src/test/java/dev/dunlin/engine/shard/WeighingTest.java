@@ -1,6 +1,5 @@
 package dev.dunlin.engine.shard;
 
-import dev.dunlin.plan.SavedCatalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Batch;
@@ -20,6 +19,7 @@ import dev.dunlin.expr.Ops;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.SavedCatalog;
 import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.SegmentSettings;
 import java.util.ArrayList;

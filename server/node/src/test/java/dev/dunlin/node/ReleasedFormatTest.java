@@ -1,18 +1,14 @@
 package dev.dunlin.node;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import java.util.HashSet;
-import java.util.Set;
-import dev.dunlin.core.Arc;
-import dev.dunlin.core.ShardId;
-import dev.dunlin.plan.SavedCatalog;
-import dev.dunlin.engine.api.Backups;
 import static dev.dunlin.node.ReleasedFolders.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dunlin.core.Arc;
+import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
+import dev.dunlin.engine.api.Backups;
+import dev.dunlin.plan.SavedCatalog;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -20,8 +16,12 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -88,7 +88,10 @@ final class ReleasedFormatTest {
     long id = 1;
     Backups.Checkpoint checkpoint = from.database(0).backups().checkpoint().join();
     SavedCatalog catalog = SavedCatalog.read(new WireReader(checkpoint.catalog().array()));
-    List<List<Backups.HeldShard>> held = IntStream.range(0, 3).mapToObj(node -> from.database(node).backups().hold(id, checkpoint.epoch()).join()).toList();
+    List<List<Backups.HeldShard>> held =
+        IntStream.range(0, 3)
+            .mapToObj(node -> from.database(node).backups().hold(id, checkpoint.epoch()).join())
+            .toList();
     Backups target = to.database(0).backups();
     target.beginRestore(id, catalog, checkpoint.version()).join();
     Set<ShardId> left = new HashSet<>(checkpoint.shards());
@@ -97,7 +100,8 @@ final class ReleasedFormatTest {
       for (Backups.HeldShard shard : held.get(node)) {
         if (left.remove(shard.id())) {
           Backups.Section.wanted(shard.sections(), catalog).stream()
-              .flatMap(section -> source.read(id, shard.id(), section.id(), Arc.WHOLE).join().stream())
+              .flatMap(
+                  section -> source.read(id, shard.id(), section.id(), Arc.WHOLE).join().stream())
               .map(block -> target.load(id, block))
               .toList()
               .forEach(CompletableFuture::join);

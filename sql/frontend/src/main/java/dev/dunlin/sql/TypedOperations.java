@@ -1,15 +1,15 @@
 package dev.dunlin.sql;
 
-import dev.dunlin.plan.Readers;
-import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.Catalog;
-import dev.dunlin.plan.Definition;
-import dev.dunlin.plan.Violations;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
+import dev.dunlin.plan.Violations;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -84,7 +84,8 @@ public final class TypedOperations {
 
   private static Optional<Relation> viewOf(Definition definition) {
     return switch (definition) {
-      case Definition.Create create -> Optional.of(create.relation()).filter(view -> view.kind() != Relation.Kind.INDEX);
+      case Definition.Create create ->
+          Optional.of(create.relation()).filter(view -> view.kind() != Relation.Kind.INDEX);
       case Definition.Replace replace -> Optional.of(replace.views().getFirst());
       case Definition.ReplacePlain replace -> Optional.of(replace.view());
       default -> Optional.empty();

@@ -65,7 +65,10 @@ public final class MutationCodec {
               .writeList(
                   insert.generated(),
                   (run, to) ->
-                      to.writeInt(run.column()).writeLong(run.first()).writeLong(run.last()).writeLong(run.increment()));
+                      to.writeInt(run.column())
+                          .writeLong(run.first())
+                          .writeLong(run.last())
+                          .writeLong(run.increment()));
       case Mutation.Insert insert -> out.writeByte(INSERT).writeBoolean(insert.skipConflicts());
       case Mutation.Upsert upsert -> {
         ExprCodec.write(upsert.condition(), out.writeByte(UPSERT));
@@ -115,7 +118,12 @@ public final class MutationCodec {
               OptionalLong.of(in.readLong()));
       case INSERT -> new Mutation.Insert(rows, in.readBoolean());
       case NUMBERED_INSERT ->
-          new Mutation.Insert(rows, false, in.readList(from -> new Mutation.Insert.Numbers(from.readInt(), from.readLong(), from.readLong(), from.readLong())));
+          new Mutation.Insert(
+              rows,
+              false,
+              in.readList(from ->
+                  new Mutation.Insert.Numbers(
+                      from.readInt(), from.readLong(), from.readLong(), from.readLong())));
       case UPSERT -> new Mutation.Upsert(rows, ExprCodec.read(in), RelCodec.readExpressions(in));
       case UPDATE -> new Mutation.Update(rows, ExprCodec.read(in), RelCodec.readExpressions(in));
       case DELETE -> new Mutation.Delete(rows, ExprCodec.read(in));

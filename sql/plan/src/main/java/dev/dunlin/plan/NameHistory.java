@@ -51,9 +51,8 @@ public record NameHistory(
       return false;
     }
     // The client may have left the schema to its search path.
-    Schemas schemas = catalog.access().schemas();
-    Predicate<String> isAlike =
-        name -> schemas.bareName(name).equals(schemas.bareName(relation.name()));
+    String bare = catalog.access().schemas().bareName(relation.name());
+    Predicate<String> isAlike = name -> isAlike(name, bare);
     return epoch < forgottenThrough
         || Stream.concat(
                 vacated.stream().filter(past -> isAlike.test(past.name())).map(Vacated::origin),
@@ -65,15 +64,22 @@ public record NameHistory(
                 other -> catalog.findByOrigin(other).isPresent() || epoch < endOf(other, vacated));
   }
 
+  /** Whether another relation has had one of some names since an epoch. */
+  public boolean wasAnyTaken(List<String> names, Relation relation, long epoch) {
+    return vacated.stream()
+        .anyMatch(past ->
+            epoch < past.until()
+                && names.contains(past.name())
+                && !past.origin().equals(relation.origin()));
+  }
+
   /** With the changes between two committed catalogs, of which the second governs from an epoch. */
   public NameHistory after(Catalog before, Catalog now, long epoch) {
     List<Vacated> names = new ArrayList<>(vacated);
     Map<RelationId, ColumnHistory> tables = new TreeMap<>(columns);
     for (Relation old : before.relations()) {
       Relation next = now.findByOrigin(old.origin()).orElse(null);
-      if ((next == null || !next.name().equals(old.name()))
-          && !(old instanceof Relation.PlainView)
-          && StagedName.of(old).isEmpty()) {
+      if ((next == null || !next.name().equals(old.name())) && canBeFollowed(old)) {
         names.add(new Vacated(old.name(), old.origin(), epoch));
       }
       if (next == null) {
@@ -82,6 +88,7 @@ public record NameHistory(
         tables.put(old.origin(), columnsOf(old).after(old.fields(), next.fields(), epoch));
       }
     }
+    names.addAll(newcomers(before, now, names, epoch));
     List<Vacated> dropped =
         names.stream().filter(past -> now.findByOrigin(past.origin()).isEmpty()).toList();
     List<Vacated> forgotten = dropped.subList(0, Math.max(0, dropped.size() - DROPPED_MAX));
@@ -91,6 +98,42 @@ public record NameHistory(
             .reduce(forgottenThrough, Math::max);
     names.removeAll(forgotten);
     return new NameHistory(List.copyOf(names), through, tables);
+  }
+
+  /**
+   * A relation has versions from before its commit, in which nobody else knew it by its name. So it
+   * counts as renamed then, if any other has had such a name.
+   */
+  private static List<Vacated> newcomers(
+      Catalog before, Catalog now, List<Vacated> past, long epoch) {
+    Schemas schemas = now.access().schemas();
+    return now.relations().stream()
+        .filter(relation ->
+            canBeFollowed(relation)
+                && before
+                    .findByOrigin(relation.origin())
+                    .filter(NameHistory::canBeFollowed)
+                    .isEmpty())
+        .filter(relation -> {
+          String bare = schemas.bareName(relation.name());
+          return Stream.concat(
+                      past.stream().map(Vacated::name),
+                      now.relations().stream().map(Relation::name))
+                  .filter(name -> isAlike(name, bare))
+                  .count()
+              > 1;
+        })
+        .map(relation -> new Vacated(relation.name(), relation.origin(), epoch))
+        .toList();
+  }
+
+  private static boolean canBeFollowed(Relation relation) {
+    return !(relation instanceof Relation.PlainView) && StagedName.of(relation).isEmpty();
+  }
+
+  /** In any schema, even one that has been dropped. */
+  private static boolean isAlike(String full, String bare) {
+    return full.endsWith(bare) && (full.equals(bare) || full.endsWith("." + bare));
   }
 
   /** Level 7 did not date its migrations, so they count as made at the upgrade. */

@@ -84,6 +84,6 @@ public record SavedCatalog(
         Access.read(in),
         Connectors.read(in),
         level.isAtLeast(Level.V8) ? in.readList(from -> new Bytes(from.readBytes())) : List.of(),
- level.isAtLeast(Level.V8) ? OldWrites.read(in) : OldWrites.UNKNOWN);
+        level.isAtLeast(Level.V8) ? OldWrites.read(in) : OldWrites.UNKNOWN);
   }
 }

@@ -139,8 +139,7 @@ public final class Violations {
 
   /** For a statement that was planned before its table or view was dropped. */
   public static SqlException dropped() {
-    return new SqlException(
-        SqlState.UNDEFINED_TABLE, DROPPED);
+    return new SqlException(SqlState.UNDEFINED_TABLE, DROPPED);
   }
 
   public static boolean isDropped(SqlException error) {

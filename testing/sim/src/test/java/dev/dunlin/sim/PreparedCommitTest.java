@@ -1,9 +1,5 @@
 package dev.dunlin.sim;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import dev.dunlin.core.SqlState;
-import dev.dunlin.plan.StagedName;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.engine.Settings;
@@ -74,24 +70,6 @@ class PreparedCommitTest {
     console.awaitUntil(this::isNothingPrepared);
 
     assertThat(state()).isEqualTo(commits ? AFTER : BEFORE);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aBuildThatAnotherNodeRollsBackIsNotCalledCanceled(boolean isAtCommit) {
-    console.await(database(1).define(commit));
-    console.write(database(1), 3, IntStream.range(10, 50_000).mapToObj("(%d)"::formatted).collect(Collectors.joining(",", "INSERT INTO t VALUES ", "")));
-    console.scheduler.runFor(5 * SECOND);
-    StagedName holder = database(1).stagedNames().take();
-    Definition view = bind("CREATE MATERIALIZED VIEW w AS SELECT k / 2, count(*) FROM t GROUP BY 1");
-    CompletableFuture<Database.Defined> answer =
-        database(1).define(isAtCommit
-            ? new Definition.Prepare(new Definition.Batch(List.of(), List.of(view), List.of(DraftCatalog.FIRST_NUMBER), Optional.of(holder), List.of()))
-            : new Definition.Uncommitted(view, holder));
-    assertThat(console.scheduler.runUntil(() -> !isNothingPrepared(), 60 * SECOND)).isTrue();
-    console.await(database(2).define(new Definition.Rollback(List.of(holder))));
-
-    assertThat(console.outcome(answer)).isEqualTo(SqlState.UNAVAILABLE);
   }
 
   private boolean isNothingPrepared() {

@@ -10,9 +10,14 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.engine.build.BuildSettings;
+import dev.dunlin.engine.rules.DraftCatalog;
+import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.StagedName;
+import dev.dunlin.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +26,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Heavy work in one view, while writes go on for another. Here each turn of a thread takes time,
@@ -99,6 +106,34 @@ class StallCasesTest {
     Changes difference = withRows(replaced).getFirst();
     assertThat(difference.ops()).containsExactly(ChangeOp.DELETE, ChangeOp.DELETE);
     assertThat(other.getLast().version()).isGreaterThan(difference.version() + EPOCHS_AHEAD);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBuildThatIsRolledBackForItsAuthorIsNotCalledCanceled(boolean isAtCommit) {
+    fillPayments();
+    fillPayments();
+    StagedName holder = database.stagedNames().take();
+    Definition view =
+        ((Statement.Define)
+                Console.bind(
+                    database, VIEW + "v AS SELECT id % 100, count(*) FROM payments GROUP BY 1"))
+            .definition();
+    CompletableFuture<Database.Defined> build =
+        database.define(
+            isAtCommit
+                ? new Definition.Prepare(
+                    new Definition.Batch(
+                        List.of(),
+                        List.of(view),
+                        List.of(DraftCatalog.FIRST_NUMBER),
+                        Optional.of(holder),
+                        List.of()))
+                : new Definition.Uncommitted(view, holder));
+    tickUntil(() -> !database.viewStates().isEmpty());
+    var _ = database.define(new Definition.Rollback(List.of(holder)));
+
+    assertThat(console.outcome(build)).isEqualTo(SqlState.UNAVAILABLE);
   }
 
   @Test

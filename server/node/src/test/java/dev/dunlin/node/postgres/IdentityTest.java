@@ -192,7 +192,12 @@ class IdentityTest {
           CREATE TABLE bounded (id SERIAL PRIMARY KEY, n INT,
             CHECK (id < 1000 AND n > 0), CHECK (id + 1 > 0), CHECK (n <= id))\
           """);
-      assertThat(post(0, "bounded", "bounded:1", "{\"n\":1}\n{\"n\":0}\n{\"id\":1000,\"n\":1}\n{\"n\":3}\n{\"n\":2}"))
+      assertThat(
+              post(
+                  0,
+                  "bounded",
+                  "bounded:1",
+                  "{\"n\":1}\n{\"n\":0}\n{\"id\":1000,\"n\":1}\n{\"n\":3}\n{\"n\":2}"))
           .isEqualTo(422);
       assertThat(rows(db, "TABLE bounded ORDER BY 1")).containsExactly("1|1", "2|2");
     }

@@ -1,43 +1,30 @@
 package dev.dunlin.node.postgres;
 
-import static dev.dunlin.node.postgres.SqlCluster.number;
 import static dev.dunlin.node.postgres.SqlCluster.outcome;
 import static dev.dunlin.node.postgres.SqlCluster.rows;
 import static dev.dunlin.node.postgres.SqlCluster.run;
-import static dev.dunlin.node.postgres.SqlCluster.stateOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.net.httpserver.HttpServer;
+import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.ForwardingDatabase;
 import dev.dunlin.membership.Tenure;
-import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Query;
 import dev.dunlin.serve.ClientServer;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
-import dev.dunlin.engine.api.Caller;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import dev.dunlin.plan.Query;
-import org.junit.jupiter.api.Timeout;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.postgresql.PGConnection;
 
 /** Statements whose relations another session changes after they were bound. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -73,6 +60,38 @@ class OvertakenStatementsTest {
     assertThat(rows(db, "TABLE v")).containsExactly("2");
     run(other, "ALTER TABLE t ALTER n TYPE bigint");
     assertThat(outcome(db, "COMMIT")).containsExactly("40001");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aCopyOfItsOwnOutdatedRowWipesNoSavedWrite(int key) throws SQLException {
+    String upsert =
+        "INSERT INTO t VALUES (%d, 0) ON CONFLICT (id) DO UPDATE SET n = 7".formatted(key);
+    run(db, "CREATE TABLE u (id INT PRIMARY KEY, n INT)");
+    run(db, "BEGIN;" + upsert);
+    run(other, upsert);
+    run(db, "INSERT INTO u TABLE t; DROP TABLE t; ALTER TABLE u RENAME TO t");
+    assertThat(outcome(db, "COMMIT")).containsExactly("40001");
+  }
+
+  @Test
+  void aLatestReadIsNoOlderThanThePlainViewsThatItNames() throws Exception {
+    AtomicLong asked = new AtomicLong();
+    Database database =
+        new ForwardingDatabase(CLUSTER.nodes().database(0)) {
+          @Override
+          public CompletableFuture<Answer> readAnySize(Query query, long least, boolean latest) {
+            asked.set(least);
+            return super.readAnySize(query, least, latest);
+          }
+        };
+    run(db, "CREATE VIEW v AS SELECT n FROM t; CREATE VIEW w AS TABLE v");
+    try (Connection reader = connectTo(database)) {
+      run(reader, "SET read_mode = 'latest'");
+      run(db, "UPDATE t SET n = n + 1; CREATE OR REPLACE VIEW v AS SELECT n - 1 AS n FROM t");
+      assertThat(rows(reader, "TABLE w")).containsExactly("250");
+    }
+    assertThat(asked).hasValueGreaterThanOrEqualTo(SqlCluster.number(db, "SHOW last_version"));
   }
 
   @Test
@@ -143,12 +162,12 @@ class OvertakenStatementsTest {
   private Database swappingAtAWrite() {
     AtomicBoolean isSwapped = new AtomicBoolean();
     return new ForwardingDatabase(CLUSTER.nodes().database(0)) {
-          @Override
-          public CompletableFuture<Saved> write(Write write, Caller caller) {
-            swapOnce(isSwapped);
-            return super.write(write, caller);
-          }
-        };
+      @Override
+      public CompletableFuture<Saved> write(Write write, Caller caller) {
+        swapOnce(isSwapped);
+        return super.write(write, caller);
+      }
+    };
   }
 
   private void swapOnce(AtomicBoolean isSwapped) {

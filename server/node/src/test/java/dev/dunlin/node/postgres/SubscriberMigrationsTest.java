@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -184,6 +185,38 @@ class SubscriberMigrationsTest {
     assertThat(outcomeAfter("INSERT INTO public.t VALUES (1, 7)", stream)).isEqualTo("42804");
     assertThat(outcomeAfter("INSERT INTO t VALUES (1, 8)", qualified)).isEqualTo("7");
     assertThat(outcome(() -> sql("", "t AFTER " + version), Long.MAX_VALUE)).isEqualTo("72000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TABLE aside (id INT PRIMARY KEY, n INT)",
+        "TABLE aside AS TABLE u",
+        "MATERIALIZED VIEW aside AS TABLE u"
+      })
+  void noResumeCrossesToARelationThatWasUncommitted(String made) throws Exception {
+    run(db, "BEGIN; CREATE " + made);
+    long version = sql("", "t").next().version();
+    run(
+        db,
+        "DROP TABLE t; ALTER %s aside RENAME TO t; COMMIT".formatted(made.split(" aside", -1)[0]));
+    opened.add(() -> run(db, "DROP TABLE u CASCADE"));
+    assertThat(outcome(() -> sql("", "t AFTER " + version), version + 1)).isEqualTo("72000");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DROP TABLE admin.t, 42P01", "ALTER TABLE admin.t RENAME TO old, 42804"})
+  void noResumeFallsThroughTheSearchPath(String change, String end) throws Exception {
+    run(db, "CREATE SCHEMA admin; CREATE TABLE admin.t (id INT PRIMARY KEY, n INT)");
+    opened.add(() -> run(db, "DROP SCHEMA admin CASCADE"));
+    var _ = sql("", "public.t").next();
+    Stream stream = sql("", "t");
+    long version = stream.next().version();
+    run(db, change);
+    assertThat(outcome(() -> sql("", "t AFTER " + version), version + 1)).isEqualTo("72000");
+    assertThat(outcome(() -> stream, Long.MAX_VALUE)).isEqualTo(end);
+    assertThat(outcomeAfter("INSERT INTO t VALUES (1, 7)", sql("", "public.t AFTER " + version)))
+        .isEqualTo("7");
   }
 
   /** It was never sent the values of the new column, and may hold others under that name. */

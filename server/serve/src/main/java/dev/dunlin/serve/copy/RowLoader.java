@@ -1,11 +1,5 @@
 package dev.dunlin.serve.copy;
 
-import java.util.function.IntPredicate;
-import java.util.TreeMap;
-import java.util.SortedMap;
-import java.util.BitSet;
-import dev.dunlin.expr.Ops;
-import dev.dunlin.expr.Expr;
 import static dev.dunlin.serve.copy.NamedRows.ABSENT;
 
 import dev.dunlin.core.Batch;
@@ -31,11 +25,15 @@ import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -227,7 +225,7 @@ public final class RowLoader {
             .orElse(TableOptions.Retention.BEFORE_ALL_MICROS);
     BadRows.find(
         withChecks(false),
- toJudge(rows, row -> isPartial(rows, row)),
+        toJudge(rows, row -> isPartial(rows, row)),
         clockMicros,
         (row, error) -> {
           refuse(lines[row], error, memory);
@@ -241,14 +239,16 @@ public final class RowLoader {
     TableOptions options = table.options();
     List<TableOptions.Check> checks =
         options.checks().stream()
-            .filter(check -> numbered.stream().anyMatch(check.condition().inputs()::get) == readNumbers)
+            .filter(
+                check -> numbered.stream().anyMatch(check.condition().inputs()::get) == readNumbers)
             .toList();
-    return table.with(new TableOptions(options.revision(), options.retention(), options.fills(), checks));
+    return table.with(
+        new TableOptions(options.revision(), options.retention(), options.fills(), checks));
   }
 
   /**
-   * Refuses the rows that fail a CHECK with the numbers that they would get. Each leaves its numbers
-   * to the next row. The others still have their stand-ins.
+   * Refuses the rows that fail a CHECK with the numbers that they would get. Each leaves its
+   * numbers to the next row. The others still have their stand-ins.
    */
   public Loaded checkNumbered(Loaded loaded, Numbers numbers, ClientMemory.Share memory) {
     Relation.Table checked = withChecks(true);
@@ -259,10 +259,18 @@ public final class RowLoader {
     BitSet isBad = new BitSet();
     Numbers next = numbers;
     for (int from = 0; from < lines.length; ) {
-      Mutation step = loaded.mutation().withRows(loaded.rows().slice(from, Math.min(lines.length, from + NUMBERED_STEP_ROWS)));
+      Mutation step =
+          loaded
+              .mutation()
+              .withRows(
+                  loaded.rows().slice(from, Math.min(lines.length, from + NUMBERED_STEP_ROWS)));
       Batch rows = next.fill(step, table).rows();
       SortedMap<Integer, SqlException> bad = new TreeMap<>();
-      BadRows.find(checked, toJudge(rows, row -> rows.width() > width && rows.column(width).cell(row) != null), TableOptions.Retention.BEFORE_ALL_MICROS, bad::put);
+      BadRows.find(
+          checked,
+          toJudge(rows, row -> rows.width() > width && rows.column(width).cell(row) != null),
+          TableOptions.Retention.BEFORE_ALL_MICROS,
+          bad::put);
       int goodCount = bad.isEmpty() ? rows.size() : bad.firstKey();
       next = next.after(step.withRows(step.rows().slice(0, goodCount)));
       from += goodCount;
@@ -274,14 +282,19 @@ public final class RowLoader {
     refusals.sort(Comparator.comparingLong(Refusal::line));
     return new Loaded(
         loaded.mutation().withRows(loaded.rows().where(row -> !isBad.get(row))),
-        new LongColumn(IntStream.range(0, lines.length).filter(row -> !isBad.get(row)).mapToLong(row -> lines[row]).toArray()),
+        new LongColumn(
+            IntStream.range(0, lines.length)
+                .filter(row -> !isBad.get(row))
+                .mapToLong(row -> lines[row])
+                .toArray()),
         refusals);
   }
 
   /** A row to be merged is judged whole by its owner. Here only its key counts, as in a delete. */
   private Batch toJudge(Batch rows, IntPredicate isPartial) {
     long[] weights = rows.weights().clone();
-    Arrays.setAll(weights, row -> rule == PartialRule.MERGE && isPartial.test(row) ? -1 : weights[row]);
+    Arrays.setAll(
+        weights, row -> rule == PartialRule.MERGE && isPartial.test(row) ? -1 : weights[row]);
     return new Batch(rows.columns().subList(0, width), weights);
   }
 

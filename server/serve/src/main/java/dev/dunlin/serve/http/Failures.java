@@ -1,8 +1,8 @@
 package dev.dunlin.serve.http;
 
-import dev.dunlin.core.WriteId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.WriteId;
 import dev.dunlin.serve.login.Principal;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -72,7 +72,8 @@ final class Failures {
       case WRONG_MEDIA_TYPE -> 415;
       case SqlState.INTERNAL_ERROR -> 500;
       case SqlState.UNAVAILABLE -> 503;
-      case SqlState.OUTCOME_UNKNOWN -> error.getMessage().endsWith(WriteId.SETTLED_IN_PART) ? 410 : 504;
+      case SqlState.OUTCOME_UNKNOWN ->
+          error.getMessage().endsWith(WriteId.SETTLED_IN_PART) ? 410 : 504;
       default -> isPassing(error) ? 429 : 400;
     };
   }

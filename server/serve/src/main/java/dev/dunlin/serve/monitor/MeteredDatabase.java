@@ -1,6 +1,5 @@
 package dev.dunlin.serve.monitor;
 
-import dev.dunlin.plan.HiddenTables;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
@@ -8,9 +7,9 @@ import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.ForwardingDatabase;
 import dev.dunlin.engine.api.Subscription;
+import dev.dunlin.plan.HiddenTables;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
-import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;

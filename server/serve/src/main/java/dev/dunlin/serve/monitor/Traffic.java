@@ -11,7 +11,6 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -100,8 +99,7 @@ final class Traffic {
         .register(registry);
   }
 
-  CompletableFuture<Database.Saved> write(
-      Supplier<CompletableFuture<Database.Saved>> start) {
+  CompletableFuture<Database.Saved> write(Supplier<CompletableFuture<Database.Saved>> start) {
     long startNanos = System.nanoTime();
     CompletableFuture<Database.Saved> saving = start.get();
     var _ =

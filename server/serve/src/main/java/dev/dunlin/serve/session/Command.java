@@ -1,23 +1,23 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.sql.TypedOperations;
-import dev.dunlin.core.WriteId;
-import dev.dunlin.plan.Violations;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
+import dev.dunlin.core.WriteId;
 import dev.dunlin.core.meter.Meter;
 import dev.dunlin.engine.shard.Conflicts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Violations;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.wire.Formats;
 import dev.dunlin.sql.Binder;
 import dev.dunlin.sql.ParsedStatement;
 import dev.dunlin.sql.Sql;
 import dev.dunlin.sql.Statement;
+import dev.dunlin.sql.TypedOperations;
 import java.io.IOException;
 import java.time.ZoneId;
 import java.util.List;
@@ -175,7 +175,8 @@ public sealed interface Command {
           SessionMeter.running(
               session,
               () -> {
-                SessionContext context = new SessionContext(session, values, catalog, zone, searchPath, token);
+                SessionContext context =
+                    new SessionContext(session, values, catalog, zone, searchPath, token);
                 Definition again = ((Statement.Define) Binder.bind(parsed, context)).definition();
                 TypedOperations.checkComputesTheSame(first, firstContext.fetched(), again, catalog);
                 return again;
@@ -207,13 +208,17 @@ public sealed interface Command {
           session
               .deferred()
               .definitions()
-              .bindAgainWith(binderOfDefinition(session, values, define.definition(), bound.context()));
+              .bindAgainWith(
+                  binderOfDefinition(session, values, define.definition(), bound.context()));
         }
         Optional<WriteId> name = session.versions().nextWriteId();
         try {
           session.guardReadsWith(bound.context().readGuard());
           session.checkBindingWith(bound.context()::checkNotOutdated);
           session.readGuard().run();
+          if (session.settings().get(Setting.READ_MODE).equals("latest")) {
+            session.versions().saw(bound.context().newestDefinitionVersion());
+          }
           return session.runner().run(statement).withFields(session.runner().fields(statement));
         } catch (SqlException error) {
           boolean isOutdated =

@@ -1,6 +1,5 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.plan.Violations;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Grouping;
 import dev.dunlin.core.RowBytes;
@@ -9,6 +8,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Violations;
 import dev.dunlin.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -90,7 +90,9 @@ final class InsertRun {
         session.backend().rewind(first.mark());
         String table = first.write().table().name();
         // It is too late to bind them again.
-        throw Catalogs.confirmed(session.database()).committed().find(table).isEmpty() ? error : Violations.conflict("Another table has taken the name \"%s\".".formatted(table));
+        throw Catalogs.confirmed(session.database()).committed().find(table).isEmpty()
+            ? error
+            : Violations.conflict("Another table has taken the name \"%s\".".formatted(table));
       }
       boolean isInDoubt = error.state().equals(SqlState.OUTCOME_UNKNOWN);
       if (run.size() == 1 || isInDoubt || isRefusalOfAll(error)) {

@@ -83,7 +83,8 @@ final class NamedWrite {
     /** With no secret, they are left to follow from the name, as they did at that try. */
     Mutation withNewKeys(Mutation mutation, Relation.Table table) {
       return secret.isPresent() && NewRows.areIn(mutation)
-          ? identities.fill(mutation.withRows(NewUuids.fill(mutation.rows(), table, secret.get())), table)
+          ? identities.fill(
+              mutation.withRows(NewUuids.fill(mutation.rows(), table, secret.get())), table)
           : mutation;
     }
 
@@ -380,13 +381,16 @@ final class NamedWrite {
   }
 
   /** The rows and refusals of the first try. A line that was bad then may be good by now. */
-  RowLoader.Loaded asAtFirst(RowLoader.Loaded loaded, Function<NewIdentities, RowLoader.Loaded> checkNumbered) {
+  RowLoader.Loaded asAtFirst(
+      RowLoader.Loaded loaded, Function<NewIdentities, RowLoader.Loaded> checkNumbered) {
     Try first =
         registerWithNumbers(
-            loaded.mutation(), taken -> {
-  RowLoader.Loaded good = checkNumbered.apply(taken);
-  return new Try(request, hash(good.mutation(), List.of()), shortened(good.refusals())).with(taken);
-});
+            loaded.mutation(),
+            taken -> {
+              RowLoader.Loaded good = checkNumbered.apply(taken);
+              return new Try(request, hash(good.mutation(), List.of()), shortened(good.refusals()))
+                  .with(taken);
+            });
     Set<Long> refused =
         first.refusals().stream().map(RowLoader.Refusal::line).collect(Collectors.toSet());
     long[] lines = loaded.lines().values();

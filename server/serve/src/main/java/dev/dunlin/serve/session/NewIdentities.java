@@ -1,6 +1,5 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.serve.copy.RowLoader;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Column;
@@ -20,6 +19,7 @@ import dev.dunlin.plan.Identity;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
+import dev.dunlin.serve.copy.RowLoader;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -85,7 +85,11 @@ record NewIdentities(List<Run> runs) implements RowLoader.Numbers {
   public NewIdentities after(Mutation rows) {
     return new NewIdentities(
         runs.stream()
-            .map(run -> new Run(run.column(), run.first() + standInCount(rows, run.column()) * run.increment(), run.increment()))
+            .map(run ->
+                new Run(
+                    run.column(),
+                    run.first() + standInCount(rows, run.column()) * run.increment(),
+                    run.increment()))
             .toList());
   }
 

@@ -321,6 +321,19 @@ final class SessionContext implements BindContext, Catalog {
     return Optional.of(NewUuids.STAND_IN);
   }
 
+  /**
+   * A plain view or a function leaves nothing in the plan that would keep a read from the versions
+   * before it, which lack the rows of its commit.
+   */
+  long newestDefinitionVersion() {
+    return named.stream()
+        .filter(relation ->
+            relation instanceof Relation.PlainView && !DraftCatalog.isDraft(relation.id()))
+        .mapToLong(view -> numbering().versionOf(queryVersions(view).live().firstVersion()))
+        .max()
+        .orElse(0);
+  }
+
   /** Blocks. */
   boolean namesDroppedRelation() {
     Catalog now = session.deferred().visible(Catalogs.confirmed(session.database()));

@@ -56,7 +56,8 @@ public final class TableFeed {
     Optional<Instant> now =
         Optional.of(Instant.EPOCH.plus(session.database().clockMicrosFor(table), ChronoUnit.MICROS))
             .filter(_ -> given.isEmpty());
-    RowLoader loader = new RowLoader(table, NewIdentities.columnsOf(table), session.zone(), now, rule);
+    RowLoader loader =
+        new RowLoader(table, NewIdentities.columnsOf(table), session.zone(), now, rule);
     RowLoader.Loaded loaded = loader.load(rows, memory);
     // With no good row, a name and the refusals would still be logged.
     if (!loaded.rows().isEmpty()
@@ -70,11 +71,14 @@ public final class TableFeed {
     Writes writes = new Writes(session, new Reads(session));
     RowLoader.Loaded numbered;
     if (given.isPresent()) {
-      numbered = new NamedWrite(writes, given.get(), request, table).asAtFirst(loaded, taken -> loader.checkNumbered(loaded, taken, memory));
+      numbered =
+          new NamedWrite(writes, given.get(), request, table)
+              .asAtFirst(loaded, taken -> loader.checkNumbered(loaded, taken, memory));
     } else {
       NewIdentities taken = NewIdentities.take(loaded.mutation(), table, session);
       RowLoader.Loaded good = loader.checkNumbered(loaded, taken, memory);
-      numbered = new RowLoader.Loaded(taken.fill(good.mutation(), table), good.lines(), good.refusals());
+      numbered =
+          new RowLoader.Loaded(taken.fill(good.mutation(), table), good.lines(), good.refusals());
     }
     List<RowLoader.Refusal> refusals = numbered.refusals();
     try {

@@ -38,6 +38,9 @@ public final class TableReads {
   /** The version at which each table's last write has read saved rows, if it has. */
   private final Map<RelationId, Long> lastWrites = new HashMap<>();
 
+  /** The version at which each table's first write has looked its keys up. */
+  private final Map<RelationId, Long> firstWrites = new HashMap<>();
+
   /** It is looked at only if more follows, so a lone query costs nothing. */
   private @Nullable Read last;
 
@@ -63,6 +66,9 @@ public final class TableReads {
     Long searched = used.get(new Column(table.id(), ROWS));
     List<Expr> expressions = mutation.expressions();
     lastWrites.remove(table.id());
+    if (table.key().isPresent() && !mutation.rows().isEmpty()) {
+      firstWrites.putIfAbsent(table.id(), lookedUp);
+    }
     if (expressions.isEmpty() || (searched == null && mutation.rows().isEmpty())) {
       return;
     }
@@ -96,6 +102,11 @@ public final class TableReads {
         versions.merge(table.id(), version, Math::min);
       }
     });
+    // Its own rows hide the saved ones, and no commit checks those of a table that it drops.
+    versions.replaceAll((table, version) ->
+        draft.find(table).isPresent()
+            ? version
+            : Math.min(version, firstWrites.getOrDefault(table, version)));
     return versions;
   }
 

@@ -13,6 +13,8 @@ class FailuresTest {
     SqlException unheard = Violations.unknownOutcome("a node has gone");
     assertThat(Failures.code(unheard)).isEqualTo(504);
     assertThat(Failures.code(Violations.inPart(unheard))).isEqualTo(504);
-    assertThat(Failures.code(Violations.inPart(new SqlException(SqlState.UNIQUE_VIOLATION, "taken")))).isEqualTo(410);
+    assertThat(
+            Failures.code(Violations.inPart(new SqlException(SqlState.UNIQUE_VIOLATION, "taken"))))
+        .isEqualTo(410);
   }
 }

@@ -38,15 +38,14 @@ public record SearchPath(List<String> schemas, Catalog catalog) {
     return Optional.empty();
   }
 
-  /** The full names that a name is tried as, up to the one that has been found. */
+  /** The full names that a name is tried as, in their order, with the one that has been found. */
   public List<String> triedFor(NameContext name, String found) {
     List<String> parts = Names.relation(name);
-    Stream<String> earlier =
+    Stream<String> onPath =
         schemas.stream()
             .filter(_ -> parts.size() == 1)
-            .map(schema -> Schemas.fullName(schema, parts.getLast()))
-            .takeWhile(full -> !full.equals(found));
-    return Stream.concat(earlier, Stream.of(found)).toList();
+            .map(schema -> Schemas.fullName(schema, parts.getLast()));
+    return Stream.concat(onPath, Stream.of(found)).distinct().toList();
   }
 
   /** For a relation that should exist. If this node lacks it, the cluster says whether it does. */

@@ -1,0 +1,13 @@
+# A `latest` read had a commit's new plain view, and the rows from before it
+
+**Found by** an independent tester (a model) of the core.
+
+**How it showed.** Each commit raised a value and replaced a view so that it still gave 100. Other sessions read 99.
+
+**Cause.** A node has a definition before it has finished that version. A plain view or a function is inlined, so nothing in the plan held the read back.
+
+**Fix.** Such a read is no older than the newest plain view or function that it names.
+
+**Test.** `OvertakenStatementsTest.aLatestReadIsNoOlderThanThePlainViewsThatItNames`.
+
+**Cost.** A `latest` read just after a replace waits for that version.
