@@ -7,7 +7,8 @@ Found by an independent tester (a model) of what Dunlin assumes of other systems
 **Cause.** A rename changed other options that name columns, but not this one.
 
 **Fix.** It does from level 8 on, and the drop of such a column is refused.
+An Avro sink also stalled at the rename of its relation's key, since the keys got another schema. Their fields now keep their first names. To refuse the rename would have broken the promise that sinks follow one.
 
-**Test.** `SinksBeyondKafkaTest.itsOwnKeyFollowsARename`.
+**Test.** `SinksBeyondKafkaTest.itsOwnKeyFollowsARename` and `AvroTest.aSinksKeysKeepTheirNamesThroughRenames`.
 
 **Cost.** None.

@@ -12,4 +12,4 @@ Found by an independent tester (a model) of the fixes of sinks.
 
 **Cost.** A sink that is paused or restarts during such a replace stalls even if it has missed no row.
 
-**What is left.** Nobody has subscribed to a view's new columns at the switch, so their changes last only seconds. A sink that takes longer to subscribe skips those up to its snapshot. A stall there would hit every healthy sink with a large topic. The cure is for `Interests` to pass an audience on to the new origin, which was not tried.
+**The rest, found by reading.** Nobody had subscribed to a view's new columns at the switch, so their changes lasted only seconds, and a sink that came later skipped them. `Interests` now keeps them for as long as the old columns have an audience, and a sink that comes later still stalls. `SinkNeedsTest` shows it. Such a view's changes are then kept even if no subscriber comes back.

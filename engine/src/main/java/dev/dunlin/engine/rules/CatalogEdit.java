@@ -356,7 +356,7 @@ final class CatalogEdit {
       builds.checkNameIsFree(source.rejects(), preparation);
       catalog = catalog.with(catalog.numbered(ConnectorTables.rejects(source)), version);
     }
-    catalog = catalog.with(next);
+    catalog = SinkRules.withSkipFor(change, catalog.with(next), version);
     return true;
   }
 

@@ -319,6 +319,7 @@ public final class CatalogStateMachine {
     boolean isFromLevel5 = catalog.level() == Level.V5;
     boolean reachesLevel7 = !catalog.level().isAtLeast(Level.V7) && level.isAtLeast(Level.V7);
     catalog = viewChanges.distrustAll(catalog.withoutPastVersions(), version).with(level);
+    catalog = level.isAtLeast(Level.V8) ? SinkRules.upgraded(catalog, version) : catalog;
     recapped = version;
     for (Relation relation : catalog.relations()) {
       if (relation instanceof Relation.Table table) {

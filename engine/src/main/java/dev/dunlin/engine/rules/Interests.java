@@ -1,5 +1,7 @@
 package dev.dunlin.engine.rules;
 
+import dev.dunlin.plan.Level;
+import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.Plan;
@@ -59,7 +61,7 @@ final class Interests {
         .removeIf(origin -> catalog.isDropped(origin) && catalog.successorOf(origin).isEmpty());
     Watches watches =
         new Watches(new HashMap<>(), new LinkedHashSet<>(), new HashSet<>(), new HashMap<>());
-    audiences.forEach((relation, audience) -> {
+    withSuccessors(catalog).forEach((relation, audience) -> {
       if (catalog.isDropped(relation)) {
         watches.endedFrom().put(relation, audience.firstEpoch());
         return;
@@ -80,5 +82,27 @@ final class Interests {
       }
     });
     return watches;
+  }
+
+  /**
+   * The subscribers of a view that got other columns will come for those, whose changes are
+   * therefore kept from the first. That lasts as long as the old columns' audience does.
+   */
+  private Map<RelationId, Audience> withSuccessors(CatalogVersion catalog) {
+    Map<RelationId, Audience> all = new TreeMap<>(audiences);
+    audiences.forEach((origin, audience) -> {
+      if (!catalog.isDropped(origin) || !catalog.level().isAtLeast(Level.V8)) {
+        return;
+      }
+      QueryVersions versions = catalog.queryVersions(catalog.successorOf(origin).orElseThrow());
+      long switched = versions.endOf(origin).orElseThrow();
+      if (audience.firstEpoch() <= switched) {
+        all.merge(
+            versions.at(switched).origin(),
+            new Audience(switched, Map.of()),
+            (own, _) -> new Audience(Math.min(own.firstEpoch(), switched), own.byNode()));
+      }
+    });
+    return all;
   }
 }

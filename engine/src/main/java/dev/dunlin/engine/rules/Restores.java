@@ -135,17 +135,21 @@ public final class Restores {
         .without(catalog.relations())
         .withNew(relations, epoch)
         .with(saved.access())
-        .with(paused(saved.connectors()));
+        .with(paused(saved.connectors(), catalog.level()));
   }
 
   /** The cluster that was backed up may still write to their topics, or read their slots. */
-  private static Connectors paused(Connectors saved) {
+  private static Connectors paused(Connectors saved, Level level) {
+    Map<Option, String> ofSink =
+        level.isAtLeast(Level.V8)
+            ? Map.of(Option.PAUSED, "true", Option.TAKEOVER_VERSION, Connector.RESTORED, Option.UPGRADED_AT, "")
+            : Map.of(Option.PAUSED, "true");
     return new Connectors(
         saved.all().stream()
             .map(each ->
                 switch (each.kind()) {
                   case SOURCE -> each;
-                  case SINK -> each.with(Map.of(Option.PAUSED, "true"));
+                  case SINK -> each.with(ofSink);
                   case SUBSCRIPTION ->
                       each.with(
                           Map.of(Option.PAUSED, "true", Option.KEEP_SLOT, Connector.RESTORED));

@@ -13,11 +13,12 @@ import java.util.Arrays;
  * just like a power cut, so they would serve an old cluster. Only the file system knows better.
  *
  * <p>The file {@code original} holds its own inode number and birth time, which no copy has. The
- * file {@code running} is there from a node's start until its orderly stop.
+ * file {@code running} is there from a node's start until its orderly stop. The file {@code accepted} is there from the acceptance of a copy until the webhooks know of it.
  */
 public final class FolderCopies {
   private static final String ORIGINAL = "original";
   private static final String RUNNING = "running";
+  private static final String ACCEPTED = "accepted";
 
   private FolderCopies() {}
 
@@ -39,6 +40,7 @@ public final class FolderCopies {
   public static void accept(Path folder, boolean force) throws IOException, InterruptedException {
     try (DataFolder _ = DataFolder.open(folder)) {
       check(folder, force);
+      DurableFiles.replace(folder.resolve(ACCEPTED), new byte[0]);
       markOriginal(folder);
     }
   }
@@ -77,6 +79,15 @@ public final class FolderCopies {
       markRunning(folder);
       markOriginal(folder);
     }
+  }
+
+  static boolean isNewlyAccepted(Path folder) {
+    return Files.exists(folder.resolve(ACCEPTED));
+  }
+
+  static void noteAcceptanceLogged(Path folder) throws IOException {
+    Files.delete(folder.resolve(ACCEPTED));
+    DurableFiles.sync(folder);
   }
 
   private static void markRunning(Path folder) throws IOException {

@@ -1,5 +1,7 @@
 package dev.dunlin.node;
 
+import dev.dunlin.serve.sink.WebhookHistory;
+import dev.dunlin.core.SqlException;
 import com.sun.management.OperatingSystemMXBean;
 import dev.dunlin.engine.Engine;
 import dev.dunlin.engine.api.Database;
@@ -222,6 +224,9 @@ public final class RunningNode implements AutoCloseable {
     if (isCopy) {
       keep(new Watcher("copy", guard, this::adoptFolderIfReady));
     }
+    if (FolderCopies.isNewlyAccepted(options.directory())) {
+      keep(new Watcher("accepted", guard, this::logAcceptanceIfReady));
+    }
     Monitor monitor = new Monitor(database(), options.cores());
     keep(new Watcher("monitor", guard, monitor::sample));
     monitor.gauge(
@@ -258,6 +263,20 @@ public final class RunningNode implements AutoCloseable {
       LOG.log(Level.DEBUG, "could not mark the folder as this node's own yet", e);
     }
     return Duration.ofSeconds(1);
+  }
+
+  private Duration logAcceptanceIfReady() {
+    try {
+      if (database().status().ready() && FolderCopies.isNewlyAccepted(options.directory())) {
+        WebhookHistory.noteAcceptedCopies(database());
+        FolderCopies.noteAcceptanceLogged(options.directory());
+      }
+    } catch (IOException | ExecutionException | SqlException e) {
+      LOG.log(Level.DEBUG, "could not tell the webhooks of the accepted copy yet", e);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    return Duration.ofMillis(FolderCopies.isNewlyAccepted(options.directory()) ? 50 : Integer.MAX_VALUE);
   }
 
   private Roster newestRoster(Identity identity) {

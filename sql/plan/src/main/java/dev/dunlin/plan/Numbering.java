@@ -83,8 +83,14 @@ public record Numbering(long roster, List<Span> spans) {
 
   /**
    * With the versions from a coming epoch on moved up, so that they start at {@code versionMin}.
+   * A skip that was due only later becomes part of this one.
    */
   public Numbering skipping(long newRoster, long firstEpoch, long versionMin, long firstInDoubt) {
+    Span last = spans.getLast();
+    if (last.firstEpoch() > firstEpoch) {
+      return new Numbering(roster, List.copyOf(spans.subList(0, spans.size() - 1)))
+          .skipping(newRoster, firstEpoch, Math.max(versionMin, last.firstVersion()), firstInDoubt);
+    }
     if (versionMin <= versionOf(firstEpoch)) {
       return new Numbering(newRoster, spans);
     }

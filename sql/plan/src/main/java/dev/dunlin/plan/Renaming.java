@@ -1,5 +1,6 @@
 package dev.dunlin.plan;
 
+import dev.dunlin.plan.connect.AvroKeyNames;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -18,12 +19,14 @@ import java.util.TreeMap;
 public final class Renaming {
   private final String oldName;
   private final String newName;
+  private final List<String> oldKey;
   private final Map<String, String> columns = new HashMap<>();
 
   /** A column has the same place in both lists. */
   public Renaming(Relation before, String newName, List<Field> newFields) {
     oldName = before.name();
     this.newName = newName;
+    oldKey = before.key().orElse(List.of()).stream().map(c -> before.fields().get(c).name()).toList();
     for (int c = 0; c < newFields.size(); c++) {
       if (!before.fields().get(c).name().equals(newFields.get(c).name())) {
         columns.put(before.fields().get(c).name(), newFields.get(c).name());
@@ -59,6 +62,8 @@ public final class Renaming {
       }
       if (connector.option(Option.KEY).isPresent() && level.isAtLeast(Level.V8)) {
         options.put(Option.KEY, withNewColumns(connector, Option.KEY));
+      } else if (level.isAtLeast(Level.V8)) {
+        options.putAll(AvroKeyNames.afterRename(connector, oldKey, renamed(oldKey)));
       }
       return new Connector(
               connector.id(), connector.kind(), connector.name(), newName, connector.options())
@@ -108,9 +113,13 @@ public final class Renaming {
             input.name().equals(oldName)
                 ? input.renamed(
                     newName,
-                    input.columns().stream().map(each -> columns.getOrDefault(each, each)).toList())
+                    renamed(input.columns()))
                 : input)
         .toList();
+  }
+
+  private List<String> renamed(List<String> names) {
+    return names.stream().map(each -> columns.getOrDefault(each, each)).toList();
   }
 
   private UnmaskedRead unmasked(UnmaskedRead read) {

@@ -27,6 +27,13 @@ class NumberingTest {
   }
 
   @Test
+  void aSkipThatIsAnnouncedBecomesPartOfAnEarlierOne() {
+    Numbering announced = TWICE.skipping(9, 50, 900, 50);
+    assertThat(announced.skipping(12, 8, 300, 8)).isEqualTo(TWICE.skipping(12, 8, 900, 8));
+    assertThat(announced.skipping(12, 8, 950, 8)).isEqualTo(TWICE.skipping(12, 8, 950, 8));
+  }
+
+  @Test
   void theEpochsAfterAForkKeepTheirVersionsAndCannotBeResumedFrom() {
     Numbering forked = TWICE.skipping(12, 8, 300, 6);
     assertThat(LongStream.range(5, 9).map(forked::versionOf))

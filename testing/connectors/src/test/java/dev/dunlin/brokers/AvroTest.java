@@ -306,6 +306,23 @@ class AvroTest {
   }
 
   @Test
+  void aSinksKeysKeepTheirNamesThroughRenames(Rig rig) throws Exception {
+    rig.createTopic("avro_renamed", 1);
+    rig.sql("CREATE TABLE avro_renamed (card INT PRIMARY KEY); INSERT INTO avro_renamed VALUES (1)");
+    rig.sql(
+        "CREATE SINK avro_renamed FROM avro_renamed WITH (%s, format = 'avro'%s)"
+            .formatted(rig.options("avro_renamed"), topics.options()));
+    List<String> expected = new ArrayList<>(List.of("{card: 1} {_op: insert, card: 1}"));
+    Rig.await(() -> topics.read("avro_renamed"), expected);
+    rig.sql("ALTER TABLE avro_renamed RENAME card TO pan");
+    expected.add("{card: 1} {_op: insert, pan: 1}");
+    Rig.await(() -> topics.read("avro_renamed"), expected);
+    rig.sql("ALTER TABLE avro_renamed RENAME pan TO token");
+    expected.add("{card: 1} {_op: insert, token: 1}");
+    Rig.await(() -> topics.read("avro_renamed"), expected);
+  }
+
+  @Test
   void aSinksSchemaFollowsItsViewButItsKeysMustStay(Rig rig) throws Exception {
     rig.createTopic("avro_counts", 1);
     rig.sql("CREATE TABLE avro_sales (id INT PRIMARY KEY, shop INT)");

@@ -1,5 +1,7 @@
 package dev.dunlin.brokers;
 
+import java.nio.file.Files;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.cli.LocalCluster;
@@ -119,8 +121,72 @@ class RestoredConnectorsTest {
         sql(restored, "ALTER SINK %s SET (accept_gap = 'true')".formatted(name));
       }
       Rig.await(reader::rows, List.of("2"));
-      Rig.await(() -> List.copyOf(hook.rows(List.of("id"))), List.of("id=2"));
+      awaitIds(hook, "id=2");
     }
+  }
+
+  @Test
+  void aRestoredSinkPassesTheVersionsThatTheOldClusterHasGivenSince() throws Exception {
+    try (SinkMigrationsTest.Hook hook = new SinkMigrationsTest.Hook()) {
+      LocalCluster original = start("original", 1);
+      sql(original, "CREATE TABLE alerts (id INT PRIMARY KEY)");
+      sql(original, "CREATE SINK pager FROM alerts WITH (url = '%s')".formatted(hook.url()));
+      Path backup = folder.resolve("backup");
+      dunlin("backup", "--connect=" + original.addresses().getFirst(), "--to=" + backup);
+      LocalCluster restored = start("restored", 1);
+      dunlin("restore", "--connect=" + restored.addresses().getFirst(), "--from=" + backup);
+      original.nodes().forEach(NodeProcess::kill);
+      original.restart();
+      sql(original, "INSERT INTO alerts VALUES (1)");
+      awaitIds(hook, "id=1");
+      original.nodes().forEach(NodeProcess::kill);
+
+      sql(restored, "ALTER SINK pager SET (paused = 'false')");
+      sql(restored, "INSERT INTO alerts VALUES (2)");
+      awaitIds(hook, "id=2");
+    }
+  }
+
+  @Test
+  void webhooksGetASnapshotOrStallAfterCopiesAreAcceptedButNotAfterARestart() throws Exception {
+    try (SinkMigrationsTest.Hook copy = new SinkMigrationsTest.Hook();
+        SinkMigrationsTest.Hook pager = new SinkMigrationsTest.Hook()) {
+      LocalCluster cluster = start("original", 1);
+      sql(cluster, "CREATE TABLE alerts (id INT PRIMARY KEY)");
+      String sink = "CREATE SINK %s FROM alerts WITH (url = '%s', snapshot = '%s')";
+      sql(cluster, sink.formatted("mirror", copy.url(), true));
+      sql(cluster, sink.formatted("pager", pager.url(), false));
+      Rig.await(() -> sql(cluster, "SELECT min(last_version) > 0 FROM dunlin.sinks WHERE name = 'mirror'"), List.of("t"));
+      cluster.stop();
+      Path live = folder.resolve("original");
+      try (Stream<Path> paths = Files.walk(live)) {
+        for (Path path : paths.toList()) {
+          Files.copy(path, folder.resolve("copy").resolve(live.relativize(path)));
+        }
+      }
+      cluster.restart();
+      sql(cluster, "INSERT INTO alerts VALUES (1)");
+      awaitIds(copy, "id=1");
+      awaitIds(pager, "id=1");
+      assertThat(copy.bodies).filteredOn(body -> body.get("snapshot").asBoolean()).hasSize(1);
+      cluster.stop();
+
+      Files.move(live, folder.resolve("aside"));
+      Files.move(folder.resolve("copy"), live);
+      dunlin("accept-copy", "--dir=" + live);
+      cluster.restart();
+      sql(cluster, "INSERT INTO alerts VALUES (2)");
+      awaitIds(copy, "id=2");
+      String state =
+          "SELECT state, last_error LIKE '%accept_gap%' FROM dunlin.sinks WHERE name = 'pager'";
+      Rig.await(() -> sql(cluster, state), List.of("stalled|t"));
+      sql(cluster, "ALTER SINK pager SET (accept_gap = 'true')");
+      awaitIds(pager, "id=2");
+    }
+  }
+
+  private static void awaitIds(SinkMigrationsTest.Hook hook, String... rows) throws Exception {
+    Rig.await(() -> hook.rows(List.of("id")).stream().sorted().toList(), List.of(rows));
   }
 
   /** The partitions take turns. */

@@ -1,5 +1,10 @@
 package dev.dunlin.brokers;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Scanner;
+import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -312,6 +317,50 @@ class SinksBeyondKafkaTest {
       Rig.await(receiver::rows, List.of("large|8|200", "many|8|2"));
       pair.here("DELETE FROM @ WHERE id = 3");
       Rig.await(receiver::rows, List.of());
+    }
+  }
+
+  @Test
+  void aWebhookStallsWhileItsAnswerIsAwaitedAndAny204IsASuccess() throws Exception {
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY)");
+    try (ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      pair.here(
+          "CREATE SINK @_w FROM @ WITH (url = 'http://127.0.0.1:%d/', snapshot = 'false')"
+              .formatted(server.getLocalPort()));
+      int id = 0;
+      for (String end :
+          List.of("Content-Length: 2\r\n\r\n{}", "Transfer-Encoding: chunked\r\n\r\n0\r\n\r\n", "\r\n")) {
+        pair.here("INSERT INTO @ VALUES (%d)".formatted(++id));
+        try (Socket request = server.accept();
+            Scanner text = new Scanner(request.getInputStream(), UTF_8)) {
+          assertThat(text.findWithinHorizon("\"id\":\\d}", 0)).isEqualTo("\"id\":%d}", id);
+          assertThat(text.findWithinHorizon("\"version\":\\d+}", 0)).isNotNull();
+          if (end.isBlank()) {
+            pair.awaitSink("@_w", "stalled", "has yet to answer");
+          }
+          request.getOutputStream().write(("HTTP/1.1 204 No Content\r\n" + end).getBytes(UTF_8));
+        }
+      }
+      pair.awaitSink("@_w", "running", "");
+    }
+  }
+
+  @Test
+  void aWriteThatWaitsShowsAsAStallAndEndsIfItsLinkFallsSilent() throws Exception {
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY); INSERT INTO @ VALUES (1)");
+    String host = pair.login("PGHOST");
+    String port = pair.login("PGPORT");
+    try (ForgetfulProxy proxy = new ForgetfulProxy(host, Integer.parseInt(port))) {
+      pair.here(pair.sinkStatement("@_s", "@", "").replace(host + ":" + port, proxy.address()));
+      awaitSameThere("TABLE @");
+      try (Connection other = pair.connectThere()) {
+        Rig.rows(other, pair.named("BEGIN; SELECT FROM @ FOR UPDATE"));
+        pair.here("DELETE FROM @");
+        pair.awaitSink("@_s", "stalled", "waits for a lock");
+        proxy.forgetConnections();
+      }
+      awaitSameThere("TABLE @");
+      pair.awaitSink("@_s", "running", "");
     }
   }
 

@@ -100,22 +100,22 @@ class SmallNodeTest {
   }
 
   @Test
-  void manySinksShareTheHeapAndOneWithTooManyKeysStalls() throws Exception {
+  void manySinksShareTheHeapAndTooManyKeysGoToTheDisk() throws Exception {
     try (Rig rig = new Rig(folder, 3, 384, "--cores-per-node=1")) {
       rig.createTopic("keyed", 1, Map.of("max.message.bytes", "4000000"));
       try (KafkaProducer<String, String> producer =
           rig.producer(Map.of("compression.type", "lz4"))) {
         for (int n = 0; n < 700; n++) {
           ProducerRecord<String, String> record =
-              new ProducerRecord<>("keyed", n + "k".repeat(100_000), "{}");
+              new ProducerRecord<>("keyed", Rig.json("{'old':'" + n + "k".repeat(100_000) + "'}"), "{}");
           record.headers().add("_sink", "keyed".getBytes(UTF_8));
           var _ = producer.send(record);
         }
       }
       rig.sql("CREATE TABLE fanned (n INT PRIMARY KEY)");
       rig.sql("CREATE SINK keyed FROM fanned WITH (" + rig.options("keyed") + ")");
-      rig.awaitRows(
-          "SELECT state, last_error LIKE '%keys do not fit%' FROM dunlin.sinks", "stalled|t");
+      rig.awaitRows("SELECT state FROM dunlin.sinks", "running");
+      assertThat(rig.end("keyed")).as("each key has its tombstone").isGreaterThanOrEqualTo(1400);
       rig.sql("DROP SINK keyed");
 
       int sinks = 90;

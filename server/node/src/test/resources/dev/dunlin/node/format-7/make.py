@@ -32,6 +32,7 @@ from rig.postgres import Postgres  # noqa: E402
 
 PORT = 24481
 FORMAT_6_PORT = 24461
+SINKS_PORT = 21481
 OPTIONS = ("--shards-per-node", "3", "--remember-writes", "87600h")
 ENDLESS_BUILDS = ("--build-slices", "100000")
 RELATIONS = """
@@ -150,8 +151,23 @@ def make_upgraded(launcher):
         save(HERE / "from-format-6", cluster)
 
 
+def make_sinks(launcher):
+    """UpgradedSinksTest opens these. Nothing listens at the URL yet, so the sink that has a change stalls."""
+    with cluster_of(launcher, SINKS_PORT) as cluster:
+        cluster.found(3, *OPTIONS)
+        cluster.must("CREATE TABLE t (id INT PRIMARY KEY)", "CREATE MATERIALIZED VIEW alerts AS TABLE t")
+        options = f"url = 'http://{cluster.address(3)}/', snapshot = 'false'"
+        cluster.must(f"CREATE SINK behind FROM alerts WITH ({options})")
+        cluster.must(f"CREATE SINK resting FROM alerts WITH ({options}, paused = 'true')")
+        cluster.must("INSERT INTO t VALUES (1)", f"CREATE SINK level FROM alerts WITH ({options})")
+        await_true(cluster, "SELECT string_agg(state, ' ' ORDER BY name) = 'stalled running paused' FROM dunlin.sinks")
+        kill_all(cluster)
+        save(HERE / "sinks", cluster)
+
+
 def main(launcher):
     makers = {"every-kind": make_every_kind, "unfinished": make_unfinished, "from-format-6": make_upgraded}
+    makers["sinks"] = make_sinks
     for name, make in makers.items():
         if not (HERE / f"{name}.zip").exists():
             make(launcher)

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.kafka;
 
+import dev.dunlin.plan.connect.AvroKeyNames;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.dunlin.core.Batch;
@@ -39,8 +40,13 @@ final class AvroEncoding implements SinkEncoding {
   AvroEncoding(Connector sink, Relation relation) throws RegistryException {
     key = SinkKeys.of(sink, relation);
     json = new JsonEncoding(sink, relation);
-    List<Field> keyFields =
-        Lists.concat(key.stream().map(relation.fields()::get).toList(), AFTER_KEY);
+    List<Field> columns = key.stream().map(relation.fields()::get).toList();
+    List<String> names = AvroKeyNames.of(sink, columns.stream().map(Field::name).toList());
+    List<Field> keyFields = new ArrayList<>();
+    for (int k = 0; k < key.size(); k++) {
+      keyFields.add(new Field(names.get(k), columns.get(k).type(), true));
+    }
+    keyFields.addAll(AFTER_KEY);
     List<Field> valueFields = Lists.concat(BEFORE_VALUE, relation.fields());
     // A sink that is refused should leave no subject behind.
     AvroRows.checkNames(valueFields);

@@ -93,7 +93,7 @@ final class DeferredKeys {
     if (transaction.isEmpty() || bytes > bytesMax) {
       update(key, row, spelling);
     } else if (created.put(new Bytes(key), checksums(row, spelling)) == null) {
-      bytes += TopicKeys.KEY_OVERHEAD_BYTES + key.length + (long) Long.BYTES * width;
+      bytes += KeySet.KEY_OVERHEAD_BYTES + key.length + (long) Long.BYTES * width;
       isIncomplete |= bytes > bytesMax;
     }
   }

@@ -43,6 +43,11 @@ public final class Preflight {
         SinkStatements.checkDestination(sink, isNew, catalog);
         return change;
       }
+      if (change instanceof ConnectorChange.Alter alter
+          && alter.options().equals(Map.of(Option.PAUSED, "true"))) {
+        // It must work while the brokers are down.
+        return change;
+      }
       catalog
           .find(sink.relation())
           .ifPresent(relation -> {

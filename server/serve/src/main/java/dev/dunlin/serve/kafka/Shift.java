@@ -1,5 +1,6 @@
 package dev.dunlin.serve.kafka;
 
+import dev.dunlin.serve.sink.SinkStart;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
@@ -44,6 +45,9 @@ final class Shift implements ReaderHost, SinkHost {
   private static final long PAUSE_MILLIS_MIN = 250;
   private static final long PAUSE_MILLIS_MAX = 5_000;
   private static final long REPORT_MILLIS = 200;
+
+  /** A few seconds' worth under load. */
+  private static final long LAG_VERSIONS_USUAL_MAX = 100;
 
   /** It puts right what a node that was left behind may have reported. */
   static final long HEARTBEAT_MILLIS = 30_000;
@@ -142,8 +146,34 @@ final class Shift implements ReaderHost, SinkHost {
 
   @Override
   public void reportDelivered(long version) {
+    boolean endsStall = hasStalled();
     reached(0, Position.of(version), versionsSince(version));
-    report();
+    if (endsStall) {
+      reporting = send();
+    } else {
+      report();
+    }
+  }
+
+  @Override
+  public boolean wasKeepingUp() {
+    Long lag = requireNonNull(progress.get(0)).lag();
+    return !hasStalled() && (lag == null || lag <= LAG_VERSIONS_USUAL_MAX);
+  }
+
+  @Override
+  public void awaitVersion(long version) {
+    while (database.status().version() < version) {
+      // An epoch with a write closes far sooner than an idle one.
+      await(Progress.write(database, List.of(requireNonNull(progress.get(0)).unreported()), 1));
+      pause(1);
+    }
+  }
+
+  @Override
+  public void reportWaiting(String cause) {
+    progress.replaceAll((_, row) -> row.stalledBy(cause, lagAfterFailure(row)));
+    reporting = send();
   }
 
   @Override
@@ -388,6 +418,9 @@ final class Shift implements ReaderHost, SinkHost {
     switch (connector.kind()) {
       case SOURCE -> SourceReader.run(this);
       case SINK -> {
+        if (!SinkStart.prepare(this)) {
+          return;
+        }
         switch (Destination.of(connector.options())) {
           case KAFKA -> SinkWriter.run(this);
           case POSTGRESQL -> PostgresSink.run(this);
@@ -415,8 +448,7 @@ final class Shift implements ReaderHost, SinkHost {
         Math.max(
             nextPauseMillisMin, Math.clamp(2 * pauseMillis, PAUSE_MILLIS_MIN, PAUSE_MILLIS_MAX));
     nextPauseMillisMin = 0;
-    progress.replaceAll((_, row) -> row.stalledBy(cause, lagAfterFailure(row)));
-    reporting = send();
+    reportWaiting(cause);
   }
 
   private @Nullable Long lagAfterFailure(Progress row) {

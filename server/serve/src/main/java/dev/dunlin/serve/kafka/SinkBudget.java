@@ -1,7 +1,5 @@
 package dev.dunlin.serve.kafka;
 
-import dev.dunlin.core.SqlException;
-import dev.dunlin.core.SqlState;
 import dev.dunlin.core.meter.RequestMemory;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Connectors;
@@ -62,15 +60,9 @@ final class SinkBudget {
     }
   }
 
-  /** Counts keys, or with a negative number gives them back. They count even if it throws. */
-  void holdKeys(long bytes) {
-    if (keys.add(bytes) > KEYS_BYTES_MAX && bytes > 0) {
-      throw new SqlException(
-              SqlState.OUT_OF_MEMORY,
-              "the topic's keys do not fit in the %d MB that a node's sinks have for them"
-                  .formatted(KEYS_BYTES_MAX >> 20))
-          .withDetail("Give the nodes a larger heap, or delete the topic and create it again.");
-    }
+  /** Counts keys, or with a negative number gives them back. Says whether all that count fit. */
+  boolean holdKeys(long bytes) {
+    return keys.add(bytes) <= KEYS_BYTES_MAX;
   }
 
   private static Stream<Connector> sinks(Connectors connectors) {

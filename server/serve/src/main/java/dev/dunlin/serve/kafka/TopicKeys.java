@@ -1,14 +1,11 @@
 package dev.dunlin.serve.kafka;
 
-import dev.dunlin.core.Bytes;
+import org.jspecify.annotations.Nullable;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -21,23 +18,21 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 
 /** The keys that a sink has left in its topic with a value, for a snapshot to be compared with. */
 final class TopicKeys implements AutoCloseable {
-  static final int KEY_OVERHEAD_BYTES = 100;
-
-  private record Key(int partition, Bytes bytes) {}
-
   private final Shift shift;
-  private final Set<Key> keys = new HashSet<>();
-  private final List<Key> ofOtherForms = new ArrayList<>();
+  private final KeySet keys;
   private final Set<Integer> incomplete = new TreeSet<>();
 
   /** The counts of partitions that would put each record of the topic where it is. */
   private final BitSet fittingCounts = new BitSet();
 
   private long committedVersion;
-  private long heldBytes;
+
+  /** Null unless some keys have another form than it gives them. */
+  private @Nullable SinkEncoding newForm;
 
   TopicKeys(Shift shift) {
     this.shift = shift;
+    keys = new KeySet(shift.database::newSpool, shift.sinkBudget::holdKeys);
   }
 
   /**
@@ -106,14 +101,14 @@ final class TopicKeys implements AutoCloseable {
    * consumer that decodes keys would take that for a delete of the row.
    */
   void checkAllBeginWith(byte[] prefix) {
-    for (Key key : keys) {
-      if (Arrays.mismatch(key.bytes().array(), prefix) != prefix.length) {
+    keys.forEach((_, key) -> {
+      if (Arrays.mismatch(key, prefix) != prefix.length) {
         throw new SqlException(
                 SqlState.DATATYPE_MISMATCH,
                 "the topic has this sink's keys in another format or under another schema")
             .withDetail("Undo the change, or create the sink again with a new topic.");
       }
-    }
+    });
   }
 
   /**
@@ -121,8 +116,8 @@ final class TopicKeys implements AutoCloseable {
    * snapshot. Only within one partition does a consumer get them in that order.
    */
   void separateOtherForms(SinkEncoding encoding, int partitionCount) {
-    for (Key key : keys) {
-      SinkEncoding.KeyForm form = encoding.formOf(key.bytes().array());
+    keys.forEach((_, key) -> {
+      SinkEncoding.KeyForm form = encoding.formOf(key);
       if (form == SinkEncoding.KeyForm.ALIKE && partitionCount > 1) {
         throw new SqlException(
                 SqlState.DATATYPE_MISMATCH,
@@ -131,18 +126,24 @@ final class TopicKeys implements AutoCloseable {
                 "Undo the change of the key's columns, or create the sink again with a new topic.");
       }
       if (form != SinkEncoding.KeyForm.SAME) {
-        ofOtherForms.add(key);
+        newForm = encoding;
       }
-    }
+    });
   }
 
   /** Gives up those that {@link #separateOtherForms} has found. */
   void forEachOfOtherForm(BiConsumer<Integer, byte[]> out) {
-    for (Key key : ofOtherForms) {
-      out.accept(key.partition(), key.bytes().array());
-      remove(key);
+    if (newForm != null) {
+      forEach(true, out);
     }
-    ofOtherForms.clear();
+  }
+
+  private void forEach(boolean ofOtherForm, BiConsumer<Integer, byte[]> out) {
+    keys.forEach((partition, key) -> {
+      if (ofOtherForm == (newForm != null && newForm.formOf(key) != SinkEncoding.KeyForm.SAME)) {
+        out.accept(partition, key);
+      }
+    });
   }
 
   /** The partitions that have lost records, whose keys a consumer may still hold. */
@@ -160,25 +161,24 @@ final class TopicKeys implements AutoCloseable {
   /** The topic gets this record before the snapshot. */
   void add(ProducerRecord<byte[], byte[]> record) {
     if (!SinkRecords.areEvents(shift.connector)) {
-      set(new Key(record.partition(), new Bytes(record.key())), record.value() != null);
+      keys.set(record.partition(), record.key(), record.value() != null);
     }
   }
 
   /** The snapshot has this record's key. */
   void keep(ProducerRecord<byte[], byte[]> record) {
-    remove(new Key(record.partition(), new Bytes(record.key())));
+    keys.set(record.partition(), record.key(), false);
   }
 
   /** Gives up those that the snapshot does not have. */
   void forEachLeft(BiConsumer<Integer, byte[]> out) {
-    keys.forEach(key -> out.accept(key.partition(), key.bytes().array()));
+    forEach(false, out);
     close();
   }
 
   @Override
   public void close() {
-    keys.clear();
-    hold(-heldBytes);
+    keys.close();
   }
 
   private void take(ConsumerRecord<byte[], byte[]> record) {
@@ -188,25 +188,6 @@ final class TopicKeys implements AutoCloseable {
         count = fittingCounts.nextSetBit(count + 1)) {
       fittingCounts.set(count, hash % count == record.partition());
     }
-    set(new Key(record.partition(), new Bytes(record.key())), record.value() != null);
-  }
-
-  private void set(Key key, boolean isPresent) {
-    if (!isPresent) {
-      remove(key);
-    } else if (keys.add(key)) {
-      hold(KEY_OVERHEAD_BYTES + key.bytes().array().length);
-    }
-  }
-
-  private void remove(Key key) {
-    if (keys.remove(key)) {
-      hold(-KEY_OVERHEAD_BYTES - key.bytes().array().length);
-    }
-  }
-
-  private void hold(long bytes) {
-    heldBytes += bytes;
-    shift.sinkBudget.holdKeys(bytes);
+    keys.set(record.partition(), record.key(), record.value() != null);
   }
 }

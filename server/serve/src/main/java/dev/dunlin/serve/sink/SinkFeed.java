@@ -76,15 +76,7 @@ public final class SinkFeed implements AutoCloseable {
       return Optional.empty();
     }
     OptionalLong switched = SinkStatements.switchRightAfter(version, relation, host);
-    try {
-      return resumed(switched.orElse(version), relation, host);
-    } catch (SqlException error) {
-      // Until a view's new columns have a subscriber, their changes last only seconds.
-      if (switched.isPresent() && error.state().equals(SqlState.VERSION_TOO_OLD)) {
-        return Optional.empty();
-      }
-      throw error;
-    }
+    return resumed(switched.orElse(version), relation, host);
   }
 
   /** Empty if {@code version} is 0, or the changes after it are not to be had. */

@@ -23,6 +23,18 @@ public interface SinkHost {
    */
   long reportedVersion();
 
+  /** Whether the last report, of any writer, has no stall and little lag. */
+  boolean wasKeepingUp();
+
+  /** Shows the sink as starting until the cluster has this version, and hastens that. */
+  void awaitVersion(long version);
+
+  /**
+   * Shows the sink as stalled until its next delivery. Another thread may call, while the writer
+   * reports nothing.
+   */
+  void reportWaiting(String cause);
+
   /** Logs what the writer has found out. The writer is then replaced. */
   void alter(Map<Option, String> learned);
 

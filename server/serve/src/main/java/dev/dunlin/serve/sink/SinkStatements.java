@@ -44,7 +44,8 @@ public final class SinkStatements {
     if (change instanceof ConnectorChange.Alter alter
         && alter.options().containsKey(Option.ACCEPT_GAP)) {
       Map<Option, String> options = new EnumMap<>(alter.options());
-      options.put(Option.ACCEPT_GAP, Long.toString(database.status().version()));
+      long takeover = SinkStart.takeoverVersion(catalog.connectors().require(alter.kind(), alter.name()));
+      options.put(Option.ACCEPT_GAP, Long.toString(Math.max(database.status().version(), takeover)));
       return new ConnectorChange.Alter(alter.kind(), alter.name(), alter.id(), options);
     }
     if (!(change instanceof ConnectorChange.Create(Connector sink, boolean ifNotExists))
@@ -54,7 +55,7 @@ public final class SinkStatements {
     Relation relation = catalog.find(sink.relation()).orElseThrow(Violations::dropped);
     Map<Option, String> learned = new EnumMap<>(Option.class);
     if (Destination.of(sink.options()) == Destination.WEBHOOK) {
-      learned.putAll(new WebhookLayout(SinkLayout.name(sink, relation), 0).asOptions());
+      learned.putAll(new WebhookLayout(SinkLayout.name(sink, relation), 0).asOptions(WebhookHistory.name(sink, database)));
     }
     if (sink.option(Option.SNAPSHOT).equals(Optional.of("false"))) {
       if (database.catalog().committed().find(relation.id()).isEmpty()) {
@@ -103,19 +104,16 @@ public final class SinkStatements {
    */
   public static boolean needsSnapshot(
       SqlException error, SinkHost host, Relation relation, long after) {
-    Connector sink = host.connector();
     boolean isGap =
         error.state().equals(SqlState.VERSION_TOO_OLD)
             || (error.state().equals(SqlState.DATATYPE_MISMATCH)
                 && switchRightAfter(after, relation, host).isEmpty());
-    if (isGap
-        && startVersion(sink) > 0
-        && after > sink.option(Option.ACCEPT_GAP).map(Long::parseLong).orElse(0L)) {
-      throw new SqlException(
-              error.state(), "the changes after version %d are no longer kept".formatted(after))
-          .withDetail(
-              "To go on from a snapshot, run ALTER SINK %s SET (accept_gap = 'true')."
-                  .formatted(Names.quoteIfNeeded(sink.name())));
+    if (isGap) {
+      checkMaySkip(
+          host.connector(),
+          after,
+          new SqlException(
+              error.state(), "the changes after version %d are no longer kept".formatted(after)));
     }
     return List.of(
             SqlState.VERSION_TOO_OLD,
@@ -123,5 +121,15 @@ public final class SinkStatements {
             SqlState.SUSPENDED,
             SqlState.LIMIT_EXCEEDED)
         .contains(error.state());
+  }
+
+  /** Throws the reason, with advice, unless the sink may go on from a snapshot by itself. */
+  static void checkMaySkip(Connector sink, long after, SqlException reason) {
+    if (startVersion(sink) > 0
+        && after > sink.option(Option.ACCEPT_GAP).map(Long::parseLong).orElse(0L)) {
+      throw reason.withDetail(
+          "To go on from a snapshot, run ALTER SINK %s SET (accept_gap = 'true')."
+              .formatted(Names.quoteIfNeeded(sink.name())));
+    }
   }
 }

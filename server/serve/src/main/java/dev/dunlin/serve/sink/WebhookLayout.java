@@ -29,7 +29,8 @@ record WebhookLayout(String name, long since) {
                 .anyMatch(shape -> !shape.fields().equals(table.fields())));
   }
 
-  Map<Option, String> asOptions() {
-    return Map.of(Option.LAYOUT, name + " " + since);
+  /** With the {@link WebhookHistory} in which {@code since} counts. */
+  Map<Option, String> asOptions(String history) {
+    return Map.of(Option.LAYOUT, name + " " + since, Option.HISTORY, history);
   }
 }

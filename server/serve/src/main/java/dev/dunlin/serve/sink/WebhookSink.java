@@ -42,6 +42,10 @@ public final class WebhookSink {
   private static final int BODY_BYTES_WANTED = 256 << 10;
   private static final Duration ANSWER_WAIT = Duration.ofSeconds(30);
   private static final int BYTES_PER_SECOND_MIN = 100_000;
+  private static final int SILENT_SECONDS_USUAL_MAX = 5;
+
+  /** The JDK's client refuses a 204 that announces a body, and gives the status only so. */
+  private static final String ANSWERED_204 = "with 204 response";
 
   private final SinkHost host;
   private final SinkFeed feed;
@@ -65,22 +69,29 @@ public final class WebhookSink {
     Connector sink = host.connector();
     Catalog catalog = host.database().catalog();
     Relation relation = ConnectorTables.relationOf(sink, catalog);
-    if (!catalog.connectors().all().contains(sink)) {
-      // This writer is about to be replaced, and may not know the saved layout.
-      return;
-    }
     check(sink, relation);
+    long after = Math.max(host.reportedVersion(), SinkStatements.startVersion(sink));
+    String history = WebhookHistory.name(sink, host.database());
+    boolean isLost = WebhookHistory.mayBeLost(sink, host.database());
+    if (isLost) {
+      SinkStatements.checkMaySkip(
+          sink,
+          after,
+          new SqlException(
+              SqlState.VERSION_TOO_OLD,
+              "the webhook may have had changes after version %d that this cluster lacks"
+                  .formatted(after)));
+    }
     String layout = SinkLayout.name(sink, relation);
     WebhookLayout saved = WebhookLayout.of(sink).orElse(null);
-    if (saved == null || !saved.name().equals(layout)) {
+    if (isLost || saved == null || !saved.name().equals(layout)) {
       long since =
-          saved != null || WebhookLayout.mayHaveChanged(relation, catalog)
+          isLost || saved != null || WebhookLayout.mayHaveChanged(relation, catalog)
               ? SinkStatements.newestVersion(relation, host.database(), host::await) + 1
               : 0;
-      host.alter(new WebhookLayout(layout, since).asOptions());
+      host.alter(new WebhookLayout(layout, since).asOptions(history));
       return;
     }
-    long after = Math.max(host.reportedVersion(), SinkStatements.startVersion(sink));
     boolean owesSnapshot = after < saved.since();
     HttpClient client = clientOf(sink);
     try (SinkFeed feed =
@@ -101,6 +112,10 @@ public final class WebhookSink {
       WebhookSink writer = new WebhookSink(host, feed, client);
       while (true) {
         writer.deliver(feed.begin());
+        if (WebhookHistory.mayBeLost(sink, host.database())) {
+          // A report could make the next writer take its snapshot for delivered.
+          return;
+        }
         feed.noteDelivered();
       }
     } finally {
@@ -186,9 +201,16 @@ public final class WebhookSink {
             });
     var _ =
         exchange.exceptionally(failure -> {
-          status.completeExceptionally(failed("did not answer: " + failure.getCause()));
+          if (String.valueOf(failure.getCause()).contains(ANSWERED_204)) {
+            status.complete(204);
+          } else {
+            status.completeExceptionally(failed("did not answer: " + failure.getCause()));
+          }
           return null;
         });
+    if (host.await(status.copy().completeOnTimeout(0, SILENT_SECONDS_USUAL_MAX, TimeUnit.SECONDS)) == 0) {
+      host.reportWaiting("the webhook has yet to answer %d bytes".formatted(bytes));
+    }
     int code = host.await(status);
     CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(() -> exchange.cancel(true));
     if (code / 100 != 2) {

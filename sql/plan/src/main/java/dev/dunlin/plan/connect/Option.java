@@ -75,6 +75,19 @@ public enum Option {
   AUTHORIZATION(Use.STATEMENT),
   START_VERSION(Use.LEARNED),
   LAYOUT(Use.LEARNED),
+  /** Names the history from which a webhook's receiver has its rows. */
+  HISTORY(Use.LEARNED),
+  /** The first version after the cluster last went back to copies of its folders. */
+  COPIES_ACCEPTED(Use.LEARNED),
+  /**
+   * A restore sets a sink's to {@link Connector#RESTORED}. To log a number in its place makes the
+   * cluster's versions skip to that.
+   */
+  TAKEOVER_VERSION(Use.LEARNED),
+  /** The version at which an upgrade ended the changes of a sink's view, until a writer has run. */
+  UPGRADED_AT(Use.LEARNED),
+  /** See {@link AvroKeyNames}. */
+  KEY_NAMES(Use.LEARNED),
   /**
    * Lets a drop or refresh succeed without dropping the old slot. It is off because a slot that is
    * left behind makes PostgreSQL keep its log. Turn it on if the database is gone. See
@@ -168,6 +181,11 @@ public enum Option {
     }
     if (choices.isEmpty()) {
       return value;
+    }
+    // An option with one choice is an order, which has no default to go back to.
+    if (value.isEmpty() && choices.size() > 1) {
+      // With no value at all, it would have the default of format 5.
+      return this == PARTIAL ? "reject" : value;
     }
     String choice = value.toLowerCase(Locale.ROOT);
     if (!choices.contains(choice)) {

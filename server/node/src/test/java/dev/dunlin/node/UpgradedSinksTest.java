@@ -1,0 +1,64 @@
+package dev.dunlin.node;
+
+import static dev.dunlin.node.ReleasedFolders.rows;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Statement;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Opens folders of format 7 whose sinks of a view asked for no snapshot. */
+@Timeout(120)
+final class UpgradedSinksTest {
+  private static final int PORT = 21_481;
+
+  @Test
+  void onlyASinkThatWasNotBehindGoesOnByItself(@TempDir Path directory) throws Exception {
+    ReleasedFolders.unzip("format-7/sinks.zip", directory);
+    for (int node = 0; node < 3; node++) {
+      // They stand for folders that are upgraded in place, and not for copies.
+      Files.delete(directory.resolve("node-" + node, "original"));
+    }
+    try (FileChannel _ = ReleasedFolders.lockPorts("format-7-sinks")) {
+      List<String> bodies = new CopyOnWriteArrayList<>();
+      HttpServer hook =
+          HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), PORT + 3), 0);
+      hook.createContext(
+          "/",
+          exchange -> {
+            try (exchange) {
+              bodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+              exchange.sendResponseHeaders(204, -1);
+            }
+          });
+      hook.start();
+      try (TestCluster cluster = TestCluster.open(directory, Address.loopbackRange(PORT, 3));
+          Connection connection = cluster.connect(0);
+          Statement sql = connection.createStatement()) {
+        sql.execute("ALTER SINK resting SET (paused = 'false')");
+        sql.execute("INSERT INTO t VALUES (2)");
+        String atGap = "SELECT name FROM dunlin.sinks WHERE last_error LIKE '%accept_gap%'";
+        List<String> stalled = List.of();
+        while (stalled.size() < 2 || bodies.stream().noneMatch(body -> body.contains("\"id\":2"))) {
+          Thread.sleep(50);
+          stalled = rows(sql, atGap);
+          assertThat(stalled).isSubsetOf("behind", "resting");
+        }
+        assertThat(bodies).allMatch(body -> body.contains("\"sink\":\"level\""));
+      } finally {
+        hook.stop(0);
+      }
+    }
+  }
+}
