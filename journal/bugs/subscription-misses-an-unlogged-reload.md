@@ -6,8 +6,16 @@ Found by an independent tester (a model) of the connectors to PostgreSQL.
 
 **Cause.** Any new file of the truncating transaction counted as explained. The catalog does not tell the two apart.
 
-**Fix.** `ReloadChecks` counts the rows that the transaction has left in the database, and stalls if more are there than were sent. It still misses unlogged updates or deletes of rows that the same transaction had sent, and a load that later deletes outweigh before the count.
+**Fix.** `TableComparison` compares all rows with a snapshot of the database's, by sums of their hashes. A difference that is left once the stream has reached that snapshot stalls the subscription until a refresh.
 
-**Test.** `SubscriptionTest.aReloadThatIsNotLoggedStallsIt`.
+| other option | outcome |
+|---|---|
+| Count the rows that the transaction left | Built first. A second tester (a model) showed that it missed unlogged updates and deletes |
+| Look each sent row up, as `RowChecks` does | Not built. A large load that its transaction then updates would overflow it |
+| Compare the rows' `cmin` with that of the table's file | Not built. A later update overwrites it, and a deleted row has none |
 
-**Cost.** One scan in the database after each truncate of a table that could be made unlogged.
+**Test.** `SubscriptionTest.aReloadThatIsNotLoggedStallsIt`, `aReloadThatIsChangedUnloggedStallsIt` and `reloadsBesideOtherWritesDoNotStallIt`.
+
+**Cost.** After each truncate of a table that could be made unlogged, its rows are read from the database, up to three times beside other writes. If they have changed since, the transactions up to then show in one version. The time was not measured.
+
+**What is left.** A key is not compared if other transactions change its bucket, one of 16,384, just after each of three snapshots.

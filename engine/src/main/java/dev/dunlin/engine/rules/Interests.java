@@ -1,12 +1,12 @@
 package dev.dunlin.engine.rules;
 
-import dev.dunlin.plan.Level;
-import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.Plan;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Routes;
+import dev.dunlin.plan.Level;
+import dev.dunlin.plan.QueryVersions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -61,26 +61,29 @@ final class Interests {
         .removeIf(origin -> catalog.isDropped(origin) && catalog.successorOf(origin).isEmpty());
     Watches watches =
         new Watches(new HashMap<>(), new LinkedHashSet<>(), new HashSet<>(), new HashMap<>());
-    withSuccessors(catalog).forEach((relation, audience) -> {
-      if (catalog.isDropped(relation)) {
-        watches.endedFrom().put(relation, audience.firstEpoch());
-        return;
-      }
-      RelationId live = catalog.findByOrigin(relation).orElseThrow().id();
-      int stage = catalog.isTable(live) ? Routes.TABLE_STAGE : plan.stageOf(live);
-      List<NodeId> pushTo =
-          audience.byNode().entrySet().stream()
-              .filter(wish -> wish.getValue() == Command.Interest.PUSH)
-              .map(Map.Entry::getKey)
-              .toList();
-      watches.byRelation().put(relation, new Watches.Watched(stage, audience.firstEpoch(), pushTo));
-      if (stage != Routes.TABLE_STAGE) {
-        watches.views().add(live);
-      }
-      if (!pushTo.isEmpty()) {
-        watches.feeds().add(Routes.feedOf(stage));
-      }
-    });
+    withSuccessors(catalog)
+        .forEach((relation, audience) -> {
+          if (catalog.isDropped(relation)) {
+            watches.endedFrom().put(relation, audience.firstEpoch());
+            return;
+          }
+          RelationId live = catalog.findByOrigin(relation).orElseThrow().id();
+          int stage = catalog.isTable(live) ? Routes.TABLE_STAGE : plan.stageOf(live);
+          List<NodeId> pushTo =
+              audience.byNode().entrySet().stream()
+                  .filter(wish -> wish.getValue() == Command.Interest.PUSH)
+                  .map(Map.Entry::getKey)
+                  .toList();
+          watches
+              .byRelation()
+              .put(relation, new Watches.Watched(stage, audience.firstEpoch(), pushTo));
+          if (stage != Routes.TABLE_STAGE) {
+            watches.views().add(live);
+          }
+          if (!pushTo.isEmpty()) {
+            watches.feeds().add(Routes.feedOf(stage));
+          }
+        });
     return watches;
   }
 

@@ -142,7 +142,13 @@ public final class Restores {
   private static Connectors paused(Connectors saved, Level level) {
     Map<Option, String> ofSink =
         level.isAtLeast(Level.V8)
-            ? Map.of(Option.PAUSED, "true", Option.TAKEOVER_VERSION, Connector.RESTORED, Option.UPGRADED_AT, "")
+            ? Map.of(
+                Option.PAUSED,
+                "true",
+                Option.TAKEOVER_VERSION,
+                Connector.RESTORED,
+                Option.UPGRADED_AT,
+                "")
             : Map.of(Option.PAUSED, "true");
     return new Connectors(
         saved.all().stream()

@@ -47,6 +47,7 @@ final class SinkRules {
     }
     Numbering numbering = catalog.numbering();
     long first = epoch + SKIP_NOTICE_EPOCHS;
-    return catalog.with(numbering.skipping(numbering.roster(), first, Long.parseLong(version), first));
+    return catalog.with(
+        numbering.skipping(numbering.roster(), first, Long.parseLong(version), first));
   }
 }

@@ -13,7 +13,8 @@ import java.util.Arrays;
  * just like a power cut, so they would serve an old cluster. Only the file system knows better.
  *
  * <p>The file {@code original} holds its own inode number and birth time, which no copy has. The
- * file {@code running} is there from a node's start until its orderly stop. The file {@code accepted} is there from the acceptance of a copy until the webhooks know of it.
+ * file {@code running} is there from a node's start until its orderly stop. The file {@code
+ * accepted} is there from the acceptance of a copy until the webhooks know of it.
  */
 public final class FolderCopies {
   private static final String ORIGINAL = "original";

@@ -1,8 +1,7 @@
 package dev.dunlin.node;
 
-import dev.dunlin.serve.sink.WebhookHistory;
-import dev.dunlin.core.SqlException;
 import com.sun.management.OperatingSystemMXBean;
+import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.Engine;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Environment;
@@ -13,6 +12,7 @@ import dev.dunlin.serve.ClientServer;
 import dev.dunlin.serve.kafka.ConnectorHost;
 import dev.dunlin.serve.login.Verifier;
 import dev.dunlin.serve.monitor.Monitor;
+import dev.dunlin.serve.sink.WebhookHistory;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.lang.management.ManagementFactory;
@@ -276,7 +276,8 @@ public final class RunningNode implements AutoCloseable {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
-    return Duration.ofMillis(FolderCopies.isNewlyAccepted(options.directory()) ? 50 : Integer.MAX_VALUE);
+    return Duration.ofMillis(
+        FolderCopies.isNewlyAccepted(options.directory()) ? 50 : Integer.MAX_VALUE);
   }
 
   private Roster newestRoster(Identity identity) {

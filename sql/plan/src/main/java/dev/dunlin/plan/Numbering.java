@@ -82,8 +82,8 @@ public record Numbering(long roster, List<Span> spans) {
   }
 
   /**
-   * With the versions from a coming epoch on moved up, so that they start at {@code versionMin}.
-   * A skip that was due only later becomes part of this one.
+   * With the versions from a coming epoch on moved up, so that they start at {@code versionMin}. A
+   * skip that was due only later becomes part of this one.
    */
   public Numbering skipping(long newRoster, long firstEpoch, long versionMin, long firstInDoubt) {
     Span last = spans.getLast();

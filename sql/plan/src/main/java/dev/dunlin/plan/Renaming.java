@@ -1,9 +1,9 @@
 package dev.dunlin.plan;
 
-import dev.dunlin.plan.connect.AvroKeyNames;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.plan.connect.AvroKeyNames;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Option;
 import java.util.ArrayList;
@@ -26,7 +26,8 @@ public final class Renaming {
   public Renaming(Relation before, String newName, List<Field> newFields) {
     oldName = before.name();
     this.newName = newName;
-    oldKey = before.key().orElse(List.of()).stream().map(c -> before.fields().get(c).name()).toList();
+    oldKey =
+        before.key().orElse(List.of()).stream().map(c -> before.fields().get(c).name()).toList();
     for (int c = 0; c < newFields.size(); c++) {
       if (!before.fields().get(c).name().equals(newFields.get(c).name())) {
         columns.put(before.fields().get(c).name(), newFields.get(c).name());
@@ -110,11 +111,7 @@ public final class Renaming {
   private List<Relation.PlainView.Input> inputs(List<Relation.PlainView.Input> inputs) {
     return inputs.stream()
         .map(input ->
-            input.name().equals(oldName)
-                ? input.renamed(
-                    newName,
-                    renamed(input.columns()))
-                : input)
+            input.name().equals(oldName) ? input.renamed(newName, renamed(input.columns())) : input)
         .toList();
   }
 

@@ -308,7 +308,8 @@ class AvroTest {
   @Test
   void aSinksKeysKeepTheirNamesThroughRenames(Rig rig) throws Exception {
     rig.createTopic("avro_renamed", 1);
-    rig.sql("CREATE TABLE avro_renamed (card INT PRIMARY KEY); INSERT INTO avro_renamed VALUES (1)");
+    rig.sql(
+        "CREATE TABLE avro_renamed (card INT PRIMARY KEY); INSERT INTO avro_renamed VALUES (1)");
     rig.sql(
         "CREATE SINK avro_renamed FROM avro_renamed WITH (%s, format = 'avro'%s)"
             .formatted(rig.options("avro_renamed"), topics.options()));

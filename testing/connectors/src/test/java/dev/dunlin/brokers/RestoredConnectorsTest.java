@@ -1,7 +1,5 @@
 package dev.dunlin.brokers;
 
-import java.nio.file.Files;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.cli.LocalCluster;
@@ -9,6 +7,7 @@ import dev.dunlin.cli.Main;
 import dev.dunlin.cli.NodeProcess;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -16,6 +15,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
@@ -156,7 +156,10 @@ class RestoredConnectorsTest {
       String sink = "CREATE SINK %s FROM alerts WITH (url = '%s', snapshot = '%s')";
       sql(cluster, sink.formatted("mirror", copy.url(), true));
       sql(cluster, sink.formatted("pager", pager.url(), false));
-      Rig.await(() -> sql(cluster, "SELECT min(last_version) > 0 FROM dunlin.sinks WHERE name = 'mirror'"), List.of("t"));
+      Rig.await(
+          () ->
+              sql(cluster, "SELECT min(last_version) > 0 FROM dunlin.sinks WHERE name = 'mirror'"),
+          List.of("t"));
       cluster.stop();
       Path live = folder.resolve("original");
       try (Stream<Path> paths = Files.walk(live)) {

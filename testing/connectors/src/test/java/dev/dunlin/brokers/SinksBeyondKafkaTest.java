@@ -1,10 +1,6 @@
 package dev.dunlin.brokers;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.net.ServerSocket;
-import java.net.Socket;
-import java.util.Scanner;
-import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,11 +12,15 @@ import dev.dunlin.testkit.PostgresServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Scanner;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -329,7 +329,10 @@ class SinksBeyondKafkaTest {
               .formatted(server.getLocalPort()));
       int id = 0;
       for (String end :
-          List.of("Content-Length: 2\r\n\r\n{}", "Transfer-Encoding: chunked\r\n\r\n0\r\n\r\n", "\r\n")) {
+          List.of(
+              "Content-Length: 2\r\n\r\n{}",
+              "Transfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
+              "\r\n")) {
         pair.here("INSERT INTO @ VALUES (%d)".formatted(++id));
         try (Socket request = server.accept();
             Scanner text = new Scanner(request.getInputStream(), UTF_8)) {

@@ -107,7 +107,8 @@ class SmallNodeTest {
           rig.producer(Map.of("compression.type", "lz4"))) {
         for (int n = 0; n < 700; n++) {
           ProducerRecord<String, String> record =
-              new ProducerRecord<>("keyed", Rig.json("{'old':'" + n + "k".repeat(100_000) + "'}"), "{}");
+              new ProducerRecord<>(
+                  "keyed", Rig.json("{'old':'" + n + "k".repeat(100_000) + "'}"), "{}");
           record.headers().add("_sink", "keyed".getBytes(UTF_8));
           var _ = producer.send(record);
         }

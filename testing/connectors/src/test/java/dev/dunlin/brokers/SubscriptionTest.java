@@ -365,6 +365,93 @@ class SubscriptionTest {
     assertThat(pair.here("TABLE @")).containsExactly("1");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          UPDATE @ SET n = 5
+          DELETE FROM @ WHERE id = 2
+          SAVEPOINT s; UPDATE @ SET id = 4 WHERE id = 2
+          """)
+  void aReloadThatIsChangedUnloggedStallsIt(String change) throws Exception {
+    pair.there(
+        "CREATE TABLE @ (id int PRIMARY KEY, n int); INSERT INTO @ VALUES (1, 1), (11, 1); CREATE PUBLICATION p FOR ALL TABLES");
+    pair.subscribeToExisting("@");
+    checkStall(
+        "unlogged",
+        "BEGIN; TRUNCATE @; INSERT INTO @ VALUES (2, 2), (3, 3); ALTER TABLE @ SET UNLOGGED; %s; ALTER TABLE @ SET LOGGED; COMMIT"
+            .formatted(change));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          false | ALL TABLES      | BEGIN; SAVEPOINT s; TRUNCATE @; COMMIT
+          false | ALL TABLES      | TRUNCATE @; GRANT SELECT ON @ TO public
+          false | ALL TABLES      | VACUUM FULL @
+          false | TABLE @         | ALTER TABLE @ ADD late int
+          true  | ALL TABLES      | CREATE TABLE later (k int PRIMARY KEY); TRUNCATE @, later
+          true  | TABLE @ (id, n) | UPDATE @ SET n = 2
+          true  | TABLE @         | CREATE TABLE high (LIKE @); ALTER TABLE @ ATTACH PARTITION high DEFAULT; INSERT INTO @ (id) VALUES (100)
+          """)
+  void statementsWhoseChangesAreAllSentDoNotStallIt(
+      boolean isPartitioned, String published, String statements) throws Exception {
+    pair.there(
+        "CREATE TABLE @ (old int, id int PRIMARY KEY, n numeric, note text, last int) %s; ALTER TABLE @ DROP old, DROP last"
+            .formatted(isPartitioned ? "PARTITION BY RANGE (id)" : ""));
+    if (isPartitioned) {
+      pair.there("CREATE TABLE low PARTITION OF @ FOR VALUES FROM (0) TO (100)");
+    }
+    pair.there(
+        "INSERT INTO @ VALUES (1, 1.50); CREATE PUBLICATION p FOR %s WITH (publish_via_partition_root)"
+            .formatted(published));
+    pair.subscribeToExisting("@");
+    disable();
+    pair.here("ALTER TABLE @ ADD late int");
+    runEachThere(statements);
+    pair.there("INSERT INTO @ VALUES (2, 2)");
+    pair.here("ALTER SUBSCRIPTION @_s ENABLE");
+    pair.awaitSame("SELECT id, n FROM @ ORDER BY 1");
+  }
+
+  @Test
+  void reloadsBesideOtherWritesDoNotStallIt() throws Exception {
+    pair.there("CREATE TABLE @ (id int PRIMARY KEY, n int); CREATE PUBLICATION p FOR ALL TABLES");
+    pair.subscribeToExisting("@");
+    pair.awaitState("running", "");
+    try (Connection connection = pair.connectThere()) {
+      // Queries then see commits that the stream cannot have yet.
+      Rig.rows(connection, "SET synchronous_commit = off");
+      for (int n = 0; n < 1500; n++) {
+        String write =
+            "INSERT INTO @ SELECT %d, %d FROM pg_sleep(0.001) ON CONFLICT (id) DO UPDATE SET n = excluded.n";
+        Rig.rows(
+            connection,
+            pair.named((n % 150 == 0 ? "TRUNCATE @; " : "") + write.formatted(n % 70, n)));
+      }
+    }
+    pair.awaitSame("SELECT * FROM @ ORDER BY 1");
+  }
+
+  @Test
+  void arraysArriveAndThoseThatDunlinLacksStallIt() throws Exception {
+    pair.there(
+        "CREATE TABLE @ (id int[] PRIMARY KEY, t text[], n numeric(5, 2)[], v varchar(3)[], c char(2)[], at timestamptz[], b bytea[], j jsonb[], f float8[])");
+    String insert =
+        "INSERT INTO @ VALUES ('%s', ARRAY['a \"\\,', NULL, 'NULL', ''], '{1.5}', '{\"a \"}', '{a}', '{2027-01-05}', ARRAY['\\x00ff'::bytea], ARRAY['{\"a\": 1}'::jsonb], '{NaN,0.1}')";
+    pair.there(insert.formatted("{}"));
+    pair.subscribe("@");
+    String all = "SELECT id, t, n, v, c, at, b, j, f FROM @ ORDER BY 1";
+    pair.awaitSame(all);
+    pair.there(insert.formatted("{1,2}"));
+    pair.awaitSame(all);
+    pair.there(insert.formatted("[0:0]={1}"));
+    pair.awaitState("stalled", "with a TEXT column");
+  }
+
   @Test
   void itsTableTakesNoRetention() throws Exception {
     pair.there("CREATE TABLE @ (id int PRIMARY KEY, at timestamptz)");
@@ -593,14 +680,18 @@ class SubscriptionTest {
         List.of("t"));
   }
 
-  private void checkStall(String error, String statements) throws Exception {
-    String rows = "SELECT id, n FROM @ ORDER BY 1";
-    disable();
+  private void runEachThere(String statements) throws SQLException {
     try (Connection connection = pair.connectThere()) {
       for (String statement : statements.split(";", -1)) {
         Rig.rows(connection, pair.named(statement));
       }
     }
+  }
+
+  private void checkStall(String error, String statements) throws Exception {
+    String rows = "SELECT id, n FROM @ ORDER BY 1";
+    disable();
+    runEachThere(statements);
     pair.there("INSERT INTO @ VALUES (12, 2)");
     pair.here("ALTER SUBSCRIPTION @_s ENABLE");
     pair.awaitState("stalled", error + "%REFRESH PUBLICATION");

@@ -1,6 +1,5 @@
 package dev.dunlin.serve.kafka;
 
-import dev.dunlin.plan.connect.AvroKeyNames;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.dunlin.core.Batch;
@@ -9,6 +8,7 @@ import dev.dunlin.core.Field;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.Type;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.connect.AvroKeyNames;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.serve.registry.AvroRows;
 import dev.dunlin.serve.registry.RegistryException;

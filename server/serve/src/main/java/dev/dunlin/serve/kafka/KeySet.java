@@ -106,7 +106,8 @@ final class KeySet implements AutoCloseable {
     }
 
     void add(int partition, byte[] bytes, boolean isPresent) {
-      if (buffer.writeInt(partition).writeBytes(bytes).writeBoolean(isPresent).size() > BUFFER_BYTES) {
+      if (buffer.writeInt(partition).writeBytes(bytes).writeBoolean(isPresent).size()
+          > BUFFER_BYTES) {
         flush();
       }
     }

@@ -1,6 +1,5 @@
 package dev.dunlin.serve.kafka;
 
-import dev.dunlin.serve.sink.SinkStart;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
@@ -18,6 +17,7 @@ import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.sink.PostgresSink;
 import dev.dunlin.serve.sink.SinkHost;
 import dev.dunlin.serve.sink.SinkLayout;
+import dev.dunlin.serve.sink.SinkStart;
 import dev.dunlin.serve.sink.WebhookSink;
 import dev.dunlin.serve.subscription.ReaderHost;
 import dev.dunlin.serve.subscription.SubscriptionDatabase;

@@ -1,6 +1,5 @@
 package dev.dunlin.serve.kafka;
 
-import org.jspecify.annotations.Nullable;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import java.time.Duration;
@@ -15,6 +14,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.jspecify.annotations.Nullable;
 
 /** The keys that a sink has left in its topic with a value, for a snapshot to be compared with. */
 final class TopicKeys implements AutoCloseable {

@@ -130,19 +130,19 @@ public final class PostgresSink {
       while (true) {
         Changes first = feed.begin();
         try (WriteWatch watch = new WriteWatch(host, connection, writerName)) {
-        beginAs(writerName);
-        // This takes the row's lock before any of the table's.
-        moveBookmark(saved, saved);
-        if (!target.lock(layout).equals(stream)) {
-          throw new SinkLayout.Changed();
-        }
-        connection.setNetworkTimeout(Runnable::run, WRITE_MILLIS);
-        write(first, feed, saved, host, watch);
-        TableBookmark next = new TableBookmark(stream, feed.version());
-        moveBookmark(saved, next);
-        connection.commit();
-        connection.setNetworkTimeout(Runnable::run, ANSWER_MILLIS);
-        saved = next;
+          beginAs(writerName);
+          // This takes the row's lock before any of the table's.
+          moveBookmark(saved, saved);
+          if (!target.lock(layout).equals(stream)) {
+            throw new SinkLayout.Changed();
+          }
+          connection.setNetworkTimeout(Runnable::run, WRITE_MILLIS);
+          write(first, feed, saved, host, watch);
+          TableBookmark next = new TableBookmark(stream, feed.version());
+          moveBookmark(saved, next);
+          connection.commit();
+          connection.setNetworkTimeout(Runnable::run, ANSWER_MILLIS);
+          saved = next;
         }
         feed.noteDelivered();
       }
@@ -174,13 +174,16 @@ public final class PostgresSink {
     }
   }
 
-  private void write(Changes first, SinkFeed feed, TableBookmark saved, SinkHost host, WriteWatch watch)
+  private void write(
+      Changes first, SinkFeed feed, TableBookmark saved, SinkHost host, WriteWatch watch)
       throws SQLException {
     if (feed.isAtSnapshot()) {
       target.beginSnapshot();
     }
     try (Spool inserts = host.database().newSpool()) {
-      for (Optional<Changes> part = Optional.of(first); part.isPresent(); part = watch.excusing(() -> feed.more(false))) {
+      for (Optional<Changes> part = Optional.of(first);
+          part.isPresent();
+          part = watch.excusing(() -> feed.more(false))) {
         target.apply(part.get(), inserts);
       }
     }

@@ -18,7 +18,8 @@ public final class SinkStart {
     }
     String upgradedAt = sink.option(Option.UPGRADED_AT).orElse(null);
     if (upgradedAt != null) {
-      // The rebuilt view may have other rows, so even a sink that has every change needs a snapshot.
+      // The rebuilt view may have other rows, so even a sink that has every change needs a
+      // snapshot.
       host.alter(
           host.wasKeepingUp()
               ? Map.of(Option.UPGRADED_AT, "", Option.ACCEPT_GAP, upgradedAt)

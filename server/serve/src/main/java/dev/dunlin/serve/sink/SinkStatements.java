@@ -44,8 +44,10 @@ public final class SinkStatements {
     if (change instanceof ConnectorChange.Alter alter
         && alter.options().containsKey(Option.ACCEPT_GAP)) {
       Map<Option, String> options = new EnumMap<>(alter.options());
-      long takeover = SinkStart.takeoverVersion(catalog.connectors().require(alter.kind(), alter.name()));
-      options.put(Option.ACCEPT_GAP, Long.toString(Math.max(database.status().version(), takeover)));
+      long takeover =
+          SinkStart.takeoverVersion(catalog.connectors().require(alter.kind(), alter.name()));
+      options.put(
+          Option.ACCEPT_GAP, Long.toString(Math.max(database.status().version(), takeover)));
       return new ConnectorChange.Alter(alter.kind(), alter.name(), alter.id(), options);
     }
     if (!(change instanceof ConnectorChange.Create(Connector sink, boolean ifNotExists))
@@ -55,7 +57,9 @@ public final class SinkStatements {
     Relation relation = catalog.find(sink.relation()).orElseThrow(Violations::dropped);
     Map<Option, String> learned = new EnumMap<>(Option.class);
     if (Destination.of(sink.options()) == Destination.WEBHOOK) {
-      learned.putAll(new WebhookLayout(SinkLayout.name(sink, relation), 0).asOptions(WebhookHistory.name(sink, database)));
+      learned.putAll(
+          new WebhookLayout(SinkLayout.name(sink, relation), 0)
+              .asOptions(WebhookHistory.name(sink, database)));
     }
     if (sink.option(Option.SNAPSHOT).equals(Optional.of("false"))) {
       if (database.catalog().committed().find(relation.id()).isEmpty()) {

@@ -208,7 +208,8 @@ public final class WebhookSink {
           }
           return null;
         });
-    if (host.await(status.copy().completeOnTimeout(0, SILENT_SECONDS_USUAL_MAX, TimeUnit.SECONDS)) == 0) {
+    if (host.await(status.copy().completeOnTimeout(0, SILENT_SECONDS_USUAL_MAX, TimeUnit.SECONDS))
+        == 0) {
       host.reportWaiting("the webhook has yet to answer %d bytes".formatted(bytes));
     }
     int code = host.await(status);

@@ -18,7 +18,9 @@ final class WriteWatch implements AutoCloseable {
   private static final String LOCKED = "locked";
   private static final String WORKING = "working";
 
-  /** A session that waits for its client gives the time at which it last began or ended anything. */
+  /**
+   * A session that waits for its client gives the time at which it last began or ended anything.
+   */
   private static final String STATE =
       """
       SELECT CASE WHEN wait_event_type = 'Lock' THEN 'locked'

@@ -4,8 +4,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Tells whether any transaction that has been received may have changed the database's catalog.
@@ -70,7 +68,8 @@ final class CatalogProbe {
     String typeOids = PublisherSession.array(types);
     List<String> now =
         Publisher.query(session.connection(), DIGEST, tableOids, typeOids).getFirst();
-    List<Integer> unseen = unseenBy(now.get(1));
+    Visibility seen = Visibility.parse(now.get(1));
+    List<Integer> unseen = transactions.stream().filter(id -> !seen.sees(id)).toList();
     if (!unseen.isEmpty()) {
       List<Integer> altering =
           Publisher.query(
@@ -96,17 +95,5 @@ final class CatalogProbe {
 
   boolean isDue() {
     return !transactions.isEmpty();
-  }
-
-  /**
-   * A snapshot's text has its lowest running id, the first that is past it, and the running ones.
-   */
-  private List<Integer> unseenBy(String snapshot) {
-    List<Integer> ids =
-        Stream.of(snapshot.split("[:,]", 0)).map(id -> (int) Long.parseLong(id)).toList();
-    Set<Integer> running = Set.copyOf(ids.subList(2, ids.size()));
-    return transactions.stream()
-        .filter(id -> id - ids.get(1) >= 0 || running.contains(id))
-        .toList();
   }
 }

@@ -24,6 +24,10 @@ final class ColumnTypes {
 
   /** Empty if Dunlin lacks the type. */
   static Optional<Type> of(long oid, int modifier) {
+    Optional<PgType> element = PgType.elementOf((int) oid);
+    if (element.isPresent()) {
+      return of(element.get().oid(), modifier).map(Type::arrayOf);
+    }
     int packed = modifier - MODIFIER_OFFSET;
     return Stream.of(Type.Kind.values())
         .filter(kind -> kind != Type.Kind.UNKNOWN && PgType.of(Type.of(kind)).oid() == oid)
@@ -43,7 +47,8 @@ final class ColumnTypes {
 
   /** Whether a column of the local type holds every value with no rounding. TEXT holds any. */
   static boolean fits(long oid, int modifier, Type local) {
-    if (local.hasTimePrecision() && (modifier < 0 || modifier > local.precision())) {
+    Type element = local.element();
+    if (element.hasTimePrecision() && (modifier < 0 || modifier > element.precision())) {
       return false;
     }
     return local.equals(Type.TEXT)
@@ -51,6 +56,16 @@ final class ColumnTypes {
   }
 
   private static boolean isWithin(Type given, Type local) {
+    if (given.isArray() && local.isArray()) {
+      // An element that is too long would lose its last spaces in silence.
+      Type from = given.element();
+      Type to = local.element();
+      return to.equals(Type.TEXT)
+          || (isWithin(from, to)
+              && (to.kind() != Type.Kind.VARCHAR
+                  || to.precision() == Type.ANY
+                  || from.precision() <= to.precision()));
+    }
     if (given.kind() != local.kind()) {
       return (given.equals(Type.JSON) && local.equals(Type.JSONB))
           || (INTEGERS.contains(given.kind())

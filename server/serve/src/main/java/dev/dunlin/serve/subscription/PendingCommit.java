@@ -31,6 +31,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -135,18 +136,39 @@ final class PendingCommit implements AutoCloseable, SavedRows.Reader {
 
   void truncate(TableChanges changes) {
     changes.clear();
-    Relation.Table table = changes.table;
-    List<Expr> keyOnly = new ArrayList<>(Ops.identity(table.types()));
-    for (int c = 0; c < keyOnly.size(); c++) {
-      if (!table.primaryKey().contains(c)) {
-        keyOnly.set(c, new Expr.Literal(table.types().get(c), null));
+    scan(changes.table, changes.table.primaryKey(), rows -> put(changes.table, rows.negate()));
+  }
+
+  /** Gives some columns of the rows that a table will have after this commit. */
+  void forEachRow(TableChanges changes, List<Integer> places, Consumer<@Nullable Object[]> out) {
+    spill();
+    scan(
+        changes.table,
+        places,
+        rows -> {
+          for (int row = 0; row < rows.size(); row++) {
+            out.accept(rows.row(row).toArray());
+          }
+        });
+  }
+
+  /** Throws if another reader has committed meanwhile. Nothing may be sent afterwards. */
+  void checkPosition() {
+    expectPosition(positionText);
+  }
+
+  private void scan(Relation.Table table, List<Integer> places, Consumer<Batch> out) {
+    List<Expr> wanted = new ArrayList<>(Ops.identity(table.types()));
+    for (int c = 0; c < wanted.size(); c++) {
+      if (!places.contains(c)) {
+        wanted.set(c, new Expr.Literal(table.types().get(c), null));
       }
     }
-    Rel keys = new Rel.Project(table.scan(), keyOnly);
+    Rel rows = new Rel.Project(table.scan(), wanted);
     Query all =
         workspace()
             .overlaid(
-                new Query(keys, table.fields(), List.of(), 0, Long.MAX_VALUE),
+                new Query(rows, table.fields(), List.of(), 0, Long.MAX_VALUE),
                 new PendingColumns(database.catalog(), Map.of()),
                 Instant::now);
     Database.Answer answer = host.await(database.readAnySize(all, 0, false));
@@ -154,9 +176,9 @@ final class PendingCommit implements AutoCloseable, SavedRows.Reader {
       if (answer.stale()) {
         throw new SqlException(SqlState.UNAVAILABLE, "the cluster is behind its writes");
       }
-      put(table, answer.rows().negate());
+      out.accept(answer.rows());
       while (more.hasNext()) {
-        put(table, more.next().negate());
+        out.accept(more.next());
       }
     }
   }

@@ -20,6 +20,31 @@ import org.jspecify.annotations.Nullable;
 final class PgoutputDecoder {
   private static final int KEY_FLAG = 1;
 
+  // Two of the replica identities.
+  private static final byte PRIMARY_KEY = 'd';
+  private static final byte ALL_COLUMNS = 'f';
+
+  private record Column(boolean isKey, String name, long typeOid, int typeModifier) {}
+
+  private record Description(byte identity, List<Column> columns) {
+    static Description read(ByteBuffer message) {
+      // Its schema and its name.
+      var _ = string(message);
+      var _ = string(message);
+      byte identity = message.get();
+      List<Column> columns = new ArrayList<>();
+      for (int left = message.getShort(); left > 0; left--) {
+        columns.add(
+            new Column(
+                (message.get() & KEY_FLAG) != 0,
+                string(message),
+                Integer.toUnsignedLong(message.getInt()),
+                message.getInt()));
+      }
+      return new Description(identity, columns);
+    }
+  }
+
   /**
    * {@code places} has the local column for each one that is sent, and {@code enums} those that may
    * hold labels.
@@ -30,7 +55,7 @@ final class PgoutputDecoder {
   private final PendingCommit commit;
   private final SchemaWatch schema;
   private final RowChecks rowChecks;
-  private final ReloadChecks reloads;
+  private final TableComparisons comparisons;
 
   /** The tables with a partition whose file this transaction may have made. */
   private final Set<TableChanges> withNewFiles = new HashSet<>();
@@ -41,6 +66,12 @@ final class PgoutputDecoder {
   /** The followed table that the last message described. Its partition is described next. */
   private Optional<String> justDescribed = Optional.empty();
 
+  /**
+   * Takes the table that was described after a partitioned one for its partition. It is one only if
+   * the change of a row follows, since a truncate describes all its tables first.
+   */
+  private @Nullable Runnable takePartition;
+
   private boolean isInTransaction;
   private Position.Transaction transaction;
   private long commitEnd;
@@ -50,13 +81,13 @@ final class PgoutputDecoder {
       PendingCommit commit,
       SchemaWatch schema,
       RowChecks rowChecks,
-      ReloadChecks reloads,
+      TableComparisons comparisons,
       Position.Transaction last) {
     this.subscription = subscription;
     this.commit = commit;
     this.schema = schema;
     this.rowChecks = rowChecks;
-    this.reloads = reloads;
+    this.comparisons = comparisons;
     transaction = last;
   }
 
@@ -78,12 +109,17 @@ final class PgoutputDecoder {
     byte kind = message.get();
     Optional<String> described = justDescribed;
     if (kind != 'R' && kind != 'Y') {
+      if (takePartition != null && kind != 'T') {
+        takePartition.run();
+      }
+      takePartition = null;
       justDescribed = Optional.empty();
     }
     switch (kind) {
       case 'B' -> {
         transaction = Position.Transaction.read(message);
         schema.noteTransaction(transaction.id());
+        comparisons.noteTransaction(transaction.id());
         withNewFiles.clear();
         isInTransaction = true;
       }
@@ -112,7 +148,8 @@ final class PgoutputDecoder {
   private void describe(ByteBuffer message) {
     int oid = message.getInt();
     Optional<String> table = schema.tableWith(Integer.toUnsignedLong(oid));
-    targets.put(oid, table.map(name -> targetOf(name, message)));
+    Description description = Description.read(message);
+    targets.put(oid, table.map(name -> targetOf(name, description)));
     target(oid)
         .ifPresent(target -> {
           Relation.Table local = target.changes().table;
@@ -121,42 +158,49 @@ final class PgoutputDecoder {
               target.places().stream().map(c -> local.fields().get(c).name()).toList());
         });
     if (table.isEmpty() && justDescribed.filter(schema::isPartitioned).isPresent()) {
-      // Its changes come under its table's oid, but with its own replica identity.
-      Target target = targetOf(justDescribed.get(), message);
-      if (schema.mayHaveMade(transaction.id(), justDescribed.get(), Integer.toUnsignedLong(oid))) {
-        withNewFiles.add(target.changes());
-      }
-      schema.notePartition(justDescribed.get(), Integer.toUnsignedLong(oid));
+      String whole = justDescribed.get();
+      takePartition = () -> notePartition(whole, Integer.toUnsignedLong(oid), description);
     }
     justDescribed = table;
   }
 
-  private Target targetOf(String name, ByteBuffer message) {
+  /**
+   * Its changes come under its table's oid and columns, but with its own replica identity. Under a
+   * column list, PostgreSQL describes it with whichever columns have the listed ones' numbers.
+   */
+  private void notePartition(String name, long oid, Description partition) {
     schema.noteDescription();
-    TableChanges changes = commit.table(name);
-    // Its schema, its name and the kind of its replica identity.
-    var _ = string(message);
-    var _ = string(message);
-    skip(message, 1);
-    List<Integer> places = new ArrayList<>();
-    List<Integer> identity = new ArrayList<>();
-    for (int left = message.getShort(); left > 0; left--) {
-      boolean isKey = (message.get() & KEY_FLAG) != 0;
-      places.add(
-          PublishedTable.placeOf(
-              changes.table,
-              string(message),
-              Integer.toUnsignedLong(message.getInt()),
-              message.getInt()));
-      if (isKey) {
-        identity.add(places.getLast());
-      }
+    if (partition.identity() != PRIMARY_KEY && partition.identity() != ALL_COLUMNS) {
+      checkIdentity(name, partition);
     }
-    if (!identity.containsAll(changes.table.primaryKey())) {
+    if (schema.mayHaveMade(transaction.id(), name, oid)) {
+      withNewFiles.add(commit.table(name));
+    }
+    schema.notePartition(name, oid);
+  }
+
+  private void checkIdentity(String name, Description description) {
+    Relation.Table local = commit.table(name).table;
+    List<String> identity =
+        description.columns().stream().filter(Column::isKey).map(Column::name).toList();
+    if (!local.primaryKey().stream()
+        .allMatch(c -> identity.contains(local.fields().get(c).name()))) {
       throw Stalls.needsRefresh(
           subscription,
           "the replica identity of \"%s\" has lacked its primary key".formatted(name));
     }
+  }
+
+  private Target targetOf(String name, Description description) {
+    schema.noteDescription();
+    TableChanges changes = commit.table(name);
+    List<Integer> places =
+        description.columns().stream()
+            .map(each ->
+                PublishedTable.placeOf(
+                    changes.table, each.name(), each.typeOid(), each.typeModifier()))
+            .toList();
+    checkIdentity(name, description);
     List<Integer> enums =
         places.stream()
             .filter(c -> schema.mayBeEnum(name, changes.table.fields().get(c).name()))
@@ -181,10 +225,9 @@ final class PgoutputDecoder {
           withNewFiles.contains(changes),
           untrusted(target, row),
           transaction.id());
+      comparisons.noteChange(changes.table.name(), row, transaction.id());
     }
-    if (kind != 'U') {
-      reloads.noteRows(changes.table.name(), transaction.id(), kind == 'I' ? 1 : -1);
-    }
+    comparisons.noteChange(changes.table.name(), first, transaction.id());
     commit.count(changes, textBytes);
   }
 
@@ -210,7 +253,6 @@ final class PgoutputDecoder {
             commit.truncate(target.changes());
             String name = target.changes().table.name();
             schema.noteTruncate(name, transaction.id());
-            reloads.noteTruncate(name, transaction.id());
             rowChecks.noteTruncate(target.changes());
             if (schema.isPartitioned(name)) {
               withNewFiles.add(target.changes());

@@ -38,6 +38,25 @@ record PublishedTable(String schema, String bareName, String publication, Upstre
     return quoted(schema) + "." + quoted(bareName);
   }
 
+  /** What a query reads its rows from. */
+  String source() {
+    return (upstream.isPartitioned() ? "" : "ONLY ") + qualifiedName();
+  }
+
+  /** The {@link #columns}, for a query. */
+  String columnList() {
+    return columns().stream()
+        .map(column -> quoted(column.name()))
+        .collect(Collectors.joining(", "));
+  }
+
+  /** Where each of the {@link #columns} goes. Throws if one has no place that fits. */
+  List<Integer> placesIn(Relation.Table local) {
+    return columns().stream()
+        .map(column -> placeOf(local, column.name(), column.typeOid(), column.typeModifier()))
+        .toList();
+  }
+
   /** It has no constraint but the key, so that the database may drop its own. */
   String createStatement() {
     if (upstream.key().isEmpty()) {
@@ -58,7 +77,7 @@ record PublishedTable(String schema, String bareName, String publication, Upstre
       parts.add(
           quoted(column.name())
               + " "
-              + (type.kind() == Type.Kind.CHAR
+              + (type.element().kind() == Type.Kind.CHAR
                   ? Types.fullName(type).replace("character", "bpchar")
                   : type.sqlName()));
     }
@@ -84,8 +103,7 @@ record PublishedTable(String schema, String bareName, String publication, Upstre
     if (!findings.isEmpty()) {
       throw Stalls.of(findings.getFirst());
     }
-    columns()
-        .forEach(column -> placeOf(local, column.name(), column.typeOid(), column.typeModifier()));
+    var _ = placesIn(local);
   }
 
   /** Where a column that is sent goes. Throws if there is none that fits. */

@@ -1,6 +1,5 @@
 package dev.dunlin.serve.subscription;
 
-import dev.dunlin.core.Lists;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.serve.upstream.Check;
@@ -9,6 +8,7 @@ import dev.dunlin.serve.upstream.TableBaseline;
 import dev.dunlin.serve.upstream.UpstreamTable;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,6 +34,7 @@ final class SchemaWatch {
   private final Connector subscription;
   private final PendingCommit commit;
   private final CatalogProbe probe;
+  private final TableComparisons comparisons;
   private final Map<String, TableBaseline> baselines = new HashMap<>();
 
   /** The partitions that changes have come from since the last look, with their tables. */
@@ -46,11 +47,18 @@ final class SchemaWatch {
   private EnumLabels labels;
   private @Nullable Future<Publication> asking;
   private @Nullable Publication unjudged;
+  private @Nullable Publication judged;
   private long askedAtNanos;
   private boolean mustAskAfresh = true;
   private long walPosition;
 
-  SchemaWatch(ReaderHost host, SavedState saved, PendingCommit commit, PublisherSession session) {
+  SchemaWatch(
+      ReaderHost host,
+      SavedState saved,
+      PendingCommit commit,
+      PublisherSession session,
+      TableComparisons comparisons) {
+    this.comparisons = comparisons;
     probe = new CatalogProbe(session);
     this.host = host;
     this.commit = commit;
@@ -66,6 +74,11 @@ final class SchemaWatch {
   /** How far the database had come at the last look. */
   long walPosition() {
     return walPosition;
+  }
+
+  /** The last look, once a commit has been allowed. */
+  Publication judged() {
+    return Objects.requireNonNull(judged);
   }
 
   /** The followed table with this oid. One that was published later has none until a refresh. */
@@ -98,7 +111,7 @@ final class SchemaWatch {
    * PostgreSQL refuses that only for a table that the publication names, and not for its
    * partitions.
    */
-  boolean mayBeUnlogged(String table) {
+  private boolean mayBeUnlogged(String table) {
     return isPartitioned(table)
         || baseline(table).stamps().values().stream().anyMatch(stamp -> stamp.endsWith("/"));
   }
@@ -128,7 +141,10 @@ final class SchemaWatch {
     return mayBeEnum(table, column) && !labels.trusts(table, column, value, transaction);
   }
 
-  void noteTruncate(String table, long transaction) {
+  void noteTruncate(String table, int transaction) {
+    if (mayBeUnlogged(table)) {
+      comparisons.noteTruncate(table, transaction);
+    }
     mustAskAfresh = true;
     move(table, baseline(table).afterTruncate(transaction));
   }
@@ -155,6 +171,7 @@ final class SchemaWatch {
       mustAskAfresh = false;
     }
     if (unjudged != null && judge(unjudged, position)) {
+      judged = unjudged;
       unjudged = null;
     }
     return unjudged == null;
@@ -174,14 +191,20 @@ final class SchemaWatch {
     for (String name : subscription.tables()) {
       PublishedTable table = now.table(subscription, name);
       Relation.Table local = commit.table(name).table;
-      List<Finding> unsent =
-          Lists.concat(baseline(name).unsentChanges(table.upstream(), local), doubts(table));
-      if (!unsent.isEmpty()) {
-        if (position < now.walPosition()
-            && unsent.stream().allMatch(each -> each.check().equals(Check.PARTITIONS.word()))) {
+      List<String> doubts = new ArrayList<>();
+      for (Finding unsent : baseline(name).unsentChanges(table.upstream(), local)) {
+        if (!unsent.check().equals(Check.PARTITIONS.word())) {
+          throw Stalls.needsRefresh(subscription, unsent.problem());
+        }
+        doubts.add(unsent.problem());
+      }
+      checkDescribed(table);
+      doubt(table).ifPresent(doubts::add);
+      if (!doubts.isEmpty()) {
+        if (position < now.walPosition()) {
           return false;
         }
-        throw Stalls.needsRefresh(subscription, unsent.getFirst().problem());
+        comparisons.doubt(name, doubts.getFirst());
       }
       table.checkFits(local);
       baseline(name).next(table.upstream(), local).ifPresent(moved -> next.put(name, moved));
@@ -224,19 +247,26 @@ final class SchemaWatch {
     }
   }
 
-  /** What a comparison of two looks does not show by itself. */
-  private List<Finding> doubts(PublishedTable table) {
+  private void checkDescribed(PublishedTable table) {
+    List<String> names = table.columns().stream().map(UpstreamTable.Column::name).toList();
+    if (described.getOrDefault(table.name(), Set.of()).stream()
+        .anyMatch(sent -> Collections.indexOfSubList(names, sent) != 0)) {
+      throw Stalls.needsRefresh(subscription, lostColumn(table));
+    }
+  }
+
+  private static String lostColumn(PublishedTable table) {
+    return "a column of %s was dropped or renamed".formatted(table.upstream().name());
+  }
+
+  /** What may have happened between two looks, and only the rows can tell. */
+  private Optional<String> doubt(PublishedTable table) {
     UpstreamTable now = table.upstream();
     TableBaseline old = baseline(table.name());
-    List<String> names = table.columns().stream().map(UpstreamTable.Column::name).toList();
     List<Integer> numbers = now.columns().stream().map(UpstreamTable.Column::number).toList();
-    if (described.getOrDefault(table.name(), Set.of()).stream()
-            .anyMatch(sent -> Collections.indexOfSubList(names, sent) != 0)
-        || table.columns().stream()
-            .anyMatch(
-                column -> old.lacks(column.name()) && !numbers.contains(column.number() - 1))) {
-      return List.of(
-          Check.COLUMNS.found("a column of %s was dropped or renamed".formatted(now.name()), ""));
+    if (table.columns().stream()
+        .anyMatch(column -> old.lacks(column.name()) && !numbers.contains(column.number() - 1))) {
+      return Optional.of(lostColumn(table));
     }
     // PostgreSQL refuses SET UNLOGGED only if a publication names the table. A stamp ends with that
     // link.
@@ -245,12 +275,10 @@ final class SchemaWatch {
         && now.publications().stream().anyMatch(each -> each.stamp().endsWith("/"))
         && !old.files().containsValue(only.file())
         && only.changedBy() != old.truncatedBy()) {
-      return List.of(
-          Check.PARTITIONS.found(
-              "%s was rewritten, and may have been unlogged for a while".formatted(now.name()),
-              ""));
+      return Optional.of(
+          "%s was rewritten, and may have been unlogged for a while".formatted(now.name()));
     }
-    return List.of();
+    return Optional.empty();
   }
 
   private TableBaseline baseline(String table) {

@@ -2,7 +2,6 @@ package dev.dunlin.serve.subscription;
 
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.serve.upstream.TableBaseline;
-import dev.dunlin.serve.upstream.UpstreamTable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -76,10 +75,11 @@ final class Snapshot {
 
   /**
    * The snapshot would not see the rows of a table that has been truncated or rewritten since, nor
-   * of a partition that has gone. This lock is that of any SELECT, and keeps those away.
+   * of a partition that has gone. The locks of a SELECT keep those away, and unlike LOCK TABLE need
+   * no right to all columns.
    */
   private static void lock(Connection connection, PublishedTable table) throws SQLException {
-    Publisher.execute(connection, "LOCK TABLE %s IN ACCESS SHARE MODE".formatted(source(table)));
+    Publisher.execute(connection, "SELECT FROM %s LIMIT 0".formatted(table.source()));
     Set<List<String>> files =
         table.upstream().members().stream()
             .map(member -> List.of(Long.toString(member.oid()), Long.toString(member.file())))
@@ -100,29 +100,16 @@ final class Snapshot {
     }
   }
 
-  private static String source(PublishedTable table) {
-    return (table.upstream().isPartitioned() ? "" : "ONLY ") + table.qualifiedName();
-  }
-
   private static void copy(
       Connection connection, PublishedTable table, TableChanges changes, PendingCommit commit)
       throws SQLException {
-    List<UpstreamTable.Column> columns = table.columns();
-    int[] places =
-        columns.stream()
-            .mapToInt(column ->
-                PublishedTable.placeOf(
-                    changes.table, column.name(), column.typeOid(), column.typeModifier()))
-            .toArray();
-    String names =
-        columns.stream()
-            .map(column -> PublishedTable.quoted(column.name()))
-            .collect(Collectors.joining(", "));
+    List<Integer> places = table.placesIn(changes.table);
     CopyOut lines =
         connection
             .unwrap(PGConnection.class)
             .getCopyAPI()
-            .copyOut("COPY (SELECT %s FROM %s) TO STDOUT".formatted(names, source(table)));
+            .copyOut(
+                "COPY (SELECT %s FROM %s) TO STDOUT".formatted(table.columnList(), table.source()));
     for (byte[] line = lines.readFromCopy(); line != null; line = lines.readFromCopy()) {
       changes.put(parse(line, places, changes));
       commit.count(changes, line.length);
@@ -130,7 +117,7 @@ final class Snapshot {
   }
 
   /** A line of COPY's text format, which is unescaped in place. */
-  private static @Nullable Object[] parse(byte[] line, int[] places, TableChanges changes) {
+  static @Nullable Object[] parse(byte[] line, List<Integer> places, TableChanges changes) {
     @Nullable Object[] row = changes.newRow();
     int at = 0;
     for (int place : places) {

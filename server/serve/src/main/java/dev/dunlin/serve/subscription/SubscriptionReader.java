@@ -36,7 +36,7 @@ public final class SubscriptionReader {
   private final PublisherSession session;
   private final SchemaWatch schema;
   private final RowChecks rowChecks;
-  private final ReloadChecks reloads;
+  private final TableComparisons comparisons;
   private final PgoutputDecoder decoder;
   private @Nullable ReplicationStream openStream;
 
@@ -63,11 +63,11 @@ public final class SubscriptionReader {
     subscription = host.connector();
     publisher = new Publisher(subscription);
     session = new PublisherSession(host, this::confirmReceived);
-    schema = new SchemaWatch(host, state, commit, session);
+    comparisons = new TableComparisons(host, commit, session);
+    schema = new SchemaWatch(host, state, commit, session, comparisons);
     rowChecks = new RowChecks(host, schema, session);
-    reloads = new ReloadChecks(subscription, schema, session);
     decoder =
-        new PgoutputDecoder(subscription, commit, schema, rowChecks, reloads, position.last());
+        new PgoutputDecoder(subscription, commit, schema, rowChecks, comparisons, position.last());
     received = position.wal();
     sent = received;
     saved = received;
@@ -223,10 +223,11 @@ public final class SubscriptionReader {
   }
 
   private void sendIfDue() throws SQLException {
-    if (!schema.allowsCommit(received) || !rowChecks.allowsCommit(received)) {
+    if (!schema.allowsCommit(received)
+        || !comparisons.allowsCommit(received, schema.judged())
+        || !rowChecks.allowsCommit(received)) {
       return;
     }
-    reloads.check();
     isWorking |= saved >= schema.walPosition();
     if (!commit.isEmpty()
         || (received > sent && System.nanoTime() - sentAtNanos > IDLE_SAVE_NANOS)) {

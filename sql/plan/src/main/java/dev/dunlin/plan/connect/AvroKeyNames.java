@@ -24,7 +24,9 @@ public final class AvroKeyNames {
   /** The options that change when a key's columns get other names. */
   public static Map<Option, String> afterRename(
       Connector sink, List<String> before, List<String> after) {
-    return sink.kind() == Connector.Kind.SINK && sink.format().equals("avro") && !before.equals(after)
+    return sink.kind() == Connector.Kind.SINK
+            && sink.format().equals("avro")
+            && !before.equals(after)
         ? Map.of(Option.KEY_NAMES, String.join(SEPARATOR, Lists.concat(after, of(sink, before))))
         : Map.of();
   }
