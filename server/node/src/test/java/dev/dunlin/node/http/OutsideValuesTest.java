@@ -105,6 +105,13 @@ class OutsideValuesTest {
         .contains("\"saved\":1", "warnings", "space", "rounded", "offset");
   }
 
+  @Test
+  void aRefusalNamesItsLikelyCause() throws Exception {
+    node.sql("CREATE TABLE counts (id INT, n INT)");
+    assertThat(post("counts", "", "Report of May\nid,n\n1,1\n")).contains("title");
+    assertThat(post("counts", "", "id,n\n1.0,1\n")).contains("no decimals");
+  }
+
   private static String call(String sql, String parameters) throws Exception {
     return node.post(
             "/v1/sql",

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.copy;
 
+import dev.dunlin.core.SqlException;
 import static dev.dunlin.serve.copy.CopyInput.badFormat;
 
 import dev.dunlin.core.Lists;
@@ -43,10 +44,14 @@ final class CsvRows extends NamedRows {
     endsInDelimiter = width > 1 && isBlank(width - 1);
     for (int field = 0; field < width - (endsInDelimiter ? 1 : 0); field++) {
       String name = row.text(field, encoding());
-      String tidy = isKnown(name) ? name : name.strip().toLowerCase(Locale.ROOT);
+      String tidy = tidied(name);
       if (!isKnown(tidy) && width == 1 && name.matches("(?s).*[;\t|,].*")) {
         throw badFormat("the header has one field, since the data has another delimiter")
             .withDetail("Name it, as in ?delimiter=%3B for semicolons, or %09 for tabs.");
+      }
+      if (field == 0 && namesNoColumn()) {
+        SqlException unknown = unknown(tidy);
+throw unknown.withDetail("The first line must be the header, with no title above it. " + unknown.detail());
       }
       assign(tidy, field);
     }
@@ -70,6 +75,14 @@ final class CsvRows extends NamedRows {
     if (row.count() != width) {
       throw badFormat("the line has %d fields, and the header %d".formatted(row.count(), width));
     }
+  }
+
+  private boolean namesNoColumn() {
+    return IntStream.range(0, width).noneMatch(field -> isKnown(tidied(row.text(field, encoding()))));
+  }
+
+  private String tidied(String name) {
+    return isKnown(name) ? name : name.strip().toLowerCase(Locale.ROOT);
   }
 
   private boolean isBlank(int field) {

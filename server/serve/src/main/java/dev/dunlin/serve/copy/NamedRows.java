@@ -71,10 +71,7 @@ public abstract sealed class NamedRows permits CsvRows, JsonRows {
   int assign(String name, int field) {
     Integer column = columns.get(name);
     if (column == null) {
-      throw new SqlException(
-              SqlState.UNDEFINED_COLUMN,
-              "column \"%s\" does not exist".formatted(TextCells.shorten(name)))
-          .withDetail("The names are " + String.join(", ", columns.keySet()) + ".");
+      throw unknown(name);
     }
     if (fields[column] != ABSENT) {
       throw new SqlException(
@@ -83,4 +80,8 @@ public abstract sealed class NamedRows permits CsvRows, JsonRows {
     fields[column] = field;
     return column;
   }
+
+SqlException unknown(String name) {
+ return new SqlException(SqlState.UNDEFINED_COLUMN, "column \"%s\" does not exist".formatted(TextCells.shorten(name)))
+          .withDetail("The names are " + String.join(", ", columns.keySet()) + "."); }
 }
