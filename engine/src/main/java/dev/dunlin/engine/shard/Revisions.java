@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -70,7 +71,12 @@ final class Revisions {
     boolean winsTies = mutation instanceof Mutation.Sourced sourced && sourced.winsTies();
     boolean beatsTombstones =
         mutation instanceof Mutation.Sourced ordered && ordered.beatsTombstones();
-    Effects effects = new Contest(puts, table, stored, winsTies, beatsTombstones).effects();
+    IntPredicate isLapse =
+        row ->
+            mutation instanceof Mutation.Sourced records
+                && level.isAtLeast(Level.V8)
+                && records.isLapse(row);
+    Effects effects = new Contest(puts, table, stored, winsTies, beatsTombstones).effects(isLapse);
     // A transaction has seen the tombstones, so a row of its commit can only lose to a newer one.
     if (mutation instanceof Mutation.CompareAndSet
         && level.isAtLeast(Level.V6)
@@ -191,9 +197,9 @@ final class Revisions {
       }
     }
 
-    Effects effects() {
+    Effects effects(IntPredicate isLapse) {
       for (int row = 0; row < puts.size(); row++) {
-        enter(row);
+        enter(row, isLapse.test(row));
       }
       int[] picked = new int[puts.size()];
       long[] weights = new long[puts.size()];
@@ -226,7 +232,7 @@ final class Revisions {
           Optional.of(graves.build()));
     }
 
-    private void enter(int row) {
+    private void enter(int row, boolean isLapse) {
       int key = first[row];
       long revision = revisions.values()[row];
       boolean isFirst = leader[key] == NOTHING;
@@ -243,6 +249,12 @@ final class Revisions {
         // A delete that names no revision has that of the row which it finds.
         if (leader[key] >= 0) {
           bury(key, leadingRevision[key]);
+        }
+      } else if (isLapse) {
+        if (isFirst
+            || revision > leadingRevision[key]
+            || (revision == leadingRevision[key] && leader[key] != TOMBSTONE)) {
+          bury(key, Tombstones.beatenBy(revision));
         }
       } else if (isFirst || revision >= leadingRevision[key]) {
         bury(key, revision);

@@ -111,7 +111,7 @@ final class Tombstones {
   void rememberExpired(long epoch, Batch expired, Relation.Table table, ClusterTime now) {
     long[] beaten =
         Arrays.stream(longs(expired, table.options().revision().orElseThrow()))
-            .map(revision -> revision == Long.MIN_VALUE ? revision : revision - 1)
+            .map(Tombstones::beatenBy)
             .toArray();
     long[] dates = new long[expired.size()];
     Arrays.fill(dates, now.isInDoubt() ? 0 : now.latestMicros());
@@ -122,6 +122,11 @@ final class Tombstones {
                 expired.columns(table.primaryKey()),
                 List.of(new LongColumn(beaten), new LongColumn(dates))),
             expired.size()));
+  }
+
+  /** The highest revision that loses to a row of this one. */
+  static long beatenBy(long revision) {
+    return revision == Long.MIN_VALUE ? revision : revision - 1;
   }
 
   private static List<Integer> key(Relation.Table table) {

@@ -198,6 +198,15 @@ class SqlCommandTest {
   }
 
   @Test
+  void theWarningsOfACopyAreShown() throws Exception {
+    Path file =
+        Files.writeString(
+            directory.resolve("padded.sql"),
+            "CREATE TABLE padded (a INT, b INT);\nCOPY padded FROM STDIN CSV;\n,\n\\.\nSELECT 1 / 0");
+    sql("-f", file).assertFailure("only empty fields");
+  }
+
+  @Test
   void theSessionIsInUtcWhateverTheMachinesZone() {
     TimeZone usual = TimeZone.getDefault();
     TimeZone.setDefault(TimeZone.getTimeZone("Asia/Tokyo"));

@@ -252,6 +252,14 @@ public sealed interface Mutation {
       return ((LongColumn) rows.column(width() + 1)).values();
     }
 
+    /**
+     * Whether a delete has the place of a stored row, which is odd. It stands for a row that left
+     * as soon as it came, and so may come again with the same revision.
+     */
+    public boolean isLapse(int row) {
+      return rows.weights()[row] < 0 && places()[row] % 2 == 1;
+    }
+
     public long[] timestamps() {
       return ((LongColumn) rows.column(width() + 2)).values();
     }

@@ -121,4 +121,26 @@ class MigratedSourceTest {
     assertThat(feed.rows()).containsExactly("1|0");
     assertThat(feed.rejects()).hasSize(5);
   }
+
+  @Test
+  void recordsThatWereTooOldCanBeLoadedOnceTheRetentionIsGone(Rig rig) throws Exception {
+    String columns =
+        "(id INT PRIMARY KEY, rev INT, at TIMESTAMPTZ) WITH (revision = 'rev', event_time = 'at', retention = '7 days')";
+    Feed feed = Feed.create(rig, "bygone", 1, columns, ", format = 'upsert'");
+    rig.sql("INSERT INTO bygone VALUES (2, 4, now()), (3, 5, now()), (4, 6, now()), (5, 5, now())");
+    rig.sql("DELETE FROM bygone WHERE id = 5");
+    for (int id = 1; id <= 5; id++) {
+      feed.send(id, "{'rev':5,'at':'2020-01-01T00:00:00Z'}");
+    }
+    rig.awaitRead("bygone");
+    rig.sql("INSERT INTO bygone VALUES (1, 4, now())");
+    assertThat(rig.sql("SELECT id FROM bygone")).containsExactly("4");
+
+    rig.sql("DROP SOURCE bygone");
+    rig.sql("ALTER TABLE bygone RESET (retention)");
+    rig.createSource("bygone", ", format = 'upsert'");
+    rig.awaitRead("bygone");
+    assertThat(rig.sql("SELECT id, rev FROM bygone ORDER BY id"))
+        .containsExactly("1|5", "2|5", "3|5", "4|6");
+  }
 }

@@ -65,6 +65,25 @@ class SourceOrderTest {
     assertThat(console.countRows(database(), "SELECT k FROM t")).isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void aRowThatLeftAtOnceCanComeBackWithItsRevision(int secondsToCut) {
+    console.define(
+        database(), "CREATE TABLE t (k BIGINT PRIMARY KEY, n BIGINT) WITH (revision = 'n')");
+    Batch rows =
+        new BatchBuilder(Collections.nCopies(4, Type.BIGINT), 3)
+            .add(-1, 1L, 5L, 0L, 1L)
+            .add(-1, 2L, 5L, 0L, 2L)
+            .add(-1, 3L, 5L, 0L, 5L)
+            .build();
+    write(new Mutation.Sourced(rows, SOURCE, true, false));
+    cutPowerAfter(secondsToCut);
+    console.write(database(), 1, "INSERT INTO t VALUES (1, 5), (2, 5), (3, 4)");
+
+    assertThat(console.countRows(database(), "SELECT k FROM t WHERE k = 1")).isOne();
+    assertThat(console.countRows(database(), "SELECT k FROM t")).isOne();
+  }
+
   /** Each row's value is its timestamp. */
   static Mutation stamped(long partition, long timestamp, int keyCount) {
     BatchBuilder rows = new BatchBuilder(Collections.nCopies(6, Type.BIGINT), keyCount);

@@ -9,6 +9,7 @@ import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.util.List;
 import java.util.Locale;
 import java.util.Properties;
@@ -266,7 +267,12 @@ public final class Shell implements AutoCloseable {
       for (byte[] bytes = data.next(); bytes.length > 0; bytes = data.next()) {
         copy.writeToCopy(bytes, 0, bytes.length);
       }
-      out.println("COPY " + copy.endCopy());
+      long count = copy.endCopy();
+      for (SQLWarning each = connection.getWarnings(); each != null; each = each.getNextWarning()) {
+        errors.println(each.getMessage());
+      }
+      connection.clearWarnings();
+      out.println("COPY " + count);
     } finally {
       if (copy.isActive()) {
         copy.cancelCopy();

@@ -1,9 +1,9 @@
 package dev.dunlin.serve.copy;
 
-import dev.dunlin.core.SqlException;
 import static dev.dunlin.serve.copy.CopyInput.badFormat;
 
 import dev.dunlin.core.Lists;
+import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.sql.Statement;
@@ -51,7 +51,8 @@ final class CsvRows extends NamedRows {
       }
       if (field == 0 && namesNoColumn()) {
         SqlException unknown = unknown(tidy);
-throw unknown.withDetail("The first line must be the header, with no title above it. " + unknown.detail());
+        throw unknown.withDetail(
+            "The first line must be the header, with no title above it. " + unknown.detail());
       }
       assign(tidy, field);
     }
@@ -78,7 +79,8 @@ throw unknown.withDetail("The first line must be the header, with no title above
   }
 
   private boolean namesNoColumn() {
-    return IntStream.range(0, width).noneMatch(field -> isKnown(tidied(row.text(field, encoding()))));
+    return IntStream.range(0, width)
+        .noneMatch(field -> isKnown(tidied(row.text(field, encoding()))));
   }
 
   private String tidied(String name) {

@@ -81,7 +81,10 @@ public abstract sealed class NamedRows permits CsvRows, JsonRows {
     return column;
   }
 
-SqlException unknown(String name) {
- return new SqlException(SqlState.UNDEFINED_COLUMN, "column \"%s\" does not exist".formatted(TextCells.shorten(name)))
-          .withDetail("The names are " + String.join(", ", columns.keySet()) + "."); }
+  SqlException unknown(String name) {
+    return new SqlException(
+            SqlState.UNDEFINED_COLUMN,
+            "column \"%s\" does not exist".formatted(TextCells.shorten(name)))
+        .withDetail("The names are " + String.join(", ", columns.keySet()) + ".");
+  }
 }

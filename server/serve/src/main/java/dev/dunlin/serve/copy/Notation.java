@@ -27,8 +27,9 @@ public record Notation(DateOrder dateOrder, Decimal decimal) {
 
   private static final Pattern YEAR_LAST =
       Pattern.compile("\\s*(\\d\\d?)([-/]|\\. ?)(\\d\\d?)\\2(\\d{4}|\\d\\d)(?!\\d)");
-  private static final Pattern WITH_DECIMALS = Pattern.compile("\\s*+[+-]?\\d++\\.(?!\\d{3}$)\\d++\\s*+");
-private static final Pattern LIKE_NUMBER =
+  private static final Pattern WITH_DECIMALS =
+      Pattern.compile("\\s*+[+-]?\\d++\\.(?!\\d{3}$)\\d++\\s*+");
+  private static final Pattern LIKE_NUMBER =
       Pattern.compile("\\s*+[+-]?\\d++[.,'’\\h][\\d.,'’\\h]++");
 
   /** A date that begins with its year of four digits is read under all three. */
@@ -103,9 +104,11 @@ private static final Pattern LIKE_NUMBER =
               ? "For a file whose dates end with the year, give the option DATE_ORDER dmy or mdy. For CSV over HTTP, that is ?date_order=dmy."
               : "It was read under DATE_ORDER %s."
                   .formatted(dateOrder.name().toLowerCase(Locale.ROOT));
-    } else if (Types.isExact(type) && type.kind() != Type.Kind.NUMERIC && WITH_DECIMALS.matcher(sql).matches()) {
- detail = "An integer has no decimals. Write it without them, or use a numeric column.";
- } else if (detail.isEmpty()
+    } else if (Types.isExact(type)
+        && type.kind() != Type.Kind.NUMERIC
+        && WITH_DECIMALS.matcher(sql).matches()) {
+      detail = "An integer has no decimals. Write it without them, or use a numeric column.";
+    } else if (detail.isEmpty()
         && isNumber(type)
         && error.state().equals(SqlState.INVALID_TEXT)
         && LIKE_NUMBER.matcher(written).matches()) {

@@ -116,7 +116,9 @@ final class SourceRows {
       rows.column(c).add(cells[c]);
     }
     rows.column(cells.length).addLong(partition(record, rewinds));
-    rows.column(cells.length + 1).addLong(place(record.offset()) + (weight > 0 ? 1 : 0));
+    // A listed record deletes only in place of a row that the table cannot hold, which is a lapse.
+    boolean isOfRow = weight > 0 || reasons.containsKey(record);
+    rows.column(cells.length + 1).addLong(place(record.offset()) + (isOfRow ? 1 : 0));
     int next = cells.length + 2;
     if (stamps.isPresent()) {
       rows.column(next++).addLong(record.timestamp());
