@@ -29,7 +29,8 @@ Only PostgreSQL's events have `source.sequence`, without which two equal events 
 
 ## Left
 
-- **Several tables or partitions.** Their readers are on different nodes. One reader would have to merge them in the transaction topic's order, and commit rows of several sources at once. That was not tried.
+[Several tables and partitions](debezium-source-families.md) came later.
+
 - **A transaction beyond a reader's memory, or with a truncate.** It needs a staged write that passes a source's places.
 
 ## What a tester found

@@ -288,9 +288,12 @@ final class PendingWrite {
     return request.searched().isPresent() ? 2L * Long.BYTES * rowCount() : 0;
   }
 
-  /** Call after its trial. A commit has been cut to size already, and one record is the least. */
+  /**
+   * Call after its trial. A client's commit has been cut to size already, and one record is the
+   * least.
+   */
   boolean fitsInEpoch(Memory memory) {
-    return isCommit()
+    return (isCommit() && !isGuarded())
         || (isGuarded() && rowCount() <= RECORD_ROWS_MAX)
         || (rowCount() <= memory.wholeWriteRowsMax()
             && 2 * weight() <= memory.wholeWriteBytesMax()

@@ -17,6 +17,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -230,6 +231,11 @@ class UpstreamChecksTest {
     rig.sql("CREATE TABLE up_torn " + PLAIN);
     String create =
         "CREATE SOURCE up_torn INTO up_torn WITH (" + options("shop", PREFIX + ".public.up_torn");
+    rig.admin
+        .createPartitions(Map.of(PREFIX + ".public.up_torn", NewPartitions.increaseTo(33)))
+        .all()
+        .get();
+    rig.awaitPartitions(PREFIX + ".public.up_torn", 33);
     assertThatThrownBy(() -> rig.sql(create + ")"))
         .hasMessageContainingAll("CREATE SUBSCRIPTION", "unchecked = 'transactions'");
 
@@ -331,9 +337,7 @@ class UpstreamChecksTest {
             .formatted(name, rig.options(PREFIX + ".public." + name));
     assertThatThrownBy(() -> rig.sql(create + ")"))
         .hasMessageContainingAll(
-            "option connector",
-            "options database",
-            "unchecked = 'connector, database, transactions'");
+            "option connector", "options database", "unchecked = 'connector, database'");
     rig.sql(create + ", unchecked = 'connector, database, transactions')");
     rig.awaitRows("SELECT count(*) FROM up_unasked", "3");
 

@@ -23,6 +23,10 @@ final class BacklogBarrier {
     return !isOpen && offset >= ends.getOrDefault(part, 0L);
   }
 
+  void release() {
+    isOpen = true;
+  }
+
   void review() {
     isOpen = isOpen || shift.hasSaved(ends);
   }

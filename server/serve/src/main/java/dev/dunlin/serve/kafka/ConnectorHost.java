@@ -37,6 +37,7 @@ public final class ConnectorHost implements AutoCloseable {
   private final Database database;
   private final Map<Duty, Shift> shifts = new HashMap<>();
   private final SourceBudget budget;
+  private final Rendezvous.All rendezvous = new Rendezvous.All();
   private final SinkBudget sinkBudget;
   private final ClientMemory memory;
   private final RejectCounter rejects;
@@ -91,21 +92,27 @@ public final class ConnectorHost implements AutoCloseable {
         && (connectors.all().isEmpty() || status.roster().number() == placedRoster)) {
       return;
     }
+    rendezvous.removeDropped(connectors);
     Ring ring = new Ring(status.roster());
     Set<Duty> duties = new HashSet<>();
     for (Connector connector : connectors.all()) {
+      boolean isInFamily = SourceFamily.of(connector, connectors).spansPartitions();
       List<Integer> parts =
           IntStream.range(0, connector.parts())
               .filter(part ->
                   status
                       .roster()
                       .shards()
-                      .get(ring.indexOf(connector.point(part)))
+                      .get(
+                          ring.indexOf(
+                              isInFamily ? SourceFamily.pointOf(connector) : connector.point(part)))
                       .owner()
                       .equals(status.node()))
               .boxed()
               .toList();
-      if (!parts.isEmpty() && !connector.isPaused()) {
+      if (isInFamily) {
+        parts.forEach(part -> duties.add(new Duty(connector, List.of(part))));
+      } else if (!parts.isEmpty() && !connector.isPaused()) {
         duties.add(new Duty(connector, parts));
       }
     }
@@ -126,6 +133,7 @@ public final class ConnectorHost implements AutoCloseable {
                     duty.connector(),
                     duty.parts(),
                     budget,
+                    rendezvous,
                     sinkBudget,
                     memory,
                     rejects)));

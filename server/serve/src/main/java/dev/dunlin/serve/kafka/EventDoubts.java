@@ -87,11 +87,9 @@ final class EventDoubts {
   }
 
   private static Optional<String> whyTorn(Connector source, Origin origin) {
-    if (source.partitions() > 1) {
-      return Optional.of("across the partitions of a topic");
-    }
-    if (source.option(Option.SHARES_DATABASE).isPresent()) {
-      return Optional.of("across tables, and another source follows this database");
+    if (source.partitions() > SourceFamily.PARTITIONS_MAX) {
+      return Optional.of(
+          "across more than %d partitions of a topic".formatted(SourceFamily.PARTITIONS_MAX));
     }
     return origin.lacksMetadata()
         ? Optional.of("unless the connector has provide.transaction.metadata=true")

@@ -26,7 +26,9 @@ final class Gathering {
   private final UpstreamTransactions transactions;
   private final SourceBatch batch;
   private final Map<Integer, Taken> taken = new HashMap<>();
+  private boolean isFull;
   private Optional<Stop> stop = Optional.empty();
+  private ConsumerRecords<byte[], byte[]> more = ConsumerRecords.empty();
 
   Gathering(
       Shift shift,
@@ -64,6 +66,7 @@ final class Gathering {
             || !take(record)
             || (account.isOverdrawn() && !batch.endsInMove())) {
           putBack(records);
+          isFull = !account.hasRoom();
           return;
         }
       }
@@ -75,34 +78,79 @@ final class Gathering {
       wait = batch.endsInMove() ? IDLE_POLL : writes.isBusy() ? BUSY_POLL : Duration.ZERO;
       shift.checkRunning();
     }
+    isFull = batch.isFull() || !account.hasRoom();
   }
 
-  /** Takes the rest of the batch's last transaction. The last batch must be saved. */
-  void finishTransaction() {
+  /** Whether the batch had no room for all that there was. */
+  boolean isFull() {
+    return isFull;
+  }
+
+  /**
+   * Takes the rest of the batch's last transaction, in a topic of one partition. The last batch
+   * must be saved.
+   *
+   * @param waitsForOthers whether the batch will wait for other readers, which need room too
+   */
+  void finishTransaction(boolean waitsForOthers) {
+    account.lastBatchIsSaved();
+    if (waitsForOthers && !account.hasRoom() && batch.openEvents() < batch.events().size()) {
+      batch.dropLast(Optional.empty());
+      return;
+    }
     account.stretch();
     transactions.startWaiting();
-    while (batch.endsInTransaction()) {
+    while (batch.endsInTransaction() && makeRoom()) {
       shift.checkRunning();
-      if (!account.hasRoom()) {
-        if (!account.awaitTurn(shift)) {
-          break;
-        }
-        transactions.startWaiting();
-      }
       ConsumerRecords<byte[], byte[]> records = account.poll(consumer, TRANSACTION_POLL);
-      for (ConsumerRecord<byte[], byte[]> record : records) {
-        transactions.meet(record, batch);
-        if (!batch.endsInTransaction() || !take(record) || account.isOverdrawn()) {
-          putBack(records);
-          break;
-        }
-      }
+      takeRest(records);
       if (records.isEmpty()) {
-        transactions.lookForEnd(batch);
+        transactions.lookForEnd(batch, waitsForOthers);
       }
     }
-    if (!batch.endsInTransaction()) {
-      return;
+  }
+
+  /**
+   * With several partitions, only all readers together can tell where a transaction ends. This says
+   * whether {@link #takeMore} has work, and leaves the batch alone.
+   */
+  boolean pollForMore() {
+    account.stretch();
+    more = account.poll(consumer, TRANSACTION_POLL);
+    return !more.isEmpty();
+  }
+
+  void takeMore() {
+    if (batch.endsInTransaction() && batch.stall().isEmpty()) {
+      takeRest(more);
+      while (batch.endsInTransaction() && !more.isEmpty() && makeRoom()) {
+        more = account.poll(consumer, Duration.ZERO);
+        takeRest(more);
+      }
+    } else {
+      putBack(more);
+    }
+    more = ConsumerRecords.empty();
+  }
+
+  private void takeRest(ConsumerRecords<byte[], byte[]> records) {
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      transactions.meet(record, batch);
+      if (!batch.endsInTransaction() || !take(record) || account.isOverdrawn()) {
+        putBack(records);
+        return;
+      }
+    }
+  }
+
+  /** False if the open transaction gets none, and has been dropped or torn. */
+  private boolean makeRoom() {
+    if (account.hasRoom()) {
+      return true;
+    }
+    if (account.awaitTurn(shift)) {
+      transactions.startWaiting();
+      return true;
     }
     if (!account.isTooLarge() || batch.openEvents() < batch.events().size()) {
       // It may fit in this reader's turn, or in a batch of its own.
@@ -110,6 +158,7 @@ final class Gathering {
     } else {
       transactions.tear(batch, "it is too large for the memory that this node has for records");
     }
+    return false;
   }
 
   /** False if it must stop before the record. */

@@ -45,6 +45,10 @@ final class NewPartitions {
         .orElse(1);
   }
 
+  void release() {
+    held.clear();
+  }
+
   boolean holds(int part) {
     return held.containsKey(part);
   }

@@ -2,8 +2,10 @@ package dev.dunlin.serve.kafka;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.IsolationLevel;
@@ -34,8 +36,11 @@ final class PartitionEnds {
   private final Map<Integer, Open> openTransactions = new HashMap<>();
   private Map<Integer, Long> readable = Map.of();
 
-  /** For each partition and each end that it has had, a version that was finished by then. */
-  private final Map<Integer, TreeMap<Long, Look>> pastEnds = new HashMap<>();
+  /**
+   * For each partition and each end that it has had, a version that was finished by then. The
+   * reader that makes a {@link JointCommit} reads it too.
+   */
+  private final Map<Integer, NavigableMap<Long, Look>> pastEnds = new ConcurrentHashMap<>();
 
   PartitionEnds(Shift shift, Topic topic) {
     this.shift = shift;
@@ -50,7 +55,8 @@ final class PartitionEnds {
     readable = topic.offsets(shift.parts, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
     shift.sawEnds(written);
     written.forEach((part, end) -> {
-      TreeMap<Long, Look> past = pastEnds.computeIfAbsent(part, _ -> new TreeMap<>());
+      NavigableMap<Long, Look> past =
+          pastEnds.computeIfAbsent(part, _ -> new ConcurrentSkipListMap<>());
       past.put(end, new Look(version, System.currentTimeMillis()));
       if (past.size() > PAST_ENDS_MAX) {
         past.pollFirstEntry();
@@ -73,7 +79,7 @@ final class PartitionEnds {
    * so recent that Kafka may have been hiding it then.
    */
   long appendedAfterVersion(ConsumerRecord<byte[], byte[]> record) {
-    TreeMap<Long, Look> past = pastEnds.get(record.partition());
+    NavigableMap<Long, Look> past = pastEnds.get(record.partition());
     Map.Entry<Long, Look> end = past == null ? null : past.floorEntry(record.offset());
     if (end == null) {
       return 0;

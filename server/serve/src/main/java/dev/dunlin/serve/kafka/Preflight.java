@@ -158,9 +158,6 @@ public final class Preflight {
             && connector.format().equals("debezium")
             && catalog.connectors().find(connector.name()).isEmpty()) {
           learned.put(Option.NEEDS_CHECKS, "true");
-          if (sharesDatabase(connector, catalog)) {
-            learned.put(Option.SHARES_DATABASE, "true");
-          }
           checkOrigin(connector.with(learned), topic);
         }
         Map<Integer, Long> starts = starts(connector, before, topic, shape.partitions());
@@ -182,15 +179,6 @@ public final class Preflight {
               "could not use topic \"%s\"".formatted(connector.topic()))
           .withDetail(Outcomes.describe(failure, connector));
     }
-  }
-
-  /** Debezium names a topic by its connector's prefix, the schema and the table. */
-  private static boolean sharesDatabase(Connector source, Catalog catalog) {
-    String prefix = source.topic().replaceFirst("(\\.[^.]*){1,2}$", "") + ".";
-    return catalog.connectors().all().stream()
-        .filter(other -> other.format().equals("debezium"))
-        .anyMatch(
-            other -> other.topic().startsWith(prefix) && !other.topic().equals(source.topic()));
   }
 
   /** Where the topic tells nothing yet, the source stalls at its first event instead. */

@@ -56,6 +56,7 @@ final class Shift implements ReaderHost, SinkHost {
   final Connector connector;
   final List<Integer> parts;
   final SourceBudget budget;
+  final Rendezvous.All rendezvous;
   final SinkBudget sinkBudget;
   final ConnectorHost.RejectCounter rejects;
 
@@ -85,6 +86,7 @@ final class Shift implements ReaderHost, SinkHost {
       Connector connector,
       List<Integer> parts,
       SourceBudget budget,
+      Rendezvous.All rendezvous,
       SinkBudget sinkBudget,
       ClientMemory memory,
       ConnectorHost.RejectCounter rejects) {
@@ -96,6 +98,7 @@ final class Shift implements ReaderHost, SinkHost {
     this.connector = connector;
     this.parts = parts;
     this.budget = budget;
+    this.rendezvous = rendezvous;
     this.sinkBudget = sinkBudget;
     this.memory = memory;
     upstream = new UpstreamWatch(this, connector);
@@ -106,10 +109,12 @@ final class Shift implements ReaderHost, SinkHost {
       Connector connector,
       List<Integer> parts,
       SourceBudget budget,
+      Rendezvous.All rendezvous,
       SinkBudget sinkBudget,
       ClientMemory memory,
       ConnectorHost.RejectCounter rejects) {
-    Shift shift = new Shift(database, connector, parts, budget, sinkBudget, memory, rejects);
+    Shift shift =
+        new Shift(database, connector, parts, budget, rendezvous, sinkBudget, memory, rejects);
     Thread.ofPlatform()
         .daemon()
         .name(connector.kind().word() + "-" + connector.id())

@@ -39,11 +39,19 @@ final class SourceBatch {
   private final InstantSource clock;
   private final LongSupplier ageClock;
   private final List<Event> events = new ArrayList<>();
-  private Optional<Stall> stall = Optional.empty();
+  private volatile Optional<Stall> stall = Optional.empty();
   private long clockMicros;
 
   /** The events that must be in the same version as the one before them. */
   private final BitSet joined = new BitSet();
+
+  /** Empty unless its source keeps transactions whole. */
+  private final List<TransactionPart> parts = new ArrayList<>();
+
+  /** While it is an {@link Offer}, another reader may save some of it. */
+  private volatile int savedParts;
+
+  private int savedEvents;
 
   /** The first event of a transaction that may have more. */
   private OptionalInt openTransaction = OptionalInt.empty();
@@ -80,6 +88,54 @@ final class SourceBatch {
     return stall.map(Stall::event).orElse(events.size());
   }
 
+  List<TransactionPart> parts() {
+    return parts;
+  }
+
+  /** The next record is an event of this transaction, or else of none whose end is told. */
+  void notePart(ConsumerRecord<byte[], byte[]> record, @Nullable TransactionMark mark) {
+    if (parts.isEmpty()
+        || !(mark == null ? parts.getLast().isFree() : parts.getLast().isOf(mark))) {
+      if (parts.isEmpty() && !events.isEmpty()) {
+        parts.add(new TransactionPart(0, record.timestamp()));
+      }
+      parts.add(new TransactionPart(events.size(), record.timestamp()));
+    }
+    if (mark != null) {
+      parts.getLast().add(mark);
+    }
+  }
+
+  int savedParts() {
+    return savedParts;
+  }
+
+  int savedEvents() {
+    return savedEvents;
+  }
+
+  void noteSaved(int partCount, int eventCount) {
+    savedEvents = eventCount;
+    if (partCount == parts.size()) {
+      endTransaction();
+    }
+    savedParts = partCount;
+  }
+
+  /** Lets the first unsaved part go without the rest of its transaction, or stalls before it. */
+  void giveUpFirstPart(String why) {
+    if (tearStall != null) {
+      stallAt(savedEvents, tearStall.apply(why));
+    } else {
+      parts.get(savedParts).free();
+    }
+  }
+
+  /** What is not saved will be read again. */
+  void dropUnsaved() {
+    stall = Optional.of(new Stall(savedEvents, Optional.empty()));
+  }
+
   /** Does nothing if one is open. */
   void beginTransaction() {
     openTransaction = OptionalInt.of(openTransaction.orElse(events.size()));
@@ -112,6 +168,8 @@ final class SourceBatch {
   void tearLast(String why) {
     if (tearStall != null) {
       dropLast(Optional.of(tearStall.apply(why)));
+    } else {
+      parts.getLast().free();
     }
     endTransaction();
   }

@@ -50,8 +50,15 @@ final class SourceBudget {
   /** The readers whose transactions have found no room. Only the first may hold on and wait. */
   private final Queue<Account> crowded = new ConcurrentLinkedQueue<>();
 
+  private volatile long awaitedAtMillis = Shift.nowMillis() - SILENT_WAIT_MILLIS_MAX;
+
   SourceBudget(RequestMemory memory) {
     unpacked = memory.newFirmAccount();
+  }
+
+  /** Whether some reader is waiting for room. */
+  boolean isAwaited() {
+    return Shift.nowMillis() - awaitedAtMillis < 10 * WAIT_MILLIS;
   }
 
   /**
@@ -60,7 +67,10 @@ final class SourceBudget {
    */
   static int fetchBytes(Connectors connectors) {
     long sources =
-        connectors.all().stream().filter(each -> each.kind() == Connector.Kind.SOURCE).count();
+        connectors.all().stream()
+            .filter(each -> each.kind() == Connector.Kind.SOURCE)
+            .mapToLong(each -> SourceFamily.admits(each) ? each.partitions() : 1)
+            .sum();
     long share = FETCHED_BYTES_MAX / (2 * Math.max(1, sources));
     return Math.clamp(Long.highestOneBit(share), FETCH_BYTES_MIN, FETCH_BYTES_MAX);
   }
@@ -92,6 +102,7 @@ final class SourceBudget {
     private long grownInPollBytes;
     private boolean isStretched;
     private boolean keepsPlace;
+    private int readersMin = 1;
     private int keysInPoll;
     private int valuesInPoll;
 
@@ -192,7 +203,8 @@ final class SourceBudget {
 
     /** The readers that are busy have equal shares, each of two batches. */
     private long shareBytes() {
-      return Math.min(UNPACKED_BYTES_MAX / (2L * Math.max(1, holders.get())), BATCH_BYTES_MAX);
+      return Math.min(
+          UNPACKED_BYTES_MAX / (2L * Math.max(readersMin, holders.get())), BATCH_BYTES_MAX);
     }
 
     /** Only a reader that holds nothing waits here, or readers could wait for each other. */
@@ -209,19 +221,32 @@ final class SourceBudget {
         if (Shift.nowMillis() >= reportAtMillis) {
           shift.heldUp("other sources hold all the memory that this node has for records");
         }
+        awaitedAtMillis = Shift.nowMillis();
         shift.pause(WAIT_MILLIS);
       }
     }
 
-    /** The last batch is saved, and this one may outgrow its share to finish a transaction. */
+    /** The batch may outgrow its share to finish a transaction. */
     void stretch() {
       isStretched = true;
+    }
+
+    void lastBatchIsSaved() {
       hold(gatheredBytes, 0);
     }
 
     /** The last batch is saved, and what was gathered is sent. */
     void nextBatch() {
       hold(0, gatheredBytes);
+    }
+
+    /** So many readers must each hold a batch before any of them can save. */
+    void shareWith(int readers) {
+      readersMin = Math.max(1, readers);
+    }
+
+    /** It has gathered what it can for now. */
+    void endTurn() {
       if (!keepsPlace) {
         crowded.remove(this);
       }

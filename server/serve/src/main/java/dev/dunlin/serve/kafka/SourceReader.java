@@ -45,6 +45,7 @@ final class SourceReader {
   private final Compaction compaction;
   private final Decoder decoder;
   private final UpstreamTransactions transactions;
+  private final Optional<FamilyWrites> familyWrites;
 
   /** For each partition, how far it has been sent to be saved. */
   private Map<Integer, Position> sent = new TreeMap<>();
@@ -53,6 +54,7 @@ final class SourceReader {
   private final Map<Integer, Long> began = new HashMap<>();
 
   private int partitionCount;
+  private long lookedAtClockMillis;
   private long lookAtMillis = Shift.nowMillis();
 
   private SourceReader(
@@ -71,6 +73,10 @@ final class SourceReader {
     writes = new SourceWrites(shift, ends);
     decoder = new Decoder(source, writes.table());
     transactions = new UpstreamTransactions(source, transactionEnds, resent);
+    familyWrites =
+        SourceFamily.admits(source)
+            ? Optional.of(new FamilyWrites(shift, writes, transactionEnds, topic.clusterId()))
+            : Optional.empty();
     Map<Integer, Long> starts = Offsets.startsOf(source);
     consumer.assign(shift.parts.stream().map(topic::partition).toList());
     for (int part : shift.parts) {
@@ -133,49 +139,43 @@ final class SourceReader {
             decoder,
             () -> Clocks.now(shift.database),
             () -> shift.database.clockMicrosFor(writes.table()));
+    Optional<SourceFamily> family =
+        familyWrites.map(FamilyWrites::family).filter(SourceFamily::spansPartitions);
+    account.shareWith(family.map(SourceFamily::partitionCount).orElse(1));
     account.awaitRoom(shift);
     pauseHeldPartitions();
     Gathering gathering = new Gathering(shift, consumer, account, transactions, batch);
     gathering.fill(writes, backlog);
-    if (batch.endsInTransaction()) {
+    if (batch.endsInTransaction() && source.partitions() == 1) {
       settle();
-      gathering.finishTransaction();
+      gathering.finishTransaction(family.isPresent());
     }
-    Optional<Stop> stop = gathering.stop();
     Map<Integer, Position> gathered = new TreeMap<>();
-    for (int part : shift.parts) {
-      long offset = consumer.position(topic.partition(part));
-      gathered.put(part, advance(part, offset, gathering.takenOf(part)));
-    }
-    if (!gathered.equals(sent) || stop.isPresent()) {
-      // The consumer would read on in a topic that was made anew.
-      partitionCount = topic.shape().partitions();
-    }
-    if (continuity.isInDoubt()) {
-      resume();
-      lookIfDue();
+    FamilyWrites.Outcome outcome;
+    do {
+      account.endTurn();
+      for (int part : shift.parts) {
+        long offset = consumer.position(topic.partition(part));
+        gathered.put(part, advance(part, offset, gathering.takenOf(part)));
+      }
+      if (!gathered.equals(sent) || gathering.stop().isPresent()) {
+        // The consumer would read on in a topic that was made anew.
+        partitionCount = topic.shape().partitions();
+      }
+      if (continuity.isInDoubt()) {
+        resume();
+        lookIfDue();
+        settle();
+        return true;
+      }
       settle();
-      return true;
-    }
-    settle();
-    // Its next try notes the growth, before it saves a record that may be from after that.
-    if (writes.isAltered() || partitionCount > source.partitions()) {
-      return false;
-    }
-    movedKeys.checkDeletes(batch);
-    if (decoder.doubts.takeNeedForFreshCheck()) {
-      shift.upstream.reviewAfresh(writes.table());
-    }
-    account.nextBatch();
-    if (!batch.events().isEmpty()) {
-      order.rowsWereSent();
-    }
-    if (!writes.start(
-        batch,
-        partitionCount == 1,
-        decoder.doubts.isFromDatabase(),
-        decoder.rows.stampsAreRevisions,
-        order.settledVersion())) {
+      // Its next try notes the growth, before it saves a record that may be from after that.
+      if (writes.isAltered() || partitionCount > source.partitions()) {
+        return false;
+      }
+      outcome = save(batch, gathering);
+    } while (outcome == FamilyWrites.Outcome.MORE);
+    if (outcome == FamilyWrites.Outcome.ALTERED) {
       return false;
     }
     if (batch.stall().isPresent()) {
@@ -190,13 +190,76 @@ final class SourceReader {
       return true;
     }
     sent = gathered;
-    stop.ifPresent(at -> {
-      settle();
-      checkMayPass(at);
-      truncate(at.record());
-    });
+    gathering
+        .stop()
+        .ifPresent(at -> {
+          settle();
+          checkMayPass(at);
+          truncate(at.record());
+        });
     lookIfDue();
+    tellFamily();
     return true;
+  }
+
+  private FamilyWrites.Outcome save(SourceBatch batch, Gathering gathering) {
+    movedKeys.checkDeletes(batch);
+    if (decoder.doubts.takeNeedForFreshCheck()) {
+      shift.upstream.reviewAfresh(writes.table());
+    }
+    account.lastBatchIsSaved();
+    SourceWrites.Saving saving =
+        writes
+        .new Saving(
+            batch,
+            partitionCount == 1,
+            decoder.doubts.isFromDatabase(),
+            decoder.rows.stampsAreRevisions,
+            order.settledVersion());
+    FamilyWrites.Outcome outcome =
+        familyWrites
+            .filter(_ -> !batch.parts().stream().allMatch(TransactionPart::isFree))
+            .filter(joint -> joint.family().spansPartitions())
+            .map(joint -> joint.save(batch, saving, gathering, this::lookWhileWaiting))
+            .orElseGet(() ->
+                saving.saveThrough(batch.end())
+                    ? FamilyWrites.Outcome.DONE
+                    : FamilyWrites.Outcome.ALTERED);
+    if (outcome == FamilyWrites.Outcome.MORE) {
+      gathering.takeMore();
+    } else if (outcome == FamilyWrites.Outcome.DONE) {
+      saving.close();
+      account.nextBatch();
+      if (!batch.events().isEmpty()) {
+        order.rowsWereSent();
+      }
+    }
+    return outcome;
+  }
+
+  private long lookWhileWaiting() {
+    if (Shift.nowMillis() >= lookAtMillis) {
+      look();
+    }
+    pauseHeldPartitions();
+    return drainedMillis();
+  }
+
+  /** A time at which the partitions had nothing beyond the consumer's position, or 0. */
+  private long drainedMillis() {
+    return ends.readable().entrySet().stream()
+            .allMatch(end -> consumer.position(topic.partition(end.getKey())) >= end.getValue())
+        ? lookedAtClockMillis
+        : 0;
+  }
+
+  /** Call when all that was gathered has been sent. */
+  private void tellFamily() {
+    familyWrites.ifPresent(joint ->
+        joint.notePassed(
+            requireNonNull(sent.get(shift.parts.getFirst())).offset(),
+            transactions.newest(),
+            drainedMillis()));
   }
 
   /** Only the first events of a batch were sent, and not all that was {@code gathered}. */
@@ -229,6 +292,7 @@ final class SourceReader {
               transactions.recall(record);
             });
     seek();
+    tellFamily();
   }
 
   private void seek() {
@@ -251,6 +315,11 @@ final class SourceReader {
 
   /** A pause follows from the consumer's position alone, so no seek can leave a wrong one. */
   private void pauseHeldPartitions() {
+    // Their offsets may lie within a transaction. The stamps still order a key's records.
+    if (familyWrites.filter(FamilyWrites::isUrged).isPresent()) {
+      newPartitions.release();
+      backlog.release();
+    }
     consumer.resume(consumer.paused());
     consumer.pause(shift.parts.stream().filter(this::isHeld).map(topic::partition).toList());
   }
@@ -361,6 +430,7 @@ final class SourceReader {
   private void look() {
     lookAtMillis = Shift.nowMillis() + LOOK_MILLIS;
     partitionCount = topic.shape().partitions();
+    lookedAtClockMillis = System.currentTimeMillis();
     ends.look();
     if (partitionCount > source.partitions()) {
       noteGrowth();

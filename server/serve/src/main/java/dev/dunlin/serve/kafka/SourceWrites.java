@@ -21,15 +21,18 @@ import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
+import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorTables;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -43,7 +46,9 @@ final class SourceWrites {
   private static final long PAUSE_MILLIS_MAX = 1_000;
   private static final int TRUNCATE_ROWS = 65_536;
 
-  private record Sent(Database.Write write, CompletableFuture<Database.Saved> result) {}
+  private record Sent(
+      Supplier<CompletableFuture<Database.Saved>> request,
+      CompletableFuture<Database.Saved> result) {}
 
   private final Shift shift;
   private final PartitionEnds ends;
@@ -81,82 +86,164 @@ final class SourceWrites {
     return sent.isPresent() && !sent.get().result().isDone();
   }
 
+  /** A wave, ready to be sent by any reader. {@code end} is the batch's event after it. */
+  record Draft(
+      Connector source,
+      Relation.Table table,
+      Batch rejects,
+      Mutation.Sourced ahead,
+      Mutation.Sourced rows,
+      int end) {}
+
+  /** The saving of one batch, as it is now. All earlier batches must be saved. */
+  final class Saving {
+    private final SourceBatch batch;
+    private final boolean winsTies;
+    private final boolean beatsTombstones;
+    private final OptionalLong settledVersion;
+    private final Waves waves;
+
+    Saving(
+        SourceBatch batch,
+        boolean hasOnePartition,
+        boolean isFromDatabase,
+        boolean winsTies,
+        OptionalLong settledVersion) {
+      this.batch = batch;
+      this.winsTies = winsTies;
+      this.settledVersion = settledVersion;
+      // A database may insert a deleted key again, with any revision.
+      beatsTombstones = isFromDatabase && hasOnePartition && table.options().revision().isPresent();
+      Map<Long, Long> nextPlaces = new HashMap<>();
+      waves =
+          new Waves(
+              shift.connector,
+              table,
+              batch,
+              settledVersion.isPresent() ? Optional.of(ends) : Optional.empty(),
+              hasOnePartition,
+              lookup,
+              new RejectedValues(
+                  shift.connector, table, batch.events(), SourceWrites.this::rejectsOf),
+              new RejectedCorrections(
+                  shift.connector, table, lookup, record -> wasPassed(record, nextPlaces)));
+    }
+
+    /**
+     * Sends the unsaved events before this one, up to any stall. The last wave may be under way.
+     *
+     * @return false if the table or the source has been altered, so that the batch must be read
+     *     again
+     */
+    boolean saveThrough(int end) {
+      waves.select(batch.savedEvents(), end);
+      while (waves.hasNext()) {
+        finish();
+        if (isAltered()) {
+          return false;
+        }
+        Draft draft = draftOf(waves.next());
+        prepare(draft);
+        if (!draft.rows().rows().isEmpty()) {
+          send(table, draft.rows());
+        }
+        if (draft.rows().isGuarded() && !haveGuardsHeld()) {
+          waves.takeBack();
+        }
+      }
+      return true;
+    }
+
+    /** As many of the unsaved events before this one as make one wave. */
+    Draft draft(int end) {
+      waves.select(batch.savedEvents(), end);
+      return draftOf(waves.next(true));
+    }
+
+    /** All that may be saved of the batch has been sent. */
+    void close() {
+      if (settledVersion.isPresent()) {
+        stamped =
+            batch.events().subList(0, batch.end()).stream().map(SourceBatch.Event::record).toList();
+      }
+    }
+
+    private Draft draftOf(Waves.Wave wave) {
+      int source = shift.connector.id();
+      return new Draft(
+          shift.connector,
+          table,
+          wave.rejects(),
+          new Mutation.Sourced(
+              wave.ahead(), source, false, winsTies, false, settledVersion, beatsTombstones),
+          new Mutation.Sourced(
+              wave.rows(),
+              source,
+              true,
+              winsTies,
+              wave.isGuarded(),
+              settledVersion,
+              beatsTombstones),
+          waves.position());
+    }
+  }
+
+  /** Saves guarded waves in one version. False if a guard has failed, or they are too large. */
+  boolean commit(List<Draft> drafts) {
+    // A commit's writes share no key, and a key may have moved between a source's partitions.
+    Map<List<Object>, List<Draft>> bySource = new LinkedHashMap<>();
+    for (Draft draft : drafts) {
+      prepare(draft);
+      if (!draft.rows().rows().isEmpty()) {
+        bySource
+            .computeIfAbsent(List.of(draft.source().id(), draft.table()), _ -> new ArrayList<>())
+            .add(draft);
+      }
+    }
+    List<Database.Write> all = new ArrayList<>();
+    for (List<Draft> ofSource : bySource.values()) {
+      Draft first = ofSource.getFirst();
+      Batch rows = Batch.concat(ofSource.stream().map(draft -> draft.rows().rows()).toList());
+      all.add(
+          new Database.Write(Optional.empty(), first.table(), first.rows().withRows(rows), false));
+    }
+    if (!all.isEmpty()) {
+      Database.Commit commit = new Database.Commit(all, Optional.empty(), false);
+      send(() -> shift.database.commit(commit, shift.database.caller()));
+    }
+    return haveGuardsHeld();
+  }
+
+  /** How many of the first of a partition's events some shard has passed. */
+  int countPassed(List<SourceBatch.Event> events) {
+    Map<Long, Long> nextPlaces = new HashMap<>();
+    return (int) events.stream().takeWhile(event -> wasPassed(event.record(), nextPlaces)).count();
+  }
+
   /**
    * Bad records go first. Another reader may judge one in another way, and must not find that the
    * shards have passed it while it is in neither table.
-   *
-   * @return false if the table or the source has been altered, so that the batch must be read again
    */
-  boolean start(
-      SourceBatch batch,
-      boolean hasOnePartition,
-      boolean isFromDatabase,
-      boolean winsTies,
-      OptionalLong settledVersion) {
-    // A database may insert a deleted key again, with any revision.
-    boolean beatsTombstones =
-        isFromDatabase && hasOnePartition && table.options().revision().isPresent();
-    Optional<PartitionEnds> stamps =
-        settledVersion.isPresent() ? Optional.of(ends) : Optional.empty();
-    int source = shift.connector.id();
-    RejectedValues rejected =
-        new RejectedValues(shift.connector, table, batch.events(), this::rejectsOf);
-    Map<Long, Long> nextPlaces = new HashMap<>();
-    RejectedCorrections corrections =
-        new RejectedCorrections(
-            shift.connector, table, lookup, record -> wasPassed(record, nextPlaces));
-    Waves waves =
-        new Waves(
-            shift.connector, table, batch, stamps, hasOnePartition, lookup, rejected, corrections);
-    while (waves.hasNext()) {
+  private void prepare(Draft draft) {
+    if (!draft.rejects().isEmpty()) {
+      list(draft.source(), draft.rejects());
+    }
+    if (!draft.ahead().rows().isEmpty()) {
+      send(draft.table(), draft.ahead());
       finish();
-      if (isAltered()) {
-        return false;
-      }
-      Waves.Wave wave = waves.next();
-      if (!wave.rejects().isEmpty()) {
-        list(wave.rejects());
-      }
-      if (!wave.ahead().isEmpty()) {
-        send(
-            table,
-            new Mutation.Sourced(
-                wave.ahead(), source, false, winsTies, false, settledVersion, beatsTombstones));
-        finish();
-      }
-      if (!wave.rows().isEmpty()) {
-        send(
-            table,
-            new Mutation.Sourced(
-                wave.rows(),
-                source,
-                true,
-                winsTies,
-                wave.isGuarded(),
-                settledVersion,
-                beatsTombstones));
-      }
-      if (wave.isGuarded() && !haveGuardsHeld()) {
-        waves.takeBack();
-      }
     }
-    if (stamps.isPresent()) {
-      stamped =
-          batch.events().subList(0, batch.end()).stream().map(SourceBatch.Event::record).toList();
-    }
-    return true;
   }
 
-  private void list(Batch records) {
-    Relation.Table rejects = findRejects();
+  private void list(Connector source, Batch records) {
+    Relation.Table rejects = findRejects(source);
     send(rejects, new Mutation.Insert(AddedColumns.fit(records, rejects), true));
     finish();
-    shift.rejects.add(shift.connector, records.size());
+    shift.rejects.add(source, records.size());
   }
 
-  private Relation.Table findRejects() {
+  private Relation.Table findRejects(Connector source) {
     return (Relation.Table)
-        shift.database.catalog().find(shift.connector.rejects()).orElseThrow(Violations::dropped);
+        shift.database.catalog().find(source.rejects()).orElseThrow(Violations::dropped);
   }
 
   /** Returns once the last batch is saved, and the records that the shards left out are listed. */
@@ -175,7 +262,7 @@ final class SourceWrites {
         stamped,
         shift.await(shift.database.sourceLosers(shift.connector.id(), table.id(), firstPlaces)));
     if (!losers.reasons().isEmpty()) {
-      list(losers.sort().rejects());
+      list(shift.connector, losers.sort().rejects());
     }
     stamped = List.of();
   }
@@ -209,9 +296,9 @@ final class SourceWrites {
     for (long pauseMillis = PAUSE_MILLIS_MIN;
         sent.isPresent();
         pauseMillis = Math.min(2 * pauseMillis, PAUSE_MILLIS_MAX)) {
-      Database.Write write = sent.get().write();
+      Sent last = sent.get();
       try {
-        shift.await(sent.get().result());
+        shift.await(last.result());
         sent = Optional.empty();
       } catch (SqlException error) {
         if (!mayPass(error)) {
@@ -221,7 +308,7 @@ final class SourceWrites {
         ends.look();
         shift.heldUp(Outcomes.describe(error));
         shift.pause(pauseMillis);
-        send(write.table(), write.mutation());
+        send(last.request());
       }
     }
   }
@@ -274,7 +361,7 @@ final class SourceWrites {
   }
 
   private List<RejectedValues.Reject> rejectsOf(List<String> keys) {
-    Relation.Table rejects = findRejects();
+    Relation.Table rejects = findRejects(shift.connector);
     List<String> names = rejects.fields().stream().map(Field::name).toList();
     int key = names.indexOf("key");
     List<Expr> keyAndChoices = new ArrayList<>(List.of(new Expr.Input(key, Type.TEXT)));
@@ -305,7 +392,11 @@ final class SourceWrites {
 
   private void send(Relation.Table to, Mutation mutation) {
     Database.Write write = new Database.Write(Optional.empty(), to, mutation, false);
-    sent = Optional.of(new Sent(write, shift.database.write(write)));
+    send(() -> shift.database.write(write));
+  }
+
+  private void send(Supplier<CompletableFuture<Database.Saved>> request) {
+    sent = Optional.of(new Sent(request, request.get()));
   }
 
   private Relation.Table findTable() {

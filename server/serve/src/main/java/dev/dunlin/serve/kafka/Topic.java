@@ -75,6 +75,10 @@ final class Topic implements AutoCloseable {
     return new Shape(id, found.partitions().size());
   }
 
+  String clusterId() {
+    return String.valueOf(Outcomes.of(admin.describeCluster().clusterId()));
+  }
+
   /** How long it keeps tombstones, if it is compacted and this user may know. */
   OptionalLong tombstoneRetentionMillis() {
     ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, connector.topic());

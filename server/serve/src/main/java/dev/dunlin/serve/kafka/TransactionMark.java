@@ -65,6 +65,11 @@ record TransactionMark(
     return lsn > 0 && lastCommit < other.lastCommit && lsn <= other.lastCommit;
   }
 
+  /** Unlike {@link #isBefore}, it is not deceived by a database that was restored. */
+  boolean isSurelyBefore(TransactionMark other) {
+    return other.hasPlace() && isBefore(other) && commitMillis <= other.commitMillis;
+  }
+
   /** Whether it is of a transaction, and has a place in the WAL. */
   boolean hasPlace() {
     return !id.isEmpty() && lsn > 0;

@@ -91,8 +91,12 @@ final class UpstreamChecks {
       return Map.of();
     }
     UpstreamChecks checks = new UpstreamChecks(source);
+    Map<Option, String> learned = new TreeMap<>();
+    if (given.contains(Option.TOPIC) || given.contains(Option.START_OFFSETS)) {
+      learned.put(Option.JOINED_MILLIS, Long.toString(System.currentTimeMillis()));
+    }
     if (!callsForCheck) {
-      return Map.of();
+      return learned;
     }
     Answers answers = checks.ask();
     if (answers.failure().isPresent()) {
@@ -111,7 +115,6 @@ final class UpstreamChecks {
     if (!faults.isEmpty()) {
       throw checks.unchecked.refusal(faults);
     }
-    Map<Option, String> learned = new TreeMap<>();
     if (source.option(Option.ACCEPT_TABLE).isPresent()) {
       learned.putAll(
           Map.of(

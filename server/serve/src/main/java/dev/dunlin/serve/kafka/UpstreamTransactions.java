@@ -12,16 +12,16 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a batch where the transactions of Debezium's database end, in a topic of one partition. One
- * ends before the first event of a later one, or where {@link TransactionEnds} says. The events
- * that Connect repeats after a crash are {@linkplain ResentEvents skipped}. Those that only look
- * like repeats count as one transaction, which ends with the newest one before them.
+ * Tells a batch where the transactions of Debezium's database end, in one partition. One ends
+ * before the first event of a later one, or where {@link TransactionEnds} says. The events that
+ * Connect repeats after a crash are {@linkplain ResentEvents skipped}. Those that only look like
+ * repeats count as one transaction, which ends with the newest one before them.
  */
 final class UpstreamTransactions {
   /** For an end that nothing tells. Debezium pauses for 500 ms between its own batches. */
   private static final long QUIET_MILLIS = 1_000;
 
-  private static final long PATIENCE_MILLIS = 10_000;
+  static final long PATIENCE_MILLIS = 10_000;
 
   private final Connector source;
   private final TransactionEnds ends;
@@ -38,7 +38,6 @@ final class UpstreamTransactions {
 
   private boolean isMetResent;
   private boolean isRepeating;
-  private long firstTimestampMillis;
   private long takenAtMillis;
 
   UpstreamTransactions(Connector source, TransactionEnds ends, ResentEvents resent) {
@@ -46,7 +45,7 @@ final class UpstreamTransactions {
     this.source = source;
     this.ends = ends;
     envelope = new Envelope(source);
-    isActive = source.format().equals("debezium") && source.partitions() == 1;
+    isActive = SourceFamily.admits(source);
     mayTear =
         source.option(Option.NEEDS_CHECKS).isEmpty()
             || new Unchecked(source).has(Check.TRANSACTIONS);
@@ -83,9 +82,9 @@ final class UpstreamTransactions {
     met.ifPresent(mark -> {
       isRepeating = isRepeat(mark);
       newest = isRepeating ? newest : mark;
-      firstTimestampMillis = batch.endsInTransaction() ? firstTimestampMillis : record.timestamp();
+      batch.notePart(record, !mark.id().isEmpty() && mark.order() > 0 ? newest : null);
       startWaiting();
-      if (!mark.id().isEmpty()) {
+      if (!mark.id().isEmpty() && (mark.order() > 0 || source.partitions() == 1)) {
         batch.beginTransaction();
       }
       if (!mayTear && mark.order() > 0) {
@@ -95,16 +94,24 @@ final class UpstreamTransactions {
     return true;
   }
 
+  @Nullable TransactionMark newest() {
+    return newest;
+  }
+
   void startWaiting() {
     takenAtMillis = Shift.nowMillis();
   }
 
   /** The topic has no more records for now, and the batch's last transaction is open. */
-  void lookForEnd(SourceBatch batch) {
+  void lookForEnd(SourceBatch batch, boolean needsAllEnds) {
     TransactionMark mark = requireNonNull(newest);
     long quietMillis = Shift.nowMillis() - takenAtMillis;
-    boolean isTold = mark.order() > 0 && ends.skipTo(mark, firstTimestampMillis);
-    if (isTold && !isRepeating && ends.isLast(mark)) {
+    List<TransactionPart> parts = batch.parts();
+    // A connector that has started again may have sent another end, with another count.
+    parts.getLast().end = ends.known(mark).orElse(parts.getLast().end);
+    boolean isTold = mark.order() > 0 && ends.find(needsAllEnds ? parts : List.of(parts.getLast()));
+    TransactionEnds.End end = parts.getLast().end;
+    if (end != null && !isRepeating && end.count() == mark.order()) {
       batch.endTransaction();
     } else if (quietMillis >= (isTold ? PATIENCE_MILLIS : QUIET_MILLIS)) {
       tear(

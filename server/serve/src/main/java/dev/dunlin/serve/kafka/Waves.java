@@ -37,7 +37,10 @@ final class Waves {
   record Wave(Batch ahead, Batch rows, boolean isGuarded, Batch rejects) {}
 
   /** A conflict does not say whether a wave was too large. */
-  private static final int TRIES_MAX = 5;
+  static final int TRIES_MAX = 5;
+
+  static final String FAILS_WHOLE =
+      "it is too large for one version, or others keep changing its rows";
 
   private final Connector source;
   private final Relation.Table table;
@@ -58,6 +61,7 @@ final class Waves {
   /** The wave that is being made may not have this event. */
   private int end;
 
+  private int selectedEnd = Integer.MAX_VALUE;
   private int eventsMax = Integer.MAX_VALUE;
 
   /** By its first event, how often a transaction has failed as a wave by itself. */
@@ -84,8 +88,23 @@ final class Waves {
     needsStoredRows = events.stream().anyMatch(event -> event.effect().needsStoredRow());
   }
 
+  /** From now on, its waves have only these of the batch's events. */
+  void select(int from, int to) {
+    next = from;
+    selectedEnd = to;
+  }
+
+  /** The event after the last wave's. */
+  int position() {
+    return next;
+  }
+
   boolean hasNext() {
-    return next < batch.end();
+    return next < lastEnd();
+  }
+
+  private int lastEnd() {
+    return Math.min(selectedEnd, batch.end());
   }
 
   /**
@@ -96,7 +115,7 @@ final class Waves {
     if (batch.hasJoinedEvents(firstOfWave, next)
         && batch.transactionEnd(firstOfWave) == next
         && failures.merge(firstOfWave, 1, Integer::sum) == TRIES_MAX) {
-      batch.tear(firstOfWave, "it is too large for one version, or others keep changing its rows");
+      batch.tear(firstOfWave, FAILS_WHOLE);
     }
     eventsMax = Math.ceilDiv(next - firstOfWave, 2);
     next = firstOfWave;
@@ -104,17 +123,25 @@ final class Waves {
 
   /** It is empty if the batch {@linkplain SourceBatch#stall stalls} at its first event. */
   Wave next() {
+    return next(false);
+  }
+
+  /** The same. One that is to be committed with others is always guarded. */
+  Wave next(boolean isJoint) {
     firstOfWave = next;
-    end = batch.end();
+    end = lastEnd();
     while (true) {
       SourceRows rows = new SourceRows(source, table, stamps, rejected::add);
+      if (isJoint) {
+        rows.keepWhole();
+      }
       Wave wave = make(rows);
       int whole = batch.transactionStart(next);
       if (whole < next) {
         if (whole == firstOfWave) {
           batch.tear(whole, "its events need too many stored rows, or rows that it changes itself");
         }
-        end = whole == firstOfWave ? batch.end() : whole;
+        end = whole == firstOfWave ? lastEnd() : whole;
         next = firstOfWave;
         continue;
       }

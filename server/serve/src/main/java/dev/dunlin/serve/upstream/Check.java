@@ -15,7 +15,7 @@ public enum Check {
   PUBLICATION,
   ARRAYS,
   PLACEHOLDERS,
-  /** That no version holds a part of the database's transaction. No Kafka source passes it. */
+  /** That no version holds a part of the database's transaction. */
   TRANSACTIONS;
 
   public String word() {
