@@ -5,11 +5,13 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.connect.AvroKeyNames;
 import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.FormerNames;
 import dev.dunlin.plan.connect.Option;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -21,11 +23,13 @@ public final class Renaming {
   private final String newName;
   private final List<String> oldKey;
   private final Map<String, String> columns = new HashMap<>();
+  private final List<String> newColumns;
 
   /** A column has the same place in both lists. */
   public Renaming(Relation before, String newName, List<Field> newFields) {
     oldName = before.name();
     this.newName = newName;
+    newColumns = newFields.stream().map(Field::name).toList();
     oldKey =
         before.key().orElse(List.of()).stream().map(c -> before.fields().get(c).name()).toList();
     for (int c = 0; c < newFields.size(); c++) {
@@ -58,11 +62,11 @@ public final class Renaming {
       Map<Option, String> options = new TreeMap<>();
       for (Option option : List.of(Option.TIMESTAMP_COLUMN, Option.TIMESTAMPS, Option.PATHS)) {
         if (connector.option(option).isPresent()) {
-          options.put(option, withNewColumns(connector, option));
+          options.put(option, withNewColumns(connector, option, level));
         }
       }
       if (connector.option(Option.KEY).isPresent() && level.isAtLeast(Level.V8)) {
-        options.put(Option.KEY, withNewColumns(connector, Option.KEY));
+        options.put(Option.KEY, withNewColumns(connector, Option.KEY, level));
       } else if (level.isAtLeast(Level.V8)) {
         options.putAll(AvroKeyNames.afterRename(connector, oldKey, renamed(oldKey)));
       }
@@ -85,16 +89,22 @@ public final class Renaming {
   }
 
   /** The option has columns' names, or entries that may begin with one and a colon. */
-  private String withNewColumns(Connector connector, Option option) {
+  private String withNewColumns(Connector connector, Option option, Level level) {
     boolean isName = option == Option.TIMESTAMP_COLUMN || option == Option.KEY;
     boolean isList = option != Option.TIMESTAMP_COLUMN;
     List<String> entries = new ArrayList<>();
-    for (String entry :
-        isList ? connector.list(option) : connector.option(option).stream().toList()) {
+    List<String> given =
+        isList ? connector.list(option) : connector.option(option).stream().toList();
+    List<String> named = given.stream().map(Renaming::columnOf).toList();
+    boolean keepsDropped = !isName && level.isAtLeast(Level.V8);
+    for (String entry : given) {
       int end = isName ? entry.length() : entry.indexOf(':');
       String column = end < 0 ? null : columns.get(entry.substring(0, end).strip());
       if (column == null) {
-        entries.add(entry);
+        // A column that comes to a dropped one's name with entries of its own keeps only those.
+        if (!keepsDropped || named.stream().map(columns::get).noneMatch(columnOf(entry)::equals)) {
+          entries.add(entry);
+        }
       } else if ((isName && Field.isDropped(column))
           || (isList && column.matches("(?s).*[,:].*"))) {
         throw new SqlException(
@@ -103,9 +113,28 @@ public final class Renaming {
                 .formatted(option.sqlName(), connector));
       } else if (!Field.isDropped(column)) {
         entries.add(column + entry.substring(end));
+      } else if (keepsDropped) {
+        entries.add(
+            successorOf(column, connector)
+                .filter(name -> !named.contains(name))
+                .map(name -> name + entry.substring(end))
+                .orElse(entry));
       }
     }
     return String.join(",", entries);
+  }
+
+  private static String columnOf(String entry) {
+    return entry.substring(0, Math.max(0, entry.indexOf(':'))).strip();
+  }
+
+  /** The column that has already taken a name which a dropped one once had. */
+  private Optional<String> successorOf(String dropped, Connector source) {
+    return FormerNames.of(source).stream()
+        .filter(former -> former.column() == newColumns.indexOf(dropped))
+        .map(FormerNames.Entry::name)
+        .filter(newColumns::contains)
+        .findFirst();
   }
 
   private List<Relation.PlainView.Input> inputs(List<Relation.PlainView.Input> inputs) {

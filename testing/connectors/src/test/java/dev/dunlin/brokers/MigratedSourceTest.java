@@ -143,4 +143,45 @@ class MigratedSourceTest {
     assertThat(rig.sql("SELECT id, rev FROM bygone ORDER BY id"))
         .containsExactly("1|5", "2|5", "3|5", "4|6");
   }
+
+  @Test
+  void aColumnThatTakesADroppedOnesNameTakesItsPathAndUnit(Rig rig) throws Exception {
+    String options = ", paths = 'fee: pay.cents, tip: pay.tip', timestamps = 'at:seconds'";
+    Feed feed =
+        Feed.create(
+            rig, "heirs", 1, "(id INT PRIMARY KEY, fee INT, tip INT, at TIMESTAMP)", options);
+    for (String step :
+        List.of(
+            "ADD exact NUMERIC(5, 2)",
+            "DROP fee",
+            "RENAME exact TO fee",
+            "RENAME tip TO old",
+            "ADD tip TEXT",
+            "DROP old",
+            "DROP at",
+            "ADD at TIMESTAMP")) {
+      rig.sql("ALTER TABLE heirs " + step);
+    }
+    String record = "{'id':%d,'pay':{'cents':250,'tip':7},'at':1800000000}";
+    feed.send(1, record.formatted(1));
+    assertThat(feed.rows()).containsExactly("1|250.00|7|2027-01-15 08:00:00");
+    rig.sql("ALTER TABLE heirs DROP fee");
+    feed.send(2, record.formatted(2));
+    assertThat(feed.rows()).contains("2|7|2027-01-15 08:00:00");
+  }
+
+  @Test
+  void anotherColumnsPathDoesNotHideAFormerName(Rig rig) throws Exception {
+    Feed feed =
+        Feed.create(
+            rig,
+            "shaded",
+            1,
+            "(id INT PRIMARY KEY, shop INT, merchant JSONB)",
+            ", paths = 'shop: merchant.id'");
+    rig.sql("ALTER TABLE shaded RENAME merchant TO seller");
+    feed.send(1, "{'id':1,'merchant':{'id':7}}");
+    rig.sql(feed.awaitStallAt(0, "was renamed"));
+    assertThat(feed.rows()).containsExactly("1|7|{\"id\": 7}");
+  }
 }

@@ -63,7 +63,9 @@ public final class FieldPaths {
     if (step == null) {
       return column;
     }
-    row.unknownFields().remove(name);
+    if (row.unknownFields().remove(name)) {
+      row.fieldsOnlyOfPaths().add(name);
+    }
     follow(step, name, column, parser);
     return -1;
   }
@@ -113,7 +115,7 @@ public final class FieldPaths {
       }
       case VALUE_NULL -> step.next.values().forEach(this::fillWithNull);
       default -> {
-        if (JsonNulls.STAND_IN.equals(parser.getString())) {
+        if (StandIns.JSON_NULL.equals(parser.getString())) {
           step.next.values().forEach(this::fillWithNull);
         } else if (step.ending.isEmpty()) {
           row.unknownFields().add(place);

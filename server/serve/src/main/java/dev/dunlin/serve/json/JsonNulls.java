@@ -13,14 +13,6 @@ public final class JsonNulls {
   /** The place of a cell that is no array. An element's place is its index. */
   public static final int WHOLE = -1;
 
-  /**
-   * The string that stands for that document in JSON that was made from Avro. No text may hold a
-   * zero, so no good value is taken for it.
-   */
-  public static final String STAND_IN = "\0the document null\0";
-
-  private static final String QUOTED_STAND_IN = JsonRow.quoted(STAND_IN);
-
   private JsonNulls() {}
 
   /** Where a cell has the document {@code null}. */
@@ -47,10 +39,6 @@ public final class JsonNulls {
 
   static String mark(Field column, int place) {
     return "_json_null:" + column.name() + (place == WHOLE ? "" : "[" + place + "]");
-  }
-
-  static String withoutStandIns(String json) {
-    return json.replace(QUOTED_STAND_IN, "null");
   }
 
   private static boolean isNull(@Nullable String document) {

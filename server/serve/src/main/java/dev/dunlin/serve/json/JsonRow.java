@@ -57,6 +57,7 @@ public final class JsonRow {
   private final List<Field> fields;
   private final FieldNames names;
   private final List<String> unknownFields = new ArrayList<>();
+  private final List<String> fieldsOnlyOfPaths = new ArrayList<>();
   private final Map<String, String> metadata = new HashMap<>();
   private final @Nullable JsonToken[] tokens;
   private final String[] texts;
@@ -101,6 +102,7 @@ public final class JsonRow {
   public void clear() {
     Arrays.fill(tokens, null);
     unknownFields.clear();
+    fieldsOnlyOfPaths.clear();
     metadata.clear();
   }
 
@@ -164,6 +166,11 @@ public final class JsonRow {
     return unknownFields;
   }
 
+  /** Those that would be unknown, if no {@linkplain FieldPaths path} began with them. */
+  public List<String> fieldsOnlyOfPaths() {
+    return fieldsOnlyOfPaths;
+  }
+
   /** The value of a field such as {@code _op}: empty if there is none, or null. */
   public String metadata(String name) {
     return metadata.getOrDefault(name, "");
@@ -193,7 +200,10 @@ public final class JsonRow {
     if (token == JsonToken.VALUE_NULL) {
       return type.isJson() && metadata(JsonNulls.mark(field, place)).equals("true") ? "null" : null;
     }
-    if (given.equals(JsonNulls.STAND_IN)) {
+    if (given.equals(StandIns.TIME_OUT_OF_RANGE)) {
+      throw StandIns.outOfRange();
+    }
+    if (given.equals(StandIns.JSON_NULL)) {
       return type.isJson() ? "null" : null;
     }
     if (token == JsonToken.START_ARRAY && type.isArray()) {
@@ -208,7 +218,7 @@ public final class JsonRow {
     }
     if (token.isStructStart()) {
       JsonArrays.checkHoldsDocuments(type);
-      return JsonNulls.withoutStandIns(given);
+      return StandIns.replacedIn(given);
     }
     return token == JsonToken.VALUE_STRING && type.isJson() ? quoted(given) : given;
   }

@@ -13,6 +13,7 @@ import dev.dunlin.serve.json.FieldPaths;
 import dev.dunlin.serve.json.JsonRow;
 import dev.dunlin.sql.syntax.Names;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,6 +30,7 @@ final class RenamedFields {
   private final Relation.Table table;
   private final List<FormerNames.Entry> renamed = new ArrayList<>();
   private final Set<String> dropped = new HashSet<>();
+  private final BitSet hasPath = new BitSet();
 
   /** A former name that is now the name of the column {@code taker}. */
   private record Reuse(FormerNames.Entry former, int taker) {}
@@ -40,6 +42,7 @@ final class RenamedFields {
       Connector source, Relation.Table table, Set<String> ignored, List<FieldPaths.Path> paths) {
     this.source = source;
     this.table = table;
+    paths.forEach(path -> hasPath.set(path.column()));
     List<String> foldedIgnored = ignored.stream().map(FieldNames::fold).toList();
     for (FormerNames.Entry entry : FormerNames.of(source)) {
       String folded = FieldNames.fold(entry.name());
@@ -55,8 +58,8 @@ final class RenamedFields {
       if (taker >= 0
           && taker != entry.column()
           && !source.format().equals("debezium")
-          && paths.stream()
-              .noneMatch(path -> path.column() == taker || path.column() == entry.column())) {
+          && !hasPath.get(taker)
+          && !hasPath.get(entry.column())) {
         reuses.add(new Reuse(entry, taker));
       }
     }
@@ -81,7 +84,11 @@ final class RenamedFields {
       if (row.has(entry.column())) {
         continue;
       }
-      for (String field : Lists.concat(row.unknownFields(), row.metadataNames())) {
+      List<String> fields = Lists.concat(row.unknownFields(), row.metadataNames());
+      if (!hasPath.get(entry.column())) {
+        fields = Lists.concat(fields, row.fieldsOnlyOfPaths());
+      }
+      for (String field : fields) {
         if (FieldNames.fold(field).equals(entry.name())) {
           throw stall(field, table.fields().get(entry.column()).name());
         }

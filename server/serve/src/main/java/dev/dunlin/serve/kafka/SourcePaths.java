@@ -3,6 +3,7 @@ package dev.dunlin.serve.kafka;
 import dev.dunlin.core.Field;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.FormerNames;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.json.FieldPaths;
 import java.util.ArrayList;
@@ -27,6 +28,14 @@ final class SourcePaths {
           || steps.size() > STEPS_MAX
           || entry.matches("(?s).*(\\[|\\$\\.).*")) {
         throw Option.PATHS.invalid("Write it as 'shop: merchant.id, sku: items.0.sku'.");
+      }
+      // A dropped column's path waits for another column of that name.
+      if (column < 0
+          && FormerNames.of(source).stream()
+              .anyMatch(former ->
+                  former.name().equals(sides[0].strip())
+                      && table.fields().get(former.column()).isDropped())) {
+        continue;
       }
       if (column < 0) {
         throw Option.PATHS.invalid(

@@ -7,8 +7,8 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.TextFormat;
 import dev.dunlin.expr.value.Timestamps;
-import dev.dunlin.serve.json.JsonNulls;
 import dev.dunlin.serve.json.JsonRow;
+import dev.dunlin.serve.json.StandIns;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -46,8 +46,7 @@ final class LogicalValues {
     try {
       text = textOf(schema, value);
     } catch (SqlException _) {
-      // Only a column that takes it as a time fails.
-      text = value + " (out of range)";
+      text = StandIns.TIME_OUT_OF_RANGE;
     }
     if (text == null) {
       out.writeNumber(value);
@@ -86,7 +85,7 @@ final class LogicalValues {
           utf8.length,
           parser -> {
             if (parser.currentToken() == JsonToken.VALUE_NULL) {
-              out.writeString(JsonNulls.STAND_IN);
+              out.writeString(StandIns.JSON_NULL);
             } else {
               out.copyCurrentStructureExact(parser);
             }

@@ -1,11 +1,13 @@
 package dev.dunlin.serve.registry;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dunlin.core.Field;
 import dev.dunlin.core.Type;
 import dev.dunlin.serve.json.JsonRow;
 import java.util.List;
+import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +23,19 @@ class AvroToJsonTest {
     assertThat(cell(Schema.createArray(document), listed, Type.JSONB)).isEqualTo("[null]");
     assertThat(cell(Schema.createArray(document), listed, Type.arrayOf(Type.JSONB)))
         .isEqualTo("{\"null\"}");
+  }
+
+  @Test
+  void noColumnTakesATimeThatIsOutOfRange() {
+    Schema time = LogicalTypes.timestampMillis().addToSchema(Schema.create(Schema.Type.LONG));
+    Schema nested =
+        Schema.createRecord("N", null, null, false, List.of(new Schema.Field("t", time)));
+    byte[] never = {-2, -1, -1, -1, -1, -1, -1, -1, -1, 1};
+    for (Schema field : List.of(time, nested)) {
+      for (Type type : List.of(Type.TEXT, Type.JSON, Type.JSONB)) {
+        assertThatThrownBy(() -> cell(field, never, type)).hasMessageContaining("out of range");
+      }
+    }
   }
 
   private static Object cell(Schema field, byte[] bytes, Type type) {
