@@ -185,7 +185,7 @@ final class CatalogEdit {
     }
     for (RelationId id : new TreeSet<>(batch.scope().unchangedSince().keySet())) {
       if (catalog.find(id).orElse(null) instanceof Relation.Table table
-          && !DroppedColumns.since(start.require(id), table).isEmpty()) {
+          && (StaleWrites.isSuperseded(start.require(id), catalog) || !StaleWrites.supersededColumns(start.require(id), table).isEmpty())) {
         catalog = catalog.altered(StaleWrites.fenced(table), version);
       }
     }

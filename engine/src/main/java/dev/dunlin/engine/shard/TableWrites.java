@@ -300,7 +300,7 @@ final class TableWrites {
         || tables.stagingTables.on(guard.table()).stream()
             .anyMatch(stage -> !guard.stages().contains(stage.stagingTable.id()))) {
       throw Violations.conflict(
-          "Others may have written to \"%s\" since the transaction read it, and it drops that table, a column that it read, or a source of it. Stop the writers first."
+          "Others may have written to \"%s\" since the transaction read it, and it drops or replaces that table, a column that it read, or a source of it. Stop the writers first."
               .formatted(table.definition().name()));
     }
   }

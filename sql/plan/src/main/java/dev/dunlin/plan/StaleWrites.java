@@ -1,5 +1,6 @@
 package dev.dunlin.plan;
 
+import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.SqlException;
@@ -13,6 +14,8 @@ import java.util.stream.IntStream;
 /** Refuses the writes that were made for a table as it was before a column was dropped. */
 public final class StaleWrites {
   private static final String FENCE = "fence";
+  private static final String CONFLICT =
+      " or one of its columns has been dropped or replaced since the write was made. If that has an idempotency key, send it again under a new one.";
 
   private StaleWrites() {}
 
@@ -32,6 +35,26 @@ public final class StaleWrites {
         table.primaryKey(),
         Lists.concat(table.defaults(), List.copyOf(none)),
         options.with(Lists.concat(options.fills(), none), options.checks()));
+  }
+
+  /** Whether a table is dropped, or another relation has its name. */
+  public static boolean isSuperseded(Relation table, Catalog now) {
+    return now.find(table.id()).isEmpty()
+        || now.find(table.name()).filter(other -> !other.id().equals(table.id())).isPresent();
+  }
+
+  /** The places of its columns of which the same is true. */
+  public static List<Integer> supersededColumns(Relation table, Relation now) {
+    List<String> names = now.fields().stream().map(Field::name).toList();
+    return Lists.concat(
+        DroppedColumns.since(table, now),
+        IntStream.range(0, table.fields().size())
+            .filter(c -> {
+              int place = names.indexOf(table.fields().get(c).name());
+              return place >= 0 && place != c;
+            })
+            .boxed()
+            .toList());
   }
 
   /** Whether rows with so many stored columns were made before one of the table's fences. */
@@ -77,7 +100,10 @@ public final class StaleWrites {
   }
 
   public static SqlException conflict(Relation table) {
-    return Violations.conflict(
-        "A column of \"%s\" has been dropped since the write was made.".formatted(table.name()));
+    return Violations.conflict("\"" + table.name() + "\"" + CONFLICT);
+  }
+
+  public static boolean isConflict(SqlException error) {
+    return error.state().equals(SqlState.OUTDATED_PLAN) && error.detail().endsWith(CONFLICT);
   }
 }

@@ -74,6 +74,66 @@ class OvertakenStatementsTest {
     assertThat(outcome(db, "COMMIT")).containsExactly("40001");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {
+        "ALTER TABLE t ADD m INT; UPDATE t SET m = n; ALTER TABLE t RENAME n TO old; ALTER TABLE t RENAME m TO n",
+        "CREATE TABLE fresh AS TABLE t; ALTER TABLE t RENAME TO u; ALTER TABLE fresh RENAME TO t"})
+  void aCopyThatTakesTheNameOfItsOriginalMissesNoRow(String change) throws SQLException {
+    run(db, "BEGIN;" + change);
+    run(other, "INSERT INTO t VALUES (2, 2)");
+    assertThat(outcome(db, "COMMIT")).containsExactly("40001");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {
+        "ALTER TABLE t ADD m INT; UPDATE t SET m = n; ALTER TABLE t DROP n; ALTER TABLE t RENAME m TO n",
+        "ALTER TABLE t ADD m INT; UPDATE t SET m = n; ALTER TABLE t RENAME n TO old; ALTER TABLE t RENAME m TO n",
+        "CREATE TABLE fresh AS TABLE t; ALTER TABLE t RENAME TO u; ALTER TABLE fresh RENAME TO t"})
+  void anUpdateThatSuchACopyOvertakesGoesToTheCopy(String change) throws Exception {
+    try (Connection writer = connectTo(changingAtAWrite(change))) {
+      run(writer, "UPDATE t SET n = n + 1 WHERE id = 1");
+    }
+    assertThat(rows(db, "SELECT n FROM t")).containsExactly("251");
+  }
+
+  @Test
+  void aLastDropIsGuardedThoughItsCopyHasFoundNothing() throws Exception {
+    Database database =
+        new ForwardingDatabase(CLUSTER.nodes().database(0)) {
+          @Override
+          public CompletableFuture<Answer> readAnySize(Query query, long least, boolean latest) {
+            var _ = outcome(other, "INSERT INTO t VALUES (2, 2)");
+            return super.readAnySize(query, least, latest);
+          }
+        };
+    run(db, "CREATE TABLE u (id INT PRIMARY KEY, n INT); INSERT INTO u TABLE t");
+    try (Connection author = connectTo(database)) {
+      assertThat(SqlCluster.stateOf(author, "INSERT INTO u TABLE t ON CONFLICT DO NOTHING; TABLE u; DROP TABLE t")).isEqualTo("40001");
+    }
+    assertThat(rows(db, "TABLE t")).hasSize(2);
+  }
+
+  @Test
+  void aRepeatGetsNoAnswerFromAReplacedFunction() throws SQLException {
+    String define = "CREATE OR REPLACE FUNCTION fee(cents INT) RETURNS INT RETURN cents / ";
+    String insert = "INSERT INTO t VALUES (2, 200) RETURNING fee(n)";
+    run(other, define + 10);
+    for (int turn = 0; turn < 2; turn++) {
+      run(db, "SET write_id = 'fee:1'");
+      assertThat(rows(db, insert)).containsExactly("20");
+    }
+    run(other, define + 5);
+    run(db, "SET write_id = 'fee:1'");
+    assertThat(outcome(db, insert)).singleElement().isIn("20", "40003");
+  }
+
+  @Test
+  void aReplaceBesideAWriteIsJudgedWithItsOrder() throws SQLException {
+    String replace = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT id FROM t ORDER BY ";
+    run(db, replace + "n");
+    assertThat(outcome(db, "INSERT INTO t VALUES (2, 2);" + replace + "1 / (n - 250)")).containsExactly("22012");
+  }
+
   @Test
   void aLatestReadIsNoOlderThanThePlainViewsThatItNames() throws Exception {
     AtomicLong asked = new AtomicLong();
@@ -134,7 +194,7 @@ class OvertakenStatementsTest {
         new ForwardingDatabase(CLUSTER.nodes().database(0)) {
           @Override
           public CompletableFuture<Answer> readAnySize(Query query, long least, boolean latest) {
-            swapOnce(isSwapped);
+            runOnce(SWAP, isSwapped);
             return super.readAnySize(query, least, latest);
           }
         };
@@ -145,7 +205,7 @@ class OvertakenStatementsTest {
 
   @Test
   void aWriteFindsTheTableThatHasTakenItsName() throws Exception {
-    try (Connection writer = connectTo(swappingAtAWrite())) {
+    try (Connection writer = connectTo(changingAtAWrite(SWAP))) {
       run(writer, "UPDATE t SET n = 2 WHERE id IN (1, 9)");
     }
     assertThat(rows(db, "TABLE t")).containsExactly("9|2");
@@ -153,26 +213,26 @@ class OvertakenStatementsTest {
 
   @Test
   void anInsertThatWasHeldIsToldToRunAgain() throws Exception {
-    try (Connection writer = connectTo(swappingAtAWrite())) {
+    try (Connection writer = connectTo(changingAtAWrite(SWAP))) {
       assertThat(outcome(writer, "INSERT INTO t VALUES (2, 2)")).containsExactly("40001");
     }
     assertThat(rows(db, "TABLE t")).containsExactly("9|9");
   }
 
-  private Database swappingAtAWrite() {
+  private Database changingAtAWrite(String change) {
     AtomicBoolean isSwapped = new AtomicBoolean();
     return new ForwardingDatabase(CLUSTER.nodes().database(0)) {
       @Override
       public CompletableFuture<Saved> write(Write write, Caller caller) {
-        swapOnce(isSwapped);
+        runOnce(change, isSwapped);
         return super.write(write, caller);
       }
     };
   }
 
-  private void swapOnce(AtomicBoolean isSwapped) {
+  private void runOnce(String change, AtomicBoolean isSwapped) {
     if (!isSwapped.getAndSet(true)) {
-      assertThat(outcome(other, SWAP)).isEmpty();
+      assertThat(outcome(other, change)).isEmpty();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.plan.StaleWrites;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -212,6 +213,10 @@ public sealed interface Command {
                   binderOfDefinition(session, values, define.definition(), bound.context()));
         }
         Optional<WriteId> name = session.versions().nextWriteId();
+        boolean hadChanges = session.deferred().hasChanges();
+        if (name.isPresent()) {
+          session.versions().noteFunctions(bound.context().functionsHash());
+        }
         try {
           session.guardReadsWith(bound.context().readGuard());
           session.checkBindingWith(bound.context()::checkNotOutdated);
@@ -227,12 +232,11 @@ public sealed interface Command {
                   && !(statement instanceof Statement.Commit);
           // Another relation may have its name by now. A write's own name is tied to its table.
           boolean mayBeSwapped =
-              Violations.isDropped(error)
-                  && (statement instanceof Statement.Select
-                      || statement instanceof Statement.CopyOut
-                      || statement instanceof Statement.Write)
+              (statement instanceof Statement.Select || statement instanceof Statement.CopyOut || statement instanceof Statement.Write)
                   && name.equals(session.versions().nextWriteId())
-                  && bound.context().namesDroppedRelation();
+                  && hadChanges == session.deferred().hasChanges()
+                  && ((Violations.isDropped(error) && bound.context().namesDroppedRelation())
+                      || (StaleWrites.isConflict(error) && !session.deferred().isDeferring()));
           if (!isOutdated && !mayBeSwapped) {
             throw error;
           }

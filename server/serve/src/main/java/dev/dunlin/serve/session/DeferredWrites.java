@@ -189,7 +189,9 @@ final class DeferredWrites {
       boolean needsCommit =
           statement instanceof Statement.Define(Definition.Migrate migrate)
               && !migrate.viewsToBuild().isEmpty();
-      decide(session.isLast(statement) && !needsCommit);
+      // Only a commit checks that what it drops is as it was read.
+      boolean mayNeedGuard = statement instanceof Statement.Define && !hasName && reads.isAnyUsed();
+      decide(session.isLast(statement) && !needsCommit && !mayNeedGuard);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.core.Field;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -83,9 +84,10 @@ record ReplacesOverWrites(Session session, Catalog saved, Catalog draft) {
   /** Empty if the view is too large for a one-off query. */
   private Optional<ErrorCount> countOverWrites(Relation.View view) throws IOException {
     try {
-      Rel rows = withEndedViewsInlined(view.scan());
+      Rel rows = withEndedViewsInlined(view.scanWithSortColumns());
+ List<Field> fields = rows.types().stream().map(type -> new Field("", type, true)).toList();
       Query own =
-          session.deferred().overlaid(new Query(rows, view.fields(), List.of(), 0, Long.MAX_VALUE));
+          session.deferred().overlaid(new Query(rows, fields, List.of(), 0, Long.MAX_VALUE));
       Query count = ErrorCount.query(Faults.carry(own.rows(), this::find, view.key()));
       Query overlaid =
           new Query(count.rows(), count.fields(), List.of(), 0, Long.MAX_VALUE, own.overlays());

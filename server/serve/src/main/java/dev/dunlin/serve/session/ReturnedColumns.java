@@ -12,12 +12,12 @@ import java.util.stream.IntStream;
 
 /**
  * Which of its table's columns a RETURNING reads. A repeat's answer is worked out from the rows
- * that the first try has left, so its names must stand for the columns that they did then.
+ * that the first try has left, so its names must stand for the columns and functions that they did then.
  *
  * @param width how many columns the table has
  */
-record ReturnedColumns(int width, List<Expr> outputs) {
-  static final ReturnedColumns NONE = new ReturnedColumns(0, List.of());
+record ReturnedColumns(int width, List<Expr> outputs, long functionsHash) {
+  static final ReturnedColumns NONE = new ReturnedColumns(0, List.of(), 0);
 
   /** What a first try logs of them. */
   record Digest(int width, long hash) {
@@ -30,10 +30,10 @@ record ReturnedColumns(int width, List<Expr> outputs) {
     }
   }
 
-  static ReturnedColumns of(Statement.Write write) {
+  static ReturnedColumns of(Statement.Write write, long functionsHash) {
     return write
         .returning()
-        .map(returning -> new ReturnedColumns(write.table().fields().size(), returning.columns()))
+        .map(returning -> new ReturnedColumns(write.table().fields().size(), returning.columns(), functionsHash))
         .orElse(NONE);
   }
 
@@ -49,7 +49,7 @@ record ReturnedColumns(int width, List<Expr> outputs) {
   static SqlException changed() {
     return new SqlException(
         SqlState.OUTCOME_UNKNOWN,
-        "the write is saved, but its RETURNING stood for other columns at the first try");
+        "the write is saved, but its RETURNING stood for other columns or functions at the first try");
   }
 
   private long hashBelow(int end) {
@@ -57,7 +57,7 @@ record ReturnedColumns(int width, List<Expr> outputs) {
         .flatMapToInt(ReturnedColumns::placesIn)
         .filter(place -> place < end)
         .mapToLong(place -> place + 1L)
-        .reduce(0, Hashing::combine);
+        .reduce(outputs.stream().allMatch(Expr.Input.class::isInstance) ? 0 : functionsHash, Hashing::combine);
   }
 
   private static IntStream placesIn(Expr expr) {

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.core.Hashing;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -332,6 +333,16 @@ final class SessionContext implements BindContext, Catalog {
         .mapToLong(view -> numbering().versionOf(queryVersions(view).live().firstVersion()))
         .max()
         .orElse(0);
+  }
+
+  /** Of the texts of the users' functions that it calls. With none it is 0. */
+  long functionsHash() {
+    return named.stream()
+        .filter(relation -> relation.kind() == Relation.Kind.FUNCTION)
+        .map(function -> ((Relation.PlainView) function).sql())
+        .distinct()
+        .flatMapToLong(text -> text.chars().asLongStream())
+        .reduce(0, Hashing::combine);
   }
 
   /** Blocks. */

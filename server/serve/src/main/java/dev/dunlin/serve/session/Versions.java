@@ -1,5 +1,6 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.sql.Statement;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.expr.Expr;
@@ -27,6 +28,7 @@ final class Versions {
   private int definitionCount;
   private Fingerprint request = new Fingerprint();
   private FirstBinding.Text text = FirstBinding.Text.NONE;
+  private long functionsHash;
   private ReturnedColumns returned = ReturnedColumns.NONE;
 
   /** No read may be below this. */
@@ -110,8 +112,12 @@ final class Versions {
     return text;
   }
 
-  void noteReturned(ReturnedColumns columns) {
-    returned = columns;
+  void noteFunctions(long hash) {
+    functionsHash = hash;
+  }
+
+  void noteReturned(Statement.Write write) {
+    returned = ReturnedColumns.of(write, functionsHash);
   }
 
   /** Of the running statement. */

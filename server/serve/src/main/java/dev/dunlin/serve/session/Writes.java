@@ -248,7 +248,7 @@ record Writes(Session session, Reads reads) {
   private Result write(Statement.Write write, boolean isUnbound, NamedTransaction.Write run)
       throws IOException {
     session.transaction().checkWritable(write.verb().name());
-    session.versions().noteReturned(ReturnedColumns.of(write));
+    session.versions().noteReturned(write);
     Optional<WriteId> name = session.versions().nextWriteId();
     Database.Saved saved;
     try {

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.transaction;
 
+import dev.dunlin.plan.StaleWrites;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.operators.rewrite.ColumnPruning;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a transaction has searched of each table, and at which version. If it then writes, and drops
- * what it has read, a row that others have saved meanwhile would be lost: its commit must fail.
+ * what it has read or gives its name to another, a row that others have saved meanwhile would be lost: its commit must fail.
  */
 public final class TableReads {
   /** Stands for a read of any column, or of none. */
@@ -92,13 +93,17 @@ public final class TableReads {
     }
   }
 
+  public boolean isAnyUsed() {
+    return !used.isEmpty();
+  }
+
   /** See {@link dev.dunlin.plan.CommitScope#unchangedSince}. */
   Map<RelationId, Long> endedBetween(Catalog saved, Catalog draft) {
     Map<RelationId, Long> versions = new HashMap<>();
     used.forEach((column, version) -> {
       if (saved.find(column.table()).orElse(null) instanceof Relation.Table table
           && StagedName.of(table).isEmpty()
-          && (isDropped(table, column.place(), draft) || losesSource(table, saved, draft))) {
+          && (isEnded(table, column.place(), draft) || losesSource(table, saved, draft))) {
         versions.merge(table.id(), version, Math::min);
       }
     });
@@ -110,11 +115,9 @@ public final class TableReads {
     return versions;
   }
 
-  private static boolean isDropped(Relation.Table table, int place, Catalog draft) {
-    return draft
-        .find(table.id())
-        .map(now -> DroppedColumns.since(table, now).contains(place))
-        .orElse(true);
+  private static boolean isEnded(Relation.Table table, int place, Catalog draft) {
+    return StaleWrites.isSuperseded(table, draft)
+        || StaleWrites.supersededColumns(table, draft.find(table.id()).orElseThrow()).contains(place);
   }
 
   private static boolean losesSource(Relation.Table table, Catalog saved, Catalog draft) {
