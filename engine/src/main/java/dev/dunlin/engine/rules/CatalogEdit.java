@@ -8,7 +8,6 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Alteration;
 import dev.dunlin.plan.CommitScope;
 import dev.dunlin.plan.Definition;
-import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.Index;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Migration;
@@ -185,7 +184,8 @@ final class CatalogEdit {
     }
     for (RelationId id : new TreeSet<>(batch.scope().unchangedSince().keySet())) {
       if (catalog.find(id).orElse(null) instanceof Relation.Table table
-          && (StaleWrites.isSuperseded(start.require(id), catalog) || !StaleWrites.supersededColumns(start.require(id), table).isEmpty())) {
+          && (StaleWrites.isSuperseded(start.require(id), catalog)
+              || !StaleWrites.supersededColumns(start.require(id), table).isEmpty())) {
         catalog = catalog.altered(StaleWrites.fenced(table), version);
       }
     }

@@ -1,9 +1,9 @@
 package dev.dunlin.plan;
 
-import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import java.util.BitSet;

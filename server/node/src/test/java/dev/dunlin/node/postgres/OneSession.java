@@ -18,12 +18,17 @@ final class OneSession {
   private OneSession() {}
 
   static Connection connect(ClientServer server) throws IOException, SQLException {
+    return connect(server, "admin");
+  }
+
+  static Connection connect(ClientServer server, String user) throws IOException, SQLException {
     try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       Thread.startVirtualThread(() -> serveOne(listener, server));
       return DriverManager.getConnection(
           "jdbc:postgresql://127.0.0.1:"
               + listener.getLocalPort()
-              + "/d?user=admin&sslmode=disable");
+              + "/d?sslmode=disable&user="
+              + user);
     }
   }
 

@@ -75,9 +75,11 @@ class OvertakenStatementsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
+  @ValueSource(
+      strings = {
         "ALTER TABLE t ADD m INT; UPDATE t SET m = n; ALTER TABLE t RENAME n TO old; ALTER TABLE t RENAME m TO n",
-        "CREATE TABLE fresh AS TABLE t; ALTER TABLE t RENAME TO u; ALTER TABLE fresh RENAME TO t"})
+        "CREATE TABLE fresh AS TABLE t; ALTER TABLE t RENAME TO u; ALTER TABLE fresh RENAME TO t"
+      })
   void aCopyThatTakesTheNameOfItsOriginalMissesNoRow(String change) throws SQLException {
     run(db, "BEGIN;" + change);
     run(other, "INSERT INTO t VALUES (2, 2)");
@@ -85,10 +87,12 @@ class OvertakenStatementsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
+  @ValueSource(
+      strings = {
         "ALTER TABLE t ADD m INT; UPDATE t SET m = n; ALTER TABLE t DROP n; ALTER TABLE t RENAME m TO n",
         "ALTER TABLE t ADD m INT; UPDATE t SET m = n; ALTER TABLE t RENAME n TO old; ALTER TABLE t RENAME m TO n",
-        "CREATE TABLE fresh AS TABLE t; ALTER TABLE t RENAME TO u; ALTER TABLE fresh RENAME TO t"})
+        "CREATE TABLE fresh AS TABLE t; ALTER TABLE t RENAME TO u; ALTER TABLE fresh RENAME TO t"
+      })
   void anUpdateThatSuchACopyOvertakesGoesToTheCopy(String change) throws Exception {
     try (Connection writer = connectTo(changingAtAWrite(change))) {
       run(writer, "UPDATE t SET n = n + 1 WHERE id = 1");
@@ -108,7 +112,10 @@ class OvertakenStatementsTest {
         };
     run(db, "CREATE TABLE u (id INT PRIMARY KEY, n INT); INSERT INTO u TABLE t");
     try (Connection author = connectTo(database)) {
-      assertThat(SqlCluster.stateOf(author, "INSERT INTO u TABLE t ON CONFLICT DO NOTHING; TABLE u; DROP TABLE t")).isEqualTo("40001");
+      assertThat(
+              SqlCluster.stateOf(
+                  author, "INSERT INTO u TABLE t ON CONFLICT DO NOTHING; TABLE u; DROP TABLE t"))
+          .isEqualTo("40001");
     }
     assertThat(rows(db, "TABLE t")).hasSize(2);
   }
@@ -131,11 +138,41 @@ class OvertakenStatementsTest {
   void aReplaceBesideAWriteIsJudgedWithItsOrder() throws SQLException {
     String replace = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT id FROM t ORDER BY ";
     run(db, replace + "n");
-    assertThat(outcome(db, "INSERT INTO t VALUES (2, 2);" + replace + "1 / (n - 250)")).containsExactly("22012");
+    assertThat(outcome(db, "INSERT INTO t VALUES (2, 2);" + replace + "1 / (n - 250)"))
+        .containsExactly("22012");
   }
 
-  @Test
-  void aLatestReadIsNoOlderThanThePlainViewsThatItNames() throws Exception {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER MATERIALIZED VIEW v RENAME TO old; ALTER MATERIALIZED VIEW w RENAME TO v",
+        "CREATE VIEW s.v AS TABLE w"
+      })
+  void aReadSeesNoRowsOfACommitThroughTheViewThatItHasPutAside(String swap) throws Exception {
+    AtomicBoolean isSwapped = new AtomicBoolean();
+    Database database =
+        new ForwardingDatabase(CLUSTER.nodes().database(0)) {
+          @Override
+          public CompletableFuture<Answer> readAnySize(Query query, long least, boolean latest) {
+            runOnce("UPDATE t SET n = n + 1;" + swap, isSwapped);
+            return super.readAnySize(query, least, latest);
+          }
+        };
+    run(db, "CREATE SCHEMA IF NOT EXISTS s; CREATE MATERIALIZED VIEW v AS SELECT n FROM t");
+    run(db, "CREATE MATERIALIZED VIEW w AS SELECT n - 1 AS n FROM t");
+    try (Connection reader = connectTo(database)) {
+      run(reader, "SET search_path = s, public");
+      assertThat(rows(reader, "TABLE v")).containsExactly("250");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE OR REPLACE VIEW v AS SELECT n + 0 AS n FROM t",
+        "REVOKE SELECT ON w FROM ann; GRANT SELECT ON w TO PUBLIC"
+      })
+  void aLatestReadIsNoOlderThanItsPlainViewsAndGrants(String change) throws Exception {
     AtomicLong asked = new AtomicLong();
     Database database =
         new ForwardingDatabase(CLUSTER.nodes().database(0)) {
@@ -146,10 +183,12 @@ class OvertakenStatementsTest {
           }
         };
     run(db, "CREATE VIEW v AS SELECT n FROM t; CREATE VIEW w AS TABLE v");
-    try (Connection reader = connectTo(database)) {
+    run(db, "DROP USER IF EXISTS ann; CREATE USER ann; GRANT SELECT ON w TO ann");
+    try (Connection reader =
+        OneSession.connect(new ClientServer(database, database.memory()), "ann")) {
       run(reader, "SET read_mode = 'latest'");
-      run(db, "UPDATE t SET n = n + 1; CREATE OR REPLACE VIEW v AS SELECT n - 1 AS n FROM t");
-      assertThat(rows(reader, "TABLE w")).containsExactly("250");
+      run(db, "UPDATE t SET n = 0;" + change);
+      assertThat(rows(reader, "TABLE w")).containsExactly("0");
     }
     assertThat(asked).hasValueGreaterThanOrEqualTo(SqlCluster.number(db, "SHOW last_version"));
   }

@@ -1,6 +1,5 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.plan.StaleWrites;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -11,6 +10,7 @@ import dev.dunlin.engine.shard.Conflicts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.StaleWrites;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.wire.Formats;
@@ -219,7 +219,11 @@ public sealed interface Command {
         }
         try {
           session.guardReadsWith(bound.context().readGuard());
-          session.checkBindingWith(bound.context()::checkNotOutdated);
+          SessionContext context = bound.context();
+          session.checkBindingWith(() ->
+              context.checkNotOutdated(
+                  statement instanceof Statement.CreateAs
+                      || statement instanceof Statement.Define));
           session.readGuard().run();
           if (session.settings().get(Setting.READ_MODE).equals("latest")) {
             session.versions().saw(bound.context().newestDefinitionVersion());
@@ -232,7 +236,9 @@ public sealed interface Command {
                   && !(statement instanceof Statement.Commit);
           // Another relation may have its name by now. A write's own name is tied to its table.
           boolean mayBeSwapped =
-              (statement instanceof Statement.Select || statement instanceof Statement.CopyOut || statement instanceof Statement.Write)
+              (statement instanceof Statement.Select
+                      || statement instanceof Statement.CopyOut
+                      || statement instanceof Statement.Write)
                   && name.equals(session.versions().nextWriteId())
                   && hadChanges == session.deferred().hasChanges()
                   && ((Violations.isDropped(error) && bound.context().namesDroppedRelation())

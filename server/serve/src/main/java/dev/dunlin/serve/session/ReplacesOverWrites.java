@@ -85,7 +85,7 @@ record ReplacesOverWrites(Session session, Catalog saved, Catalog draft) {
   private Optional<ErrorCount> countOverWrites(Relation.View view) throws IOException {
     try {
       Rel rows = withEndedViewsInlined(view.scanWithSortColumns());
- List<Field> fields = rows.types().stream().map(type -> new Field("", type, true)).toList();
+      List<Field> fields = rows.types().stream().map(type -> new Field("", type, true)).toList();
       Query own =
           session.deferred().overlaid(new Query(rows, fields, List.of(), 0, Long.MAX_VALUE));
       Query count = ErrorCount.query(Faults.carry(own.rows(), this::find, view.key()));

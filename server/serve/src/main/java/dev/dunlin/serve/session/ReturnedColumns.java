@@ -12,7 +12,8 @@ import java.util.stream.IntStream;
 
 /**
  * Which of its table's columns a RETURNING reads. A repeat's answer is worked out from the rows
- * that the first try has left, so its names must stand for the columns and functions that they did then.
+ * that the first try has left, so its names must stand for the columns and functions that they did
+ * then.
  *
  * @param width how many columns the table has
  */
@@ -33,7 +34,8 @@ record ReturnedColumns(int width, List<Expr> outputs, long functionsHash) {
   static ReturnedColumns of(Statement.Write write, long functionsHash) {
     return write
         .returning()
-        .map(returning -> new ReturnedColumns(write.table().fields().size(), returning.columns(), functionsHash))
+        .map(returning ->
+            new ReturnedColumns(write.table().fields().size(), returning.columns(), functionsHash))
         .orElse(NONE);
   }
 
@@ -57,7 +59,9 @@ record ReturnedColumns(int width, List<Expr> outputs, long functionsHash) {
         .flatMapToInt(ReturnedColumns::placesIn)
         .filter(place -> place < end)
         .mapToLong(place -> place + 1L)
-        .reduce(outputs.stream().allMatch(Expr.Input.class::isInstance) ? 0 : functionsHash, Hashing::combine);
+        .reduce(
+            outputs.stream().allMatch(Expr.Input.class::isInstance) ? 0 : functionsHash,
+            Hashing::combine);
   }
 
   private static IntStream placesIn(Expr expr) {

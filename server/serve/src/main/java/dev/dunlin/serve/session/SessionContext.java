@@ -1,5 +1,6 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.core.Field;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
@@ -133,11 +134,12 @@ final class SessionContext implements BindContext, Catalog {
   }
 
   /**
-   * Throws if a table or plain view that the statement names has changed since it was bound. The
-   * engine sees to materialized views.
+   * Throws if a name of the statement means something else than when it was bound.
+   *
+   * @param createsRelation whether it may itself give a name that it has looked for in vain
    */
-  void checkNotOutdated() {
-    if (isOutdated()) {
+  void checkNotOutdated(boolean createsRelation) {
+    if (!named.isEmpty() && isOutdated(createsRelation)) {
       throw new SqlException(SqlState.OUTDATED_PLAN, "a relation was changed by another statement");
     }
   }
@@ -147,15 +149,24 @@ final class SessionContext implements BindContext, Catalog {
     return missed;
   }
 
-  private boolean isOutdated() {
+  private boolean isOutdated(boolean createsRelation) {
+    Catalog now = session.deferred().visible(session.database().catalog());
     return named.stream()
-        .filter(relation -> !(relation instanceof Relation.View))
-        .anyMatch(relation ->
-            !session
-                .deferred()
-                .visible(session.database().catalog())
-                .find(relation.name())
-                .equals(Optional.of(relation)));
+            .anyMatch(
+                bound -> now.find(bound.name()).filter(found -> isSame(bound, found)).isEmpty())
+        || (!createsRelation && missed.stream().anyMatch(name -> now.find(name).isPresent()));
+  }
+
+  /** The engine sees to the query versions of materialized views, but knows no names. */
+  private static boolean isSame(Relation bound, Relation found) {
+    return bound instanceof Relation.View
+        ? DraftCatalog.isDraft(bound.id())
+            || (found.origin().equals(bound.origin()) && namesOf(found).equals(namesOf(bound)))
+        : found.equals(bound);
+  }
+
+  private static List<String> namesOf(Relation relation) {
+    return relation.fields().stream().map(Field::name).toList();
   }
 
   /** Whether the statement's answer could rest on an old catalog, with no shard to notice. */
@@ -323,16 +334,29 @@ final class SessionContext implements BindContext, Catalog {
   }
 
   /**
-   * A plain view or a function leaves nothing in the plan that would keep a read from the versions
-   * before it, which lack the rows of its commit.
+   * A plain view, a function or a grant leaves nothing in the plan that would keep a read from the
+   * versions before it, which lack the rows of its commit.
    */
   long newestDefinitionVersion() {
-    return named.stream()
-        .filter(relation ->
-            relation instanceof Relation.PlainView && !DraftCatalog.isDraft(relation.id()))
-        .mapToLong(view -> numbering().versionOf(queryVersions(view).live().firstVersion()))
-        .max()
-        .orElse(0);
+    long newest = 0;
+    for (Relation relation : named) {
+      if (DraftCatalog.isDraft(relation.id())) {
+        continue;
+      }
+      if (relation instanceof Relation.PlainView) {
+        newest =
+            Math.max(newest, numbering().versionOf(queryVersions(relation).live().firstVersion()));
+      }
+      if (!session.principal().isBuiltIn()) {
+        newest =
+            Math.max(
+                newest,
+                new Permissions(session.principal().user(), fetched())
+                    .firstReadableVersion(relation)
+                    .orElse(0));
+      }
+    }
+    return newest;
   }
 
   /** Of the texts of the users' functions that it calls. With none it is 0. */

@@ -1,10 +1,10 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.sql.Statement;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.RelCodec;
+import dev.dunlin.sql.Statement;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Optional;

@@ -1,16 +1,15 @@
 package dev.dunlin.serve.transaction;
 
-import dev.dunlin.plan.StaleWrites;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.operators.rewrite.ColumnPruning;
 import dev.dunlin.plan.Catalog;
-import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.StagedName;
+import dev.dunlin.plan.StaleWrites;
 import dev.dunlin.plan.connect.Connector;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a transaction has searched of each table, and at which version. If it then writes, and drops
- * what it has read or gives its name to another, a row that others have saved meanwhile would be lost: its commit must fail.
+ * what it has read or gives its name to another, a row that others have saved meanwhile would be
+ * lost: its commit must fail.
  */
 public final class TableReads {
   /** Stands for a read of any column, or of none. */
@@ -117,7 +117,8 @@ public final class TableReads {
 
   private static boolean isEnded(Relation.Table table, int place, Catalog draft) {
     return StaleWrites.isSuperseded(table, draft)
-        || StaleWrites.supersededColumns(table, draft.find(table.id()).orElseThrow()).contains(place);
+        || StaleWrites.supersededColumns(table, draft.find(table.id()).orElseThrow())
+            .contains(place);
   }
 
   private static boolean losesSource(Relation.Table table, Catalog saved, Catalog draft) {

@@ -155,11 +155,15 @@ public final class Permissions {
         .map(id -> Math.max(rights.dateOf(id, privilege), rights.openings().of(user.id())));
   }
 
+  public OptionalLong firstReadableVersion(Relation relation) {
+    return user.has(Power.READ_ALL)
+        ? OptionalLong.of(0)
+        : grantDates(Privilege.SELECT, relation).map(catalog.numbering()::versionOf).min();
+  }
+
   /** The changes after a version tell of the rows at it, which may have been masked since. */
   public void checkMayLookBack(Relation relation, long version) {
-    if (!user.has(Power.READ_ALL)
-        && grantDates(Privilege.SELECT, relation)
-            .noneMatch(date -> catalog.numbering().versionOf(date) <= version)) {
+    if (firstReadableVersion(relation).stream().noneMatch(first -> first <= version)) {
       throw new SqlException(
               SqlState.VERSION_TOO_OLD,
               "version %d is from before this user could read \"%s\""
