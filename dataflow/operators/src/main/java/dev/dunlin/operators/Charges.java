@@ -36,6 +36,10 @@ final class Charges {
     hold(-bytes);
   }
 
+  void releaseCells(long count) {
+    hold(-count * Long.BYTES);
+  }
+
   void giveCopies(long[] weights) {
     for (long weight : weights) {
       copies += Math.abs(Math.clamp(weight, -COPIES_MAX, COPIES_MAX));

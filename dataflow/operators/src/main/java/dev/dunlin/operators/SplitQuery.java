@@ -195,13 +195,14 @@ public final class SplitQuery {
     run.stream(
         rest,
         rows -> {
+          if (count[0] <= TIDY_ROWS_MAX && count[0] + rows.size() > TIDY_ROWS_MAX) {
+            held.replaceAll(this::shown);
+            charges.releaseCells(count[0] * (rows.width() - query.fields().size()));
+          }
           count[0] += rows.size();
           held.add(count[0] > TIDY_ROWS_MAX ? shown(rows) : rows);
           charges.holdRows(rows.size(), held.getLast().width());
         });
-    if (count[0] > TIDY_ROWS_MAX) {
-      held.replaceAll(rows -> rows.width() > query.fields().size() ? shown(rows) : rows);
-    }
     return Batches.net(held);
   }
 

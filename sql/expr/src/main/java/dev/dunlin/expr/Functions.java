@@ -64,7 +64,7 @@ public final class Functions {
           jsonb_each jsonb_each_text jsonb_insert jsonb_object_keys jsonb_pretty jsonb_strip_nulls
           daterange int4range int8range numrange tsrange tstzrange plainto_tsquery to_tsquery to_tsvector
           bool int2 int4 int8 float4 float8 text timestamptz
-          ?| ?& #- @? @@ @ ^@ |/ ||/\
+          ?| ?& #- @? @@ @ ^@ |/ ||/ ~<~ ~<=~ ~>=~ ~>~\
           """
               .split("\\s+", -1));
 
@@ -144,11 +144,18 @@ public final class Functions {
     }
   }
 
-  /** Flags where only a replacement takes them, and places to start at. */
+  /** The forms that PostgreSQL has of a function, beside those that are here. */
   private static boolean hasUnsupportedArguments(String function, List<Expr> arguments) {
+    List<Type> types = Ops.types(arguments);
+    boolean hasAddress = types.contains(Type.INET) || types.contains(Type.CIDR);
     return switch (function) {
+      case "+", "&", "|" -> hasAddress;
+      case "~" -> hasAddress && types.size() == 1;
+      case "like", "btrim", "ltrim", "rtrim" -> types.size() > 1 && types.contains(Type.BYTEA);
+      case "array_position", "array_to_string", "string_to_array" -> types.size() == 3;
+      case "width_bucket" -> types.size() == 2;
       case "<<", ">>" -> !arguments.isEmpty() && Integers.isInteger(arguments.getFirst().type());
-      case "-" -> Ops.types(arguments).contains(Type.JSONB) && arguments.getLast().type().isArray();
+      case "-" -> hasAddress || (types.contains(Type.JSONB) && types.getLast().isArray());
       case "regexp_like", "regexp_substr" -> arguments.size() > 2;
       case "regexp_replace" -> arguments.size() > 3 && Integers.isInteger(arguments.get(3).type());
       default -> false;
@@ -301,7 +308,8 @@ public final class Functions {
   private static Expr substring(List<Expr> arguments) {
     if (arguments.stream()
         .skip(1)
-        .allMatch(argument -> Types.isText(argument.type()) || Types.isUnknown(argument.type()))) {
+        .allMatch(
+            argument -> Types.isString(argument.type()) || Types.isUnknown(argument.type()))) {
       if (arguments.size() > 2) {
         throw SqlException.notSupported("substring with a SIMILAR pattern");
       }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.value.Ctype;
+import dev.dunlin.expr.value.LikePattern;
 import dev.dunlin.expr.value.Meaning;
 import dev.dunlin.expr.value.RegexPattern;
 import dev.dunlin.expr.value.TimeReader;
@@ -52,6 +53,19 @@ class MeaningsTest {
         .containsExactly("false", "true");
     assertThat(thenAndNow(Meaning.FORMAT_6, () -> parsed(Type.TIMESTAMPTZ, "2011-03-27 02:30 MSK")))
         .containsExactly("'2011-03-26 23:30:00+00'", "'2011-03-26 22:30:00+00'");
+  }
+
+  @Test
+  void correctionsLeaveTheResultsOfFormat7() {
+    assertThat(thenAndNow(Meaning.FORMAT_7, () -> parsed(Type.CIDR, "10.1")))
+        .containsExactly("22P02", "'10.1.0.0/16'");
+    Expr twice = parsed(Type.JSON, "{\"a\": [1], \"a\": []}");
+    assertThat(thenAndNow(Meaning.FORMAT_7, () -> call("#>>", twice, text("{a,0}"))))
+        .containsExactly("NULL", "'1'");
+    assertThat(
+            thenAndNow(
+                Meaning.FORMAT_7, () -> LikePattern.of("a!", "!").test("b") ? Ops.TRUE : Ops.FALSE))
+        .containsExactly("22025", "false");
   }
 
   @Test

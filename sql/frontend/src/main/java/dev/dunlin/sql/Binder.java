@@ -55,7 +55,11 @@ public final class Binder {
     Parameters parameters = Parameters.toInfer(declared, statement.parameterCount());
     Statement described = bind(statement, context, parameters);
     return new Description(
-        parameters.types(), parameters.arrays(), parameters.eventTimes(), described);
+        parameters.types(),
+        parameters.arrays(),
+        parameters.typedArrays(),
+        parameters.eventTimes(),
+        described);
   }
 
   /** A write with only its verb, its table and its RETURNING. It must not be run. */
@@ -71,12 +75,14 @@ public final class Binder {
    *
    * @param parameters each parameter's type: never UNKNOWN, and with no precision or scale
    * @param arrays the element type of each parameter that is an array, by its index
+   * @param typedArrays for {@link ParsedStatement#withArrays}, once the parameters have values
    * @param eventTimes the columns that must check the text of a parameter with no declared type
    * @param statement for its kind and its {@link Statement#fields}. It must not be run
    */
   public record Description(
       List<Type> parameters,
       Map<Integer, Type> arrays,
+      Map<Integer, Type> typedArrays,
       Map<Integer, LocalEventTime> eventTimes,
       Statement statement) {}
 

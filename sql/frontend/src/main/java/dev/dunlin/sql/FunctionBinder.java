@@ -64,6 +64,12 @@ final class FunctionBinder {
     List<Field> parameters = new ArrayList<>();
     for (FunctionParameterContext parameter : node.functionParameters().functionParameter()) {
       Errors.refuse(parameter.expression(), "a default for a parameter");
+      String first = parameter.getStart().getText().toUpperCase(Locale.ROOT);
+      if (List.of("VARIADIC", "OUT", "INOUT").contains(first)) {
+        throw Errors.unsupported(parameter, "a parameter that is " + first);
+      } else if (parameter.direction != null) {
+        throw Errors.unexpected(parameter.type().getStart());
+      }
       String name =
           parameter.identifier() == null
               ? "$" + (parameters.size() + 1)

@@ -231,6 +231,7 @@ final class WriteBinder {
     Set<Integer> assigned = new HashSet<>();
     for (AssignmentContext assignment : clause.assignment()) {
       Errors.refuse(assignment.subquery(), "a subquery for several columns in SET");
+      Errors.refuse(assignment.part(0), "an assignment to a part of an array");
       boolean single = assignment.names() == null;
       List<IdentifierContext> names =
           single ? List.of(assignment.identifier()) : assignment.names().identifier();

@@ -179,3 +179,6 @@ SELECT make_timestamptz(2027, 1, 1, 12, 0, 0, '+16')
 SELECT 1 FROM a JOIN b USING (x) AS a
 SELECT x IS odd FROM a
 SELECT (SELECT max(id) + y FROM b WHERE b.id < a.id) FROM a
+SELECT 'ab' LIKE 'a\'
+SELECT 'a' LIKE '%_\'
+SELECT id FROM a WHERE t LIKE '%\'

@@ -32,3 +32,18 @@ SELECT '{"a": {"b": 1}, "a": {}}'::json #> '{a,b}', json_extract_path_text('{"a"
 SELECT '{"a": 1}'::jsonb #> '{a}'::char(3)[]
 SELECT nullif(n, '::/0'), n = '10.1.2.3/8', '10.0.0.1' = n, n IN ('10.0.0.0/8',  '10.0.0.1'), n < '10.1.2.3/8' FROM (VALUES ('10.0.0.1/32'::cidr)) v (n)
 SELECT * FROM (SELECT 2 p, 2::numeric(3, 1) q, 2.0 r, 2 s) l JOIN (SELECT 2.00 p, 2.00 q, 2.00::numeric r, 2::numeric(4, 2) s) r USING (p, q, r, s)
+-- A subquery or a function that reads a table is one value, however often a SELECT names it.
+CREATE FUNCTION y_of(k INT) RETURNS BIGINT RETURN (SELECT y FROM b WHERE id = k)
+SELECT y_of(id), y_of(a.id) + 1, count(*), max(y_of(id)) FROM a WHERE y_of(id) IS NOT NULL GROUP BY y_of(id) HAVING y_of(id) > 0 ORDER BY y_of(id)
+SELECT y_of(id), count(*) FROM a GROUP BY 1 ORDER BY y_of(id)
+SELECT y_of(id), count(*) FROM a GROUP BY ROLLUP (y_of(id)) ORDER BY 1, 2
+SELECT DISTINCT y_of(id) FROM a ORDER BY y_of(id)
+SELECT DISTINCT ON (y_of(id)) id FROM a ORDER BY y_of(id), id
+SELECT (SELECT y FROM b WHERE id = a.x), count(*) FROM a GROUP BY (select Y from b where id=a.x) ORDER BY 1
+SELECT EXISTS (SELECT FROM b WHERE id = a.x), x IN (SELECT x FROM b), count(*) FROM a GROUP BY EXISTS (SELECT FROM b WHERE id = a.x), x IN (SELECT x FROM b) ORDER BY 1, 2
+SELECT (SELECT 'a'), (SELECT 'A'), x IN (SELECT x FROM b), y IN (SELECT x FROM b), x > ALL (SELECT x FROM b), EXISTS (SELECT 'a') FROM a ORDER BY id
+-- Good uses of arrays, networks and patterns.
+CREATE FUNCTION among(INT, INT[]) RETURNS BOOLEAN RETURN $1 = ANY ($2) OR $1 = ANY ($2::bigint[]); SELECT among(1, '{1}'), among(id, ARRAY[x, 2]), among(1, NULL) FROM a ORDER BY id
+SELECT substring('abc' FROM 'b'::char)
+SELECT n::cidr FROM unnest('{10,10.1,128,192.168,192.168.1,224,225,240,10/16,1.2.3.4}'::text[]) n
+SELECT 'b' LIKE 'a\', 'a' LIKE 'a\', '' LIKE '%\', 'ba' LIKE '%a\', 'a' LIKE '%__\', 'a' LIKE 'a%\', 'B' ILIKE 'a!' ESCAPE '!'

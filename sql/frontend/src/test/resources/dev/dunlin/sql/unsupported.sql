@@ -122,3 +122,6 @@ SELECT * FROM a MATCH_RECOGNIZE (PARTITION BY x) -- MATCH_RECOGNIZE
 SELECT 65::"char" -- type "char"
 CREATE TABLE d (k pg_catalog.char) -- type "char"
 CREATE TABLE d AS SELECT max(t COLLATE "C") FROM a -- a table's column with a collation
+UPDATE a SET t[2] = 'b' -- an assignment to a part of an array
+CREATE FUNCTION f(VARIADIC INT[]) RETURNS INT RETURN 1 -- VARIADIC
+CREATE FUNCTION f(OUT n INT) RETURNS INT RETURN 1 -- OUT

@@ -10,6 +10,7 @@ import static dev.dunlin.node.postgres.WireClient.started;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -132,6 +133,28 @@ class WireTest {
       run(other, "DELETE FROM chores");
       assertThat(client.send(message('E', "all", 0), SYNC).answers())
           .isEqualTo("D D C:SELECT 2 Z:T");
+    }
+  }
+
+  @Test
+  void aListParameterIsAnArrayWhereverItIsUsed() throws Exception {
+    String ids = "SELECT id FROM generate_series(1, 3) id WHERE ";
+    byte[] list = "{3,1}".getBytes(StandardCharsets.UTF_8);
+    try (WireClient client = started(CLUSTER.port(0))) {
+      for (String rest :
+          List.of(
+              "$1::int[] IS NULL OR id = ANY ($1)",
+              "id = ANY ($1) ORDER BY array_position($1, id)",
+              "id = ANY ($1::bigint[]) AND cardinality($1) = 2")) {
+        client.send(
+            parse(ids + rest), message('B', "", "", NONE, (short) 1, list.length, list, NONE));
+        assertThat(client.send(message('E', "", 0), SYNC).answers())
+            .as(rest)
+            .isEqualTo("1 2 D D C:SELECT 2 Z:I");
+      }
+      client.send(
+          message('Q', "PREPARE few (INT[]) AS " + ids + "id = ANY ($1); EXECUTE few ('{2}')"));
+      assertThat(client.answers()).endsWith("D C:SELECT 1 Z:I");
     }
   }
 

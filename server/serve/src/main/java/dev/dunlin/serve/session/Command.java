@@ -92,7 +92,11 @@ public sealed interface Command {
                   || statement instanceof Statement.Execute
               ? () -> session.runner().fields(statement)
               : () -> fixed;
-      return new Prepared(this, description.parameters(), fields, Formats.TEXT.of(statement))
+      Command typed =
+          description.typedArrays().isEmpty()
+              ? this
+              : new Parsed(parsed.withArrays(description.typedArrays()));
+      return new Prepared(typed, description.parameters(), fields, Formats.TEXT.of(statement))
           .withArraysOf(description);
     }
 

@@ -157,7 +157,9 @@ public final class PatternFunctions {
     if (call.arguments().get(1) instanceof Expr.Literal(Type _, String pattern)
         && last instanceof Expr.Literal(Type _, String escape)) {
       try {
-        return compiler.compile(pattern, escape);
+        return call.function().contains("like") && LikePattern.mayFail(pattern, escape)
+            ? null
+            : compiler.compile(pattern, escape);
       } catch (SqlException _) {
         return null;
       }

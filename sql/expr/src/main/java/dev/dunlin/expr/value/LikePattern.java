@@ -2,6 +2,7 @@ package dev.dunlin.expr.value;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -11,6 +12,9 @@ public final class LikePattern implements Predicate<String> {
   private static final int ANY_ONE = -1;
   private static final int ANY_RUN = -2;
   private static final int END = -3;
+
+  /** It matches nothing. As in PostgreSQL, it is an error only for a text that gets so far. */
+  private static final int LAST_ESCAPE = -4;
 
   /** Code points and wildcards, and last {@link #END}. */
   private final int[] steps;
@@ -47,9 +51,10 @@ public final class LikePattern implements Predicate<String> {
             });
       }
     }
-    if (escaped) {
-      throw new SqlException(
-          SqlState.INVALID_ESCAPE, "LIKE pattern must not end with escape character");
+    if (escaped && Meaning.FORMAT_7.applies()) {
+      throw endsWithEscape();
+    } else if (escaped) {
+      read.add(LAST_ESCAPE);
     }
     steps = read.add(END).build().map(step -> step < 0 ? step : folding.applyAsInt(step)).toArray();
   }
@@ -73,6 +78,8 @@ public final class LikePattern implements Predicate<String> {
       } else if (steps[step] == character || steps[step] == ANY_ONE) {
         step++;
         at += Character.charCount(character);
+      } else if (steps[step] == LAST_ESCAPE) {
+        throw endsWithEscape();
       } else if (retryStep < 0) {
         return false;
       } else {
@@ -85,6 +92,23 @@ public final class LikePattern implements Predicate<String> {
     while (steps[step] == ANY_RUN) {
       step++;
     }
+    if (steps[step] == LAST_ESCAPE
+        && retryStep >= 0
+        && Arrays.stream(steps, retryStep, step).allMatch(each -> each < 0)) {
+      // A % looks ahead past other wildcards, even if those use up the text.
+      throw endsWithEscape();
+    }
     return steps[step] == END;
+  }
+
+  /** Whether some text makes a pattern fail. */
+  public static boolean mayFail(String pattern, String escape) {
+    return Arrays.stream(new LikePattern(pattern, escape, IntUnaryOperator.identity()).steps)
+        .anyMatch(step -> step == LAST_ESCAPE);
+  }
+
+  private static SqlException endsWithEscape() {
+    return new SqlException(
+        SqlState.INVALID_ESCAPE, "LIKE pattern must not end with escape character");
   }
 }

@@ -43,13 +43,27 @@ public record Network(int bits, BigInteger address, int prefix) implements Compa
     int bits = isV6 ? V6_BITS : V4_BITS;
     String digits = isV6 ? v6Digits(parts.group(1)) : v4Digits(parts.group(1));
     int given = 4 * digits.length();
-    int prefix = parts.group(2) == null ? bits : Integer.parseInt(parts.group(2));
-    // The octets after a prefix may be left out.
-    if (given == 0 || prefix > given) {
+    boolean mayBeShort =
+        type.equals(Type.CIDR) && !isV6 && given > 0 && !Meaning.FORMAT_7.applies();
+    int prefix =
+        parts.group(2) != null
+            ? Integer.parseInt(parts.group(2))
+            : mayBeShort ? prefixOfClass(HexFormat.fromHexDigits(digits, 0, 2), given) : bits;
+    // The octets after a prefix may be left out, and a network's zeros too.
+    if (given == 0 || prefix > (mayBeShort ? bits : given)) {
       throw Errors.invalidText(type, text);
     }
     return new Network(bits, new BigInteger(digits, 16).shiftLeft(bits - given), prefix)
         .checked(type);
+  }
+
+  /** That of the old classes of addresses, widened to cover the octets that are written. */
+  private static int prefixOfClass(int firstOctet, int givenBits) {
+    if (firstOctet >= 224 && firstOctet < 240) {
+      return firstOctet == 224 && givenBits == 8 ? 4 : givenBits;
+    }
+    return Math.max(
+        givenBits, firstOctet >= 240 ? 32 : firstOctet >= 192 ? 24 : firstOctet >= 128 ? 16 : 8);
   }
 
   private Network checked(Type type) {

@@ -62,7 +62,7 @@ indexTerm : operand operatorClass=IDENTIFIER? (ASC | DESC)? (NULLS (FIRST | LAST
 
 functionParameters : '(' (functionParameter (',' functionParameter)*)? ')' ;
 
-functionParameter : IN? (type | identifier type) ((DEFAULT | '=') expression)? ;
+functionParameter : IN? (type | identifier type | direction=IDENTIFIER identifier type) ((DEFAULT | '=') expression)? ;
 
 functionOption : AS string | IDENTIFIER (STRING | INTEGER)? | RETURNS NULL | ON NULL | BEGIN rest ;
 
@@ -173,9 +173,11 @@ indexPredicate : where ;
 
 overriding : OVERRIDING label label ;
 
+part : '[' expression? (':' expression?)? ']' ;
+
 assignments : SET assignment (',' assignment)* ;
 
-assignment : identifier '=' expression | names '=' (ROW? row | subquery) ;
+assignment : identifier part* '=' expression | names '=' (ROW? row | subquery) ;
 
 copy
   : COPY BINARY? (name names? | subquery | '(' subscribe ')') (FROM | TO) (STDIN | STDOUT | PROGRAM? string)
@@ -525,6 +527,7 @@ SHUT : ')' ;
 SYMBOL
   : '||' | '->' | '->>' | '#>' | '#>>' | '@>' | '<@' | '?' | '?|' | '?&' | '^@' | '&&' | '#-' | '@?' | '@@'
   | '!'? ('~' | '~*' | '~~' | '~~*') | '&' | '|' | '#' | '<<' | '>>' | '<<=' | '>>=' | '@' | '|/' | '||/'
+  | '~' [<>] '='? '~'
   ;
 
 INTEGER : DIGITS ;

@@ -63,7 +63,10 @@ final class AggregateFormula {
     if (arguments.size() != 1) {
       throw undefined(name, arguments);
     }
-    Expr value = arguments.getFirst();
+    Expr given = arguments.getFirst();
+    boolean addsTimes =
+        given.type().equals(Type.TIME) && (name.equals("sum") || name.equals("avg"));
+    Expr value = addsTimes ? Casts.implicit(given, Type.INTERVAL) : given;
     boolean isInterval = value.type().equals(Type.INTERVAL);
     return switch (name) {
       case "count" -> count(binding.typed(value));

@@ -31,15 +31,22 @@ record ArrayElements(ExpressionBinder binder, Type compared) {
   private static final Expr NULL = new Expr.Literal(Type.UNKNOWN, null);
 
   /** Whether an array's elements are known as the statement is bound. */
-  static boolean areListed(@Nullable OperandContext array) {
+  static boolean areListed(@Nullable OperandContext array, Binding binding) {
     return switch (array) {
       case ArrayContext listed -> listed.subquery() == null;
       case CastContext cast ->
-          cast.type().array != null && areListed(ExpressionBinder.bare(cast.expression()));
-      case PostfixCastContext cast -> cast.type().array != null && areListed(cast.operand());
-      case QuotedContext _, ParameterContext _, KeywordValueContext _ -> true;
+          cast.type().array != null && areListed(ExpressionBinder.bare(cast.expression()), binding);
+      case PostfixCastContext cast ->
+          cast.type().array != null && areListed(cast.operand(), binding);
+      case ParameterContext _ -> isGiven(binding.parameter(array));
+      case QuotedContext _, KeywordValueContext _ -> true;
       case null, default -> false;
     };
+  }
+
+  /** In a function's body, a parameter may be any expression. */
+  private static boolean isGiven(Expr parameter) {
+    return parameter instanceof Expr.Literal || parameter instanceof Expr.Parameter;
   }
 
   List<Expr> bind(ExpressionContext node) {
@@ -86,7 +93,8 @@ record ArrayElements(ExpressionBinder binder, Type compared) {
               cast(bind(ExpressionBinder.bare(cast.expression()), cast.expression()), cast.type());
           case PostfixCastContext cast when cast.type().array != null ->
               cast(bind(cast.operand(), node), cast.type());
-          case ParameterContext _ -> parseAsDeclared(binder.binding.parameter(array), node);
+          case ParameterContext _ when isGiven(binder.binding.parameter(array)) ->
+              parseAsDeclared(binder.binding.parameter(array), node);
           case QuotedContext _, KeywordValueContext _ -> parseAsDeclared(binder.bind(array), node);
           default ->
               throw Errors.unsupported(node, "a pattern with ANY or ALL of a computed array");
@@ -103,6 +111,13 @@ record ArrayElements(ExpressionBinder binder, Type compared) {
 
   private List<Expr> parseAsDeclared(Expr array, ParserRuleContext node) {
     Binding binding = binder.binding;
+    if (array.type().isArray()) {
+      return cast(
+          array instanceof Expr.Literal ? parse(array, node) : List.of(NULL),
+          array.type().element(),
+          node);
+    }
+    binding.parameters.inferArray(array);
     List<Expr> elements = parse(binding.made(node, () -> Casts.implicit(array, Type.TEXT)), node);
     return binding
         .parameters

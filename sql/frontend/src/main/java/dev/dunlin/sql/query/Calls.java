@@ -204,15 +204,28 @@ public final class Calls {
     } catch (SqlException error) {
       boolean isMissing =
           List.of(SqlState.UNDEFINED_FUNCTION, SqlState.NOT_SUPPORTED).contains(error.state());
-      if (!isMissing || !mayBeUsers) {
-        throw error;
-      }
-      return binding.made(node, () -> users.call(name, arguments).orElseThrow(() -> error));
+      Optional<Expr> called =
+          isMissing && mayBeUsers
+              ? Errors.located(node, () -> users.call(name, arguments))
+              : Optional.empty();
+      Expr result = called.orElseThrow(() -> refusal(node, name, error));
+      return binder.once(
+          () -> List.of(name, arguments, arguments.stream().map(binding::declared).toList()),
+          binding.made(node, () -> result));
     }
     if (mayBeUsers) {
       users.checkHasNoRival(name, arguments);
     }
     return builtIn;
+  }
+
+  /** A function that PostgreSQL has is missing, and not misspelt. */
+  private static SqlException refusal(OperandContext node, String name, SqlException error) {
+    return error.state().equals(SqlState.UNDEFINED_FUNCTION)
+            && SystemNames.isFunction(name)
+            && !isBuiltIn(name)
+        ? Errors.unsupported(node, "function " + name)
+        : error;
   }
 
   /** The arguments of the one function that takes them by name, in their order. */

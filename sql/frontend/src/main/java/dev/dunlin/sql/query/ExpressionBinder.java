@@ -43,6 +43,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,9 @@ public final class ExpressionBinder {
   private final @Nullable Aggregates aggregates;
   private final @Nullable Windows windows;
   private @Nullable SeriesBinder series;
+
+  /** Null where each subquery is computed for itself. */
+  private @Nullable RepeatedSubqueries repeated;
 
   /** Where each quoted literal was written, for when it turns out not to be of its type. */
   private final IdentityHashMap<Expr, Token> quotes = new IdentityHashMap<>();
@@ -78,6 +82,18 @@ public final class ExpressionBinder {
     this.clause = clause;
     this.aggregates = aggregates;
     this.windows = windows;
+  }
+
+  ExpressionBinder sharing(RepeatedSubqueries subqueries) {
+    repeated = subqueries;
+    return this;
+  }
+
+  /** A value, or an earlier one that is known by the same name. */
+  Expr once(Supplier<List<?>> name, Expr value) {
+    return repeated == null || !binding.symbols().hasSubquery(value)
+        ? value
+        : repeated.first(name.get(), value);
   }
 
   /** A binder for a column's default, which may call for the time or a new UUID. */
@@ -251,8 +267,12 @@ public final class ExpressionBinder {
       case PostfixCastContext cast ->
           cast(bind(cast.operand()), TypeNames.of(cast.type()), cast.cast);
       case CaseContext choice -> choice(choice);
-      case ExistsContext exists -> Subqueries.exists(this, QueryBinder.inside(exists.subquery()));
-      case ScalarQueryContext scalar -> Subqueries.scalar(this, scalar);
+      case ExistsContext exists ->
+          once(
+              () -> RepeatedSubqueries.words(node),
+              Subqueries.exists(this, QueryBinder.inside(exists.subquery())));
+      case ScalarQueryContext scalar ->
+          once(() -> RepeatedSubqueries.words(node), Subqueries.scalar(this, scalar));
       case CollateContext collate ->
           binding.declarations.collate(bind(collate.operand()), collate.name());
       case WholeRowContext row -> WholeRows.counted(row, this);

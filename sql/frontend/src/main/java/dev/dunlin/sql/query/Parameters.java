@@ -6,9 +6,11 @@ import dev.dunlin.plan.LocalEventTime;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Tokens;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.antlr.v4.runtime.Token;
 
@@ -24,6 +26,9 @@ public final class Parameters {
 
   /** The same, as the client declared them. */
   private Map<Integer, Type> declaredArrays = Map.of();
+
+  /** Those of them that had no type until ANY or ALL gave them one. */
+  private final Set<Integer> inferredArrays = new HashSet<>();
 
   private final Map<Integer, LocalEventTime> eventTimes = new TreeMap<>();
 
@@ -54,15 +59,33 @@ public final class Parameters {
     declaredArrays = elementsByIndex;
   }
 
-  /** The type of the elements, if a value is a parameter that was declared as an array. */
+  /** The type of the elements, if a value is a parameter that is known to be an array. */
   @SuppressWarnings("ReferenceEquality") // An equal literal in the text is no array.
   Optional<Type> declaredElement(Expr value) {
-    for (Map.Entry<Integer, Type> array : declaredArrays.entrySet()) {
+    for (Map.Entry<Integer, Type> array : typedArrays().entrySet()) {
       if (array.getKey() < values.size() && values.get(array.getKey()) == value) {
         return Optional.of(array.getValue());
       }
     }
     return Optional.empty();
+  }
+
+  /** The element types of those that are held as text, but are arrays wherever they are used. */
+  public Map<Integer, Type> typedArrays() {
+    if (inferredArrays.isEmpty()) {
+      return declaredArrays;
+    }
+    Map<Integer, Type> all = arrays();
+    all.keySet().retainAll(inferredArrays);
+    all.putAll(declaredArrays);
+    return all;
+  }
+
+  /** Does nothing unless the value is a parameter with no type yet. */
+  void inferArray(Expr value) {
+    if (value instanceof Expr.Parameter(int index, Type type) && type.equals(Type.UNKNOWN)) {
+      inferredArrays.add(index);
+    }
   }
 
   /** A parameter is read before it is bound, so whoever reads it must check it for this column. */

@@ -253,7 +253,8 @@ final class Predicates {
     }
     if (value.size() == 1
         && node.row().expression(1) == null
-        && !ArrayElements.areListed(ExpressionBinder.bare(node.row().expression(0)))) {
+        && !ArrayElements.areListed(
+            ExpressionBinder.bare(node.row().expression(0)), binder.binding)) {
       Expr array = binder.bind(node.row().expression(0));
       if (!array.type().isArray()) {
         throw Errors.at(

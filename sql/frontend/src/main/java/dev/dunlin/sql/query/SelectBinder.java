@@ -40,6 +40,7 @@ final class SelectBinder {
   private final Windows windows;
   private final ExpressionBinder binder;
   private final List<Named> outputs;
+  private final RepeatedSubqueries subqueries = new RepeatedSubqueries();
 
   /** The places of the outputs that GROUP BY names. */
   private final Set<Integer> groupedOutputs = new TreeSet<>();
@@ -52,7 +53,8 @@ final class SelectBinder {
     scope = outer.with(from.ranges(), from.columns());
     aggregates = new Aggregates(binding, scope, from.order());
     windows = new Windows(binding, scope, aggregates, node.namedWindow());
-    binder = new ExpressionBinder(binding, scope, "SELECT", aggregates, windows);
+    binder =
+        new ExpressionBinder(binding, scope, "SELECT", aggregates, windows).sharing(subqueries);
     outputs = Outputs.bind(node.items(), binder);
   }
 
@@ -207,7 +209,8 @@ final class SelectBinder {
     if (node.HAVING() == null) {
       return Ops.TRUE;
     }
-    ExpressionBinder grouped = new ExpressionBinder(binding, scope, "HAVING", aggregates, null);
+    ExpressionBinder grouped =
+        new ExpressionBinder(binding, scope, "HAVING", aggregates, null).sharing(subqueries);
     return grouped.condition(node.expression(), "HAVING");
   }
 
@@ -255,7 +258,7 @@ final class SelectBinder {
         Sorting.bareName(key).filter(Named.names(scope.columns())::contains).isPresent();
     Optional<Integer> place = isInput ? Optional.empty() : Sorting.place(key, outputs, "GROUP BY");
     if (place.isEmpty()) {
-      Expr value = new ExpressionBinder(binding, scope, "GROUP BY").value(key);
+      Expr value = new ExpressionBinder(binding, scope, "GROUP BY").sharing(subqueries).value(key);
       if (Named.values(outputs).contains(value)) {
         groupedOutputs.add(Named.values(outputs).indexOf(value));
       }

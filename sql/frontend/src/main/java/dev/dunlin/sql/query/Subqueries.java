@@ -118,8 +118,10 @@ final class Subqueries {
             && !(row.getFirst().type().equals(Type.TIMESTAMP)
                 && Zoned.affects(Type.TIMESTAMP, value.getFirst().type()))
             && subquery.block.correlation().others().isEmpty();
-    return subquery.symbols.defer(
-        Type.BOOLEAN, extremesDecide ? subquery.new Extremes(any, comparison, test) : any);
+    return binder.once(
+        () -> RepeatedSubqueries.wordsOfTest(query),
+        subquery.symbols.defer(
+            Type.BOOLEAN, extremesDecide ? subquery.new Extremes(any, comparison, test) : any));
   }
 
   static Expr scalar(ExpressionBinder binder, ScalarQueryContext node) {
