@@ -5,64 +5,163 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.expr.value.Meaning;
 import dev.dunlin.expr.value.Texts;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
-import java.util.StringJoiner;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's text form of an array of one dimension, such as <code>{1,"a b",NULL}</code>. */
 public final class ArrayText {
-  private static final Pattern ELEMENT =
-      Pattern.compile(
-          "\\s*+(?:\"((?:[^\"\\\\]++|\\\\.)*+)\"|([^\"\\\\{},]++))\\s*+([,}])", Pattern.DOTALL);
   private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
-  private static final Pattern BARE = Pattern.compile("[^\"\\\\{},\\s]+");
 
   private ArrayText() {}
 
-  public static List<@Nullable String> parse(String written) {
-    String text = trimmed(written);
-    List<@Nullable String> elements = new ArrayList<>();
-    if (text.matches("\\{\\s*+}")) {
-      return elements;
-    }
-    Matcher element = ELEMENT.matcher(text);
-    for (int at = 1;
-        text.startsWith("{") && element.region(at, text.length()).lookingAt();
-        at = element.end()) {
-      if (element.group(1) != null) {
-        elements.add(ESCAPE.matcher(element.group(1)).replaceAll("$1"));
-      } else {
-        String bare = trimmed(element.group(2));
-        elements.add(bare.equalsIgnoreCase("NULL") ? null : bare);
+  /** Gives the elements one at a time. All at once, they take many times as much as the text. */
+  public static final class Reader implements Iterator<@Nullable String> {
+    private final String written;
+    private final String text;
+    private int offset;
+
+    // The last element, with its quotes.
+    private int start;
+    private int end;
+
+    public Reader(String written) {
+      this.written = written;
+      text = trimmed(written);
+      if (!text.startsWith("{") || !text.endsWith("}")) {
+        throw malformed();
       }
-      if (element.group(3).equals("}")) {
-        if (element.end() == text.length()) {
-          return elements;
+      offset = afterSpace(1) == text.length() - 1 ? text.length() : 1;
+    }
+
+    @Override
+    public boolean hasNext() {
+      return offset < text.length();
+    }
+
+    @Override
+    public @Nullable String next() {
+      skip();
+      if (text.charAt(start) == '"') {
+        String quoted = text.substring(start + 1, end - 1);
+        return quoted.indexOf('\\') < 0 ? quoted : ESCAPE.matcher(quoted).replaceAll("$1");
+      }
+      String bare = trimmed(text.substring(start, end));
+      return bare.equalsIgnoreCase("NULL") ? null : bare;
+    }
+
+    /** Passes the next element without making it. */
+    public void skip() {
+      start = afterSpace(offset);
+      end = start;
+      if (charAt(start) == '"') {
+        end++;
+        while (charAt(end) != '"') {
+          end += text.charAt(end) == '\\' ? 2 : 1;
         }
-        break;
+        end++;
+      } else {
+        while (!isSyntax(charAt(end))) {
+          end++;
+        }
+      }
+      offset = afterSpace(end) + 1;
+      if (end == start || text.charAt(offset - 1) != (hasNext() ? ',' : '}')) {
+        throw malformed();
       }
     }
-    throw new SqlException(SqlState.INVALID_TEXT, "malformed array literal: \"" + written + "\"")
-        .withDetail("Write an array of one dimension, such as {1,2,3}.");
+
+    /** Where the next element begins. */
+    public int offset() {
+      return offset;
+    }
+
+    /** Takes the {@link #offset} of a reader whose text is the same up to there. */
+    public void moveTo(int elementOffset) {
+      offset = elementOffset;
+    }
+
+    private int afterSpace(int from) {
+      int at = from;
+      while (Texts.isSpace(charAt(at))) {
+        at++;
+      }
+      return at;
+    }
+
+    private char charAt(int at) {
+      if (at >= text.length()) {
+        throw malformed();
+      }
+      return text.charAt(at);
+    }
+
+    private SqlException malformed() {
+      return new SqlException(
+              SqlState.INVALID_TEXT, "malformed array literal: \"" + written + "\"")
+          .withDetail("Write an array of one dimension, such as {1,2,3}.");
+    }
+  }
+
+  /** The number of elements. Throws if the text is malformed. */
+  public static int count(String written) {
+    int count = 0;
+    for (Reader reader = new Reader(written); reader.hasNext(); reader.skip()) {
+      count++;
+    }
+    return count;
+  }
+
+  /** All elements at once. */
+  public static List<@Nullable String> parse(String written) {
+    if (!Meaning.FORMAT_7.applies()) {
+      checkLength(written.length(), Texts.MADE_LENGTH_MAX);
+    }
+    List<@Nullable String> elements = new ArrayList<>();
+    for (Reader reader = new Reader(written); reader.hasNext(); ) {
+      elements.add(reader.next());
+    }
+    return elements;
+  }
+
+  public static String format(List<@Nullable String> elements) {
+    return format(elements.iterator(), Integer.MAX_VALUE);
+  }
+
+  /** Throws as soon as the text is longer than it may be. */
+  public static String format(Iterator<@Nullable String> elements, int lengthMax) {
+    StringBuilder text = new StringBuilder("{");
+    for (String separator = ""; elements.hasNext(); separator = ",") {
+      text.append(separator).append(written(elements.next()));
+      checkLength(text.length() + 1, lengthMax);
+    }
+    return text.append('}').toString();
+  }
+
+  private static String written(@Nullable String element) {
+    if (element == null) {
+      return "NULL";
+    }
+    boolean isBare = !element.isEmpty() && !element.equalsIgnoreCase("NULL");
+    for (int at = 0; isBare && at < element.length(); at++) {
+      isBare = !isSyntax(element.charAt(at)) && !Texts.isSpace(element.charAt(at));
+    }
+    return isBare ? element : '"' + element.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
+  }
+
+  private static void checkLength(int length, int lengthMax) {
+    if (length > lengthMax) {
+      throw new SqlException(
+          SqlState.LIMIT_EXCEEDED, "an array's text may have at most " + lengthMax + " characters");
+    }
+  }
+
+  private static boolean isSyntax(char next) {
+    return next == ',' || next == '"' || next == '\\' || next == '{' || next == '}';
   }
 
   private static String trimmed(String text) {
     return Meaning.FORMAT_5.applies() ? text.strip() : Texts.trimSpace(text);
-  }
-
-  public static String format(List<@Nullable String> elements) {
-    StringJoiner text = new StringJoiner(",", "{", "}");
-    for (String element : elements) {
-      if (element == null) {
-        text.add("NULL");
-      } else if (BARE.matcher(element).matches() && !element.equalsIgnoreCase("NULL")) {
-        text.add(element);
-      } else {
-        text.add('"' + element.replace("\\", "\\\\").replace("\"", "\\\"") + '"');
-      }
-    }
-    return text.toString();
   }
 }

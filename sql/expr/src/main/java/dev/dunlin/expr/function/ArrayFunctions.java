@@ -1,5 +1,8 @@
 package dev.dunlin.expr.function;
 
+import dev.dunlin.expr.value.Texts;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import static dev.dunlin.core.Type.BIGINT;
 import static dev.dunlin.core.Type.BOOLEAN;
 import static dev.dunlin.core.Type.INTEGER;
@@ -21,14 +24,12 @@ import dev.dunlin.expr.value.ArrayCells;
 import dev.dunlin.expr.value.Conversions;
 import dev.dunlin.expr.value.Types;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that take or give arrays of any type. */
@@ -60,11 +61,11 @@ public final class ArrayFunctions {
 
   private static final Map<String, Generic> ALL =
       Map.ofEntries(
-          strict("cardinality", "an", row -> (long) elements(row, 0).size()),
-          strict("array_length", "ann", row -> ofDimension(row, elements(row, 0).size())),
-          strict("array_upper", "ann", row -> ofDimension(row, elements(row, 0).size())),
+          strict("cardinality", "an", row -> (long) ArrayText.count(row.text(0))),
+          strict("array_length", "ann", row -> ofDimension(row, ArrayText.count(row.text(0)))),
+          strict("array_upper", "ann", row -> ofDimension(row, ArrayText.count(row.text(0)))),
           strict("array_lower", "ann", row -> ofDimension(row, 1)),
-          strict(ELEMENT, "ane", row -> at(elements(row, 0), row.whole(1))),
+          strict(ELEMENT, "ane", new Subscript()),
           strict(SLICE, "anna", ArrayFunctions::slice),
           strict("arraycontains", "aab", row -> contains(row, 0, 1)),
           strict("arraycontained", "aab", row -> contains(row, 1, 0)),
@@ -199,37 +200,21 @@ public final class ArrayFunctions {
     };
   }
 
-  /** Remembers the last array, since {@code unnest} asks one for each of its elements in turn. */
-  private static final class Subscript implements Boxed.Body {
-    private record Parsed(String cell, List<@Nullable Object> elements) {}
-
-    private volatile Parsed last = new Parsed("", List.of());
-
-    @Override
-    public @Nullable Object apply(Arguments row) {
-      Parsed array = last;
-      if (!array.cell.equals(row.text(0))) {
-        array = new Parsed(row.text(0), elements(row, 0));
-        last = array;
-      }
-      return at(array.elements, row.whole(1));
-    }
-  }
-
-  private static @Nullable Object at(List<@Nullable Object> elements, long place) {
-    return place < 1 || place > elements.size() ? null : elements.get((int) place - 1);
-  }
-
-  private static List<@Nullable Object> elements(Arguments row, int at) {
+  private static Stream<@Nullable Object> elements(Arguments row, int at) {
     return ArrayCells.elements(row.type(at), row.text(at));
   }
 
   /** Cells that are the same for equal elements. */
-  private static List<@Nullable Object> keys(Arguments row, int at) {
-    List<@Nullable Object> keys = elements(row, at);
-    keys.replaceAll(
-        element -> element == null ? null : Conversions.canonical(row.type(at).element(), element));
-    return keys;
+  private static Stream<@Nullable Object> keys(Arguments row, int at) {
+    return elements(row, at)
+        .<@Nullable Object>map(each -> each == null ? null : Conversions.canonical(row.type(at).element(), each));
+  }
+
+  private static Set<@Nullable Object> knownKeys(Arguments row, int at) {
+    Set<@Nullable Object> known = new HashSet<>();
+    keys(row, at).forEach(known::add);
+    known.remove(null);
+    return known;
   }
 
   private static @Nullable Object key(Arguments row, int at) {
@@ -242,43 +227,49 @@ public final class ArrayFunctions {
   }
 
   private static Object slice(Arguments row) {
-    List<@Nullable Object> all = elements(row, 0);
-    int end = Math.clamp(row.whole(2), 0, all.size());
-    return ArrayCells.of(row.type(0), all.subList(Math.clamp(row.whole(1), 1, end + 1) - 1, end));
+    int end = Math.clamp(row.whole(2), 0, row.text(0).length());
+    return ArrayCells.of(
+        row.type(0), elements(row, 0).limit(end).skip(Math.clamp(row.whole(1), 1, end + 1) - 1L));
   }
 
   private static Object contains(Arguments row, int whole, int part) {
-    Set<@Nullable Object> known = new HashSet<>(keys(row, whole));
-    known.remove(null);
-    return known.containsAll(keys(row, part)) ? 1L : 0L;
+    return keys(row, part).allMatch(knownKeys(row, whole)::contains);
   }
 
   private static Object overlap(Arguments row) {
-    Set<@Nullable Object> known = new HashSet<>(keys(row, 0));
-    known.remove(null);
-    return Collections.disjoint(known, keys(row, 1)) ? 0L : 1L;
+    return keys(row, 0).anyMatch(knownKeys(row, 1)::contains);
   }
 
   private static Object joined(Arguments row) {
-    List<String> texts = ArrayText.parse(row.text(0)).stream().filter(Objects::nonNull).toList();
-    row.checkLength(row.text(0).length() + (long) texts.size() * row.text(1).length());
-    return String.join(row.text(1), texts);
+    StringBuilder text = new StringBuilder();
+    long count = 0;
+    for (ArrayText.Reader reader = new ArrayText.Reader(row.text(0)); reader.hasNext(); ) {
+      String element = reader.next();
+      if (element != null) {
+        row.checkLength(row.text(0).length() + ++count * row.text(1).length());
+        text.append(count == 1 ? "" : row.text(1)).append(element);
+      }
+    }
+    return text.toString();
   }
 
   /** The arguments in turn, of which an array gives all its elements. */
   private static @Nullable Object concatenated(Arguments row) {
-    List<@Nullable Object> all = new ArrayList<>();
-    boolean isNull = true;
-    for (int at = 0; at < row.count(); at++) {
-      if (!row.type(at).isArray()) {
-        all.add(row.isNull(at) ? null : row.cell(at));
-        isNull = false;
-      } else if (!row.isNull(at)) {
-        all.addAll(elements(row, at));
-        isNull = false;
-      }
+    if (IntStream.range(0, row.count()).allMatch(at -> row.type(at).isArray() && row.isNull(at))) {
+      return null;
     }
-    return isNull ? null : ArrayCells.of(Type.arrayOf(row.type(0).element()), all);
+    return ArrayCells.of(Type.arrayOf(row.type(0).element()), elementsBetween(row, 0, row.count()));
+  }
+
+  /** The iterator of a {@code flatMap} would make all elements of an argument at once. */
+  private static Stream<@Nullable Object> elementsBetween(Arguments row, int from, int to) {
+    if (to - from > 1) {
+      int middle = (from + to) / 2;
+      return Stream.concat(elementsBetween(row, from, middle), elementsBetween(row, middle, to));
+    } else if (row.type(from).isArray()) {
+      return row.isNull(from) ? Stream.empty() : elements(row, from);
+    }
+    return Stream.<@Nullable Object>of(row.isNull(from) ? null : row.cell(from));
   }
 
   private static Object item(Arguments row) {
@@ -287,8 +278,12 @@ public final class ArrayFunctions {
   }
 
   private static @Nullable Object position(Arguments row) {
-    long place = row.isNull(0) ? 0 : keys(row, 0).indexOf(key(row, 1)) + 1;
-    return place == 0 ? null : place;
+    if (row.isNull(0)) {
+      return null;
+    }
+    Object wanted = key(row, 1);
+    long before = keys(row, 0).takeWhile(each -> !Objects.equals(each, wanted)).count();
+    return before == ArrayText.count(row.text(0)) ? null : before + 1;
   }
 
   private static @Nullable Object without(Arguments row) {
@@ -296,11 +291,12 @@ public final class ArrayFunctions {
       return null;
     }
     Object unwanted = key(row, 1);
-    List<@Nullable Object> kept = elements(row, 0);
-    kept.removeIf(element ->
-        Objects.equals(
-            element == null ? null : Conversions.canonical(row.type(1), element), unwanted));
-    return ArrayCells.of(row.type(0), kept);
+    return ArrayCells.of(
+        row.type(0),
+        elements(row, 0)
+            .filter(element ->
+                !Objects.equals(
+                    element == null ? null : Conversions.canonical(row.type(1), element), unwanted)));
   }
 
   private static @Nullable Object any(Arguments row) {
@@ -309,7 +305,8 @@ public final class ArrayFunctions {
       return null;
     }
     Long outcome = 0L;
-    for (Object element : elements(row, 1)) {
+    for (ArrayText.Reader reader = new ArrayText.Reader(row.text(1)); reader.hasNext(); ) {
+      Object element = ArrayCells.next(row.type(1), reader);
       if (element == null || row.isNull(0)) {
         outcome = null;
       } else if (comparison.holds(Ordering.compareObjects(row.type(0), row.cell(0), element))) {
@@ -319,13 +316,11 @@ public final class ArrayFunctions {
     return outcome;
   }
 
-  private static List<String> split(Arguments row) {
+  private static Stream<String> split(Arguments row) {
     String text = row.text(0);
     if (text.isEmpty() || row.isNull(1)) {
-      return text.codePoints().mapToObj(Character::toString).toList();
+      return text.codePoints().mapToObj(Character::toString);
     }
-    return row.text(1).isEmpty()
-        ? List.of(text)
-        : List.of(text.split(Pattern.quote(row.text(1)), -1));
+    return row.text(1).isEmpty() ? Stream.of(text) : Texts.parts(text, row.text(1));
   }
 }

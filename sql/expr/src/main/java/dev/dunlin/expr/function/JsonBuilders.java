@@ -52,9 +52,13 @@ final class JsonBuilders {
   private static void checkDocuments(Arguments row) {
     Texts.checkMadeLength(
         IntStream.range(0, row.count())
-            .filter(at -> row.type(at).isJson() && !row.isNull(at))
+            .filter(at -> isNoShorterAsJson(row.type(at)) && !row.isNull(at))
             .mapToLong(at -> row.text(at).length())
             .sum());
+  }
+
+  private static boolean isNoShorterAsJson(Type type) {
+    return type.isArray() ? !type.element().isJson() && !Meaning.FORMAT_7.applies() : type.isJson();
   }
 
   private static Json array(Arguments row) {
@@ -102,7 +106,7 @@ final class JsonBuilders {
       case BOOLEAN -> new Json.Truth((Long) cell != 0);
       case ARRAY ->
           new Json.Items(
-              ArrayCells.elements(type, text).stream()
+              ArrayCells.elements(type, text)
                   .map(element -> value(type.element(), element))
                   .toList());
       case TIMESTAMP, TIMESTAMPTZ ->

@@ -1,5 +1,7 @@
 package dev.dunlin.expr.value;
 
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
@@ -8,7 +10,6 @@ import dev.dunlin.expr.Ordering;
 import dev.dunlin.expr.TextFormat;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -17,35 +18,43 @@ import org.jspecify.annotations.Nullable;
 public final class ArrayCells {
   private ArrayCells() {}
 
-  /** The cells of its elements, with null for NULL. */
-  public static List<@Nullable Object> elements(Type type, String cell) {
+  /** The cells of its elements, with null for NULL. Each is made only when it is taken. */
+  public static Stream<@Nullable Object> elements(Type type, String cell) {
     return elements(type, cell, ZoneOffset.UTC);
   }
 
-  private static List<@Nullable Object> elements(Type type, String text, ZoneId zone) {
-    List<@Nullable Object> cells = new ArrayList<>();
-    for (String element : ArrayText.parse(text)) {
-      cells.add(element == null ? null : TextFormat.parse(type.element(), element, zone));
-    }
-    return cells;
+  private static Stream<@Nullable Object> elements(Type type, String text, ZoneId zone) {
+    ArrayText.Reader reader = new ArrayText.Reader(text);
+    return IntStream.range(0, ArrayText.count(text))
+        .<@Nullable Object>mapToObj(_ -> next(type, reader, zone));
+  }
+
+  /** The cell of a reader's next element. */
+  public static @Nullable Object next(Type type, ArrayText.Reader reader) {
+    return next(type, reader, ZoneOffset.UTC);
+  }
+
+  private static @Nullable Object next(Type type, ArrayText.Reader reader, ZoneId zone) {
+    String element = reader.next();
+    return element == null ? null : TextFormat.parse(type.element(), element, zone);
   }
 
   public static String of(Type type, List<? extends @Nullable Object> elements) {
-    String cell = text(type, elements, ZoneOffset.UTC);
-    if (cell.length() > Texts.MADE_LENGTH_MAX) {
-      throw new SqlException(
-          SqlState.LIMIT_EXCEEDED,
-          "an array's text may have at most " + Texts.MADE_LENGTH_MAX + " characters");
-    }
-    return cell;
+    return of(type, elements.stream());
   }
 
-  private static String text(Type type, List<? extends @Nullable Object> elements, ZoneId zone) {
-    List<@Nullable String> texts = new ArrayList<>();
-    for (Object element : elements) {
-      texts.add(element == null ? null : TextFormat.format(type.element(), element, zone));
-    }
-    return ArrayText.format(texts);
+  /** It takes no more elements once the text is too long. */
+  public static String of(Type type, Stream<? extends @Nullable Object> elements) {
+    return text(type, elements, ZoneOffset.UTC, Texts.MADE_LENGTH_MAX);
+  }
+
+  private static String text(
+      Type type, Stream<? extends @Nullable Object> elements, ZoneId zone, int lengthMax) {
+    return ArrayText.format(
+        elements
+            .<@Nullable String>map(each -> each == null ? null : TextFormat.format(type.element(), each, zone))
+            .iterator(),
+        lengthMax);
   }
 
   public static String parse(Type type, String text, ZoneId zone) {
@@ -57,27 +66,39 @@ public final class ArrayCells {
 
   public static String format(Type type, String cell, ZoneId zone) {
     return type.element().kind() == Type.Kind.TIMESTAMPTZ
-        ? text(type, elements(type, cell), zone)
+        ? text(type, elements(type, cell), zone, Integer.MAX_VALUE)
         : cell;
   }
 
   /** An array of another type, with each element that is not NULL changed. */
   public static String map(Type from, Type to, String cell, UnaryOperator<Object> change) {
-    List<@Nullable Object> elements = elements(from, cell);
-    elements.replaceAll(element -> element == null ? null : change.apply(element));
+    String changed =
+        of(to, elements(from, cell).<@Nullable Object>map(each -> each == null ? null : change.apply(each)));
     // Only parsing rounds a time.
-    return to.element().hasTimePrecision()
-        ? parse(to, of(to, elements), ZoneOffset.UTC)
-        : of(to, elements);
+    return to.element().hasTimePrecision() ? parse(to, changed, ZoneOffset.UTC) : changed;
   }
 
-  /** Element by element, and then by length. */
+  /**
+   * Element by element, and then by length. Operators sort where no meter can stop them, so this
+   * makes no element that comes before the texts differ, or after the order is known.
+   */
   public static int compare(Type type, String one, String other) {
-    List<@Nullable Object> first = elements(type, one);
-    List<@Nullable Object> second = elements(type, other);
-    for (int at = 0; at < Math.min(first.size(), second.size()); at++) {
-      Object a = first.get(at);
-      Object b = second.get(at);
+    if (one.equals(other)) {
+      return 0;
+    }
+    ArrayText.Reader first = new ArrayText.Reader(one);
+    ArrayText.Reader second = new ArrayText.Reader(other);
+    while (first.hasNext() && second.hasNext()) {
+      int from = first.offset();
+      first.skip();
+      int length = first.offset() - from;
+      if (one.regionMatches(from, other, second.offset(), length)) {
+        second.moveTo(second.offset() + length);
+        continue;
+      }
+      first.moveTo(from);
+      Object a = next(type, first);
+      Object b = next(type, second);
       int order =
           a == null || b == null
               ? Boolean.compare(a == null, b == null)
@@ -86,6 +107,6 @@ public final class ArrayCells {
         return order;
       }
     }
-    return Integer.compare(first.size(), second.size());
+    return Boolean.compare(first.hasNext(), second.hasNext());
   }
 }

@@ -61,9 +61,7 @@ public final class SortText {
 
   private static String array(Type type, String cell) {
     StringBuilder digits = new StringBuilder();
-    for (Object element : ArrayCells.elements(type, cell)) {
-      digits.append(of(type.element(), element, false, false));
-    }
+    ArrayCells.elements(type, cell).forEach(element -> digits.append(of(type.element(), element, false, false)));
     return digits + "0";
   }
 

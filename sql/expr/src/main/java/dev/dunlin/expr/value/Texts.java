@@ -219,7 +219,7 @@ public final class Texts {
     return text.substring(start, end);
   }
 
-  static boolean isSpace(char character) {
+  public static boolean isSpace(char character) {
     return character == ' ' || (character >= '\t' && character <= '\r');
   }
 
@@ -271,7 +271,7 @@ public final class Texts {
   /**
    * They are cut as they are taken, since a list of them can be many times as large as the text.
    */
-  private static Stream<String> parts(String text, String separator) {
+  public static Stream<String> parts(String text, String separator) {
     record Part(int start, int end) {}
     Effort effort = new Effort();
     IntFunction<Part> from =

@@ -177,7 +177,7 @@ final class OrderedAggregates {
     Type type = Type.arrayOf(Type.DOUBLE);
     Optional<Object> fractions = constant(arguments.getFirst(), type, "a fraction");
     List<Expr> each =
-        ArrayCells.elements(type, (String) fractions.orElse("{}")).stream()
+        ArrayCells.elements(type, (String) fractions.orElse("{}"))
             .map(fraction -> percentile(List.of(new Expr.Literal(Type.DOUBLE, fraction))))
             .toList();
     Expr all =
