@@ -1,5 +1,10 @@
 package dev.dunlin.operators;
 
+import static java.util.Objects.requireNonNull;
+import java.lang.management.ManagementFactory;
+import com.sun.management.ThreadMXBean;
+import java.util.Collections;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Arc;
@@ -39,6 +44,7 @@ class WindowStateTest {
           Type.INTERVAL);
   private static final Rel ROWS = Plans.scan(0, TYPES);
   private static final Expr WIDE = Casts.explicit(Plans.column(ROWS, 2), Type.INTEGER);
+  private static final Frame SO_FAR = new Frame(Frame.UNBOUNDED, Frame.PEERS);
   private static final int SEEDS = Integer.getInteger("seeds", 300);
 
   @Test
@@ -118,6 +124,49 @@ class WindowStateTest {
 
     assertThat(result.weights).isEmpty();
     assertThat(state.bytes()).isLessThan(1000);
+  }
+
+  @Test
+  void manyPlacesOfManyColumnsTakeLittleMemory() {
+    List<WindowCall> calls = new ArrayList<>();
+    for (Expr column : Ops.identity(Collections.nCopies(30, Type.BIGINT))) {
+      for (int place = 1; place <= 20; place++) {
+        calls.add(new WindowCall(column, SO_FAR, new WindowCall.Nth(Ops.TRUE, -place)));
+      }
+    }
+    assertThat(allocatedForOneMoreRow(calls)).isLessThan(16 << 20);
+  }
+
+  @Test
+  void aFarPlaceTakesLittleMemory() {
+    WindowCall far =
+        new WindowCall(new Expr.Input(0, Type.BIGINT), SO_FAR, new WindowCall.Nth(Ops.TRUE, 10_000));
+    assertThat(allocatedForOneMoreRow(List.of(far))).isLessThan(16 << 20);
+  }
+
+  /** The row's frame has the 20,000 rows before it. */
+  private static long allocatedForOneMoreRow(List<WindowCall> calls) {
+    Rel rows = Plans.scan(0, Collections.nCopies(30, Type.BIGINT));
+    List<SortKey> order = List.of(new SortKey(Plans.column(rows, 0), false, false));
+    PartitionedState state = PartitionedState.of(new Rel.Window(rows, List.of(), order, calls));
+    Batch all =
+        Batch.inserts(
+            Collections.nCopies(30, new LongColumn(LongStream.rangeClosed(0, 20_000).toArray())),
+            20_001);
+    state.load(all.slice(0, 20_000));
+    state.add(all.slice(20_000, 20_001));
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    List<Batch> changes = new ArrayList<>();
+    state.flush(changes::add);
+    long bytes = threads.getCurrentThreadAllocatedBytes() - before;
+
+    for (int call = 0; call < calls.size(); call++) {
+      long place = requireNonNull(calls.get(call).nth()).place();
+      assertThat(changes.getFirst().column(30 + call).cell(0))
+          .isEqualTo(place < 0 ? 20_001 + place : place - 1);
+    }
+    return bytes;
   }
 
   @Test

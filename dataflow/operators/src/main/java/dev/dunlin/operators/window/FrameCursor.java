@@ -11,6 +11,7 @@ final class FrameCursor {
   private final FrameEdges edges;
   private final RunTallies runs;
   private final Tally[] tallies;
+  private final CallResult[] results;
 
   private int root;
   private int node;
@@ -29,6 +30,7 @@ final class FrameCursor {
     this.edges = edges;
     this.runs = runs;
     tallies = runs.empty();
+    results = runs.resultsOf(tallies);
     hasSlack =
         Stream.of(frame.start(), frame.end())
             .anyMatch(edge -> edge instanceof Frame.Range range && range.slack() > 0);
@@ -62,7 +64,7 @@ final class FrameCursor {
   }
 
   /** What each of the frame's calls comes to. */
-  Tally[] tallies() {
+  CallResult[] results() {
     // A running total's frame is the last one and a little more.
     if (from != talliedFrom || to < talliedTo) {
       for (Tally tally : tallies) {
@@ -73,12 +75,12 @@ final class FrameCursor {
     }
     runs.add(root, talliedTo, to, isNew, tallies);
     talliedTo = Math.max(from, to);
-    return tallies;
+    return results;
   }
 
   boolean agreesWith(FrameCursor other) {
-    Tally[] own = tallies();
-    Tally[] others = other.tallies();
+    CallResult[] own = results();
+    CallResult[] others = other.results();
     for (int call = 0; call < own.length; call++) {
       if (!own[call].agreesWith(others[call])) {
         return false;

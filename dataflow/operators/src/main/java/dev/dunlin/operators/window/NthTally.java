@@ -1,5 +1,6 @@
 package dev.dunlin.operators.window;
 
+import static java.util.Objects.requireNonNull;
 import dev.dunlin.core.ColumnBuilder;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.Type;
@@ -8,7 +9,10 @@ import dev.dunlin.plan.WindowCall;
 import dev.dunlin.store.Cells;
 import java.util.Arrays;
 
-/** Keeps the first or the last n rows that count, and gives the cell of the n-th. */
+/**
+ * Keeps the first or the last n rows that count, and gives the cell of the n-th. It can also
+ * {@linkplain #resultOf answer} for other cells and nearer places.
+ */
 final class NthTally extends Tally {
   private final int countsCell;
   private final boolean heldAsLong;
@@ -71,23 +75,52 @@ final class NthTally extends Tally {
     return taken;
   }
 
-  /** Any of the rows may become the n-th, once more rows join. */
+  /** For a call that counts the same rows from the same end, and no further. */
+  CallResult resultOf(WindowCall call) {
+    Expr.Input argument = (Expr.Input) call.argument();
+    return new Place(
+        this, argument.index(), argument.type().heldAsLong(), Math.abs(requireNonNull(call.nth()).place()));
+  }
+
   @Override
   boolean hasSameValue(Tally other) {
-    NthTally run = (NthTally) other;
-    boolean same = size == run.size;
-    for (int at = 0; same && at < size; at++) {
-      same = haveSameCell(kept[at], run.kept[at], heldAsLong);
-    }
-    return same;
+    return furthest().agreesWith(((NthTally) other).furthest());
   }
 
   @Override
   void giveValue(ColumnBuilder out) {
-    if (size < kept.length) {
-      giveEmpty(out);
-    } else {
-      giveCell(kept[fromEnd ? 0 : size - 1], heldAsLong, out);
+    furthest().give(out);
+  }
+
+  private Place furthest() {
+    return new Place(this, cell, heldAsLong, kept.length);
+  }
+
+  private record Place(NthTally tally, int cell, boolean heldAsLong, int distance)
+      implements CallResult {
+    /** Any of the nearer rows may come to this place, once more rows join. */
+    @Override
+    public boolean agreesWith(CallResult ofSameCall) {
+      Place other = (Place) ofSameCall;
+      int count = Math.min(distance, tally.size);
+      boolean same = count == Math.min(distance, other.tally.size);
+      for (int place = 1; same && place <= count; place++) {
+        same = tally.haveSameCell(rowAt(place), other.rowAt(place), cell, heldAsLong);
+      }
+      return same;
+    }
+
+    @Override
+    public void give(ColumnBuilder out) {
+      if (tally.size < distance) {
+        tally.giveEmpty(out);
+      } else {
+        tally.giveCell(rowAt(distance), cell, heldAsLong, out);
+      }
+    }
+
+    private int rowAt(int place) {
+      return tally.kept[tally.fromEnd ? tally.size - place : place - 1];
     }
   }
 }

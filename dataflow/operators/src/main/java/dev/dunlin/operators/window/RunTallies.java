@@ -1,5 +1,9 @@
 package dev.dunlin.operators.window;
 
+import dev.dunlin.expr.Expr;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.ArrayList;
 import static dev.dunlin.store.RowStore.NONE;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
@@ -10,30 +14,75 @@ import java.util.List;
 /**
  * Adds up any run of positions for some calls, in time that follows the tree's depth. The tallies
  * of a subtree are kept only if its node is among the highest eighth, so the others are walked: a
- * few rows each.
+ * few rows each. Large tallies are kept for fewer nodes, so that they take a bounded amount for a row.
  */
 final class RunTallies implements PartitionTrees.Observer {
-  private static final int KEPT_ONE_IN = 8;
+  private static final int KEPT_ONE_IN_MIN = 8;
   private static final int TALLY_BYTES = 80;
+  private static final int ROW_BYTES_MAX = 128;
 
   private final PartitionTrees trees;
   private final List<WindowCall> calls;
+
+  /** The calls that have a tally of their own. */
+  private final List<WindowCall> tallied = new ArrayList<>();
+
+  private final int[] tallyByCall;
+  private final long nodeBytes;
+  private final int keptOneIn;
   private final IntObjectHashMap<Tally[]> ofOld = new IntObjectHashMap<>();
   private final IntObjectHashMap<Tally[]> ofDrafts = new IntObjectHashMap<>();
+
+  /** Calls for places that are counted alike share the tally of the furthest. */
+  private record Counting(Expr counts, boolean fromEnd) {}
 
   RunTallies(PartitionTrees trees, List<WindowCall> calls) {
     this.trees = trees;
     this.calls = calls;
+    Map<Counting, Integer> shared = new HashMap<>();
+    tallyByCall = calls.stream().mapToInt(call -> assignTally(call, shared)).toArray();
+    nodeBytes =
+        tallied.stream().mapToLong(call -> TALLY_BYTES + (long) Integer.BYTES * distanceOf(call)).sum();
+    keptOneIn = (int) Math.max(KEPT_ONE_IN_MIN, nodeBytes / ROW_BYTES_MAX);
     trees.observe(this);
   }
 
-  /** One empty tally for each call. */
+  private int assignTally(WindowCall call, Map<Counting, Integer> shared) {
+    WindowCall.Nth nth = call.nth();
+    int at =
+        nth == null
+            ? tallied.size()
+            : shared.computeIfAbsent(new Counting(nth.counts(), nth.place() < 0), _ -> tallied.size());
+    if (at == tallied.size()) {
+      tallied.add(call);
+    } else if (distanceOf(call) > distanceOf(tallied.get(at))) {
+      tallied.set(at, call);
+    }
+    return at;
+  }
+
+  private static int distanceOf(WindowCall call) {
+    WindowCall.Nth nth = call.nth();
+    return nth == null ? 0 : Math.abs(nth.place());
+  }
+
+  /** The tallies of no rows. */
   Tally[] empty() {
-    Tally[] tallies = new Tally[calls.size()];
-    for (int call = 0; call < tallies.length; call++) {
-      tallies[call] = Tally.of(calls.get(call), trees.rows);
+    Tally[] tallies = new Tally[tallied.size()];
+    for (int at = 0; at < tallies.length; at++) {
+      tallies[at] = Tally.of(tallied.get(at), trees.rows);
     }
     return tallies;
+  }
+
+  /** One for each call. They follow the tallies as those change. */
+  CallResult[] resultsOf(Tally[] tallies) {
+    CallResult[] results = new CallResult[calls.size()];
+    for (int call = 0; call < results.length; call++) {
+      Tally tally = tallies[tallyByCall[call]];
+      results[call] = tally instanceof NthTally nth ? nth.resultOf(calls.get(call)) : tally;
+    }
+    return results;
   }
 
   /** Adds the copies from position {@code from} up to {@code to - 1} of a subtree. */
@@ -55,7 +104,7 @@ final class RunTallies implements PartitionTrees.Observer {
   }
 
   long bytes() {
-    return (long) ofOld.size() * TALLY_BYTES * calls.size();
+    return ofOld.size() * nodeBytes;
   }
 
   @Override
@@ -77,8 +126,8 @@ final class RunTallies implements PartitionTrees.Observer {
     }
   }
 
-  private static boolean isKept(int node) {
-    return SortedRows.isAmongHighest(node, KEPT_ONE_IN);
+  private boolean isKept(int node) {
+    return SortedRows.isAmongHighest(node, keptOneIn);
   }
 
   private void addWhole(int node, boolean isNew, Tally[] into) {

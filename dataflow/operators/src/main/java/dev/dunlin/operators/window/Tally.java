@@ -16,7 +16,7 @@ import java.util.Objects;
  * What one cell comes to over a run of rows, which are added in order. Runs are only ever joined,
  * never subtracted, and how they were cut makes no difference. Tallies that meet are of one call.
  */
-abstract class Tally {
+abstract class Tally implements CallResult {
   final Cells rows;
   final int cell;
 
@@ -71,13 +71,15 @@ abstract class Tally {
     }
   }
 
-  /** Whether both give one result, and still will when the same rows join their open ends. */
-  final boolean agreesWith(Tally other) {
+  @Override
+  public final boolean agreesWith(CallResult ofSameCall) {
+    Tally other = (Tally) ofSameCall;
     return error == other.error
         && ((count == 0 || other.count == 0) ? count == other.count : hasSameValue(other));
   }
 
-  final void give(ColumnBuilder out) {
+  @Override
+  public final void give(ColumnBuilder out) {
     if (error != Marks.VALUE) {
       out.addMark(error);
     } else if (count == 0) {
@@ -87,14 +89,14 @@ abstract class Tally {
     }
   }
 
-  final boolean haveSameCell(int row, int other, boolean heldAsLong) {
+  final boolean haveSameCell(int row, int other, int cell, boolean heldAsLong) {
     return rows.mark(other, cell) == rows.mark(row, cell)
         && (heldAsLong
             ? rows.longCell(other, cell) == rows.longCell(row, cell)
             : Objects.equals(rows.objectCell(other, cell), rows.objectCell(row, cell)));
   }
 
-  final void giveCell(int row, boolean heldAsLong, ColumnBuilder out) {
+  final void giveCell(int row, int cell, boolean heldAsLong, ColumnBuilder out) {
     byte mark = rows.mark(row, cell);
     if (mark != Marks.VALUE) {
       out.addMark(mark);
@@ -178,12 +180,12 @@ abstract class Tally {
 
     @Override
     final boolean hasSameValue(Tally other) {
-      return haveSameCell(chosen, ((Choice) other).chosen, heldAsLong);
+      return haveSameCell(chosen, ((Choice) other).chosen, cell, heldAsLong);
     }
 
     @Override
     final void giveValue(ColumnBuilder out) {
-      giveCell(chosen, heldAsLong, out);
+      giveCell(chosen, cell, heldAsLong, out);
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 /** Gathers rows and their results into batches. */
 final class WindowOutput {
   private static final int ROWS_MAX = 4096;
+  private static final int CELLS_MAX = 1 << 18;
 
   private final RowStore rows;
   private final int width;
@@ -42,8 +43,8 @@ final class WindowOutput {
   void add(int node, FrameCursor[] frames, long weight) {
     int next = 0;
     for (FrameCursor frame : frames) {
-      for (Tally tally : frame.tallies()) {
-        tally.give(results[callOrder[next++]]);
+      for (CallResult result : frame.results()) {
+        result.give(results[callOrder[next++]]);
       }
     }
     endRow(node, weight);
@@ -76,7 +77,7 @@ final class WindowOutput {
   private void endRow(int node, long weight) {
     ids.add(node);
     weights.add(weight);
-    if (ids.size() == ROWS_MAX) {
+    if (ids.size() == ROWS_MAX || ids.size() * (width + results.length) >= CELLS_MAX) {
       emit();
     }
   }
