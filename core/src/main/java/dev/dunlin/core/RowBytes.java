@@ -32,6 +32,26 @@ public final class RowBytes {
     return bytes;
   }
 
+  /**
+   * About what those objects of a column take that are no longer than this, judged from a few. One
+   * that several of those few share, as a constant is, counts for nothing.
+   */
+  public static long ownObjects(Column column, int lengthMax) {
+    if (!(column instanceof ObjectColumn objects) || objects.dictionary() != null) {
+      return 0;
+    }
+    int step = Math.max(1, column.size() / SAMPLE_ROWS);
+    IdentityHashMap<Object, Long> bytes = new IdentityHashMap<>();
+    for (int row = 0; row < column.size(); row += step) {
+      Object cell = objects.cell(row);
+      if (cell != null && length(cell) <= lengthMax) {
+        long rowCount = Math.min(step, column.size() - row);
+        bytes.merge(cell, rowCount * (OBJECT_BYTES + heapLength(objects, row)), (_, _) -> 0L);
+      }
+    }
+    return bytes.values().stream().mapToLong(Long::longValue).sum();
+  }
+
   public static long of(Batch rows) {
     long bytes = rows.estimatedBytes();
     for (Column column : rows.columns()) {

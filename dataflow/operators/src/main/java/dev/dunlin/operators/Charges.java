@@ -1,5 +1,9 @@
 package dev.dunlin.operators;
 
+import dev.dunlin.expr.kernel.Boxed;
+import dev.dunlin.core.RowBytes;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.Batch;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.meter.Meter;
@@ -12,6 +16,24 @@ final class Charges {
 
   private long bytes;
   private long copies;
+
+  /** The short values that expressions have made, and that no kept rows have been charged for. */
+  private long madeBytes;
+
+  /** Notes the results of a call. The meter has heard of the long ones. */
+  void noteMade(Column results) {
+    madeBytes += RowBytes.ownObjects(results, Boxed.SHORT_LENGTH_MAX);
+  }
+
+  /** Counts rows that are about to be kept. Values that were only read are counted elsewhere. */
+  void holdRows(Batch rows) {
+    holdRows(rows.size(), rows.width());
+    for (int at = 0; at < rows.width() && madeBytes > 0; at++) {
+      long keptBytes = Math.min(madeBytes, RowBytes.ownObjects(rows.column(at), Boxed.SHORT_LENGTH_MAX));
+      madeBytes -= keptBytes;
+      hold(keptBytes);
+    }
+  }
 
   /** Counts rows that are about to be kept, at eight bytes for each cell and for the weight. */
   void holdRows(long rowCount, int width) {

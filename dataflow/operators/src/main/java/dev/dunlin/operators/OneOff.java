@@ -59,7 +59,7 @@ public final class OneOff {
         rel,
         rows -> {
           if (!rows.isEmpty()) {
-            charges.holdRows(rows.size(), rows.width());
+            charges.holdRows(rows);
             batches.add(rows);
           }
         });
@@ -81,7 +81,7 @@ public final class OneOff {
       }
       case Rel.Project project -> {
         Projection projection = Projection.compile(project.columns());
-        stream(project.input(), rows -> out.accept(projection.apply(rows)));
+        stream(project.input(), rows -> out.accept(noted(project, projection.apply(rows))));
       }
       case Rel.Join join -> join(join, out);
       case Rel.AsOf join -> asOf(join, out);
@@ -90,6 +90,15 @@ public final class OneOff {
       case Rel.Partitioned step -> partitioned(step, out);
       case Rel.Union union -> union.inputs().forEach(input -> stream(input, out));
     }
+  }
+
+  private Batch noted(Rel.Project project, Batch results) {
+    for (int at = 0; at < results.width(); at++) {
+      if (project.columns().get(at) instanceof Expr.Call) {
+        charges.noteMade(results.column(at));
+      }
+    }
+    return results;
   }
 
   private static Batch evaluate(Rel.Values values) {

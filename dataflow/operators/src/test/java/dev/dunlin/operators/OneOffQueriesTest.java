@@ -1,5 +1,6 @@
 package dev.dunlin.operators;
 
+import dev.dunlin.expr.Casts;
 import static dev.dunlin.operators.Plans.call;
 import static dev.dunlin.operators.Plans.column;
 import static dev.dunlin.operators.Plans.integer;
@@ -146,6 +147,18 @@ class OneOffQueriesTest {
     assertFails(() -> Plans.answer(query(BIG), heavy), SqlState.LIMIT_EXCEEDED);
     assertFails(() -> Plans.answer(query(numbered), heavy), SqlState.LIMIT_EXCEEDED);
     assertThat(Plans.answer(query(BIG, List.of(), 0, 3), heavy).size()).isEqualTo(3);
+  }
+
+  @Test
+  void shortTextsThatAQueryMakesCount() {
+    Expr text = Casts.explicit(column(BIG, 0), Type.TEXT);
+    Rel made = new Rel.Project(BIG, List.of(call("lpad", text, integer(1000))));
+    Rel shared = new Rel.Project(BIG, List.of(text, new Expr.Literal(Type.TEXT, "x".repeat(1000))));
+    OneOff.Source source = Plans.source(thousandRows());
+    new MeterHost(new StatementMemory(600_000)) {}.during(() -> {
+      runMetered(shared, source, false);
+      assertFails(() -> runMetered(made, source, false), SqlState.LIMIT_EXCEEDED);
+    });
   }
 
   private static void runMetered(Rel rel, OneOff.Source source, boolean isCanceled) {

@@ -97,6 +97,16 @@ class CountedMemoryTest {
   }
 
   @Test
+  void theRowsThatAnInsertHasFoundCountUntilTheyAreSaved() throws IOException {
+    run(cluster.database(0), "CREATE TABLE found (id INT PRIMARY KEY, memo TEXT)", () -> {});
+    String insert = "INSERT INTO found SELECT i, md5(i::text) FROM generate_series(1, %d) i";
+    assertThatThrownBy(() -> run(cluster.database(0), insert.formatted(50_000), () -> {}))
+        .hasFieldOrPropertyWithValue("state", SqlState.LIMIT_EXCEEDED);
+    run(cluster.database(0), insert.formatted(30_000), () -> {});
+    assertThat(holdsLong()).isFalse();
+  }
+
+  @Test
   void aMessageCountsWhileItWaitsForItsClient() throws IOException {
     List<Boolean> counted = new ArrayList<>();
     OutputStream client =

@@ -1,5 +1,7 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.serve.room.ClientMemory;
+import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Field;
@@ -44,6 +46,9 @@ import java.util.stream.IntStream;
 
 /** Statements that change tables or the catalog. */
 record Writes(Session session, Reads reads) {
+  /** The engine keeps a hash, a position and two row numbers for each row of a write. */
+  private static final long ROUTING_ROW_BYTES = 28;
+
   static final String NOT_REPEATABLE =
       "Sent again, it may count twice: it had no write_id or Idempotency-Key. Look at the table first.";
 
@@ -420,13 +425,25 @@ record Writes(Session session, Reads reads) {
       }
     }
     Mutation guarded = guarded(write, mutation);
-    tryCost(write, guarded);
-    return Optional.of(
-        save(
-            write.table(),
-            guarded,
-            Returned.of(write),
-            write.rows().map(_ -> Database.Stretch.WHOLE)));
+    try (ClientMemory.Share memory = session.memory().open("this INSERT")) {
+      if (write.rows().isPresent() && write.verb() == Statement.Verb.INSERT) {
+        memory.take(bytesUntilSaved(mutation.rows()));
+      }
+      tryCost(write, guarded);
+      return Optional.of(
+          save(
+              write.table(),
+              guarded,
+              Returned.of(write),
+              write.rows().map(_ -> Database.Stretch.WHOLE)));
+    }
+  }
+
+  /** The query that has found the rows has ended, and no longer pays for them. */
+  private static long bytesUntilSaved(Batch rows) {
+    return rows.estimatedBytes()
+        + ROUTING_ROW_BYTES * rows.size()
+        + rows.columns().stream().mapToLong(cells -> RowBytes.ownObjects(cells, Integer.MAX_VALUE)).sum();
   }
 
   /**

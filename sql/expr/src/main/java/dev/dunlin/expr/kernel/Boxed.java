@@ -40,7 +40,7 @@ public final class Boxed implements Kernel {
   private static final int RUN_ROWS_MAX = 128;
 
   /** Shorter values are not charged one by one. They count as part of their rows. */
-  private static final int SHORT_LENGTH_MAX = 1024;
+  public static final int SHORT_LENGTH_MAX = 1024;
 
   /** A longer value is charged even if it is no longer than what it was made from. */
   private static final int COPIED_LENGTH_MAX = 32 << 10;
