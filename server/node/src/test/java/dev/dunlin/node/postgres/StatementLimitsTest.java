@@ -68,6 +68,21 @@ class StatementLimitsTest {
   }
 
   @Test
+  void inliningFunctionsStopsAtTheTimeOut() throws SQLException {
+    try (Connection db = CLUSTER.connect(0)) {
+      run(db, "CREATE FUNCTION score0(x BIGINT) RETURNS BIGINT RETURN x % 7");
+      for (int level = 1; level <= 4; level++) {
+        String calls = "score%d(x) + ".formatted(level - 1).repeat(5);
+        run(db, "CREATE FUNCTION score%d(x BIGINT) RETURNS BIGINT RETURN %s1".formatted(level, calls));
+      }
+      run(db, "SET statement_timeout = '20ms'");
+      // A binder that went on would come to the unknown column.
+      assertThat(stateOf(db, "SELECT " + "score4(1), ".repeat(1000) + "unknown_column"))
+          .isEqualTo("57014");
+    }
+  }
+
+  @Test
   void aSettingIsShort() throws SQLException {
     try (Connection db = CLUSTER.connect(0)) {
       run(db, "SET application_name = '%s'".formatted("x".repeat(1000)));

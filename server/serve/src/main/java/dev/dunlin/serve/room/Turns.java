@@ -25,6 +25,11 @@ public class Turns extends Meter {
   }
 
   @Override
+  public void check() {
+    checkWithinValue();
+  }
+
+  @Override
   public void checkWithinValue() {
     var _ = yieldIfDue();
   }

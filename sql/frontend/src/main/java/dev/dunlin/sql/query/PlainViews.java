@@ -1,5 +1,6 @@
 package dev.dunlin.sql.query;
 
+import dev.dunlin.core.meter.Meter;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
@@ -123,6 +124,7 @@ public final class PlainViews {
   /** Binds a function's body, and notes that the statement depends on it. */
   Expr expand(SqlFunction function, List<String> written, Supplier<Expr> body) {
     Relation.PlainView view = function.view();
+    Meter.current().check();
     expanded.add(view.id());
     if (inside == null && !keepsInputs && view.traits().isQuoted()) {
       // Its text counts as the statement's own, for names and for rights.
@@ -336,6 +338,7 @@ public final class PlainViews {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE, "\"%s\" is a function".formatted(view.name()));
     }
+    Meter.current().check();
     expanded.add(view.id());
     try {
       DerivedTable rows = bindText(view);
