@@ -1,5 +1,6 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.lookup.Prober;
@@ -60,8 +61,17 @@ record ShardProber(
             new Question.Rows(split.fragments()),
             Lookup.homes(split.fragments(), catalog),
             done,
-            answer::completeExceptionally));
+            error -> giveUp(error, answer)));
     return answer;
+  }
+
+  /** A probe may need more memory than the scan that it was to spare. */
+  private static void giveUp(SqlException error, CompletableFuture<Optional<Batch>> answer) {
+    if (List.of(SqlState.LIMIT_EXCEEDED, SqlState.OUT_OF_MEMORY).contains(error.state())) {
+      answer.complete(Optional.empty());
+    } else {
+      answer.completeExceptionally(error);
+    }
   }
 
   private void finishInPool(

@@ -30,6 +30,16 @@ class IndexReadsTest {
   private final Database database = console.cluster.processes().getFirst().database();
 
   @Test
+  void aReadWhoseProbeIsTooLargeScans() {
+    Payments shop = new Payments(Settings.DEFAULT, 16 << 20);
+    shop.define("CREATE INDEX by_memo ON pay (memo)");
+    for (int first = 0; first < 2_000; first += 50) {
+      shop.load(first, first + 50, id -> "(%d, 0, 2, 'https://%02000d')".formatted(id, id));
+    }
+    assertThat(shop.count("SELECT id FROM pay WHERE memo > 'h'")).isEqualTo(2_000);
+  }
+
+  @Test
   void aReadWhoseIndexIsDroppedUnderItDoesWithout() {
     console.define(database, "CREATE TABLE t (id BIGINT PRIMARY KEY, n BIGINT)");
     Relation.Table table = (Relation.Table) database.catalog().find("t").orElseThrow();
