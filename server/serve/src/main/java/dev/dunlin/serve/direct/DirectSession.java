@@ -139,6 +139,9 @@ public final class DirectSession {
         thrown instanceof CompletionException && thrown.getCause() != null
             ? thrown.getCause()
             : thrown;
+    if (cause instanceof RuntimeException bug && stateIfUnexpected.equals(SqlState.INTERNAL_ERROR)) {
+      return new Response.Failed(SqlException.of(bug));
+    }
     return new Response.Failed(
         cause instanceof SqlException error
             ? error

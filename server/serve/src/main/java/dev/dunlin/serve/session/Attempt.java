@@ -2,7 +2,6 @@ package dev.dunlin.serve.session;
 
 import dev.dunlin.core.SqlException;
 import java.io.IOException;
-import java.lang.System.Logger.Level;
 import java.util.Optional;
 
 /** A client's request, whose failure costs only that request. */
@@ -19,8 +18,6 @@ public interface Attempt {
     } catch (StackOverflowError _) {
       return Optional.of(new SqlException("54001", "the statement is nested too deeply"));
     } catch (RuntimeException bug) {
-      System.getLogger(Attempt.class.getName())
-          .log(Level.ERROR, "a bug failed a client's request. The node goes on: report this", bug);
       return Optional.of(SqlException.of(bug));
     }
   }
