@@ -310,7 +310,8 @@ final class DeferredBatch {
 
   /** Says whether the input could be split off and stored. */
   private boolean storeOrHalt(int operator, List<InputPart> input, Runnable storing) {
-    if (hasFailed(input) || ExpressionFailure.interrupts(storing)) {
+    if (hasFailed(input) || ExpressionFailure.interruptsOperator(storing)) {
+      operators.get(operator).operatorInstance.dropCaches();
       failures.halt(operator, firstEpoch, lastEpoch);
       return false;
     }

@@ -1,11 +1,13 @@
 package dev.dunlin.dataflow;
 
+import dev.dunlin.core.MalformedException;
+import java.io.UncheckedIOException;
 import dev.dunlin.core.meter.Meter;
 import dev.dunlin.core.meter.MeterHost;
 
 /**
- * Unwinds an operator's work after one of its expressions has thrown. The operator then halts. Any
- * other exception may mean damaged state, and stops the node.
+ * Unwinds an operator's work after one of its expressions, or its own code, has thrown. The operator
+ * then halts. Any other exception may mean damage to what operators share, and stops the node.
  */
 final class ExpressionFailure extends RuntimeException {
   private static final long serialVersionUID = 1L;
@@ -20,6 +22,27 @@ final class ExpressionFailure extends RuntimeException {
 
   ExpressionFailure(RuntimeException cause) {
     super(cause);
+  }
+
+  /** What to throw for an exception of one operator's own code. */
+  static RuntimeException ofOperator(RuntimeException thrown) {
+    return switch (thrown) {
+      // A broken invariant, a failed disk or damaged bytes.
+      case IllegalStateException _, UncheckedIOException _, MalformedException _ -> thrown;
+      case ExpressionFailure _ -> thrown;
+      default -> new ExpressionFailure(thrown);
+    };
+  }
+
+  /** As {@link #interrupts}, for work that changes only one operator's state. */
+  static boolean interruptsOperator(Runnable work) {
+    return interrupts(() -> {
+      try {
+        work.run();
+      } catch (RuntimeException thrown) {
+        throw ofOperator(thrown);
+      }
+    });
   }
 
   /** Does work that no {@link PassMeter} answers for, and says whether an expression has failed. */

@@ -72,6 +72,9 @@ final class StagePass {
   /** Whether the rows being sent are all of one aggregate's changes, with each group once. */
   private boolean isPassingGroups;
 
+  /** Whether rows that an operator has given are on their way into what operators share. */
+  private boolean isPassing;
+
   /** Keeping this sum stops the compiler from dropping its reads. */
   @SuppressWarnings("UnusedVariable")
   private long prefetched;
@@ -369,10 +372,15 @@ final class StagePass {
 
     boolean more = meter.enter(operator) && meter.run(slice);
     isPassingGroups = false;
+    isPassing = false;
     meter.haltFlooded();
     Overrun.Kind overrun = meter.leave(operator, more);
     if (overrun != null) {
       fuse = null;
+      if (overrun == Overrun.Kind.FAILED) {
+        // They may be half changed, and evicting from them would run its code again.
+        operator.operatorInstance.dropCaches();
+      }
       halt(operator, overrun);
       announceHalt(operator);
     } else {
@@ -380,6 +388,15 @@ final class StagePass {
     }
     operator.weigh();
     return more && overrun == null;
+  }
+
+  /** Runs an operator's own code. An exception in that need halt only the operator. */
+  private boolean own(BooleanSupplier work) {
+    try {
+      return work.getAsBoolean();
+    } catch (RuntimeException thrown) {
+      throw isPassing ? thrown : ExpressionFailure.ofOperator(thrown);
+    }
   }
 
   /** Its deferred input may have failed since this pass began. */
@@ -405,7 +422,7 @@ final class StagePass {
     if (reads != null && !reads.isEmpty()) {
       PartitionRead read = reads.getFirst();
       meter.judgePartition(read.edges());
-      if (meter.hasStopped(read.edges()) || !read.steps().advance(read.out())) {
+      if (meter.hasStopped(read.edges()) || !own(() -> read.steps().advance(read.out()))) {
         reads.removeFirst();
       }
       workRows += PARTITION_STEP_ROWS;
@@ -414,7 +431,7 @@ final class StagePass {
     Steps expired = expiredRows.isEmpty() ? null : expiredRows.get(operator.number);
     if (expired != null) {
       Node readers = operator.readersOfExpired(epoch.plan);
-      if (!expired.advance(rows -> pass(operator, readers, rows.negate()))) {
+      if (!own(() -> expired.advance(rows -> pass(operator, readers, rows.negate())))) {
         expiredRows.remove(operator.number);
       }
       return true;
@@ -429,16 +446,18 @@ final class StagePass {
             && holder.canWriteBehind()) {
           operator.unstoredThrough = epoch.number;
           isPassingGroups = true;
-          holder.advanceWritingBehind(epoch.number, changes -> pass(operator, changes));
-          return false;
+          return own(() -> {
+            holder.advanceWritingBehind(epoch.number, changes -> pass(operator, changes));
+            return false;
+          });
         }
         deferredInput.withdraw(operator);
       }
       if (!isRead) {
-        return holder.absorb(epoch.number);
+        return own(() -> holder.absorb(epoch.number));
       }
     }
-    return operator.operatorInstance.advance(epoch.number, changes -> pass(operator, changes));
+    return own(() -> operator.operatorInstance.advance(epoch.number, changes -> pass(operator, changes)));
   }
 
   private boolean hasReaders(Running operator) {
@@ -451,7 +470,7 @@ final class StagePass {
     FanOutLimit own = fuse == null ? new FanOutLimit(join, operator.node) : fuse;
     fuse = own;
     long triedBefore = join.pairsTried();
-    boolean more = !own.isBlown() && join.advance(epoch.number, changes -> pass(operator, changes));
+    boolean more = !own.isBlown() && own(() -> join.advance(epoch.number, changes -> pass(operator, changes)));
     workRows += (join.pairsTried() - triedBefore) / PAIRS_PER_ROW;
     if (more && !own.isBlown()) {
       return true;
@@ -512,14 +531,19 @@ final class StagePass {
   }
 
   private void snapshot(Running operator, Arc arc, Consumer<Batch> rows) {
-    operator.operatorInstance.snapshot(epoch.number, arc, counted(rows));
+    var _ = own(() -> {
+      operator.operatorInstance.snapshot(epoch.number, arc, counted(rows));
+      return false;
+    });
   }
 
   private Consumer<Batch> counted(Consumer<Batch> rows) {
     return batch -> {
       meter.countSource(batch.size());
       workRows += batch.size();
+      isPassing = true;
       rows.accept(batch);
+      isPassing = false;
     };
   }
 
@@ -557,6 +581,7 @@ final class StagePass {
     if (changes.isEmpty()) {
       return;
     }
+    isPassing = true;
     workRows += changes.size();
     operator.rowCount += changes.size();
     meter.countSource(fuse == null ? changes.size() : fuse.give(changes.size()));
@@ -585,6 +610,7 @@ final class StagePass {
       meter.allowForPartitions(operator);
     }
     show(views, changes, mayPack);
+    isPassing = false;
   }
 
   /**

@@ -57,6 +57,33 @@ class FailingExpressionsTest {
     assertThat(haltCount).isGreaterThan(SEEDS / 2);
   }
 
+  /** No write lets such a cell in. Operators compare it in their own code. */
+  @Test
+  void anOperatorThatThrowsHaltsAndTheOthersGoOn() {
+    for (String query :
+        List.of(
+            "SELECT id, dense_rank() OVER (ORDER BY list) FROM lists",
+            "SELECT id FROM lists ORDER BY list LIMIT 1",
+            "SELECT id, count(*) OVER (ORDER BY list) FROM lists")) {
+      Run run = new Run(0);
+      RelationId lists = run.sql.table("CREATE TABLE lists (id BIGINT PRIMARY KEY, list BIGINT[])").id();
+      run.planner.addTable(lists, List.of(0));
+      Relation.View sorting = run.sql.view(query);
+      Relation.View counting = run.sql.view("SELECT count(*) FROM lists");
+      run.planner.add(sorting);
+      run.planner.add(counting);
+      BatchBuilder rows = new BatchBuilder(List.of(Type.BIGINT, Type.arrayOf(Type.BIGINT)), 9);
+      for (long id = 0; id < 9; id++) {
+        rows.add(1, id, "no array " + id);
+      }
+      run.cluster.open(run.planner.endEpoch(), Set.of(sorting.id()), Map.of(lists, rows.build()));
+      run.cluster.settle();
+
+      assertThat(run.cluster.overruns()).anyMatch(each -> each.kind() == Overrun.Kind.FAILED);
+      assertThat(run.cluster.scan(counting.id(), 1)).isPresent();
+    }
+  }
+
   /** It equals {@code sum}, but throws where the first term is {@link #FATAL}. */
   private static Expr failing(Expr.Call sum) {
     Expr isFatal =
