@@ -1,9 +1,10 @@
 package dev.dunlin.core;
 
 import java.lang.System.Logger.Level;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.Arrays;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
 /** An error that a client is told about. It harms nothing on the node. */
 public final class SqlException extends RuntimeException {
   private static final long serialVersionUID = 1L;
@@ -36,14 +37,21 @@ public final class SqlException extends RuntimeException {
     return new SqlException(SqlState.NOT_SUPPORTED, feature + " is not supported");
   }
 
-  /** What to tell a client about a failure that changed no state. Anything unforeseen is XX000, and is logged. */
+  /**
+   * What to tell a client about a failure that changed no state. Anything unforeseen is XX000, and
+   * is logged.
+   */
   public static SqlException of(RuntimeException failure) {
     if (failure instanceof SqlException error) {
       return error;
     }
-    if (LOGGED.add(Arrays.stream(failure.getStackTrace()).limit(TELLING_FRAMES).toList().hashCode())) {
+    if (LOGGED.add(
+        Arrays.stream(failure.getStackTrace()).limit(TELLING_FRAMES).toList().hashCode())) {
       System.getLogger(SqlException.class.getName())
-          .log(Level.ERROR, "a bug failed a client's request. The node goes on: report this", failure);
+          .log(
+              Level.ERROR,
+              "a bug failed a client's request. The node goes on: report this",
+              failure);
     }
     SqlException error = new SqlException(SqlState.INTERNAL_ERROR, "internal error: " + failure);
     error.initCause(failure);

@@ -1,12 +1,12 @@
 package dev.dunlin.operators;
 
-import dev.dunlin.expr.kernel.Boxed;
-import dev.dunlin.core.RowBytes;
-import dev.dunlin.core.Column;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.meter.Meter;
+import dev.dunlin.expr.kernel.Boxed;
 import java.util.function.LongSupplier;
 
 /** Tells the {@link Meter} what one run of a one-off query holds. The limits are the meter's. */
@@ -29,7 +29,8 @@ final class Charges {
   void holdRows(Batch rows) {
     holdRows(rows.size(), rows.width());
     for (int at = 0; at < rows.width() && madeBytes > 0; at++) {
-      long keptBytes = Math.min(madeBytes, RowBytes.ownObjects(rows.column(at), Boxed.SHORT_LENGTH_MAX));
+      long keptBytes =
+          Math.min(madeBytes, RowBytes.ownObjects(rows.column(at), Boxed.SHORT_LENGTH_MAX));
       madeBytes -= keptBytes;
       hold(keptBytes);
     }

@@ -1,6 +1,5 @@
 package dev.dunlin.operators;
 
-import dev.dunlin.expr.Casts;
 import static dev.dunlin.operators.Plans.call;
 import static dev.dunlin.operators.Plans.column;
 import static dev.dunlin.operators.Plans.integer;
@@ -20,6 +19,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.core.meter.StatementMemory;
 import dev.dunlin.core.meter.StatementMeter;
+import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.AggregateCall;

@@ -1,12 +1,9 @@
 package dev.dunlin.operators;
 
 import static java.util.Objects.requireNonNull;
-import java.lang.management.ManagementFactory;
-import com.sun.management.ThreadMXBean;
-import java.util.Collections;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Lists;
@@ -25,6 +22,9 @@ import dev.dunlin.plan.SortKey;
 import dev.dunlin.plan.WindowCall;
 import dev.dunlin.segment.Layout;
 import dev.dunlin.segment.SegmentSettings;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -140,7 +140,8 @@ class WindowStateTest {
   @Test
   void aFarPlaceTakesLittleMemory() {
     WindowCall far =
-        new WindowCall(new Expr.Input(0, Type.BIGINT), SO_FAR, new WindowCall.Nth(Ops.TRUE, 10_000));
+        new WindowCall(
+            new Expr.Input(0, Type.BIGINT), SO_FAR, new WindowCall.Nth(Ops.TRUE, 10_000));
     assertThat(allocatedForOneMoreRow(List.of(far))).isLessThan(16 << 20);
   }
 

@@ -1,13 +1,14 @@
 package dev.dunlin.dataflow;
 
 import dev.dunlin.core.MalformedException;
-import java.io.UncheckedIOException;
 import dev.dunlin.core.meter.Meter;
 import dev.dunlin.core.meter.MeterHost;
+import java.io.UncheckedIOException;
 
 /**
- * Unwinds an operator's work after one of its expressions, or its own code, has thrown. The operator
- * then halts. Any other exception may mean damage to what operators share, and stops the node.
+ * Unwinds an operator's work after one of its expressions, or its own code, has thrown. The
+ * operator then halts. Any other exception may mean damage to what operators share, and stops the
+ * node.
  */
 final class ExpressionFailure extends RuntimeException {
   private static final long serialVersionUID = 1L;

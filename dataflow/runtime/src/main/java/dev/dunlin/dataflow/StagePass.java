@@ -457,7 +457,8 @@ final class StagePass {
         return own(() -> holder.absorb(epoch.number));
       }
     }
-    return own(() -> operator.operatorInstance.advance(epoch.number, changes -> pass(operator, changes)));
+    return own(
+        () -> operator.operatorInstance.advance(epoch.number, changes -> pass(operator, changes)));
   }
 
   private boolean hasReaders(Running operator) {
@@ -470,7 +471,8 @@ final class StagePass {
     FanOutLimit own = fuse == null ? new FanOutLimit(join, operator.node) : fuse;
     fuse = own;
     long triedBefore = join.pairsTried();
-    boolean more = !own.isBlown() && own(() -> join.advance(epoch.number, changes -> pass(operator, changes)));
+    boolean more =
+        !own.isBlown() && own(() -> join.advance(epoch.number, changes -> pass(operator, changes)));
     workRows += (join.pairsTried() - triedBefore) / PAIRS_PER_ROW;
     if (more && !own.isBlown()) {
       return true;
@@ -531,10 +533,11 @@ final class StagePass {
   }
 
   private void snapshot(Running operator, Arc arc, Consumer<Batch> rows) {
-    var _ = own(() -> {
-      operator.operatorInstance.snapshot(epoch.number, arc, counted(rows));
-      return false;
-    });
+    var _ =
+        own(() -> {
+          operator.operatorInstance.snapshot(epoch.number, arc, counted(rows));
+          return false;
+        });
   }
 
   private Consumer<Batch> counted(Consumer<Batch> rows) {

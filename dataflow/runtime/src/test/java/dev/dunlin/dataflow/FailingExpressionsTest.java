@@ -66,7 +66,8 @@ class FailingExpressionsTest {
             "SELECT id FROM lists ORDER BY list LIMIT 1",
             "SELECT id, count(*) OVER (ORDER BY list) FROM lists")) {
       Run run = new Run(0);
-      RelationId lists = run.sql.table("CREATE TABLE lists (id BIGINT PRIMARY KEY, list BIGINT[])").id();
+      RelationId lists =
+          run.sql.table("CREATE TABLE lists (id BIGINT PRIMARY KEY, list BIGINT[])").id();
       run.planner.addTable(lists, List.of(0));
       Relation.View sorting = run.sql.view(query);
       Relation.View counting = run.sql.view("SELECT count(*) FROM lists");

@@ -58,6 +58,9 @@ final class Rebuilds {
   /** By the origins of the views that have been tried, and are not back yet. */
   private final Map<RelationId, Due> due = new HashMap<>();
 
+  /** The origins among those whose last try has flooded too often. */
+  private final Set<RelationId> overtaxing = new HashSet<>();
+
   /** By the first view of each build. */
   private final Map<RelationId, Integer> retries = new HashMap<>();
 
@@ -139,6 +142,7 @@ final class Rebuilds {
       }
     }
     due.keySet().retainAll(suspended.stream().map(Relation::origin).collect(Collectors.toSet()));
+    overtaxing.retainAll(due.keySet());
     Set<RelationId> builds = new HashSet<>();
     suspects.clear();
     for (ViewChange change : epochCatalog.building()) {
@@ -155,7 +159,19 @@ final class Rebuilds {
     wholeSince.keySet().retainAll(suspects);
     retries.keySet().retainAll(builds);
     answered.keySet().retainAll(builds);
-    backfillPacer.setFloods(retries.values().stream().reduce(0, Math::max));
+    backfillPacer.setFloods(
+        epochCatalog.building().stream().mapToInt(this::floodsOf).max().orElse(0));
+  }
+
+  /**
+   * Steps are sized by this node's memory, and another may have far less. So a try after a failed
+   * one goes on from that one's smallest steps.
+   */
+  private int floodsOf(ViewChange change) {
+    boolean hasFailed =
+        change.replaced().stream().map(Relation::origin).anyMatch(overtaxing::contains);
+    return retries.getOrDefault(change.views().getFirst().id(), 0)
+        + (hasFailed ? RETRIES_MAX + 1 : 0);
   }
 
   /** The latest passing suspension among the views of a build. */
@@ -182,6 +198,7 @@ final class Rebuilds {
       boolean isAmongOthers = before.stream().anyMatch(Suspension::isPassing);
       giveUp(build, isAmongOthers, BuildOrder.Cause.STOPPED_NODE);
     } else if (retries.merge(build, 1, Integer::sum) > RETRIES_MAX) {
+      change.replaced().forEach(view -> overtaxing.add(view.origin()));
       giveUp(build, !before.isEmpty(), BuildOrder.Cause.LARGE_STEPS);
     } else {
       log.accept(new BuildOrder.Retry(build));

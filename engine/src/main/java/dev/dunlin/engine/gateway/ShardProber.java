@@ -1,8 +1,8 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.lookup.Prober;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.Tagged;

@@ -98,8 +98,7 @@ public final class ArrayText {
     }
 
     private SqlException malformed() {
-      return new SqlException(
-              SqlState.INVALID_TEXT, "malformed array literal: \"" + written + "\"")
+      return new SqlException(SqlState.INVALID_TEXT, "malformed array literal: \"" + written + "\"")
           .withDetail("Write an array of one dimension, such as {1,2,3}.");
     }
   }

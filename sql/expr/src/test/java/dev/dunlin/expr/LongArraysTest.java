@@ -1,6 +1,5 @@
 package dev.dunlin.expr;
 
-import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +13,7 @@ import dev.dunlin.expr.function.ArrayFunctions;
 import dev.dunlin.expr.value.ArrayCells;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** An array's elements are made one at a time, and only as far as they are needed. */
@@ -37,7 +37,8 @@ class LongArraysTest {
   void aLiteralStopsAtTheLimit() {
     String text = "{" + "10,".repeat(5_000_000) + "10}";
     Runnable parse =
-        () -> assertThatThrownBy(() -> TextFormat.parse(TEXTS, text)).hasMessageContaining("at most");
+        () ->
+            assertThatThrownBy(() -> TextFormat.parse(TEXTS, text)).hasMessageContaining("at most");
     assertThat(allocatedBy(parse)).isLessThan(100 * MB);
   }
 

@@ -4,6 +4,7 @@ import static dev.dunlin.sim.Payments.JOINED;
 import static dev.dunlin.sim.Payments.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.NodeId;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.engine.Settings;
@@ -118,6 +119,22 @@ class FloodTest {
 
     assertThat(shop.count("SELECT id FROM memos")).isEqualTo(600);
     assertThat(shop.find("memos").queryVersion()).as("its first try has flooded").isEqualTo(2);
+  }
+
+  @Test
+  void aRebuildEndsThoughItsCoordinatorHasFarMoreMemory() {
+    shop.load(0, ROWS);
+    shop.view("converted", CONVERTED);
+    NodeId coordinator = shop.database().status().roster().shards().getFirst().owner();
+    console.cluster.processes().stream()
+        .filter(process -> !process.database().status().node().equals(coordinator))
+        .forEach(process -> process.limitViewBytes(20_000));
+    shop.write("UPDATE fx SET rate = 3 WHERE cur = 0");
+    console.scheduler.runFor(5 * SECOND);
+    console.scheduler.poll(() -> shop.database().viewStates().isEmpty(), 300 * SECOND);
+
+    assertThat(shop.database().viewStates()).isEmpty();
+    assertThat(shop.count("SELECT id FROM converted WHERE usd = 6")).isEqualTo(ROWS);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.dunlin.operators.window;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.ColumnBuilder;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.Type;
@@ -79,7 +80,10 @@ final class NthTally extends Tally {
   CallResult resultOf(WindowCall call) {
     Expr.Input argument = (Expr.Input) call.argument();
     return new Place(
-        this, argument.index(), argument.type().heldAsLong(), Math.abs(requireNonNull(call.nth()).place()));
+        this,
+        argument.index(),
+        argument.type().heldAsLong(),
+        Math.abs(requireNonNull(call.nth()).place()));
   }
 
   @Override

@@ -1,20 +1,21 @@
 package dev.dunlin.operators.window;
 
-import dev.dunlin.expr.Expr;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.ArrayList;
 import static dev.dunlin.store.RowStore.NONE;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
+import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.WindowCall;
 import dev.dunlin.store.SortedRows;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Adds up any run of positions for some calls, in time that follows the tree's depth. The tallies
  * of a subtree are kept only if its node is among the highest eighth, so the others are walked: a
- * few rows each. Large tallies are kept for fewer nodes, so that they take a bounded amount for a row.
+ * few rows each. Large tallies are kept for fewer nodes, so that they take a bounded amount for a
+ * row.
  */
 final class RunTallies implements PartitionTrees.Observer {
   private static final int KEPT_ONE_IN_MIN = 8;
@@ -42,7 +43,9 @@ final class RunTallies implements PartitionTrees.Observer {
     Map<Counting, Integer> shared = new HashMap<>();
     tallyByCall = calls.stream().mapToInt(call -> assignTally(call, shared)).toArray();
     nodeBytes =
-        tallied.stream().mapToLong(call -> TALLY_BYTES + (long) Integer.BYTES * distanceOf(call)).sum();
+        tallied.stream()
+            .mapToLong(call -> TALLY_BYTES + (long) Integer.BYTES * distanceOf(call))
+            .sum();
     keptOneIn = (int) Math.max(KEPT_ONE_IN_MIN, nodeBytes / ROW_BYTES_MAX);
     trees.observe(this);
   }
@@ -52,7 +55,8 @@ final class RunTallies implements PartitionTrees.Observer {
     int at =
         nth == null
             ? tallied.size()
-            : shared.computeIfAbsent(new Counting(nth.counts(), nth.place() < 0), _ -> tallied.size());
+            : shared.computeIfAbsent(
+                new Counting(nth.counts(), nth.place() < 0), _ -> tallied.size());
     if (at == tallied.size()) {
       tallied.add(call);
     } else if (distanceOf(call) > distanceOf(tallied.get(at))) {

@@ -73,7 +73,9 @@ class StatementLimitsTest {
       run(db, "CREATE FUNCTION score0(x BIGINT) RETURNS BIGINT RETURN x % 7");
       for (int level = 1; level <= 4; level++) {
         String calls = "score%d(x) + ".formatted(level - 1).repeat(5);
-        run(db, "CREATE FUNCTION score%d(x BIGINT) RETURNS BIGINT RETURN %s1".formatted(level, calls));
+        run(
+            db,
+            "CREATE FUNCTION score%d(x BIGINT) RETURNS BIGINT RETURN %s1".formatted(level, calls));
       }
       run(db, "SET statement_timeout = '20ms'");
       // A binder that went on would come to the unknown column.

@@ -139,7 +139,8 @@ public final class DirectSession {
         thrown instanceof CompletionException && thrown.getCause() != null
             ? thrown.getCause()
             : thrown;
-    if (cause instanceof RuntimeException bug && stateIfUnexpected.equals(SqlState.INTERNAL_ERROR)) {
+    if (cause instanceof RuntimeException bug
+        && stateIfUnexpected.equals(SqlState.INTERNAL_ERROR)) {
       return new Response.Failed(SqlException.of(bug));
     }
     return new Response.Failed(

@@ -1,11 +1,10 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.serve.room.ClientMemory;
-import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
@@ -31,6 +30,7 @@ import dev.dunlin.plan.connect.ConnectorChange;
 import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.serve.kafka.Preflight;
 import dev.dunlin.serve.login.Principal;
+import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.sink.SinkStatements;
 import dev.dunlin.serve.subscription.SubscriptionStatements;
 import dev.dunlin.sql.Statement;
@@ -443,7 +443,9 @@ record Writes(Session session, Reads reads) {
   private static long bytesUntilSaved(Batch rows) {
     return rows.estimatedBytes()
         + ROUTING_ROW_BYTES * rows.size()
-        + rows.columns().stream().mapToLong(cells -> RowBytes.ownObjects(cells, Integer.MAX_VALUE)).sum();
+        + rows.columns().stream()
+            .mapToLong(cells -> RowBytes.ownObjects(cells, Integer.MAX_VALUE))
+            .sum();
   }
 
   /**

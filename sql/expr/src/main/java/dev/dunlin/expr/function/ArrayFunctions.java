@@ -1,8 +1,5 @@
 package dev.dunlin.expr.function;
 
-import dev.dunlin.expr.value.Texts;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import static dev.dunlin.core.Type.BIGINT;
 import static dev.dunlin.core.Type.BOOLEAN;
 import static dev.dunlin.core.Type.INTEGER;
@@ -22,6 +19,7 @@ import dev.dunlin.expr.kernel.Boxed;
 import dev.dunlin.expr.kernel.Comparison;
 import dev.dunlin.expr.value.ArrayCells;
 import dev.dunlin.expr.value.Conversions;
+import dev.dunlin.expr.value.Texts;
 import dev.dunlin.expr.value.Types;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -30,6 +28,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that take or give arrays of any type. */
@@ -207,7 +207,8 @@ public final class ArrayFunctions {
   /** Cells that are the same for equal elements. */
   private static Stream<@Nullable Object> keys(Arguments row, int at) {
     return elements(row, at)
-        .<@Nullable Object>map(each -> each == null ? null : Conversions.canonical(row.type(at).element(), each));
+        .<@Nullable Object>map(
+            each -> each == null ? null : Conversions.canonical(row.type(at).element(), each));
   }
 
   private static Set<@Nullable Object> knownKeys(Arguments row, int at) {
@@ -296,7 +297,8 @@ public final class ArrayFunctions {
         elements(row, 0)
             .filter(element ->
                 !Objects.equals(
-                    element == null ? null : Conversions.canonical(row.type(1), element), unwanted)));
+                    element == null ? null : Conversions.canonical(row.type(1), element),
+                    unwanted)));
   }
 
   private static @Nullable Object any(Arguments row) {

@@ -1,9 +1,6 @@
 package dev.dunlin.expr.value;
 
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import dev.dunlin.core.SqlException;
-import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.ArrayText;
 import dev.dunlin.expr.Ordering;
@@ -12,6 +9,8 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes apart and makes the cells of arrays. Each method's type is that of the array. */
@@ -52,7 +51,8 @@ public final class ArrayCells {
       Type type, Stream<? extends @Nullable Object> elements, ZoneId zone, int lengthMax) {
     return ArrayText.format(
         elements
-            .<@Nullable String>map(each -> each == null ? null : TextFormat.format(type.element(), each, zone))
+            .<@Nullable String>map(
+                each -> each == null ? null : TextFormat.format(type.element(), each, zone))
             .iterator(),
         lengthMax);
   }
@@ -73,7 +73,10 @@ public final class ArrayCells {
   /** An array of another type, with each element that is not NULL changed. */
   public static String map(Type from, Type to, String cell, UnaryOperator<Object> change) {
     String changed =
-        of(to, elements(from, cell).<@Nullable Object>map(each -> each == null ? null : change.apply(each)));
+        of(
+            to,
+            elements(from, cell)
+                .<@Nullable Object>map(each -> each == null ? null : change.apply(each)));
     // Only parsing rounds a time.
     return to.element().hasTimePrecision() ? parse(to, changed, ZoneOffset.UTC) : changed;
   }

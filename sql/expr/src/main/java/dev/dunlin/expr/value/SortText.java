@@ -61,7 +61,8 @@ public final class SortText {
 
   private static String array(Type type, String cell) {
     StringBuilder digits = new StringBuilder();
-    ArrayCells.elements(type, cell).forEach(element -> digits.append(of(type.element(), element, false, false)));
+    ArrayCells.elements(type, cell)
+        .forEach(element -> digits.append(of(type.element(), element, false, false)));
     return digits + "0";
   }
 

@@ -1,11 +1,11 @@
 package dev.dunlin.sql.query;
 
-import dev.dunlin.core.meter.Meter;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
+import dev.dunlin.core.meter.Meter;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.SessionZone;
 import dev.dunlin.plan.Readers;
