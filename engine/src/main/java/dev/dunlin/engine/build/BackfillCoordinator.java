@@ -1,5 +1,6 @@
 package dev.dunlin.engine.build;
 
+import dev.dunlin.engine.shard.ShardAdmin.TableSizes;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.Overrun;
 import dev.dunlin.dataflow.Plan;
@@ -38,6 +39,7 @@ public final class BackfillCoordinator {
   private final ResourcePressure resourcePressure;
 
   private final boolean movesScans;
+  private final int shardCount;
   private final Consumer<BuildOrder> log;
   private final BackfillPacer backfillPacer;
   private final HotRoots hotRoots;
@@ -72,6 +74,7 @@ public final class BackfillCoordinator {
     this.localShards = localShards;
     this.settings = settings;
     this.movesScans = movesScans;
+    this.shardCount = shardCount;
     this.log = log;
     this.resourcePressure = resourcePressure;
 
@@ -153,8 +156,8 @@ public final class BackfillCoordinator {
         && !localShards.catalogHistory().epochCatalog().building().isEmpty();
   }
 
-  private List<BuildOrder.Large> largeTables(Map<RelationId, Long> sizes, Plan plan) {
-    Collection<RelationId> tables = sizes.keySet();
+  private List<BuildOrder.Large> largeTables(TableSizes sizes, Plan plan) {
+    Collection<RelationId> tables = sizes.rows().keySet();
     if (settings.sliceRows() == 0) {
       // The sample may have no row of a table that has some.
       tables =
@@ -165,20 +168,26 @@ public final class BackfillCoordinator {
     }
     return tables.stream()
         .filter(
-            table -> sizes.getOrDefault(table, 0L) >= settings.sliceRows() && !plan.isLarge(table))
+            table -> isLarge(table, sizes) && !plan.isLarge(table))
         .map(BuildOrder.Large::new)
         .toList();
   }
 
-  private void survey(int shardCount) {
-    surveysOut = shardCount;
+  /** One key of a new view may draw the rows of all shards to one. */
+  private boolean isLarge(RelationId table, TableSizes sizes) {
+    return sizes.rows().getOrDefault(table, 0L) >= settings.sliceRows()
+        || sizes.bytesMax().getOrDefault(table, 0L) * shardCount > memory.recentBytesMax() / 2;
+  }
+
+  private void survey(int count) {
+    surveysOut = count;
     surveys.clear();
-    for (ShardWorker worker : localShards.ownedWorkers().subList(0, shardCount)) {
+    for (ShardWorker worker : localShards.ownedWorkers().subList(0, count)) {
       worker.admin().survey(swelling, this::take);
     }
   }
 
-  private void take(Survey survey, Map<RelationId, Long> sizes) {
+  private void take(Survey survey, TableSizes sizes) {
     surveys.add(survey);
 
     if (--surveysOut > 0 || abandoned) {
@@ -193,14 +202,14 @@ public final class BackfillCoordinator {
                 memory.swollenBytesMax(),
                 !resourcePressure.hasRoomForBuilds()));
     // An operator's next step has the same order as its last, so these are not held back.
-    hotRoots.orders(surveys, plan, sizes).forEach(log);
+    hotRoots.orders(surveys, plan, sizes.rows()).forEach(log);
     swelling = surveys.stream().anyMatch(each -> !each.swelling().isEmpty());
     if (movesScans) {
       survey.passed().stream()
           .filter(view -> rebuilds.mayPass(view, localShards.catalogHistory()))
           .forEach(view -> orders.add(new BuildOrder.Pass(view)));
       // Logged first, so that no join finds a table large and still takes it for one to copy.
-      sizes.forEach((table, rows) -> {
+      sizes.rows().forEach((table, rows) -> {
         if (!hotRoots.canCopy(rows) && !plan.isUncopyable(table)) {
           orders.add(new BuildOrder.Uncopyable(table));
         }
@@ -224,7 +233,7 @@ public final class BackfillCoordinator {
         && resourcePressure.hasDiskForSteps()
         && backfillPacer.mayStep(resourcePressure.isAnyTight())) {
       backfillPacer.weigh(surveys.stream().map(Survey::lastStep).toList());
-      backfillPacer.step(plan.scans(), sizes).forEach(log);
+      backfillPacer.step(plan.scans(), sizes.rows()).forEach(log);
     }
     advance();
   }

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.shard;
 
+import java.util.TreeMap;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.Eviction;
 import dev.dunlin.dataflow.Overrun;
@@ -44,12 +45,17 @@ public final class ShardAdmin {
     this.caches = caches;
   }
 
-  /** Tells the event loop what the flow has found, and how many rows each table has here. */
-  public void survey(boolean measure, BiConsumer<Survey, Map<RelationId, Long>> onEventLoop) {
+  /** How many rows each table has on one shard, and about the most that those can take. */
+  public record TableSizes(Map<RelationId, Long> rows, Map<RelationId, Long> bytesMax) {}
+
+  /** Tells the event loop what the flow has found, and how large the tables are here. */
+  public void survey(boolean measure, BiConsumer<Survey, TableSizes> onEventLoop) {
     turns.submit(() -> {
       Survey survey = flow.survey(measure);
-      Map<RelationId, Long> sizes = tables.sizes();
-      turns.tellEventLoop(() -> onEventLoop.accept(survey, sizes));
+      Map<RelationId, Long> rows = tables.sizes();
+      Map<RelationId, Long> bytesMax = new TreeMap<>(rows);
+      bytesMax.replaceAll((table, count) -> count * Math.max(WidestRow.NARROW_BYTES, tables.widestRowBytes(table)));
+      turns.tellEventLoop(() -> onEventLoop.accept(survey, new TableSizes(rows, bytesMax)));
     });
   }
 

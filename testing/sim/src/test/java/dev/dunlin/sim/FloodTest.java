@@ -122,6 +122,19 @@ class FloodTest {
   }
 
   @Test
+  void aTableIsLargeByItsBytesToo() {
+    Payments wide = new Payments(Settings.DEFAULT, 32 << 20);
+    for (int first = 0; first < 3_000; first += 100) {
+      wide.load(first, first + 100, id -> "(%d, 0, 2, '%01000d')".formatted(id, id));
+    }
+    wide.limitPasses(PASS_BYTES);
+    wide.view("memos", "SELECT id, memo FROM pay WHERE amount > 0");
+
+    assertThat(wide.count("SELECT id FROM memos")).isEqualTo(3_000);
+    assertThat(wide.find("memos").queryVersion()).as("its first try went in slices").isOne();
+  }
+
+  @Test
   void aRebuildEndsThoughItsCoordinatorHasFarMoreMemory() {
     shop.load(0, ROWS);
     shop.view("converted", CONVERTED);
