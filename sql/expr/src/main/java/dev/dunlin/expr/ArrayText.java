@@ -115,7 +115,8 @@ public final class ArrayText {
   /** All elements at once. */
   public static List<@Nullable String> parse(String written) {
     if (!Meaning.FORMAT_7.applies()) {
-      checkLength(written.length(), Texts.MADE_LENGTH_MAX);
+      // Each takes a character and a comma at least.
+      checkLength(2 * count(written), Texts.MADE_LENGTH_MAX);
     }
     List<@Nullable String> elements = new ArrayList<>();
     for (Reader reader = new Reader(written); reader.hasNext(); ) {
