@@ -1,6 +1,5 @@
 package dev.dunlin.engine.build;
 
-import dev.dunlin.engine.shard.ShardAdmin.TableSizes;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.Overrun;
 import dev.dunlin.dataflow.Plan;
@@ -11,6 +10,7 @@ import dev.dunlin.engine.message.BuildOrder;
 import dev.dunlin.engine.resident.LocalShards;
 import dev.dunlin.engine.resident.ResourcePressure;
 import dev.dunlin.engine.rules.EpochCatalog;
+import dev.dunlin.engine.shard.ShardAdmin.TableSizes;
 import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.plan.Relation;
 import java.time.Duration;
@@ -19,7 +19,6 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -167,8 +166,7 @@ public final class BackfillCoordinator {
               .toList();
     }
     return tables.stream()
-        .filter(
-            table -> isLarge(table, sizes) && !plan.isLarge(table))
+        .filter(table -> isLarge(table, sizes) && !plan.isLarge(table))
         .map(BuildOrder.Large::new)
         .toList();
   }
@@ -209,11 +207,13 @@ public final class BackfillCoordinator {
           .filter(view -> rebuilds.mayPass(view, localShards.catalogHistory()))
           .forEach(view -> orders.add(new BuildOrder.Pass(view)));
       // Logged first, so that no join finds a table large and still takes it for one to copy.
-      sizes.rows().forEach((table, rows) -> {
-        if (!hotRoots.canCopy(rows) && !plan.isUncopyable(table)) {
-          orders.add(new BuildOrder.Uncopyable(table));
-        }
-      });
+      sizes
+          .rows()
+          .forEach((table, rows) -> {
+            if (!hotRoots.canCopy(rows) && !plan.isUncopyable(table)) {
+              orders.add(new BuildOrder.Uncopyable(table));
+            }
+          });
       orders.addAll(largeTables(sizes, plan));
     }
     resourcePressure

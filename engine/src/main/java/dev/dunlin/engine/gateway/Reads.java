@@ -13,6 +13,7 @@ import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Spool;
 import dev.dunlin.engine.lookup.LiveIndexes;
+import dev.dunlin.engine.lookup.PlanningCost;
 import dev.dunlin.engine.lookup.Prober;
 import dev.dunlin.engine.lookup.ReadPlanner;
 import dev.dunlin.engine.message.Question;
@@ -39,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -59,13 +61,17 @@ final class Reads {
   private static final long FEW_BYTES_MAX = 1 << 10;
   private static final long ANSWER_WAIT_MILLIS = 60_000;
 
-  private static final class Read {
+  /** A query as the shards get it. */
+  private record Routed(SplitQuery split, Optional<LongColumn> homes) {}
+
+  private final class Read {
     final Query query;
     final boolean latest;
     final boolean anySize;
     final long startedAtMillis;
     final CompletableFuture<Database.Answer> result;
     final Claim claim;
+    final PlanningThread planning;
     long versionMin;
 
     /** The table by whose shards its answer is to be finished, if it is read in pages. */
@@ -73,6 +79,9 @@ final class Reads {
 
     /** The indexes that it will use, if it is to be planned with probes. */
     Optional<List<Relation.View>> indexes = Optional.empty();
+
+    /** The choice of those, from when it begins until the read starts over. */
+    @Nullable CompletableFuture<Optional<List<Relation.View>>> choice;
 
     /** 0 until the cluster is live. */
     long versionWanted;
@@ -104,6 +113,7 @@ final class Reads {
         CompletableFuture<Database.Answer> result) {
       this.query = query;
       claim = new Claim(versionMin);
+      planning = new PlanningThread(gatewayContext, PlanningCost.isBrief(query), result);
       this.latest = latest;
       this.anySize = anySize;
       this.startedAtMillis = startedAtMillis;
@@ -191,6 +201,7 @@ final class Reads {
 
   private void retry(Read read) {
     read.dropParts();
+    read.choice = null;
     read.versionWanted = 0;
     waiting.add(read);
   }
@@ -272,10 +283,9 @@ final class Reads {
       version = cluster.finishedFor(Rels.relations(read.query.rows()));
     }
     if (version >= read.versionWanted) {
-      read.indexes =
-          read.paged.isPresent()
-              ? Optional.empty()
-              : liveIndexes.usedBy(read.query, cluster.epochCatalog());
+      if (read.paged.isEmpty() && !tryChooseIndexes(read, cluster.epochCatalog())) {
+        return false;
+      }
       List<RelationId> indexes =
           read.indexes.stream().flatMap(List::stream).map(Relation::id).toList();
       long indexed = indexes.isEmpty() ? version : cluster.finishedFor(indexes);
@@ -302,6 +312,28 @@ final class Reads {
       return false;
     }
     return tryAskAt(read, version, stale, cluster.epochCatalog());
+  }
+
+  private boolean tryChooseIndexes(Read read, EpochCatalog rules) {
+    if (read.planning.isBrief()) {
+      read.indexes = liveIndexes.usedBy(read.query, rules);
+      return true;
+    }
+    if (read.choice == null) {
+      read.choice = read.planning.compute(() -> new LiveIndexes().usedBy(read.query, rules));
+      var _ = read.choice.whenComplete((_, _) -> gatewayContext.eventLoop.execute(this::advance));
+    }
+    if (!read.choice.isDone()) {
+      return false;
+    } else if (read.choice.isCompletedExceptionally()) {
+      throw errorOf(read.choice.exceptionNow());
+    }
+    Predicate<Relation.View> isStillLive =
+        index ->
+            rules.catalog().find(index.id()).isPresent()
+                && rules.plan().suspension(index.id()).isEmpty();
+    read.indexes = read.choice.join().map(chosen -> chosen.stream().filter(isStillLive).toList());
+    return true;
   }
 
   /** Shards keep past versions only briefly, so the one before the move will not do. */
@@ -385,8 +417,9 @@ final class Reads {
       return true;
     } else if (version >= suspended.get().since()) {
       ask(read, suspended.get().lastVersion(), true, epochCatalog);
+      return true;
     }
-    return asked.containsKey(read);
+    return false;
   }
 
   private static void raiseFloor(Read read, CatalogVersion catalog) {
@@ -406,16 +439,54 @@ final class Reads {
   }
 
   private void ask(Read read, long epoch, boolean stale, EpochCatalog epochCatalog) {
+    VersionTimes times = timesOf(epoch);
+    CatalogVersion names = epochCatalog.catalog();
+    Optional<Catalog> catalog =
+        Optional.of(requireNonNull(gatewayContext.readable()).rulesAfter(epoch).catalog());
+    long version = names.numbering().versionOf(epoch);
+    Function<Query, Routed> route =
+        query -> {
+          SplitQuery split = split(query, version, times, names::require);
+          return new Routed(split, Lookup.homes(split.fragments(), epochCatalog));
+        };
+    var _ =
+        read.planning
+            .run(() -> withLookups(read, times, epochCatalog).thenApply(route))
+            .thenAccept(routed -> {
+              // The term may have ended while another thread planned, or finished a probe.
+              if (gatewayContext.readable() == null) {
+                asked.remove(read);
+                retry(read);
+              } else if (read.paged.isEmpty()) {
+                send(read, routed, epoch, version, stale, catalog);
+              } else if (stale) {
+                read.result.complete(new Database.Answer(version, true, Batch.empty(List.of())));
+              } else {
+                askInPages(read, times, names, catalog);
+              }
+            })
+            .exceptionally(failure -> {
+              failed(read, errorOf(requireNonNull(failure.getCause())));
+              return null;
+            });
+  }
+
+  private static SqlException errorOf(Throwable failure) {
+    return SqlException.of(
+        failure instanceof RuntimeException known ? known : new CompletionException(failure));
+  }
+
+  private CompletableFuture<Query> withLookups(
+      Read read, VersionTimes times, EpochCatalog epochCatalog) {
     if (read.indexes.isEmpty()) {
-      ask(read, read.query, epoch, stale, epochCatalog);
-      return;
+      return CompletableFuture.completedFuture(read.query);
     }
+    long epoch = times.epoch();
     CatalogVersion catalog = epochCatalog.catalog();
     Map<RelationId, List<Relation.View>> indexes =
         read.indexes.get().stream()
             .filter(index -> catalog.firstVersion(index.id()) <= epoch)
             .collect(Collectors.groupingBy(index -> catalog.scannedBy(index).getFirst()));
-    VersionTimes times = timesOf(epoch);
     Prober prober =
         new ShardProber(
             gatewayContext,
@@ -434,45 +505,24 @@ final class Reads {
                     catalog.numbering().versionOf(epoch),
                     times,
                     catalog::require),
+            read.planning,
             ticket -> asked.put(read, ticket),
             read.result);
-    var _ =
-        new ReadPlanner(epochCatalog, relation -> indexes.getOrDefault(relation, List.of()), prober)
-            .plan(read.query)
-            .thenAccept(planned -> {
-              // The term may have ended while a probe was finished in the pool.
-              if (gatewayContext.readable() == null) {
-                asked.remove(read);
-                retry(read);
-              } else {
-                ask(read, read.query.withRows(planned.rows()), epoch, stale, epochCatalog);
-              }
-            })
-            .exceptionally(failure -> {
-              failed(
-                  read,
-                  SqlException.of(
-                      failure.getCause() instanceof RuntimeException cause
-                          ? cause
-                          : new CompletionException(failure)));
-              return null;
-            });
+    return new ReadPlanner(
+            epochCatalog, relation -> indexes.getOrDefault(relation, List.of()), prober)
+        .plan(read.query)
+        .thenApply(planned -> read.query.withRows(planned.rows()));
   }
 
-  private void ask(Read read, Query query, long epoch, boolean stale, EpochCatalog epochCatalog) {
-    long version = epochCatalog.catalog().numbering().versionOf(epoch);
-    SplitQuery split = split(query, version, timesOf(epoch), epochCatalog.catalog()::require);
-    Optional<LongColumn> homes = Lookup.homes(split.fragments(), epochCatalog);
-    Optional<Catalog> catalog =
-        Optional.of(requireNonNull(gatewayContext.readable()).rulesAfter(epoch).catalog());
-    if (read.paged.isPresent() && stale) {
-      read.result.complete(new Database.Answer(version, true, Batch.empty(List.of())));
-      return;
-    }
-    if (read.paged.isPresent()) {
-      askInPages(read, epoch, epochCatalog.catalog(), catalog);
-      return;
-    }
+  private void send(
+      Read read,
+      Routed routed,
+      long epoch,
+      long version,
+      boolean stale,
+      Optional<Catalog> catalog) {
+    SplitQuery split = routed.split();
+    Optional<LongColumn> homes = routed.homes();
     Consumer<List<Tagged>> done =
         parts -> {
           Optional<Spool> spool = Optional.ofNullable(read.spool);
@@ -506,9 +556,10 @@ final class Reads {
             : scatterGather.ask(epoch, new Question.Rows(split.fragments()), homes, done, failed));
   }
 
-  private void askInPages(Read read, long epoch, CatalogVersion names, Optional<Catalog> catalog) {
+  private void askInPages(
+      Read read, VersionTimes times, CatalogVersion names, Optional<Catalog> catalog) {
+    long epoch = times.epoch();
     long version = names.numbering().versionOf(epoch);
-    VersionTimes times = timesOf(epoch);
     Function<Query, SplitQuery> splits = query -> split(query, version, times, names::require);
     Spool spool = gatewayContext.newSpool();
     read.spool = spool;

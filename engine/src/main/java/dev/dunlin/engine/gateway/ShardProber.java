@@ -1,6 +1,7 @@
 package dev.dunlin.engine.gateway;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.lookup.Prober;
@@ -20,8 +21,8 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 
 /**
- * Asks the shards for the probes of one read. It is called on the event loop, and answers there in
- * a later turn.
+ * Asks the shards for the probes of one read. It is called where the read is planned, and answers
+ * there in a later turn.
  *
  * @param tickets is told of each request, so that the read can cancel it
  * @param whole the answer of the read. No probe goes on after it
@@ -32,6 +33,7 @@ record ShardProber(
     EpochCatalog catalog,
     long epoch,
     Function<Query, SplitQuery> splits,
+    PlanningThread planning,
     LongConsumer tickets,
     CompletableFuture<?> whole)
     implements Prober {
@@ -41,6 +43,16 @@ record ShardProber(
       return CompletableFuture.completedFuture(Optional.empty());
     }
     SplitQuery split = splits.apply(query);
+    Optional<LongColumn> homes = Lookup.homes(split.fragments(), catalog);
+    return planning.onEventLoop(() -> ask(query, split, homes));
+  }
+
+  private CompletableFuture<Optional<Batch>> ask(
+      Query query, SplitQuery split, Optional<LongColumn> homes) {
+    // The term may have ended while it was planned.
+    if (context.readable() == null) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
     CompletableFuture<Optional<Batch>> answer = new CompletableFuture<>();
     if (split.fragments().isEmpty()) {
       finishInPool(split, List.of(), answer);
@@ -59,7 +71,7 @@ record ShardProber(
         scatterGather.ask(
             epoch,
             new Question.Rows(split.fragments()),
-            Lookup.homes(split.fragments(), catalog),
+            homes,
             done,
             error -> giveUp(error, answer)));
     return answer;

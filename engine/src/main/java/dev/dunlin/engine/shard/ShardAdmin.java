@@ -1,6 +1,5 @@
 package dev.dunlin.engine.shard;
 
-import java.util.TreeMap;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.Eviction;
 import dev.dunlin.dataflow.Overrun;
@@ -10,6 +9,7 @@ import dev.dunlin.overlay.Shard;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
 /**
@@ -54,7 +54,8 @@ public final class ShardAdmin {
       Survey survey = flow.survey(measure);
       Map<RelationId, Long> rows = tables.sizes();
       Map<RelationId, Long> bytesMax = new TreeMap<>(rows);
-      bytesMax.replaceAll((table, count) -> count * Math.max(WidestRow.NARROW_BYTES, tables.widestRowBytes(table)));
+      bytesMax.replaceAll(
+          (table, count) -> count * Math.max(WidestRow.NARROW_BYTES, tables.widestRowBytes(table)));
       turns.tellEventLoop(() -> onEventLoop.accept(survey, new TableSizes(rows, bytesMax)));
     });
   }

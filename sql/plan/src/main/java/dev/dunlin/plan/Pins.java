@@ -5,6 +5,7 @@ import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
+import dev.dunlin.core.meter.Meter;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
@@ -74,6 +75,7 @@ public final class Pins {
 
   /** The ways in which a condition may be true, each as the cells that key columns then have. */
   private static List<Map<Integer, Object>> ways(Expr condition, List<Integer> key) {
+    Meter.current().check();
     if (condition instanceof Expr.Literal) {
       return condition.equals(Ops.TRUE) ? ANY : List.of();
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.Mutation;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +30,40 @@ class IndexReadsTest {
           new Layout(4, 2, 2, 2, false, Settings.DEFAULT, uneven, uneven, uneven, 100, 1),
           new SplittableRandom(1));
   private final Database database = console.cluster.processes().getFirst().database();
+
+  @Test
+  void longListsArePlannedInTheBackground() {
+    console.define(database, "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT)");
+    console.define(database, "CREATE INDEX by_both ON t (a, b)");
+    console.await(console.startWrite(database, 1, "INSERT INTO t VALUES (1, 5, 6), (2, 5, 600)"));
+    String list =
+        LongStream.range(0, 90).mapToObj(String::valueOf).collect(Collectors.joining(","));
+    String select = "SELECT id FROM t WHERE a IN (%s) AND b IN (%s)".formatted(list, list);
+    assertThat(console.read(database, select, false).rows().size()).isOne();
+
+    // With no rows to find, planning is all that this read has to do.
+    console.define(database, "CREATE TABLE pairs (a INT, b INT, id INT, PRIMARY KEY (a, b))");
+    List<Runnable> held = new ArrayList<>();
+    CompletableFuture<Database.Answer> read =
+        console.startRead(database, select.replace("FROM t", "FROM pairs"), 0);
+    new MeterHost(MeterHost.current().statementMemory()) {
+      @Override
+      public void runInBackground(long turnsHad, Runnable task) {
+        held.add(task);
+      }
+    }.during(() -> console.scheduler.runFor(3_000_000));
+    assertThat(console.read(database, "SELECT id FROM t WHERE a = 5", false).rows().size())
+        .isEqualTo(2);
+    assertThat(read).isNotDone();
+
+    console.awaitUntil(() -> {
+      while (!held.isEmpty()) {
+        held.removeFirst().run();
+      }
+      return read.isDone();
+    });
+    assertThat(read.join().rows().size()).isZero();
+  }
 
   @Test
   void aReadWhoseProbeIsTooLargeScans() {

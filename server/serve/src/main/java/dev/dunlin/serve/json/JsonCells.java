@@ -30,7 +30,8 @@ public final class JsonCells {
       case TIMESTAMP, TIMESTAMPTZ -> out.writeString(iso(TextFormat.format(type, cell, zone)));
       case ARRAY -> {
         out.writeStartArray();
-        ArrayCells.elements(type, (String) cell).forEach(element -> write(type.element(), element, zone, out));
+        ArrayCells.elements(type, (String) cell)
+            .forEach(element -> write(type.element(), element, zone, out));
         out.writeEndArray();
       }
       default -> out.writeString(TextFormat.format(type, cell, zone));
