@@ -30,8 +30,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -265,7 +265,7 @@ public final class RowLoader {
               .withRows(
                   loaded.rows().slice(from, Math.min(lines.length, from + NUMBERED_STEP_ROWS)));
       Batch rows = next.fill(step, table).rows();
-      SortedMap<Integer, SqlException> bad = new TreeMap<>();
+      NavigableMap<Integer, SqlException> bad = new TreeMap<>();
       BadRows.find(
           checked,
           toJudge(rows, row -> rows.width() > width && rows.column(width).cell(row) != null),

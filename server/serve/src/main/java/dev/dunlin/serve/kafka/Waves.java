@@ -194,11 +194,13 @@ final class Waves {
       List<List<@Nullable Object>> keys = keysOf(next);
       List<Integer> omitted = effect.needs().omitted();
       // An earlier row may yet be rejected or lose, so this one cannot be judged by its values.
-      boolean restsOnUnsaved =
-          !omitted.isEmpty()
-              && keys.stream()
-                  .anyMatch(key ->
-                      !stored.isGone(key) && !touched.getOrDefault(key, omitted).equals(omitted));
+      boolean restsOnUnsaved = false;
+      for (List<@Nullable Object> key : keys) {
+        restsOnUnsaved |=
+            !omitted.isEmpty()
+                && !stored.isGone(key)
+                && !touched.getOrDefault(key, omitted).equals(omitted);
+      }
       if (restsOnUnsaved
           || (next > firstOfWave
               && keys.stream().anyMatch((isMove ? touched.keySet() : moved)::contains))) {

@@ -30,13 +30,6 @@ final class TableComparison {
   private static final int WAL_PAGE_BYTES = 8192;
   private static final int WAL_PAGE_HEADER_BYTES_MAX = 40;
 
-  /** One statement has one snapshot. Only the row that describes it ends with anything but NULL. */
-  private static final String COPY =
-      """
-      COPY (SELECT %sconcat_ws(' ', pg_current_snapshot(), pg_current_wal_flush_lsn(), pg_current_wal_insert_lsn())
-        UNION ALL SELECT %s, NULL FROM %s) TO STDOUT\
-      """;
-
   enum Outcome {
     EQUAL,
     DIFFERENT,
@@ -117,8 +110,16 @@ final class TableComparison {
               .unwrap(PGConnection.class)
               .getCopyAPI()
               .copyOut(
-                  COPY.formatted(
-                      "NULL, ".repeat(places.size()), published.columnList(), published.source()));
+                  // One statement has one snapshot. Only the row that describes it ends with
+                  // anything but NULL.
+                  """
+                  COPY (SELECT %sconcat_ws(' ', pg_current_snapshot(), pg_current_wal_flush_lsn(), pg_current_wal_insert_lsn())
+                    UNION ALL SELECT %s, NULL FROM %s) TO STDOUT\
+                  """
+                      .formatted(
+                          "NULL, ".repeat(places.size()),
+                          published.columnList(),
+                          published.source()));
       for (byte[] line = lines.readFromCopy(); line != null; line = lines.readFromCopy()) {
         host.checkRunning();
         if (line[line.length - 2] == 'N') {
