@@ -26,6 +26,9 @@ public final class ArrayText {
     private int start;
     private int end;
 
+    /** Just past the last character that was escaped outside quotes. */
+    private int escapesEnd;
+
     public Reader(String written) {
       this.written = written;
       text = trimmed(written);
@@ -48,6 +51,12 @@ public final class ArrayText {
         return quoted.indexOf('\\') < 0 ? quoted : ESCAPE.matcher(quoted).replaceAll("$1");
       }
       String bare = trimmed(text.substring(start, end));
+      if (escapesEnd > start) {
+        // An escaped space is not trimmed.
+        return ESCAPE
+            .matcher(text.substring(start, Math.max(escapesEnd, start + bare.length())))
+            .replaceAll("$1");
+      }
       return bare.equalsIgnoreCase("NULL") ? null : bare;
     }
 
@@ -62,8 +71,10 @@ public final class ArrayText {
         }
         end++;
       } else {
-        while (!isSyntax(charAt(end))) {
-          end++;
+        while (!isSyntax(charAt(end)) || (charAt(end) == '\\' && !Meaning.FORMAT_7.applies())) {
+          boolean escapes = text.charAt(end) == '\\';
+          end += escapes ? 2 : 1;
+          escapesEnd = escapes ? end : escapesEnd;
         }
       }
       offset = afterSpace(end) + 1;

@@ -28,12 +28,18 @@ public final class Casts {
       throw new SqlException(
           CANNOT_COERCE, "cannot cast type " + source.sqlName() + " to " + target.sqlName());
     }
-    if (Types.isString(target)
-        && !Conversions.keepsCells(source, target)
-        && target.precision() != Type.ANY) {
+    Type element = target.element();
+    if (Types.isString(element)
+        && !(source.isArray() == target.isArray()
+            && Conversions.keepsCells(source.element(), element))
+        && element.precision() != Type.ANY) {
       // Only a written cast cuts text that is too long.
-      Expr length = new Expr.Literal(Type.INTEGER, (long) target.precision());
-      return convert(Functions.call("left", List.of(convert(value, Type.TEXT), length)), target);
+      Expr whole = convert(value, target.isArray() ? Type.arrayOf(Type.TEXT) : Type.TEXT);
+      return convert(
+          Functions.call(
+              target.isArray() ? PlanFunctions.CUT_ELEMENTS : "left",
+              List.of(whole, precisionOf(element))),
+          target);
     }
     return convert(value, target);
   }
@@ -156,7 +162,8 @@ public final class Casts {
         };
   }
 
-  static Expr convert(Expr value, Type target) {
+  /** A conversion that asks no context, and cuts no text. */
+  public static Expr convert(Expr value, Type target) {
     if (target.hasTimePrecision()) {
       return Functions.call(
           PlanFunctions.ROUND_TIME,

@@ -59,6 +59,8 @@ class MeaningsTest {
   void correctionsLeaveTheResultsOfFormat7() {
     assertThat(thenAndNow(Meaning.FORMAT_7, () -> parsed(Type.CIDR, "10.1")))
         .containsExactly("22P02", "'10.1.0.0/16'");
+    assertThat(thenAndNow(Meaning.FORMAT_7, () -> parsed(Type.arrayOf(Type.TEXT), "{\\a}")))
+        .containsExactly("22P02", "'{a}'");
     Expr twice = parsed(Type.JSON, "{\"a\": [1], \"a\": []}");
     assertThat(thenAndNow(Meaning.FORMAT_7, () -> call("#>>", twice, text("{a,0}"))))
         .containsExactly("NULL", "'1'");

@@ -46,4 +46,10 @@ SELECT (SELECT 'a'), (SELECT 'A'), x IN (SELECT x FROM b), y IN (SELECT x FROM b
 CREATE FUNCTION among(INT, INT[]) RETURNS BOOLEAN RETURN $1 = ANY ($2) OR $1 = ANY ($2::bigint[]); SELECT among(1, '{1}'), among(id, ARRAY[x, 2]), among(1, NULL) FROM a ORDER BY id
 SELECT substring('abc' FROM 'b'::char)
 SELECT n::cidr FROM unnest('{10,10.1,128,192.168,192.168.1,224,225,240,10/16,1.2.3.4}'::text[]) n
+SELECT '{abc,NULL,é}'::text[]::varchar(1)[], '{abc}'::char(2)[], '{123}'::int[]::varchar(2)[], '{abc}'::text::varchar(2)[], '{a}'::char(3)[]::char(2)[]
+SELECT '{a\,b, c\ , \NULL,d\\ ,\"}'::text[]
 SELECT 'b' LIKE 'a\', 'a' LIKE 'a\', '' LIKE '%\', 'ba' LIKE '%a\', 'a' LIKE '%__\', 'a' LIKE 'a%\', 'B' ILIKE 'a!' ESCAPE '!'
+SELECT avg(t), sum(t), percentile_cont(0.5) WITHIN GROUP (ORDER BY t) FROM unnest('{09:00,20:00}'::time[]) t
+SELECT jsonb_agg(DISTINCT d) FROM unnest('{9,10,null,NULL,[],[[]],"{}",false,9,NULL,[2],"[1,1]"}'::jsonb[]) d
+SELECT jsonb_array_length(jsonb_agg(DISTINCT d)), jsonb_agg(DISTINCT d) FILTER (WHERE false) FROM unnest('{9,9.0,[1.0],[1]}'::jsonb[]) d
+SELECT length(jsonb_agg(DISTINCT ('[' || repeat('1,', 60000) || n || ']')::jsonb)::text) FROM generate_series(1, 2) n

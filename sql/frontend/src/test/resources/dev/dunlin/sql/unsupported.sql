@@ -125,3 +125,4 @@ CREATE TABLE d AS SELECT max(t COLLATE "C") FROM a -- a table's column with a co
 UPDATE a SET t[2] = 'b' -- an assignment to a part of an array
 CREATE FUNCTION f(VARIADIC INT[]) RETURNS INT RETURN 1 -- VARIADIC
 CREATE FUNCTION f(OUT n INT) RETURNS INT RETURN 1 -- OUT
+SELECT max_by(ARRAY[x], id) FROM a -- an array of several dimensions

@@ -19,7 +19,10 @@ public record Reading(Form form, double fraction, boolean descending, String sep
     /** The value at or just before the point that far from the first to the last. */
     BEFORE,
     AFTER,
-    /** All the texts, with the separator between them. */
+    /**
+     * All the texts, with the separator between them. A document is a pair of a rank and a value,
+     * and gives that value's text.
+     */
     JOINED,
     /** The first of the values that come most often. */
     MOST_FREQUENT

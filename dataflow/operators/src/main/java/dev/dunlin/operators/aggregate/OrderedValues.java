@@ -121,20 +121,21 @@ final class OrderedValues implements Picker {
   }
 
   /** Null if the text would be too long. */
-  private static @Nullable String join(SortedValues values, Call call) {
+  private @Nullable String join(SortedValues values, Call call) {
     StringJoiner joined = new StringJoiner(call.reading.separator());
     long[] count = {0};
     String[] previous = {""};
     boolean fits =
         values.allMatch((value, weight) -> {
           String keyed = (String) value;
-          int start = keyed.indexOf(Reading.KEY_END) + 1;
-          // Under DISTINCT a text with a key is told apart by that, since 1.5 equals 1.50.
-          if (call.isDistinct && start > 1 && previous[0].regionMatches(0, keyed, 0, start)) {
+          if (call.isDistinct && count[0] > 0 && repeats(previous[0], keyed)) {
             return true;
           }
           previous[0] = keyed;
-          String text = keyed.substring(start);
+          String text =
+              type.equals(Type.JSONB)
+                  ? keyed.substring(keyed.indexOf(' ') + 1, keyed.length() - 1)
+                  : keyed.substring(keyed.indexOf(Reading.KEY_END) + 1);
           for (long left = call.isDistinct ? 1 : weight; left > 0; left--) {
             if (Math.max(++count[0], joined.add(text).length()) > Texts.MADE_LENGTH_MAX) {
               return false;
@@ -143,5 +144,13 @@ final class OrderedValues implements Picker {
           return true;
         });
     return fits ? joined.toString() : null;
+  }
+
+  /** A text with a key is told apart by that, since 1.5 equals 1.50. */
+  private boolean repeats(String previous, String keyed) {
+    int keyLength = keyed.indexOf(Reading.KEY_END) + 1;
+    return type.equals(Type.JSONB)
+        ? Ordering.compareObjects(type, previous, keyed) == 0
+        : keyLength > 1 && previous.regionMatches(0, keyed, 0, keyLength);
   }
 }

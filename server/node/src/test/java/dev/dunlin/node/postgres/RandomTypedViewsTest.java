@@ -57,6 +57,7 @@ class RandomTypedViewsTest {
       SELECT id, x, place, n FROM facts, unnest(xs) WITH ORDINALITY u (x, place), typed_far.keyed WHERE x = b
       SELECT id, near_sum(a), near_sum(xs[1]) AS other FROM facts
       SELECT array_agg(n) FROM (SELECT id * 0 AS z FROM facts WHERE a IS NOT NULL) equal, generate_series(2, z, -1) n
+      SELECT id % 2, jsonb_agg(DISTINCT to_jsonb(cardinality(xs) * 5)) FROM facts GROUP BY 1
       SELECT id, n, among(b, xs) FROM facts, keyed WHERE id < 3
       """
           .lines()

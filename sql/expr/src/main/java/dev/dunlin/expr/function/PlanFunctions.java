@@ -15,10 +15,12 @@ import dev.dunlin.expr.kernel.Kernel;
 import dev.dunlin.expr.kernel.Kernels;
 import dev.dunlin.expr.kernel.TimeSteps;
 import dev.dunlin.expr.kernel.Windows;
+import dev.dunlin.expr.value.ArrayCells;
 import dev.dunlin.expr.value.Decimals;
 import dev.dunlin.expr.value.Floats;
 import dev.dunlin.expr.value.Series;
 import dev.dunlin.expr.value.SortText;
+import dev.dunlin.expr.value.Texts;
 import dev.dunlin.expr.value.Timestamps;
 import dev.dunlin.expr.value.Zones;
 import java.math.BigDecimal;
@@ -60,6 +62,9 @@ public final class PlanFunctions {
 
   /** For a value, whether it is descending and whether NULLs are first: its {@link SortText}. */
   public static final String SORT_TEXT = "sort_text";
+
+  /** For an array of texts and a length: the start of each. */
+  public static final String CUT_ELEMENTS = "cut_elements";
 
   /** A float as a NUMERIC, with every digit of its binary value. */
   public static final String EXACT_VALUE = "exact_value";
@@ -132,6 +137,14 @@ public final class PlanFunctions {
                             row.isNull(0) ? null : row.cell(0),
                             row.whole(1) != 0,
                             row.whole(2) != 0)));
+    Type texts = Type.arrayOf(TEXT);
+    table
+        .define(CUT_ELEMENTS, texts, Type.INTEGER)
+        .returns(
+            texts,
+            row ->
+                ArrayCells.map(
+                    texts, texts, row.text(0), each -> Texts.left((String) each, row.whole(1))));
     table
         .define(BUCKET, UNKNOWN, BIGINT, BIGINT)
         .returns(BIGINT, _ -> null)

@@ -38,7 +38,7 @@ record ArrayElements(ExpressionBinder binder, Type compared) {
           cast.type().array != null && areListed(ExpressionBinder.bare(cast.expression()), binding);
       case PostfixCastContext cast ->
           cast.type().array != null && areListed(cast.operand(), binding);
-      case ParameterContext _ -> isGiven(binding.parameter(array));
+      case ParameterContext parameter -> isGiven(binding.parameter(parameter));
       case QuotedContext _, KeywordValueContext _ -> true;
       case null, default -> false;
     };

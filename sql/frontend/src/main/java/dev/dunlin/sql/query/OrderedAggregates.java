@@ -91,13 +91,17 @@ final class OrderedAggregates {
   }
 
   private Expr listed(Expr value, SortOrder inputOrder) {
+    Type array = Type.arrayOf(value.type());
     return enclosed(
-        "{}",
-        joined(apply(ArrayFunctions.ITEM, value), ",", List.of(value), inputOrder),
-        Type.arrayOf(value.type()));
+        "{}", joined(apply(ArrayFunctions.ITEM, value), ",", List.of(value), inputOrder), array);
   }
 
   private Expr json(List<Expr> arguments, SortOrder inputOrder) {
+    if (node.DISTINCT() != null
+        && node.orderBy() == null
+        && Ops.types(arguments).equals(List.of(Type.JSONB))) {
+      return enclosed("[]", distinctDocuments(arguments.getFirst()), Type.JSONB);
+    }
     Expr text = apply(Ops.COALESCE, jsonText(arguments.getLast()), text("null"));
     if (arguments.size() == 1) {
       return enclosed("[]", joined(text, ",", arguments, inputOrder), Type.JSONB);
@@ -111,12 +115,33 @@ final class OrderedAggregates {
         Type.JSONB);
   }
 
+  /** They are sorted as they are, since the digits for that would be many times as long. */
+  private Expr distinctDocuments(Expr document) {
+    // Only at the top does an empty array come before all else.
+    Expr rank =
+        apply(
+            Ops.CASE,
+            apply(Ops.IS_NULL, document),
+            Literals.bigint(2),
+            apply(Ops.EQUAL, document, new Expr.Literal(Type.JSONB, "[]")),
+            Literals.bigint(0),
+            Literals.bigint(1));
+    return symbols.apply(
+        new AggregateCall(
+            AggregateCall.Kind.ORDERED,
+            apply("jsonb_build_array", rank, document),
+            true,
+            filter,
+            Type.TEXT,
+            Reading.joined(",")));
+  }
+
   private static Expr jsonText(Expr value) {
     return Casts.explicit(apply("to_jsonb", value), Type.TEXT);
   }
 
   private static Expr enclosed(String brackets, Expr items, Type type) {
-    return Casts.explicit(
+    return Casts.convert(
         apply(
             "||", apply("||", text(brackets.substring(0, 1)), items), text(brackets.substring(1))),
         type);
@@ -131,6 +156,7 @@ final class OrderedAggregates {
    */
   private Expr picked(List<Expr> arguments) {
     Expr value = arguments.getFirst();
+    Type array = Type.arrayOf(value.type());
     Expr key = arguments.getLast();
     boolean isMax = name.contains("max");
     List<SortKey> order =
@@ -148,10 +174,7 @@ final class OrderedAggregates {
                 filter,
                 Type.TEXT));
     Expr item = apply("right", best, apply("-", apply("strpos", best, KEY_END)));
-    return apply(
-        ArrayFunctions.ELEMENT,
-        enclosed("{}", item, Type.arrayOf(value.type())),
-        Literals.bigint(1));
+    return apply(ArrayFunctions.ELEMENT, enclosed("{}", item, array), Literals.bigint(1));
   }
 
   private Expr mostFrequent(List<Expr> arguments) {
@@ -196,6 +219,9 @@ final class OrderedAggregates {
   }
 
   private Expr joined(List<Expr> arguments, SortOrder inputOrder) {
+    if (Ops.types(arguments).contains(Type.BYTEA)) {
+      throw SqlException.notSupported("string_agg of bytea");
+    }
     if (arguments.size() != 2
         || node.withinGroup() != null
         || !Ops.types(arguments).stream()
@@ -273,7 +299,12 @@ final class OrderedAggregates {
         Lists.concat(arguments, keys.stream().map(key -> binder.value(key.expression())).toList());
     Expr value = all.getLast();
     boolean blends = name.equals("percentile_cont");
-    Type type = !blends || value.type().equals(Type.INTERVAL) ? value.type() : Type.DOUBLE;
+    Type type =
+        !blends
+            ? value.type()
+            : List.of(Type.INTERVAL, Type.TIME).contains(value.type())
+                ? Type.INTERVAL
+                : Type.DOUBLE;
     if (arguments.size() != 1
         || keys.size() != 1
         || !Types.convertsImplicitly(all.getFirst().type(), Type.DOUBLE)
